@@ -6,6 +6,8 @@
 #include <numeric>
 
 #include "cp/effort.h"
+#include "cp/fold.h"
+#include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/search.h"
@@ -76,7 +78,8 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   {
     const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                       mean_energy, weights, party.broad);
-    watch.rivals = scouts.energies();
+    watch.rivals =
+        mixed ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary));
     if (!mixed)
       watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
   }

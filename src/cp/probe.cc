@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "cp/fold.h"
 #include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
@@ -123,8 +124,9 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                     mean_energy, weights, party.broad);
   if (context.settings.mixed) return {scouts.energies()};
-  const double weakest = losses(unflattened(summary.grams, summary.ids.size())).front();
-  return {scouts.energies(), find_holes(layout, scouts, weakest, mean_energy, weights)};
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  return {energies_with_fold(grams, scouts, allowance(summary)),
+          find_holes(layout, scouts, losses(grams).front(), mean_energy, weights)};
 }
 
 }  // namespace tidecp::cp

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cp/fold.h"
 #include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/rehearsal.h"
@@ -116,7 +117,16 @@ double Search::hopeful_contest(double least) {
   const double rival = kRival * weakest + kNegligible * als_.energy();
   const size_t tried = tried_.size();
   const uint64_t seed = seed_;
+  folding_ = !als_.mixed() && !regrowing_ && !fold_lost_;
   const double gain = judge_quickly(quick_challenger(least, rival));
+  if (std::exchange(folding_, false)) {
+    // The other finds have not had their contest.
+    tried_.resize(tried);
+    fold_lost_ = gain == 0;
+    if (als_.layout().team().is_root())
+      spdlog::debug("a fold gained {:.2f} of the allowance", gain / allowance());
+    return fold_lost_ ? hopeful_contest(least) : gain;
+  }
   if (gain > 0 || als_.mixed()) return gain;
   const double lead = rivals_.size() > 1 && rivals_[1] > rival ? rivals_[0] - weakest : 0;
   if (!als_.layout().team().agree(lead > std::max(least, kWellAhead * allowance()))) return 0;
@@ -175,6 +185,18 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   const std::vector<double> weakest = losses(incumbent_.grams);
   if (!als_.mixed() && !regrowing_)
     holes_ = find_holes(scouted(), scouts, weakest.front(), als_.mean_energy(), weights());
+  if (std::exchange(folding_, false)) {
+    Team& team = als_.layout().team();
+    const auto folded = team.is_root() ? fold(grams, scouts, allowance()) : std::nullopt;
+    folding_ = team.agree(folded.has_value());
+    if (folding_) {
+      const PerMode wide = widened(grams, scouts, scouts.finds.size());
+      return mixed_with(std::move(scouts), wide,
+                        agreed_mix(team, wide, incumbent_.width(), [&](const PerMode&) {
+                          return folded ? folded->mix : PerMode();
+                        }));
+    }
+  }
   size_t joining = 0;
   double promise = 0;
   for (; joining < scouts.finds.size() && scouts.finds[joining].energy > least_find; ++joining) {
@@ -187,16 +209,15 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   if (joining == 0) return std::nullopt;
   if (joining > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 
-  // The wide model is never built. Its Gram matrices follow from those at hand.
-  const PerMode choice = scouts.choice(joining);
+  const PerMode wide = widened(grams, scouts, joining);
+  return mixed_with(std::move(scouts), wide, agreed_pruning(wide));
+}
+
+// The wide model is never built. Its Gram matrices follow from those at hand.
+Factors Search::mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mix) {
   const Eigen::Index rank = incumbent_.width();
-  PerMode wide;
-  for (size_t mode = 0; mode < choice.size(); ++mode) {
-    const Small shared = scouts.shared[mode] * choice[mode];
-    wide.emplace_back(rank + joining, rank + joining) << grams[mode], shared, shared.transpose(),
-        choice[mode].transpose() * scouts.grams[mode] * choice[mode];
-  }
-  const PerMode mix = agreed_pruning(wide);
+  const size_t joining = wide[0].cols() - rank;
+  const PerMode choice = scouts.choice(joining);
   incumbent_.rows.copies.clear();
   PerMode of_incumbent;
   PerMode of_scouts;

@@ -100,6 +100,7 @@ class Search {
   Shards explained() const;
   std::optional<Factors> quick_challenger(double least_promise, double least_find,
                                           size_t most_joining = SIZE_MAX);
+  Factors mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mix);
   double judge_quickly(std::optional<Factors> challenger);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
@@ -129,6 +130,9 @@ class Search {
   std::vector<Holes> holes_;
   bool regrowing_ = false;
   bool fine_ = false;  // During such a contest.
+  // Whether the next quick challenger may be a fold, as in fold.h, and then whether it is one.
+  bool folding_ = false;
+  bool fold_lost_ = false;  // Then this search tries no other.
   bool was_lucky_ = false;
 };
 

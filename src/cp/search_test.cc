@@ -63,14 +63,34 @@ tensor::Entries scan_along(int mode, uint64_t length, uint64_t crossing = 0) {
 }
 
 // The first two get a component each, and those do not cancel yet.
-TEST_P(SearchTest, DISABLED_ScansThatCrossInTurnShareTwoComponents) {
+TEST_P(SearchTest, ScansThatCrossInTurnShareTwoComponents) {
   for (int last = 0; last < 3; ++last) {
     Replay replay({.settings = {.rank = 2, .effort = 0}, .members = GetParam()});
-    replay.ingest(scan_along((last + 1) % 3, 60'000));
-    replay.ingest(scan_along((last + 2) % 3, 60'000));
-    replay.ingest(scan_along(last, 36'000));
+    replay.ingest(scan_along((last + 1) % 3, 10'000));
+    replay.ingest(scan_along((last + 2) % 3, 10'000));
+    replay.ingest(scan_along(last, 6000));
     EXPECT_GE(replay.exact_fit(), kPromisedRatio) << last;
   }
+}
+
+// The third scans are too few cells to call for a full refresh, and too weak for a component.
+TEST_P(SearchTest, ScansThatCrossOthersDoNotPassAProbeOrALook) {
+  constexpr uint64_t kCrossings = 2;
+  tensor::Entries usual(4);
+  for (uint64_t hour = 0; hour < 24; ++hour) usual.append(noise(12'000, hour, 100'000, hour));
+  const double strays = usual.size();
+  tensor::Entries thirds(4);
+  for (uint64_t crossing = 1; crossing <= kCrossings; ++crossing) {
+    usual.append(scan_along(0, 8000, crossing));
+    usual.append(scan_along(crossing, 8000, crossing));
+    thirds.append(scan_along(3 - crossing, 2000, crossing));
+  }
+  Replay replay({.settings = {.rank = 2 * kCrossings, .effort = 0},
+                 .values = tensor::Values::kBinary,
+                 .members = GetParam()});
+  replay.ingest(usual);
+  replay.ingest(thirds);
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(strays, replay.summary().energy));
 }
 
 // Most seeds fall on the noise, and most components hold single cells of it.
