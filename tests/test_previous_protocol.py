@@ -327,3 +327,23 @@ def test_the_window_does_not_move_while_that_refresh_is_held_back(machines: Mach
     if shortened:
         restart_in_turn("--memory-limit-mb", 2000)
         eventually("the shorter window", lambda: bool(window_start() == before + 3600))
+
+
+@pytest.mark.parametrize("limit_mb", [0, 2000])
+def test_a_window_that_the_upgrade_shortens_moves_only_after_a_pause(machines: Machines, limit_mb: int) -> None:
+    """A lack of room would be reported in that pause. A busy machine can only make it longer."""
+    (node,) = found(machines, [PREVIOUS], flags=("--bin-seconds", 1, "--retain-hours", 2))
+    late = hosts(0, 1000).replace(str(FIRST_HOUR), str(FIRST_HOUR + 5400))
+    publish(Client([node.url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 1000)}{late}"])
+
+    def window_start() -> Any:
+        reply = machines.transport.get(f"{node.url}/v1/versions/latest")
+        return reply.json()["window_start"] if reply.status == 200 else None
+
+    before: int = eventually("a window", window_start)
+    stop_for_upgrade(node, limit_mb)
+    node.set_flag("--retain-hours", 1)
+    stopped_at = time.monotonic()
+    node.start()
+    eventually("the shorter window", lambda: bool(window_start() == before + 3600))
+    assert time.monotonic() - stopped_at > PAUSE_SECONDS / 2

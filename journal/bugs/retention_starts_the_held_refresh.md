@@ -10,6 +10,6 @@ Expiry is a full refresh, and the tester saw 428 MB under limits of 350 and 400.
 **Fix:** [Another fix](one_refused_batch_expires_history.md) counts only refusals that expiry could end, and the tester's script then passed twice. But a shorter `--retain-hours` still moved the window.
 Now the window is not checked at all under that refusal.
 
-**What is left:** The refusal begins only once a node knows its room. If all nodes stop for the upgrade and start with a shorter retention, the window may move before that. We did not try it.
+The refusal begins only once a node knows its room, so [the window also waits for that](shorter_retention_at_upgrade_passes_limit.md).
 
 **Test:** `test_the_window_does_not_move_while_that_refresh_is_held_back` in `tests/test_previous_protocol.py`. Both cases failed before that other fix, and the shortened one after it too.

@@ -148,7 +148,11 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (rules.in_arrears) return;
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.gate_closed);
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
-  if (rules.may_check_window(refreshes_.is_due(summary))) step.window_check = window_.take_check();
+  // Expiry takes a full refresh.
+  if (rules.may_check_window(refreshes_.is_due(summary)) &&
+      !refreshes_.awaits_word_of_room(summary)) {
+    step.window_check = window_.take_check();
+  }
   rules.starts_refresh = step.window_check.has_value();
   step.in_full.value = refreshes_.is_owed(summary);
   if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);

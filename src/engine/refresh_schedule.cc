@@ -55,11 +55,21 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
   return (wanted && !yields_to_backlog(summary)) || is_owed(summary);
 }
 
+double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
+  return std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
+                   kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+}
+
+bool RefreshSchedule::awaits_word_of_room(const cp::Summary& summary) const {
+  if (!cp::is_inherited(summary)) return false;
+  return !published_at_ ||
+         to_seconds(attempt_.env().now() - *published_at_) <= pause_seconds(summary);
+}
+
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
   if (!published_at_ || attempt_.state().refusing.ends_with(ledger::kLacksRoomToRefresh))
     return false;
-  const double pause = std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
-                                 kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+  const double pause = pause_seconds(summary);
   const Time now = attempt_.env().now();
   const bool stopped = attempt_.state().pending_entries == 0 &&
                        to_seconds(now - std::max(last_round_at_, *published_at_)) > pause;
@@ -69,7 +79,7 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
                        finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
   // This needs no pause in the stream, only the time in which a lack of room is reported.
   const bool inherited =
-      cp::is_inherited(summary) && !is_backlogged() && to_seconds(now - *published_at_) > pause;
+      cp::is_inherited(summary) && !is_backlogged() && !awaits_word_of_room(summary);
   // A worker of release 0.4.0 cannot be told to make the refresh a full one.
   return (inherited || (summary.exact ? stopped && awaited : stopped || overdue)) &&
          attempt_.state().roster.protocol() >= kLevel5;

@@ -22,6 +22,9 @@ class RefreshSchedule {
   // model that release 0.4.0 fitted. None is while a node may lack the memory for it.
   bool is_owed(const cp::Summary& summary) const;
 
+  // Whether a node may yet report that it lacks the memory for the first refresh since the upgrade.
+  bool awaits_word_of_room(const cp::Summary& summary) const;
+
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
   // before the refresh. Otherwise each admission would wait for one, which caps the stream's rate.
   bool wants_more_first(const cp::Summary& summary, uint64_t entries) const;
@@ -52,6 +55,7 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
+  double pause_seconds(const cp::Summary& summary) const;
   bool are_dear() const;
   bool dwarfs_the_tensor() const;
 
