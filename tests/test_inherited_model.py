@@ -12,7 +12,8 @@ from machines import Machines, machines_in
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
-from test_previous_protocol import PAUSE_SECONDS, PREVIOUS, found
+from test_previous_protocol import PAUSE_SECONDS, PREVIOUS, found, stop_for_upgrade
+from test_room_for_failures import hosts
 from trial import TIDECP, publish
 
 PROMISED_FIT = 0.98 * 0.1402  # Of the seeded refit of the day.
@@ -69,3 +70,26 @@ def test_an_idle_cluster_searches_it_once_after_the_upgrade(machines: Machines) 
 def test_the_first_version_after_the_upgrade_keeps_the_promise(machines: Machines) -> None:
     node, last = upgrade_poor_model(machines)
     assert version(machines, node, last + 1)["fit"] >= PROMISED_FIT
+
+
+def test_nodes_that_kept_no_guess_of_its_refresh_still_hold_that_back(machines: Machines) -> None:
+    """A node keeps none if it stops within 2 s of making it, or gets an empty disk."""
+    nodes = found(machines, [PREVIOUS] * 3)
+    publish(Client([nodes[0].url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 300_000)}"])
+
+    def is_held_back() -> bool:
+        return "needs a higher limit" in (machines.describe(nodes[0]).get("refusal") or "")
+
+    for node in nodes:
+        stop_for_upgrade(node, 150)
+        node.start()
+        machines.await_up(nodes)
+    eventually("a refusal", is_held_back)
+    kill(nodes)
+    for node in nodes:
+        (node.folder / "memory").unlink(missing_ok=True)
+    start(nodes)
+    machines.await_up(nodes)
+    time.sleep(2 * PAUSE_SECONDS)
+    assert not any(node["refreshes"] for node in machines.describe(nodes[0])["nodes"])
+    assert is_held_back()

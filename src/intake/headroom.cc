@@ -63,7 +63,7 @@ void Headroom::note(const MemorySample& sample) {
     learn_overhead(sample, overhead);
     const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
-    if (!known_ && is_upgraded_) begin_guessing(sample, at_rest);
+    if ((!known_ && is_upgraded_) || sample.is_inherited) begin_guessing(sample, at_rest);
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     if (sample.has_refreshed_in_full) most_guess_bytes_ = 0;
     const bool has_had_room = sample.peak_bytes < kPolicy.near_limit_peak * usable_;

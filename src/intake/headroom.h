@@ -21,6 +21,7 @@ struct MemorySample {
   bool refreshes_to_recover = false;   // Its recovery has got as far as a refresh.
   bool cluster_is_full = false;        // It refuses batches for memory.
   bool is_of_level4 = false;           // The latest version is of release 0.4.0.
+  bool is_inherited = false;           // Its model still awaits the first refresh since then.
   bool is_swept = false;               // No entry has come since a full refresh.
   bool has_refreshed_in_full = false;  // Since it started, and with no worker of release 0.4.0.
   bool is_alone = false;               // It has all tiles.

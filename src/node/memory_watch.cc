@@ -158,6 +158,7 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.filled =
       (sample.cells + 1.0) * state.heirs()->size() / (state.latest()->figures.nonzeros + 1);
   sample.is_swept = state.latest()->figures.fit_is_exact && state.pending_entries == 0;
+  sample.is_inherited = cp::is_inherited(share->model.summary);
   sample.has_refreshed_in_full = progress.has_refreshed_in_full;
   sample.is_alone = state.heirs()->size() == 1;
   sample.share_bytes = progress.stored_bytes;
