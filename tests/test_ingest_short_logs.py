@@ -2,7 +2,9 @@
 
 import itertools
 import os
+import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -176,6 +178,51 @@ def test_a_joined_part_has_the_cells_of_a_short_log_at_other_times(site: Site) -
     assert held[2] in (1, 2), "a.csv and b.csv have one each, and the joins add none"
 
 
+def has_port(site: Site, port: int) -> bool:
+    return port in (site.held() or ())
+
+
+def move_in(site: Site, minute: int, name: str, *flows: tuple[int, int]) -> None:
+    """A follower of the folder `logs` finds the file whole."""
+    write_with_times(site, minute, name, *flows)
+    (site.folder / name).rename(site.folder / "logs" / name)
+
+
+def test_a_follower_has_finished_a_short_log_whose_cells_come_at_other_times(site: Site) -> None:
+    (logs := site.folder / "logs").mkdir()
+    move_in(site, 0, "flows.csv.1", (1, 0), (2, 1))
+    with site.following(logs):
+        site.await_rows([1, 2])
+        move_in(site, 1, "flows.csv", (10, 0), (1, 0), (2, 2), (20, 5))
+        eventually("the last row", partial(has_port, site, 20))
+    site.await_rows([1, 2, 10, 1, 2, 20])
+
+
+def test_a_follower_has_finished_a_joined_part_and_another_log_with_its_cells(site: Site) -> None:
+    (logs := site.folder / "logs").mkdir()
+    part = (1, 0), (2, 1)
+    move_in(site, 0, "a.csv", *part)
+    move_in(site, 1, "b.csv", (1, 0), (2, 0))
+    with site.following(logs):
+        eventually("the part", partial(has_port, site, 2))
+        for port in 10, 11, 12:
+            move_in(site, port, f"join{port}.csv", (port, 0), *part)
+            eventually("the join", partial(has_port, site, port))
+    assert eventually("a version", site.held)[2] in (1, 2), "a.csv and b.csv have one each, and joins add none"
+
+
+@pytest.mark.parametrize("first_late", [2, 4, 5, 6, None])
+def test_a_log_has_the_cells_of_a_short_one_that_was_sent_in_several_runs(site: Site, first_late: int | None) -> None:
+    ports = range(1, 7)
+    for size in 4, 5, 6:
+        write_with_times(site, 0, "a.csv", *((port, 0) for port in ports[:size]))
+        site.ingest(site.folder)
+    write_with_times(site, 1, "b.csv", (10, 0), *((port, int(port >= (first_late or 7))) for port in ports))
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows([10], ports, ports if first_late else [])
+
+
 @pytest.mark.parametrize("order", [(0, 1, 2), (1, 2, 0, 1)], ids=["first", "amid"])
 def test_a_join_has_a_log_of_one_row_that_another_begins_with(site: Site, order: tuple[int, ...]) -> None:
     logs = [1], [4, 5, 6], [1, 2, 3]
@@ -234,3 +281,42 @@ def test_a_log_ends_with_the_cells_of_a_short_one_that_is_not_at_hand_at_other_t
     site.ingest(site.folder / "a.csv")
     done = run(*site.command, site.folder / "b.csv")
     assert done.returncode == 1 or eventually("a version", site.held)[2] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="receipts do not show which of the two logs was sent")
+def test_a_joined_part_is_not_at_hand_but_a_log_with_its_cells_at_other_times_is(site: Site) -> None:
+    part = (1, 0), (2, 1)
+    write_with_times(site, 0, "a.csv", *part)
+    site.ingest(site.folder)
+    (site.folder / "a.csv").unlink()
+    write_with_times(site, 1, "b.csv", (1, 0), (2, 0))
+    for port in 10, 11:
+        write_with_times(site, port, f"join{port}.csv", (port, 0), *part)
+    site.ingest(site.folder)
+    assert eventually("a version", site.held)[2] in (1, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="the rows are taken for a join before the one with another time is written")
+def test_a_log_grows_into_the_cells_of_a_short_one_that_was_sent_in_two_runs(site: Site) -> None:
+    (logs := site.folder / "logs").mkdir()
+    flows = [(port, 0) for port in range(1, 6)]
+    for size in 4, 5:
+        move_in(site, 0, "a.csv", *flows[:size])
+        site.ingest(logs)
+    move_in(site, 1, "b.csv", (10, 0), *flows[:4])
+    os.utime(logs / "b.csv", (time.time() + 3600,) * 2)  # A file that has settled would be read anew.
+    with site.following(logs):
+        eventually("the first row", partial(has_port, site, 10))
+        site.append(logs / "b.csv", site.rows([5, 20]).replace("1767225600", "1767225601"))
+        eventually("the last row", partial(has_port, site, 20))
+    assert eventually("a version", site.held)[5] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="the last row went on the short log's chain, where the rerun does not look")
+def test_a_log_with_the_cells_of_a_short_one_is_sent_alone_and_then_with_it(site: Site) -> None:
+    flows = [(port, 0) for port in range(1, 5)]
+    write_with_times(site, 0, "a.csv", *flows)
+    write_with_times(site, 1, "b.csv", (10, 0), *flows[:3], (4, 1), (20, 1))
+    for path in site.folder / "a.csv", site.folder / "b.csv", site.folder:
+        run(*site.command, path)
+    assert eventually("a version", site.held)[20] == 1

@@ -30,4 +30,5 @@ None that passed now fails. Six came out worse in some way, and were each sent 2
 That was not tried: such a log needs a chain of its own, and a rerun that has only the receipts could not tell the two chains apart.
 
 **Tests:** `test_a_log_has_the_cells_of_a_short_one_at_other_times` and `test_a_joined_part_has_the_cells_of_a_short_log_at_other_times` in `tests/test_ingest_short_logs.py`.
-The last two in that file are expected to fail.
+Its `test_a_log_begins_with_the_cells_of_a_short_one_at_other_times` and `test_a_log_ends_with_the_cells_of_a_short_one_that_is_not_at_hand_at_other_times` are expected to fail.
+The fix had [holes](short_log_times_are_not_compared.md), and more is open there.

@@ -164,6 +164,7 @@ class Ingest {
       }
     }
     names_.clear();
+    starts_.few.clear();
     starts_.shorts.clear();
     starts_.openings.clear();
     starts_.unfinished.clear();
@@ -242,10 +243,17 @@ class Ingest {
     return openings;
   }
 
+  static bool is_of_one_second(const std::vector<Entry>& entries) {
+    return std::ranges::adjacent_find(entries, std::not_equal_to(), &Entry::seconds) ==
+           entries.end();
+  }
+
   void find_short_logs() {
     for (auto& [id, source] : sources_) {
       const std::vector<Entry>& entries = source.few_flows();
       if (entries.empty()) continue;
+      starts_.few.emplace(entries.front().name, entries);
+      if (!is_of_one_second(entries)) continue;
       const Watched& file = source.file();
       starts_.shorts.emplace(entries.front().name,
                              ShortLog{entries, {file.log, file.stamp.written}});
@@ -272,7 +280,7 @@ class Ingest {
     }
     for (Source* const source : due) {
       const std::vector<Entry>& few = source->few_flows();
-      if (few.empty()) continue;
+      if (few.empty() || !is_of_one_second(few)) continue;
       const auto [first, last] = alike.equal_range(few.front().name);
       for (const auto& [name, other] : std::ranges::subrange(first, last)) {
         if (!is_rotated_before(other->file(), source->file())) continue;

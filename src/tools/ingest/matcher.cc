@@ -270,7 +270,8 @@ bool Matcher::check(bool complete) {
   checked_ = {};
   if (!trial_) {
     matched_ += receipt.entries;
-  } else if (chain.unchecked.empty() && trial_goes_on_otherwise(complete)) {
+  } else if (chain.unchecked.empty() ? trial_goes_on_otherwise(complete)
+                                     : receipt.entries > 1 && trial_has_other_times(complete)) {
     drop_trial();
     return true;
   } else if (receipt.entries > 1 || chain.unchecked.empty()) {

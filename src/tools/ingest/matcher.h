@@ -111,7 +111,8 @@ class Matcher {
   // In matcher_chance.cc.
   void drop_trial();
   bool try_own_rival(size_t from);
-  bool has_other_times() const;
+  bool has_other_times(size_t size) const;
+  bool trial_has_other_times(bool complete);
   bool trial_goes_on_otherwise(bool complete);
   const ShortLog* short_log_of_trial() const;
   bool follows_own_rows() const;

@@ -96,23 +96,33 @@ bool Matcher::try_own_rival(size_t from) {
   return true;
 }
 
-// A receipt has a flow's time bin, but not its second. Returns whether the compared entries have
-// the cells that files at hand begin with, and the times of none of those.
-bool Matcher::has_other_times() const {
-  const auto ours = held_ | std::views::take(cursor_);
+// A receipt has a flow's time bin, but not its second. Returns whether the first `size` held
+// entries have the cells that files at hand begin with, and the times of none of those.
+bool Matcher::has_other_times(size_t size) const {
+  const auto ours = held_ | std::views::take(size);
   bool is_at_hand = false;
-  const auto agrees = [&](const std::vector<Entry>& file) {
-    if (file.size() < cursor_ || digest_of(file, cursor_) != digest_of(ours, cursor_)) return false;
-    is_at_hand = true;
-    return std::ranges::is_permutation(ours, file | std::views::take(cursor_), {}, &Entry::seconds,
-                                       &Entry::seconds);
-  };
-  const auto [first, last] = starts_.openings.equal_range(held_.front().name);
-  const auto [first_short, last_short] = starts_.shorts.equal_range(held_.front().name);
-  return std::none_of(first, last, [&](auto& it) { return agrees(it.second); }) &&
-         std::none_of(first_short, last_short,
-                      [&](auto& it) { return agrees(it.second.entries); }) &&
-         is_at_hand;
+  for (const auto* const files : {&starts_.openings, &starts_.few}) {
+    const auto [first, last] = files->equal_range(held_.front().name);
+    for (const auto& [name, file] : std::ranges::subrange(first, last)) {
+      if (file.size() < size || digest_of(file, size) != digest_of(ours, size)) continue;
+      if (std::ranges::is_permutation(ours, file | std::views::take(size), {}, &Entry::seconds,
+                                      &Entry::seconds)) {
+        return false;
+      }
+      is_at_hand = true;
+    }
+  }
+  return is_at_hand;
+}
+
+// A short log that was sent in several runs is accepted before its last receipt, so this also looks
+// at the entries that its later receipts would match.
+bool Matcher::trial_has_other_times(bool complete) {
+  if (trial_->entries >= Pieces::kOpeningEntries) return false;
+  for (size_t size = cursor_; !has_other_times(size); ++size) {
+    if (size >= trial_->entries || (size == held_.size() && !read(complete))) return false;
+  }
+  return true;
 }
 
 // All the trial's receipts match. But a few flows of one second stand for a whole log only if it
@@ -120,7 +130,7 @@ bool Matcher::has_other_times() const {
 // other log has, or whether its file has other times, or other flows than follow here.
 bool Matcher::trial_goes_on_otherwise(bool complete) {
   if (trial_->matched >= Pieces::kOpeningEntries) return false;
-  if (has_other_times()) return true;
+  if (has_other_times(cursor_)) return true;
   if (!is_of_one_second(cursor_)) return false;
   const uint64_t digest = digest_of(held_, cursor_);
   if (log_.precedes(held_.front().name + digest)) return true;

@@ -112,9 +112,7 @@ const std::vector<Entry>& Source::few_flows() {
   if (std::exchange(few_flows_at_, file_.stamp) == file_.stamp) return few_flows_;
   few_flows_.clear();
   std::optional<Glance> start = file_.stamp.bytes <= kFewFlowsBytes ? glance() : std::nullopt;
-  if (start && start->opening.size() < Pieces::kOpeningEntries &&
-      std::ranges::adjacent_find(start->opening, std::not_equal_to(), &Entry::seconds) ==
-          start->opening.end()) {
+  if (start && start->opening.size() < Pieces::kOpeningEntries) {
     few_flows_ = std::move(start->opening);
   }
   return few_flows_;

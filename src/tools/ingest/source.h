@@ -69,7 +69,7 @@ class Source {
   // Nothing for a pipe, and for a file with no entry.
   std::optional<Glance> glance() const;
 
-  // All its entries if they are a few of one second, and else none.
+  // All its entries if they are a few, and else none.
   const std::vector<Entry>& few_flows();
 
   // Sends what there is. Reports a failure, and returns whether it was the cluster's, which other

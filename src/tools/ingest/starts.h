@@ -23,7 +23,8 @@ struct Starts {
   absl::flat_hash_set<uint64_t> pending;     // Those of them that this ingest has yet to send.
   absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
   std::multimap<uint64_t, std::vector<Entry>> openings;  // Of the logs that are at hand.
-  std::multimap<uint64_t, ShortLog> shorts;              // Likewise, also those that are done.
+  std::multimap<uint64_t, std::vector<Entry>> few;       // Likewise if short, even if done.
+  std::multimap<uint64_t, ShortLog> shorts;              // Those of `few` that have one second.
   std::multimap<uint64_t, std::vector<Entry>> waiting;   // Those whose rows are all held back.
   Pieces pieces;
 
