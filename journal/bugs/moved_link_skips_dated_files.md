@@ -6,8 +6,11 @@
 
 **Cause:** A follower sought only the files that are named as rotated from the target itself.
 
-**Fix:** When a link moves within a folder to a later file of the same log, the files whose names lie between its two targets are sent, unless they are from before the follower. Not every new file of that log is sent, since `fw-10.0.0.1-DATE.csv` and `fw-10.0.0.2-DATE.csv` are both named as rotated from `fw.csv`.
+**Tried, and undone (262c29c):** When a link moved within a folder, the files whose names lay between its two targets were sent. That mended the finder's scene.
+A model testing the fix then showed that one ordinary move sent a second sensor's files: `flows-DATE-2.csv` lies between two `flows-DATE.csv`. Rows counted twice with exit 0,
+which is worse than the bug. Names alone cannot tell the two apart.
 
-**Still open** for a file whose name lacks an end that both targets share, as `flows-20260101-2.csv` between `flows-20260101-1.csv` and `flows-20260102-1.csv`. A second sensor's file has the same name and times, and false rows are worse. The follower names the file and does not send it. Nor does it seek files, or name them, if the link moves to another folder.
+**Still open.** Follow the folder of dated files instead of the link.
 
-**Test:** `test_a_link_that_moves_on_between_two_looks_skips_no_file` and `test_a_link_that_moves_on_brings_no_other_file` in `tests/test_ingest_watching.py`. `test_a_skipped_file_that_ends_unlike_both_targets_is_sent` and `test_a_link_that_moves_on_to_another_folder_skips_no_file` are expected to fail.
+**Test:** `test_a_link_that_moves_on_between_two_looks_skips_no_file` in `tests/test_ingest_watching.py` is expected to fail.
+`test_a_link_that_moves_on_brings_no_other_sensors_file` guards against the failed fix.

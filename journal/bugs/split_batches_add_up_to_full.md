@@ -11,5 +11,7 @@ after such a 429. A batch that got in during those was noticed and forgotten, so
 **Fix:** `WindowSchedule::watch_room` looks for new batches only while nothing is refused, so it sees those too when the refusal ends.
 A refusal that lasts 10 s without a break still counts, whatever gets in, since a large batch must not wait for ever behind small ones.
 
+**Cost:** A large batch that is tried only every few seconds, with small ones getting in between, no longer moves the window. It must be split, as its 429 says.
+
 **Test:** `StrayBin.ExpiresNothingIfSmallerBatchesGetInDuringBriefRefusals` in `src/testing/simulation/retention_test.cc`.
 Without the fix it loses the cells at the fourth refusal.

@@ -198,7 +198,6 @@ bool Watcher::list() {
     item.is_wanted = true;
     item.is_rotated = false;
   }
-  if (plan_.follow) note_passed_files(listed);
 
   std::map<std::string, size_t> members;
   std::vector<Item*> newest_first;
@@ -251,11 +250,6 @@ std::vector<Found> Watcher::find_siblings(const std::vector<Found>& listed) cons
 void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
   std::map<std::string, std::string> logs;  // By target.
   std::map<fs::path, std::string> one_in_each_folder;
-  std::set<std::string> series;  // Of the targets that have no live log.
-  std::map<std::string, size_t> members;
-  if (!plan_.follow) {
-    for (const Found& file : listed) ++members[log_of(file.path)];
-  }
   for (const Found& file : listed) {
     if (file.target.empty() || !file.is_regular) continue;
     const fs::path folder = fs::path(file.target).parent_path();
@@ -273,54 +267,17 @@ void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
     } else if (std::error_code ignored;
                file.in_folder && fs::equivalent(beside.parent_path(), folder, ignored)) {
       logs[log] = plain_path(beside);
-    } else if (members.at(log_of(file.path)) == 1 && series_of(file.target) != file.target) {
-      series.insert(series_of(file.target));
     }
   }
   for (const auto& [folder, target] : one_in_each_folder) {
     for (const std::string& path : paths_beside(target)) {
       const bool is_own_log = plan_.follow ? logs.contains(path) : log_of(path) == path;
-      if (is_own_log) continue;
-      const auto log = logs.find(log_of(path));
-      if (log == logs.end() && !series.contains(series_of(path))) continue;
-      const auto file = find_file(path);
+      const auto log = is_own_log ? logs.end() : logs.find(log_of(path));
+      const auto file = log == logs.end() ? std::nullopt : find_file(path);
       if (!file || !file->is_regular) continue;
       Item& item = note(*file);
-      item.log = log == logs.end() ? series_of(path) : log->second;
+      item.log = log->second;
       item.is_adopted = true;
-    }
-  }
-}
-
-// The files that a link has passed between two looks are sent. The one that it had left before the
-// first look only shows how the next begins, and is dropped if it turns out to be in use.
-void Watcher::note_passed_files(const std::vector<Found>& listed) {
-  for (auto& [id, item] : items_) {
-    if (!item.is_passed || item.listed_in == listings_) continue;
-    if (item.is_wanted && item.is_done()) continue;
-    const auto file = find_file(item.path);
-    if (file && file->id == id && (item.is_wanted || file->stamp == item.stamp)) note(*file);
-  }
-  for (const Found& link : listed) {
-    if (link.target.empty() || !link.is_regular) continue;
-    const auto adopt = [&](const Found& file, bool is_wanted) {
-      Item& item = note(file);
-      item.log = plain_path(link.path);
-      item.is_adopted = item.is_passed = true;
-      item.is_wanted = is_wanted;
-    };
-    for (const auto& [file, is_sure] : dated_links_.follow(link)) {
-      if (items_.contains(file.id) || file.stamp.written + kTimeStampSlack < began_) continue;
-      if (is_sure) {
-        adopt(file, true);
-      } else {
-        report_.say(
-            fmt::format("{}: not sent, since it may be another log than {}", file.path, link.path));
-      }
-    }
-    const auto before = listings_ == 1 ? dated_links_.file_before(link) : std::nullopt;
-    if (before && !items_.contains(before->id) && before->stamp.written <= link.stamp.written) {
-      adopt(*before, false);
     }
   }
 }
@@ -471,7 +428,7 @@ void Watcher::want_new_siblings() {
   }
   for (auto& [id, item] : items_) {
     const auto live = logs.find(item.log);
-    if (item.is_wanted || item.is_old || item.is_passed || live == logs.end()) continue;
+    if (item.is_wanted || item.is_old || live == logs.end()) continue;
     const bool is_kept = live->second != nullptr && still_has(*live->second, item);
     item.is_wanted = !is_kept && item.stamp.written + kTimeStampSlack >= began_;
   }

@@ -6,7 +6,6 @@
 #include <set>
 #include <thread>
 
-#include "tools/ingest/dated_links.h"
 #include "tools/ingest/files.h"
 #include "tools/ingest/ingest.h"
 #include "tools/ingest/last_marks.h"
@@ -62,7 +61,6 @@ class Watcher {
     bool is_seen = false;     // `mark` and `head` go with `stamp`.
     bool is_old = false;      // It lay beside a followed log from the start.
     bool is_adopted = false;  // Its content or its past showed whose it is, and its name did not.
-    bool is_passed = false;   // A dated file that a followed link had left before it was seen.
     bool is_closed = false;
     bool has_grown = false;  // Between two looks.
     std::optional<Stamp> caught_up_at;
@@ -80,7 +78,6 @@ class Watcher {
   bool list();
   std::vector<Found> find_siblings(const std::vector<Found>& listed) const;
   void note_siblings_of_targets(const std::vector<Found>& listed);
-  void note_passed_files(const std::vector<Found>& listed);
   Item& note(const Found& file);
   bool refresh(Item& item);
   bool is_being_filled(Item& item, const Handle& handle);
@@ -103,7 +100,6 @@ class Watcher {
   std::vector<Truncated> truncated_;
   std::vector<Watched> lost_;
   std::set<std::string> unreadable_;
-  DatedLinks dated_links_;
   std::optional<LastMarks> last_marks_;
   std::jthread thread_;
 };
