@@ -165,7 +165,7 @@ TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
   expect_promise_for_late_flows(/*mesh=*/false);
 }
 
-TEST(LightPatterns, DISABLED_DoNotPassAProbeIfLateFlowsComeBesideAMesh) {
+TEST(LightPatterns, DoNotPassAProbeIfLateFlowsComeBesideAMesh) {
   expect_promise_for_late_flows(/*mesh=*/true);
 }
 

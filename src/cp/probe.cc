@@ -115,7 +115,8 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   const Party party(scout_count(context.settings.rank, recent.values()), context.settings);
   const tensor::Cells sample = seed_sample(layout, kSampleCells, seed);
   std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
-  if (!context.settings.mixed && context.team.agree(fineness_for(summary) > kUsualFineness)) {
+  // One broad, thin pattern can draw most of those. The fine ones pass it by, for longer fibers.
+  if (!context.settings.mixed) {
     const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
     seeds.insert(seeds.end(), fine.begin(), fine.end());
   }
