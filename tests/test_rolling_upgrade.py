@@ -43,10 +43,7 @@ def test_a_cluster_is_upgraded_one_node_at_a_time_under_load(
 
     restart(first, TIDECP)
     eventually("the old build to give up", lambda: not first.is_running())
-    causes = [f"the cluster has moved on to protocol {old + 1}"]
-    if old == 4:  # Release 0.4.0 stops sooner if its node has rewritten the control log by now.
-        causes.append("the control log has format 3, and the newest that this release reads is 2")
-    assert any(cause in first.log.read_text() for cause in causes)
+    assert f"the cluster has moved on to protocol {old + 1}" in first.log.read_text()
     change(first, NEXT)
     assert level(cluster) == old + 1
-    trial.finish(refits=0, only_planned_stops=old > 4)  # Release 0.4.0 fails some reads in a restart.
+    trial.finish(refits=0, only_planned_stops=True)

@@ -19,6 +19,9 @@ struct Protocol {
 // What release 0.5.0 added is sent or written only once the whole cluster has reached this level.
 inline constexpr uint32_t kLevel5 = 5;
 
+// What release 0.6.0 added is sent or written only once the whole cluster has reached this level.
+inline constexpr uint32_t kLevel6 = 6;
+
 // It has a file of its own, which the tests replace to get a build of the next level.
 extern const Protocol kProtocol;
 

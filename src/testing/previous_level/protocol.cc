@@ -4,6 +4,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 3, .newest = 4};
+constinit const Protocol kProtocol{.oldest = 4, .newest = 5};
 
 }  // namespace tidecp
