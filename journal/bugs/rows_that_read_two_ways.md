@@ -10,7 +10,7 @@ Each of these rows means one thing to some writers and another to others. A fix 
 | The time `1.77E9` | Exact | Rounded, unless the row above is near it | [The order of its rows decided a batch's answer](java_round_time_refuses_resend.md) |
 | `#eth0` in an unused first column | A flow, as in a batch body | A comment, if the first row has `eth0` | [Sound rows vanished](hash_id_rows_vanish.md) |
 
-The first two are choices and no bugs. The manual states them ([counts](../../docs/ingest.md#rows-that-are-left-out), [times](../../docs/batches.md#csv)), and tests hold them.
+The first two are choices and no bugs. The manual states them ([counts](../../docs/exporters.md#rows-that-are-left-out), [times](../../docs/batches.md#csv)), and tests hold them.
 
 **No fix is possible for the third.** These two lines are a whole file:
 

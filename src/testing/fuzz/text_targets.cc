@@ -90,7 +90,7 @@ std::vector<Bytes> sample_bodies() {
 }
 
 void read_log(BytesView bytes) {
-  const ingest::Options options{.schema = take_schema(bytes)};
+  const parsers::Options options{.schema = take_schema(bytes)};
   const int file = memfd_create("log", 0);
   const absl::Cleanup close_file = [file] { close(file); };
   check(write(file, bytes.data(), bytes.size()) == bytes.size(), "there is memory for the log");

@@ -33,7 +33,7 @@ std::atomic<bool> was_acknowledged = false;
 
 // A second signal ends the process at once, which loses nothing.
 void stop_at_signals() {
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_handler = [](int) { stop = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
   for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
@@ -55,7 +55,7 @@ client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::
 }
 
 ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
-  ingest::Options& options = flags.plan.options;
+  parsers::Options& options = flags.plan.options;
   std::optional<client::Cluster> cluster;
   if (!flags.client.urls.empty()) {
     const client::Settings settings =
@@ -103,8 +103,8 @@ bool is_pipe(const std::string& path) {
 
 void run(Flags& flags) {
   ingest::Plan& plan = flags.plan;
-  ingest::Options& options = plan.options;
-  options.mapping = ingest::parse_mapping(flags.columns);
+  parsers::Options& options = plan.options;
+  options.mapping = parsers::parse_mapping(flags.columns);
   absl::TimeZone zone;
   if (!absl::LoadTimeZone(flags.time_zone, &zone)) {
     throw Error(Code::kInvalid, "{} is not a time zone, such as Europe/Prague", flags.time_zone);

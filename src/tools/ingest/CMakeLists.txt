@@ -1,6 +1,3 @@
-find_package(simdjson REQUIRED)
 find_package(ZLIB REQUIRED)
-tidecp_folder(ingest USES client simdjson::simdjson ZLIB::ZLIB)
+tidecp_folder(ingest USES client parsers ZLIB::ZLIB)
 target_compile_definitions(ingest_test PRIVATE TIDECP_SAMPLES="${PROJECT_SOURCE_DIR}/../shared/data")
-pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-target_link_libraries(format_speed PRIVATE PkgConfig::jemalloc)

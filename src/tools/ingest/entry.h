@@ -6,7 +6,7 @@
 
 #include "base/key.h"
 #include "base/types.h"
-#include "tools/ingest/format.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 

@@ -7,8 +7,7 @@
 #include <filesystem>
 #include <set>
 
-#include "tools/ingest/flow.h"
-#include "tools/ingest/text.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -18,7 +17,7 @@ namespace fs = std::filesystem;
 class Finder {
  public:
   void visit(const std::string& path, bool in_folder) {
-    struct stat status{};
+    struct stat status {};
     int result = path == "-" ? fstat(STDIN_FILENO, &status) : lstat(path.c_str(), &status);
     const bool is_link = result == 0 && S_ISLNK(status.st_mode);
     if (is_link) result = stat(path.c_str(), &status);
@@ -84,7 +83,7 @@ std::vector<Found> find_files(std::span<const std::string> paths) {
 }
 
 std::optional<Found> find_file(const std::string& path) {
-  struct stat status{};
+  struct stat status {};
   if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return {};
   if (S_ISDIR(status.st_mode)) return {};
   return Found{path, false, FileId::of(status), Stamp::of(status), S_ISREG(status.st_mode)};

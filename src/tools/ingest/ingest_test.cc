@@ -3,8 +3,8 @@
 
 #include <random>
 
+#include "tools/ingest/parsing.h"
 #include "tools/ingest/testing.h"
-#include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 #include <tuple>
 
-#include "tools/ingest/text.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 namespace {

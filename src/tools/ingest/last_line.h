@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/ingest/format.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "tools/ingest/last_line.h"
-#include "tools/ingest/text.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 namespace {

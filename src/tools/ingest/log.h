@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "tools/ingest/format.h"
+#include "tools/ingest/parsing.h"
 #include "tools/ingest/read_ahead.h"
 #include "tools/ingest/readings.h"
 #include "tools/ingest/replies.h"

@@ -6,10 +6,9 @@
 #include <algorithm>
 
 #include "flows/csv.h"
-#include "tools/ingest/flow.h"
 #include "tools/ingest/lines.h"
+#include "tools/ingest/parsing.h"
 #include "tools/ingest/replies.h"
-#include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "tools/ingest/entry.h"
-#include "tools/ingest/format.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "tools/ingest/parsing.h"
 #include "tools/ingest/readings.h"
-#include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {

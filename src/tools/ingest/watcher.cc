@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "tools/ingest/text.h"
+#include "tools/ingest/parsing.h"
 
 namespace tidecp::ingest {
 namespace {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "flows/field.h"
-#include "tools/ingest/exporters.h"
+#include "tools/parsers/exporters.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 
 // The user's name for each role, or empty to use the usual names.
 using Mapping = std::array<std::string, kRoles>;
@@ -35,4 +35,4 @@ struct Columns {
   size_t found() const;
 };
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -1,4 +1,4 @@
-#include "tools/ingest/flow.h"
+#include "tools/parsers/flow.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "tools/ingest/text.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 using flows::DecimalMark;
@@ -255,4 +255,4 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   return row;
 }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

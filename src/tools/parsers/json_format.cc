@@ -4,10 +4,10 @@
 #include <forward_list>
 
 #include "flows/scan.h"
-#include "tools/ingest/flow.h"
-#include "tools/ingest/text.h"
+#include "tools/parsers/flow.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 namespace json = simdjson::ondemand;
@@ -250,4 +250,4 @@ std::unique_ptr<Format> make_json_format(const Options& options) {
   return std::make_unique<JsonFormat>(options);
 }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -4,10 +4,10 @@
 #include "base/bytes.h"
 #include "flows/csv.h"
 #include "flows/timestamp.h"
-#include "tools/ingest/flow.h"
-#include "tools/ingest/text.h"
+#include "tools/parsers/flow.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 using flows::Csv;
@@ -221,4 +221,4 @@ std::unique_ptr<Format> make_table_format(const Options& options) {
   return std::make_unique<TableFormat>(options);
 }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -2,7 +2,7 @@
 
 #include "flows/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 
 using flows::consume;
 using flows::contains;
@@ -11,4 +11,4 @@ using flows::split_into;
 using flows::to_absl;
 using flows::trimmed;
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -1,4 +1,4 @@
-#include "tools/ingest/columns.h"
+#include "tools/parsers/columns.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -10,9 +10,9 @@
 
 #include "base/error.h"
 #include "flows/schema.h"
-#include "tools/ingest/text.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 std::string plain(std::string_view name) {
@@ -157,4 +157,4 @@ size_t Columns::found() const {
                                [](const auto& at) { return at.has_value(); });
 }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -6,10 +6,10 @@
 #include <sstream>
 
 #include "flows/batch.h"
-#include "tools/ingest/format.h"
-#include "tools/ingest/text.h"
+#include "tools/parsers/format.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 constexpr int kRuns = 15;
@@ -43,8 +43,8 @@ void time_file(const std::string& path) {
 }
 
 }  // namespace
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers
 
 int main(int argc, char** argv) {
-  for (int i = 1; i < argc; ++i) tidecp::ingest::time_file(argv[i]);
+  for (int i = 1; i < argc; ++i) tidecp::parsers::time_file(argv[i]);
 }

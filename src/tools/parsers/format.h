@@ -6,9 +6,9 @@
 #include "flows/field.h"
 #include "flows/schema.h"
 #include "tensor/values.h"
-#include "tools/ingest/columns.h"
+#include "tools/parsers/columns.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 
 // How to read logs: what the cluster holds, and what the user said.
 struct Options {
@@ -90,4 +90,4 @@ std::unique_ptr<Format> make_json_format(const Options& options);
 // FROSTT's .tns: a label for each mode and then a value.
 std::unique_ptr<Format> make_tns_format(const Options& options);
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "tools/ingest/format.h"
-#include "tools/ingest/text.h"
+#include "tools/parsers/format.h"
+#include "tools/parsers/text.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 class TnsFormat final : public Format {
@@ -122,4 +122,4 @@ std::unique_ptr<Format> make_tns_format(const Options& options) {
   return std::make_unique<TnsFormat>(options);
 }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "tools/ingest/format.h"
+#include "tools/parsers/format.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 
 // The text of a row for each role. It is empty where the row has no such column.
 using Fields = std::array<std::string_view, kRoles>;
@@ -52,4 +52,4 @@ bool is_zeek_conn(std::string_view path, const Columns& columns);
 Row parse_flow(const Fields& fields, flows::DecimalMark mark, const Columns& columns,
                const Options& options);
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

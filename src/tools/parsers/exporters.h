@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 
 // What a column of a flow log can be for. The first four are required.
 enum Role : uint8_t {
@@ -74,4 +74,4 @@ inline constexpr std::string_view kAwsDefaultHeader =
     "version account-id interface-id srcaddr dstaddr srcport dstport protocol packets bytes start "
     "end action log-status";
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -1,6 +1,6 @@
-#include "tools/ingest/exporters.h"
+#include "tools/parsers/exporters.h"
 
-namespace tidecp::ingest {
+namespace tidecp::parsers {
 namespace {
 
 using Kinds = Exporter::Kinds;
@@ -120,4 +120,4 @@ std::span<const Exporter> exporters() { return kExporters; }
 
 const Exporter& usual_names() { return kUsual; }
 
-}  // namespace tidecp::ingest
+}  // namespace tidecp::parsers

@@ -1,0 +1,4 @@
+find_package(simdjson REQUIRED)
+tidecp_folder(parsers USES flows simdjson::simdjson)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+target_link_libraries(format_speed PRIVATE PkgConfig::jemalloc)
