@@ -61,7 +61,7 @@ save, so it does not show the gain for a long log, which we put at one second. I
 
 The saved model cannot be served: it is an older version, and versions never go backward. A new version needs all cells and then a sweep, which no tuning brings under 15 s. So the
 latest version's rows themselves must outlive the processes. They are small, 70 MB in all at a billion nonzeros. Each worker now appends each version's patch to a file
-of its own (`engine/model_log.h`). Nothing waits for it and it is never synced, since its loss costs only the old way's time.
+of its own (`engine/attempt/model_log.h`). Nothing waits for it and it is never synced, since its loss costs only the old way's time.
 
 It is not free. Its first form took 4.3% of one node's samples at 200 million nonzeros, mostly for fresh pages, and wrote all rows twice after a sweep: as a patch, and to begin the next file.
 With that mended it takes 1.6% at a billion. Writing over two fixed files would reuse their pages, but needs a guard against old frames, and was not built.

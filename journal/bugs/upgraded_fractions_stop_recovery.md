@@ -10,6 +10,6 @@ tensors. Flows can have fractions too, and a replay adds them in another order.
 
 **Fix:** Counts of an unknown kind are checked as fractions are, by the number of cells and the sum of squares.
 
-**Test:** `Recovery.FlowsThatAnEarlierReleaseAdmittedMayHaveFractions` in `src/engine/arrears_test.cc`.
+**Test:** `Recovery.FlowsThatAnEarlierReleaseAdmittedMayHaveFractions` in `src/engine/attempt/arrears_test.cc`.
 
 **Cost:** A cluster that has batches from 0.3.0 or before has that looser check for good.

@@ -1,1 +1,1 @@
-tidecp_folder(engine USES cp intake ledger versions TEST_USES sim study)
+tidecp_folder(engine USES engine_loop)

@@ -9,10 +9,10 @@
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
 #include "cp/waiting.h"
-#include "engine/checkpoint.h"
-#include "engine/delivery.h"
-#include "engine/stretch.h"
-#include "engine/tasks.h"
+#include "engine/attempt/delivery.h"
+#include "engine/attempt/tasks.h"
+#include "engine/save/checkpoint.h"
+#include "engine/save/stretch.h"
 
 namespace tidecp::engine {
 namespace {
@@ -314,7 +314,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   if (!share.arrears) share.arrears.emplace();
-  share.arrears->incur(Shared(saved.checkpoints), adopted, share.window_start);
+  share.arrears->incur(Shared(saved.checkpoints), restore_cells, adopted, share.window_start);
   const Time started_at = attempt.env().now();
   for (const Stretch& stretch : stretches_to_replay(saved, share.through)) {
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);

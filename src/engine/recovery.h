@@ -1,8 +1,8 @@
 #pragma once
 
-#include "engine/rebalance.h"
-#include "engine/share.h"
-#include "engine/site.h"
+#include "engine/attempt/share.h"
+#include "engine/attempt/site.h"
+#include "engine/balance/rebalance.h"
 
 namespace tidecp::engine {
 

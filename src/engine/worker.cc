@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "cp/waiting.h"
-#include "engine/forecast.h"
+#include "engine/balance/forecast.h"
+#include "engine/loop/rounds.h"
 #include "engine/recovery.h"
-#include "engine/rounds.h"
 
 namespace tidecp::engine {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "engine/progress.h"
-#include "engine/site.h"
+#include "engine/attempt/site.h"
+#include "engine/loop/progress.h"
 
 namespace tidecp::engine {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/site.h"
+#include "engine/attempt/site.h"
 
 namespace tidecp::node {
 

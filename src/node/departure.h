@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/site.h"
+#include "engine/attempt/site.h"
 #include "node/copies.h"
 #include "node/presence.h"
 

@@ -3,7 +3,7 @@
 #include <list>
 #include <set>
 
-#include "engine/site.h"
+#include "engine/attempt/site.h"
 
 namespace tidecp::node {
 

@@ -4,7 +4,7 @@
 
 #include "cluster/ledger/settings.h"
 #include "consensus/consensus.h"
-#include "engine/options.h"
+#include "engine/attempt/options.h"
 #include "fragments/store.h"
 
 namespace tidecp::node {

@@ -1,0 +1,93 @@
+#include "engine/attempt/arrears.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "intake/batch.h"
+
+namespace tidecp::engine {
+namespace {
+
+// Twenty batches over a few hundred cells, whose counts are drawn from `counts`.
+class Replay {
+ public:
+  Replay(flows::Schema schema, const std::vector<double>& counts)
+      : settings_{schema, tensor::Values::kCount} {
+    std::mt19937_64 random(1);
+    tensor::Entries all;
+    for (tensor::Entries& batch : batches_) {
+      for (int i = 0; i < 100; ++i) {
+        batch.append({{0, random() % 4}, {0, random() % 4}, {0, random() % 4}, {0, random() % 4}},
+                     counts[random() % counts.size()]);
+      }
+      all.append(batch);
+    }
+    intake::TimeCounts times;
+    kinds_ = intake::make_batch({}, all, times, std::nullopt).stub.counts;
+  }
+
+  // Whether the check passes for a replay of these batches in reverse.
+  bool passes(std::vector<tensor::Entries> replayed) const {
+    std::ranges::reverse(replayed);
+    return have_same_cells(totals_of(batches_), totals_of(replayed), settings_, kinds_);
+  }
+  void forget_kinds() { kinds_ = {.unknown = true}; }
+  const std::vector<tensor::Entries>& batches() const { return batches_; }
+
+ private:
+  CellTotals totals_of(const std::vector<tensor::Entries>& batches) const {
+    tensor::CellStore store(4, settings_.values);
+    for (const tensor::Entries& batch : batches) store.apply(batch);
+    return CellTotals::of(store);
+  }
+
+  ledger::Settings settings_;
+  std::vector<tensor::Entries> batches_{20};
+  ledger::CountKinds kinds_;
+};
+
+TEST(Recovery, TheCheckIgnoresOrderAndSeesABatchLostOrDoubled) {
+  const auto generic = flows::Schema::tensor(4);
+  for (const Replay& replay :
+       {Replay(flows::Schema::flows(), {1, 2}), Replay(flows::Schema::flows(), {0.1, 0.7}),
+        Replay(generic, {1, 2, -1}), Replay(generic, {0.1, 0.7}),
+        Replay(generic, {0.1, 0.2, -0.3})}) {
+    std::vector<tensor::Entries> batches = replay.batches();
+    EXPECT_TRUE(replay.passes(batches));
+    batches.push_back(batches.front());
+    EXPECT_FALSE(replay.passes(batches));
+    batches.resize(batches.size() - 2);
+    EXPECT_FALSE(replay.passes(batches));
+  }
+}
+
+TEST(Recovery, FlowsThatAnEarlierReleaseAdmittedMayHaveFractions) {
+  Replay replay(flows::Schema::flows(), {0.1, 0.7});
+  replay.forget_kinds();
+  std::vector<tensor::Entries> batches = replay.batches();
+  EXPECT_TRUE(replay.passes(batches));
+  batches.pop_back();
+  EXPECT_FALSE(replay.passes(batches));
+}
+
+TEST(Recovery, WholeCountsOfAnyTensorAreCheckedToTheLastOne) {
+  const Replay replay(flows::Schema::tensor(4), {1e6, 2e6});
+  std::vector<tensor::Entries> batches = replay.batches();
+  ++batches[3].counts[5];
+  EXPECT_FALSE(replay.passes(batches));
+}
+
+TEST(Recovery, OnlyAHugeCellOrHugeNegativeCountsExcuseTheDigest) {
+  tensor::CellStore store(4, tensor::Values::kLog1p);
+  tensor::Entries batch;
+  for (int i = 0; i < 3000; ++i) batch.append({{0, 1}, {0, 1}, {0, 1}, {0, 1}}, 1e12);
+  store.apply(batch);
+  EXPECT_FALSE(may_have_rounded(store, {}));
+  EXPECT_TRUE(may_have_rounded(store, {.negative_squares = 1e24}));
+  store.apply(batch);
+  EXPECT_TRUE(may_have_rounded(store, {}));
+}
+
+}  // namespace
+}  // namespace tidecp::engine

@@ -1,0 +1,131 @@
+#include "engine/attempt/delivery.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "intake/stripe_format.h"
+
+namespace tidecp::engine {
+namespace {
+
+using ledger::StripeNumber;
+using tensor::Entries;
+
+// Each stripe costs its reader a few dozen messages, however small it is.
+constexpr uint64_t kStripeOverheadEntries = 500;
+
+// Small batches go together, so that each seat's part of them is worth encoding.
+std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
+  const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
+  std::vector<std::span<const BytesView>> bundles;
+  for (size_t first = 0, end = 0; first < batches.size(); first = end) {
+    for (size_t bytes = 0; end < batches.size() && bytes < enough_bytes; ++end) {
+      bytes += batches[end].size();
+    }
+    bundles.push_back(batches.subspan(first, end - first));
+  }
+  return bundles;
+}
+
+std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
+  std::vector<BytesView> parts;
+  for (const Bytes& bytes : incoming) {
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
+      parts.push_back(reader.raw(reader.count()));
+    }
+  }
+  std::vector<Entries> entries(parts.size());
+  parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<Entries>(parts[i]); });
+  return entries;
+}
+
+}  // namespace
+
+// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
+                                       StripeNumber through) {
+  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
+  const ledger::State& state = attempt.state();
+  std::vector<Fetched> own;
+  for (StripeNumber number = after + 1; number <= through; ++number) {
+    const ledger::Stripe& stripe = state.catalog.stripe(number);
+    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
+    if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
+      own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
+    }
+  }
+  std::vector<fragments::SegmentRef> uncached;
+  for (const Fetched& fetched : own) {
+    if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
+  }
+  if (uncached.empty()) return own;
+  std::vector<Bytes> decoded = attempt.site.log.read(uncached);
+  auto next = decoded.begin();
+  for (Fetched& fetched : own) {
+    if (!fetched.bytes) fetched.bytes = std::make_shared<const Bytes>(std::move(*next++));
+  }
+  return own;
+}
+
+StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog, StripeNumber after,
+                             StripeNumber limit) {
+  for (uint64_t held = 0; after < limit && held < entries;) {
+    held += catalog.stripe(++after).entries + kStripeOverheadEntries;
+  }
+  return after;
+}
+
+StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
+  // The slack keeps the end of a full admission from becoming a round of its own.
+  return stripes_holding(attempt.version_entries() * 9 / 8, attempt.state().catalog, after, limit);
+}
+
+void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {
+  attempt.env().locked([&] {
+    attempt.insist_on_current();
+    while (after < through)
+      attempt.site.writer.uncache(attempt.state().catalog.stripe(++after).receipt.id);
+  });
+}
+
+Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
+                 Atom atom, std::optional<SeatAt> seat_at) {
+  std::vector<BytesView> batches;
+  uint64_t routed = 0;
+  for (const Fetched& fetched : own) {
+    routed += fetched.stripe.entries;
+    std::ranges::copy(intake::unpack_stripe(*fetched.bytes, fetched.stripe),
+                      std::back_inserter(batches));
+  }
+
+  const auto bundles = bundle(batches, team.size());
+  std::vector<Entries> mine(bundles.size());
+  std::vector<std::vector<Bytes>> theirs(bundles.size(), std::vector<Bytes>(team.size()));
+  parallel_for(bundles.size(), [&](size_t i, int) {
+    auto entries = wire::decode<Entries>(bundles[i].front());
+    for (const BytesView batch : bundles[i].subspan(1))
+      entries.append(wire::decode<Entries>(batch));
+    if (window_start) entries.keep_times(*window_start);
+    if (!seat_at) {
+      mine[i] = std::move(entries);
+      return;
+    }
+    auto parts = entries.scatter(team.size(), atom, *seat_at);
+    mine[i] = std::move(parts[team.seat()]);
+    for (size_t seat = 0; seat < team.size(); ++seat) {
+      if (seat == team.seat() || parts[seat].empty()) continue;
+      theirs[i][seat] = wire::encode(wire::encode(parts[seat]));
+    }
+  });
+
+  std::vector<Bytes> outgoing(team.size());
+  for (std::vector<Bytes>& parts : theirs) {
+    for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += parts[seat];
+    parts.clear();
+  }
+  std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));
+  std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
+  return {std::move(mine), routed};
+}
+
+}  // namespace tidecp::engine

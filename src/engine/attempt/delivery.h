@@ -1,0 +1,52 @@
+#pragma once
+
+#include "cluster/ledger/ranges.h"
+#include "engine/attempt/site.h"
+#include "tensor/entries.h"
+
+namespace tidecp::engine {
+
+// The seat that should get the entries at a position, or team.size() for none.
+using SeatAt = absl::FunctionRef<size_t(Position)>;
+
+// A SeatAt that names the owners within `ranges`, and none elsewhere. It borrows all three.
+inline auto owners_within(std::span<const Range> ranges, const partition::Placement& placement,
+                          const Team& team) {
+  return [ranges, &placement, &team](Position at) {
+    return ledger::contains(ranges, at) ? team.seat_of(placement.owner_at(at)) : team.size();
+  };
+}
+
+// The stripe, up to `limit`, at which those after `after` come to so many entries.
+ledger::StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog,
+                                     ledger::StripeNumber after, ledger::StripeNumber limit);
+
+// The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
+ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
+                               ledger::StripeNumber limit);
+
+struct Delivery {
+  std::vector<tensor::Entries> entries;
+  uint64_t routed = 0;  // The entries of the stripes that this member read.
+};
+
+struct Fetched {
+  ledger::Stripe stripe;
+  std::shared_ptr<const Bytes> bytes;
+};
+
+// This member's part of the admitted stripes after `after` up to `through`. Needs the lock.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
+                                       ledger::StripeNumber after, ledger::StripeNumber through);
+
+// Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
+// before `window_start`. A team of one that wants them all needs no `seat_at`.
+Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
+                 Atom atom, std::optional<SeatAt> seat_at);
+
+// Frees the writer's copies of stripes that were delivered. In a load their version is minutes
+// away.
+void uncache_stripes(const Attempt& attempt, ledger::StripeNumber after,
+                     ledger::StripeNumber through);
+
+}  // namespace tidecp::engine

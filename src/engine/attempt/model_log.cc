@@ -1,0 +1,158 @@
+#include "engine/attempt/model_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "base/bytes.h"
+
+namespace tidecp::engine {
+namespace {
+
+constexpr std::string_view kPrefix = "model-";
+constexpr uint32_t kFormat = 1;
+
+// A file ends once its patches come to so many times its first entry, unless it is tiny.
+constexpr uint64_t kPatchesPerFirst = 2;
+constexpr uint64_t kLeastFileBytes = 256 << 10;
+
+// A file is a series of frames: a checksum, and a string with the format, a name and a Body.
+struct Body {
+  std::optional<Remembered> rest;
+  factors::Rows::Patch patch;
+};
+
+std::string file_name(uint64_t number) { return fmt::format("{}{}", kPrefix, number); }
+
+// The two parts of a frame are not joined, since the second may be large.
+std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, factors::Rows::Patch patch) {
+  wire::Writer writer;
+  writer.put(kFormat);
+  writer.put(entry.name);
+  writer.put(Body{entry.rest, std::move(patch)});
+  Bytes content = writer.take();
+  return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
+}
+
+// Throws kCorrupt if a frame up to the wanted one is damaged, or of another release's format.
+std::optional<ModelLog::Entry> search(BytesView file, const ModelLog::Name& name) {
+  factors::Rows rows;
+  for (wire::Reader frames(file); !frames.rest().empty();) {
+    const auto sum = frames.get<uint64_t>();
+    const BytesView content = frames.raw(frames.count());
+    if (checksum(content) != sum) throw Error(Code::kCorrupt, "a checksum is wrong");
+    wire::Reader reader(content);
+    reader.format("a log of the model", kFormat, kFormat);
+    const auto found = reader.get<ModelLog::Name>();
+    if (found.version > name.version) break;
+    auto body = reader.get<Body>();
+    rows = rows.patched(body.patch);
+    if (found == name) return ModelLog::Entry{name, std::move(body.rest), std::move(rows)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ModelLog::ModelLog(Env& env, std::function<bool()> disk_has_room)
+    : env_(env),
+      disk_has_room_(std::move(disk_has_room)),
+      added_(env.make_signal()),
+      rested_(env.make_signal()) {}
+
+void ModelLog::start() {
+  env_.spawn([this] {
+    if (const auto files = list_files(); !files.empty()) number_ = files.back();
+    for (;;) {
+      added_->wait_until(kNever, [this] { return next_.has_value(); });
+      writing_ = true;
+      try {
+        if (!disk_has_room_()) throw Error(Code::kFull, "the disk is nearly full");
+        write(*std::exchange(next_, {}));
+      } catch (const Error& error) {
+        spdlog::debug("could not log the model: {}", error.what());
+        next_.reset();
+        file_.reset();
+        written_ = {};
+        remove_before(number_ + 1);
+      }
+      writing_ = false;
+      rested_->notify();
+    }
+  });
+}
+
+void ModelLog::add(Entry entry) {
+  next_ = std::move(entry);
+  added_->notify();
+}
+
+bool ModelLog::await_written(Time deadline) {
+  return rested_->wait_until(deadline, [this] { return !next_ && !writing_; });
+}
+
+void ModelLog::write(const Entry& entry) {
+  // A later version is staged only once the file's first is published.
+  if (first_version_ && *first_version_ < entry.name.version) {
+    first_version_.reset();
+    remove_before(number_);
+  }
+  auto patch = unlocked(env_, [&] { return entry.rows.patch_from(written_); });
+  // After a sweep the patch has nearly all rows, and they should not be written twice.
+  const uint64_t patch_bytes = patch.rows.bytes();
+  const bool is_long = bytes_ - first_bytes_ > kPatchesPerFirst * first_bytes_ ||
+                       2 * patch_bytes > entry.rows.bytes();
+  if (!file_ || (is_long && !first_version_ && bytes_ > kLeastFileBytes)) {
+    file_ = env_.disk().open(file_name(++number_));
+    first_version_ = entry.name.version;
+    bytes_ = 0;
+    patch = entry.rows.patch_from({});
+  }
+  const bool is_first = bytes_ == 0;
+  for (const Bytes& part : unlocked(env_, [&] { return encode_frame(entry, std::move(patch)); })) {
+    file_->write(bytes_, part);
+    bytes_ += part.size();
+  }
+  if (is_first) first_bytes_ = bytes_;
+  written_ = entry.rows;
+}
+
+std::optional<ModelLog::Entry> ModelLog::find(const Name& name) {
+  const std::vector<uint64_t> files = list_files();
+  for (const uint64_t number : files | std::views::reverse) {
+    try {
+      const std::shared_ptr<File> file = env_.disk().open(file_name(number));
+      const Bytes bytes = file->read(0, file->size());
+      if (auto entry = unlocked(env_, [&] { return search(bytes, name); })) return entry;
+    } catch (const Error& error) {
+      spdlog::debug("{} ends early: {}", file_name(number), error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+// Ascending.
+std::vector<uint64_t> ModelLog::list_files() {
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : env_.disk().list()) {
+    if (!name.starts_with(kPrefix)) continue;
+    uint64_t number = 0;
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
+    if (name == file_name(number)) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+void ModelLog::remove_before(uint64_t file) {
+  try {
+    for (const uint64_t number : list_files()) {
+      if (number < file) env_.disk().remove(file_name(number));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("could not remove an old log of the model: {}", error.what());
+  }
+}
+
+}  // namespace tidecp::engine

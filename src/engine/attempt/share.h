@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/ledger/version.h"
+#include "cp/model.h"
+#include "engine/attempt/arrears.h"
+#include "tensor/cell_store.h"
+
+namespace tidecp::engine {
+
+// The changes of many rounds, oldest first. A copy is cheap.
+class ChangeList {
+ public:
+  void push(tensor::Cells changes);
+  void append(const ChangeList& later);
+  tensor::Cells sum(const ledger::Settings& settings) const;
+
+ private:
+  std::vector<std::shared_ptr<const tensor::Cells>> parts_;
+};
+
+// One worker's part of the tensor and the model. A copy is a cheap snapshot, which is all that a
+// rollback, a refresh or a checkpoint needs.
+struct Share {
+  Share(const ledger::Settings& settings, Atom atom);
+
+  Shared<partition::Placement> placement;
+  tensor::CellStore store;  // The tiles that `placement` gives this worker.
+  std::optional<Arrears>
+      arrears;  // Set on all workers while any has yet to read some of its cells.
+  cp::Model model;
+  std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
+  ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
+  std::optional<Key> window_start;   // less the cells before this time.
+  ChangeList recent;                 // Since the last refresh was started.
+  ChangeList settling;               // Before that, until that refresh has ended.
+};
+
+// The ranges of `node`'s tiles, ascending.
+std::vector<Range> ranges_of(const partition::Placement& placement, NodeId node);
+
+}  // namespace tidecp::engine

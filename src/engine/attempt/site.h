@@ -1,0 +1,83 @@
+#pragma once
+
+#include "cp/model.h"
+#include "engine/attempt/model_log.h"
+#include "engine/attempt/options.h"
+#include "intake/stripe_writer.h"
+#include "net/teams.h"
+#include "versions/holder.h"
+#include "versions/reader.h"
+
+namespace tidecp::engine {
+
+// The parts of the node that the engine stands on. The engine's code runs without the node's lock,
+// and takes it to use any of these.
+struct Site {
+  net::Rpc& rpc;
+  net::Teams& teams;
+  ledger::Ledger& ledger;
+  fragments::Store& log;
+  intake::StripeWriter& writer;
+  versions::Holder& holder;
+  versions::Reader& reader;
+  ModelLog& model_log;
+  Options options;
+};
+
+// What stays fixed during one attempt. It borrows the site.
+struct Attempt {
+  const Site& site;
+  ledger::AttemptNumber number;
+  ledger::Settings settings;
+  Atom atom;
+  Shared<std::vector<NodeId>> workers;
+  Shared<std::vector<NodeId>> heirs;  // See ledger::State::heirs().
+
+  Env& env() const { return site.rpc.env(); }
+  NodeId self() const { return site.rpc.self(); }
+
+  // The most that one round should bring all workers together.
+  uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
+
+  cp::Context context(Team& team, const partition::Placement& placement, bool mixed = true) const {
+    return {team,
+            placement,
+            {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
+             mixed, site.options.search_bytes}};
+  }
+
+  bool is_spared() const { return !std::ranges::binary_search(*heirs, self()); }
+
+  // The node that holds the second copy of this one's rows.
+  std::optional<NodeId> backup() const {
+    if (is_spared()) return std::nullopt;
+    return versions::Location{.workers = heirs.pointer()}.backup_of(self());
+  }
+
+  // The rest need the lock.
+  const ledger::State& state() const { return site.ledger.state(); }
+  bool abandoned() const { return state().attempt != number; }
+  void insist_on_current() const {
+    if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
+  }
+
+  // Whether no worker is of release 0.4.0. Unlike the cluster's level, that is the same on all
+  // workers for as long as the attempt can go on.
+  bool workers_are_upgraded() const {
+    insist_on_current();
+    return std::ranges::all_of(*workers, [this](NodeId worker) {
+      const ledger::Member* member = state().roster.find(worker);
+      return member == nullptr || member->protocol >= kLevel5;
+    });
+  }
+
+  // Waits until `ready()` or the deadline. Throws kUnavailable if the attempt is abandoned.
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) const {
+    const bool woken = site.ledger.wait_until(deadline, [&] { return abandoned() || ready(); });
+    insist_on_current();
+    return woken;
+  }
+  void wake() const { site.ledger.consensus().changed().notify(); }
+};
+
+}  // namespace tidecp::engine

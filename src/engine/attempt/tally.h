@@ -1,0 +1,18 @@
+#pragma once
+
+#include "engine/attempt/arrears.h"
+#include "partition/planner.h"
+
+namespace tidecp::engine {
+
+// What each worker tells the root after a step.
+struct Tally {
+  partition::Load load;
+  partition::Load largest_tile;
+  uint64_t tiles = 0;
+  CellTotals cells;      // They add up to the tensor's, also with arrears.
+  uint64_t arrived = 0;  // The entries of this step,
+  Key newest_time;       // and the latest time among them.
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,1 @@
+tidecp_folder(engine_balance USES engine_attempt TEST_USES sim study)

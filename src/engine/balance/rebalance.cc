@@ -1,0 +1,184 @@
+#include "engine/balance/rebalance.h"
+
+#include <deque>
+
+#include "base/parallel.h"
+#include "tensor/shared_keys.h"
+
+namespace tidecp::engine {
+namespace {
+
+using partition::Placement;
+
+// Asks for cuts in the tiles that are furthest over their limits, as far as the budget goes.
+TileLoads loads_with_cuts(const tensor::CellStore& store, const partition::Limits& limits,
+                          uint64_t budget_cells) {
+  TileLoads loads = tile_loads(store);
+  std::vector<size_t> over;
+  for (size_t tile = 0; tile < loads.size(); ++tile) {
+    if (wants_split(loads[tile], limits)) over.push_back(tile);
+  }
+  std::ranges::stable_sort(over, std::greater(), [&](size_t tile) {
+    return std::max(loads[tile].stored / limits.stored, loads[tile].arriving / limits.arriving);
+  });
+  size_t chosen = 0;
+  for (uint64_t cells = 0; chosen < over.size() && cells < budget_cells; ++chosen) {
+    cells += loads[over[chosen]].stored;
+  }
+  parallel_for(chosen, [&](size_t i, int) {
+    const partition::Split split = wants_split(loads[over[i]], limits);
+    loads[over[i]].cuts = store.cuts(
+        over[i], split.pieces, split.by_arriving ? tensor::Load::kArriving : tensor::Load::kStored);
+  });
+  return loads;
+}
+
+// A step that empties or fills a node goes in up to this many shipments.
+constexpr uint64_t kMostShipments = 16;
+
+// A tile's time bins name much the same keys, so they share a list.
+struct Parcel {
+  Range range;
+  Bytes keys;
+  Bytes cells;
+};
+
+// Returns what goes to each seat.
+std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor::CellStore& store,
+                        std::span<const size_t> tiles) {
+  std::vector<Bytes> packed(tiles.size());
+  parallel_for(tiles.size(), [&](size_t i, int) {
+    const tensor::Tile& tile = store.tiles()[tiles[i]];
+    const tensor::SharedKeys keys(tile.runs(), store.labels());
+    packed[i] =
+        wire::encode(Parcel{tile.range, wire::encode(keys), store.encode(tiles[i], {}, {}, &keys)});
+  });
+  std::vector<Bytes> outgoing(team.size());
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    const NodeId owner = target.owner_at(store.tiles()[tiles[i]].range.first);
+    outgoing[team.seat_of(owner)] += std::exchange(packed[i], {});
+  }
+  return outgoing;
+}
+
+void unpack(std::vector<Bytes> incoming, tensor::CellStore& store) {
+  std::vector<Parcel> parcels;
+  std::deque<tensor::SharedKeys> keys;
+  for (Bytes& each : incoming) {
+    const Bytes bytes = std::move(each);
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
+      parcels.push_back(reader.get<Parcel>());
+      keys.push_back(wire::decode<tensor::SharedKeys>(parcels.back().keys));
+    }
+  }
+  std::vector<tensor::CellStore::Part> parts(parcels.size());
+  for (size_t i = 0; i < parts.size(); ++i)
+    parts[i] = {parcels[i].range, parcels[i].cells, {}, &keys[i]};
+  store.adopt(parts);
+}
+
+// Each tile of the store lies within one of `target`. One shipment is packed while another is sent
+// and a third is unpacked. Returns the bytes sent.
+uint64_t move_tiles(Team& team, const Placement& target, size_t shipments, Pipeline pipeline,
+                    tensor::CellStore& store) {
+  const NodeId self = team.members()[team.seat()];
+  const tensor::CellStore before = store;
+  std::vector<std::vector<size_t>> leaving(shipments);
+  for (size_t tile = 0, count = 0; tile < store.tiles().size(); ++tile) {
+    if (target.owner_at(store.tiles()[tile].range.first) != self) {
+      leaving[count++ % shipments].push_back(tile);
+    }
+  }
+  store.recut(ranges_of(target, self));
+  uint64_t sent_bytes = 0;
+  std::vector<std::vector<Bytes>> by_seat(shipments);
+  const std::array<Stage, 3> stages{
+      [&](size_t i) { by_seat[i] = pack(team, target, before, leaving[i]); },
+      [&](size_t i) {
+        for (const Bytes& bytes : by_seat[i]) sent_bytes += bytes.size();
+        by_seat[i] = team.exchange(std::move(by_seat[i]));
+      },
+      [&](size_t i) { unpack(std::move(by_seat[i]), store); }};
+  shipments == 1 ? run_in_turn(1, stages) : pipeline(shipments, stages);
+  return sent_bytes;
+}
+
+}  // namespace
+
+TileLoads tile_loads(const tensor::CellStore& store) {
+  TileLoads loads;
+  loads.reserve(store.tiles().size());
+  for (const tensor::Tile& tile : store.tiles()) {
+    loads.push_back({static_cast<uint64_t>(tile.nonzeros()), tile.arriving});
+  }
+  return loads;
+}
+
+partition::Load total_load(const TileLoads& loads) {
+  partition::Load total;
+  for (const partition::TileLoad& load : loads) {
+    total.stored += load.stored;
+    total.arriving += load.arriving;
+  }
+  return total;
+}
+
+TileLoads in_tile_order(const Placement& placement, const std::map<NodeId, TileLoads>& by_owner) {
+  TileLoads loads(placement.size());
+  std::map<NodeId, size_t> taken;
+  for (size_t tile = 0; tile < placement.size(); ++tile) {
+    const auto owned = by_owner.find(placement.owner(tile));
+    if (owned != by_owner.end()) loads[tile] = owned->second.at(taken[owned->first]++);
+  }
+  return loads;
+}
+
+uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
+  const Placement target = share.placement->edited(edits);
+  std::vector<Range> pieces;
+  for (const tensor::Tile& held : share.store.tiles()) {
+    for (auto [tile, end] = target.tiles_in(held.range); tile < end; ++tile) {
+      pieces.push_back(overlap(held.range, target.range(tile)));
+    }
+  }
+  share.store.recut(pieces);
+  share.placement = Shared(target);
+  return move_tiles(team, target, 1, run_in_turn, share.store);
+}
+
+Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
+                     const Aim& aim, Pipeline pipeline, Share share) {
+  const NodeId self = team.members()[team.seat()];
+  const uint64_t budget = options.rebalance_cells;
+  const auto survey = [&](const TileLoads& mine) {
+    std::map<NodeId, TileLoads> by_owner;
+    std::vector<TileLoads> all = team.gather(mine);
+    for (size_t seat = 0; seat < all.size(); ++seat) {
+      by_owner[team.members()[seat]] = std::move(all[seat]);
+    }
+    return team.is_root() ? in_tile_order(*share.placement, by_owner) : TileLoads();
+  };
+
+  TileLoads loads = survey(loads_with_cuts(share.store, limits, budget));
+  const partition::Edits reshapes =
+      team.agree(team.is_root() ? reshape(*share.placement, loads, limits) : partition::Edits());
+  if (!reshapes.empty()) {
+    share.placement = Shared(share.placement->edited(reshapes));
+    share.store.recut(ranges_of(*share.placement, self));
+    loads = survey(tile_loads(share.store));
+  }
+
+  const partition::Edits moves =
+      team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, aim.hosts,
+                                                       options.strategy, aim.move_cells)
+                                : partition::Edits());
+  if (moves.empty()) return {std::move(share), !reshapes.empty()};
+  share.placement = Shared(share.placement->edited(moves));
+  const size_t count =
+      team.agree(std::clamp<uint64_t>(aim.move_cells / budget / 2, 1, kMostShipments));
+  const uint64_t sent_bytes = move_tiles(team, *share.placement, count, pipeline, share.store);
+  team.gather(true);  // So that the root is the last to be done.
+  return {std::move(share), true, sent_bytes};
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,144 @@
+#include "engine/balance/rebalance_schedule.h"
+
+#include "engine/balance/forecast.h"
+#include "partition/spread.h"
+
+namespace tidecp::engine {
+namespace {
+
+// A rebalance keeps the entries that it misses, up to this many full rounds.
+constexpr uint64_t kMostRoundsMissed = 4;
+
+// A host with less than this share of the mean is still being filled.
+constexpr double kFilled = 0.75;
+
+// Emptying or filling a node takes this many steps, however large it is. A slow one is emptied more
+// gently, so that it still has most of its tiles if it soon recovers.
+constexpr double kStepsToEmpty = 8;
+constexpr double kStepsToShed = 16;
+constexpr Duration kShedRest = 2s;
+
+double mean_stored(std::span<const Tally> tallies) {
+  double mean = 0;
+  for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
+  return mean;
+}
+
+size_t count_tiles(std::span<const Tally> tallies) {
+  size_t tiles = 0;
+  for (const Tally& tally : tallies) tiles += tally.tiles;
+  return tiles;
+}
+
+}  // namespace
+
+std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const Tally> tallies) {
+  const auto limits = running_ ? std::nullopt : wanted(tallies);
+  if (!limits) return std::nullopt;
+  running_ = settled_ = true;
+  aim_ = {hosts(), move_cells(tallies)};
+  missed_ = 0;
+  started_at_ = attempt_.env().now();
+  return limits;
+}
+
+bool RebalanceSchedule::must_finish(bool done) const {
+  return running_ && (done || missed_ > kMostRoundsMissed * attempt_.version_entries());
+}
+
+std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
+  if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
+  const std::vector<NodeId> staying = hosts();
+  if (settled_ && staying == aim_.hosts) return std::nullopt;
+
+  partition::Load total;
+  partition::Load largest;
+  std::vector<partition::Load> totals;
+  bool draining = false;
+  for (size_t seat = 0; seat < tallies.size(); ++seat) {
+    const Tally& tally = tallies[seat];
+    total.stored += tally.load.stored;
+    total.arriving += tally.load.arriving;
+    largest.stored = std::max(largest.stored, tally.largest_tile.stored);
+    largest.arriving = std::max(largest.arriving, tally.largest_tile.arriving);
+    if (std::ranges::binary_search(staying, (*attempt_.workers)[seat])) {
+      totals.push_back(tally.load);
+    } else {
+      draining |= tally.tiles > 0;
+    }
+  }
+  const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
+  const bool needed = draining || needs_split(largest, limits) || !partition::is_balanced(totals) ||
+                      partition::is_crowded(count_tiles(tallies), tiles_, staying.size());
+  return needed || continuing_ ? std::optional(limits) : std::nullopt;
+}
+
+partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::StripeNumber through,
+                                               std::span<const Tally> tallies) const {
+  const partition::Strategy strategy = attempt_.site.options.strategy;
+  if (through == share.through || attempt_.workers->size() == 1 ||
+      strategy == partition::Strategy::kNaive || attempt_.env().now() < next_spread_) {
+    return {};
+  }
+  if (tallies.empty() && share.model.summary.nonzeros > 0) return {};
+  const partition::Forecast coming = forecast(attempt_, share, through, tallies);
+  return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy);
+}
+
+// Beside an empty host all others look overloaded. They would hand it sources that have long been
+// heavy, with all their cells, while the round waits.
+std::vector<NodeId> RebalanceSchedule::filled_hosts(std::span<const Tally> tallies) const {
+  const double mean = mean_stored(tallies);
+  std::vector<NodeId> filled = hosts();
+  for (size_t seat = 0; seat < tallies.size() && filled.size() > 1; ++seat) {
+    if (tallies[seat].load.stored < kFilled * mean) std::erase(filled, (*attempt_.workers)[seat]);
+  }
+  return filled;
+}
+
+// Spreading too gets at most a third of the time, but may save some up for a burst of new sources.
+void RebalanceSchedule::note_spread(Duration took) {
+  next_spread_ = std::max(next_spread_, attempt_.env().now() - 2s) + 3 * took;
+}
+
+// A hand-over delays a round, so those get at most a third of the time.
+void RebalanceSchedule::note_finish(bool changed, Duration hand_over_took) {
+  const Time now = attempt_.env().now();
+  next_ = now + (changed ? 2 * hand_over_took : 1s + 2 * (now - started_at_));
+  if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
+  running_ = false;
+  continuing_ = changed;
+  settled_ &= !changed;
+}
+
+void RebalanceSchedule::note_tiles(std::span<const Tally> tallies) {
+  tiles_ = count_tiles(tallies);
+}
+
+uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
+  const double mean = mean_stored(tallies);
+  if (is_only_shedding()) return mean / kStepsToShed;
+  const bool all_filled = filled_hosts(tallies).size() == tallies.size();
+  return std::max<uint64_t>(attempt_.site.options.rebalance_cells,
+                            all_filled ? 0 : mean / kStepsToEmpty);
+}
+
+bool RebalanceSchedule::is_only_shedding() const {
+  const auto any_is = [this](ledger::Relief relief) {
+    return std::ranges::any_of(
+        *attempt_.workers, [&](NodeId node) { return attempt_.state().relief_of(node) == relief; });
+  };
+  return any_is(ledger::Relief::kSlow) && !any_is(ledger::Relief::kStopping);
+}
+
+std::vector<NodeId> RebalanceSchedule::hosts() const {
+  std::vector<NodeId> staying;
+  std::ranges::copy_if(*attempt_.heirs, std::back_inserter(staying), [&](NodeId node) {
+    const ledger::Member* member = attempt_.state().roster.find(node);
+    return member != nullptr && !member->leaving &&
+           attempt_.state().relief_of(node) == ledger::Relief::kNone;
+  });
+  return staying.empty() ? *attempt_.heirs : staying;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,280 @@
+#include "engine/loop/conductor.h"
+
+#include "cluster/ledger/messages.h"
+#include "cp/gate.h"
+#include "cp/waiting.h"
+#include "engine/attempt/delivery.h"
+#include "engine/save/checkpoint_schedule.h"
+
+namespace tidecp::engine {
+namespace {
+
+constexpr Duration kAfterFailedSave = 5s;
+constexpr Duration kIdle = 1s;
+constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
+
+constexpr double kNearlyFull = 0.75;          // Of an admission.
+constexpr double kFlushBesideRefresh = 1.75;  // Of cp::flush_urgency().
+
+// A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
+constexpr size_t kMostIdleSavers = 32;
+
+ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
+  const cp::Description description = cp::describe(share.model.summary);
+  ledger::Figures figures{.next_component_id = share.model.summary.next_id,
+                          .fit = description.fit,
+                          .fit_is_exact = description.exact,
+                          .window_start = share.window_start};
+  for (uint32_t place = 0; place < description.components.size(); ++place) {
+    const cp::Component& component = description.components[place];
+    if (component.id == cp::kNoComponent) continue;
+    figures.columns.push_back({place, component.id, component.weight, component.scales});
+  }
+  for (const Tally& tally : tallies) {
+    figures.nonzeros += tally.cells.nonzeros;
+    figures.cell_digest += tally.cells.digest;
+    figures.energy += tally.cells.energy;
+  }
+  return figures;
+}
+
+bool does_work(const Step& step, const Share& share) {
+  return step.finish_arrears || step.start_arrears || step.start_checkpoint || step.start_verify ||
+         step.start_survey.any() || step.show_findings || step.start_flush || step.finish_flush ||
+         step.reading || step.replay_refresh || step.finish_refresh || step.window_check ||
+         step.start_refresh || step.through > share.through || step.finish_rebalance ||
+         step.start_rebalance;
+}
+
+}  // namespace
+
+std::optional<Step> Conductor::decide(const Situation& now) {
+  const ledger::State& state = attempt_.state();
+  if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
+  Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
+  if (!state.must_open_window()) {
+    last_under_window_.reset();
+  } else if (!last_under_window_) {
+    last_under_window_ = state.catalog.last();
+  }
+  step.open_window.value = should_open_window(now);
+  if (step.open_window.value) return step;
+
+  refreshes_.note_admissions();
+  note_load(now.share);
+  Precedence rules{.gate_closed = now.gate_closed(),
+                   .unpublished = now.unpublished,
+                   .behind = now.share.through < state.catalog.last(),
+                   .in_arrears = now.share.arrears.has_value(),
+                   .refreshing = now.refreshing,
+                   .backlog = refreshes_.yields_to_backlog(now.share.model.summary),
+                   .checkpointing = now.checkpointing};
+  rules.in_arrears ? plan_arrears(now, step) : plan_background(now, rules, step);
+  rules.checkpointing |= step.start_checkpoint;
+  rules.log_too_long = rules.checkpointing && is_log_too_long();
+  refreshes_.note_starved(!now.refreshing && !rules.is_held() && !rules.behind);
+  plan_flush(now, step);
+  plan_refresh(now, rules, step);
+  plan_check(now, step);
+  plan_round(now, rules, step);
+  if (!rules.in_arrears) {
+    step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
+    step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
+    step.start_rebalance = rebalances_.take_start(tallies_);
+  }
+
+  const bool checks = rules.gate_closed && step.check.value != cp::Check::kNone;
+  return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
+                                                                     : std::nullopt;
+}
+
+// It saves the share, which must therefore be the latest version's, and whole. Batches and expiry
+// wait for it, so like a repair it is not put off while nodes are down.
+bool Conductor::should_open_window(const Situation& now) const {
+  return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
+         !now.share.arrears && !now.expiring && !now.reading &&
+         attempt_.env().now() >= next_opening_;
+}
+
+bool Conductor::is_log_too_long() const {
+  double nonzeros = 0;
+  for (const Tally& tally : tallies_) nonzeros += tally.load.stored;
+  return log_outruns_checkpoints(attempt_.state(), load_growth_ * nonzeros,
+                                 attempt_.version_entries());
+}
+
+// The first version comes first, unless it needs a refresh, and so all the cells.
+void Conductor::plan_arrears(const Situation& now, Step& step) const {
+  const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
+  step.finish_arrears = now.arrears_done;
+  step.start_arrears =
+      now.arrears_done || (!now.reading_arrears && (has_published || now.gate_closed()));
+}
+
+// Most jobs must start from a share that is the latest version.
+void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
+  step.start_survey = take_survey(now);
+  const SaveOccasion occasion{now.share.through, is_idle(),
+                              rules.is_load() ? std::optional(load_growth_) : std::nullopt};
+  step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
+                          checkpoint_is_due(attempt_, occasion);
+  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
+  if (now.unpublished) return;
+  const ledger::State& state = attempt_.state();
+  step.start_verify = now.verify_seed;
+  step.show_findings = state.findings->awaits_version(state.latest_version());
+}
+
+void Conductor::plan_flush(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  // The model of a refresh is about to replace this one, or is needed to open the gate.
+  const bool pointless = now.refresh_has_model || (now.gate_closed() && now.refreshing);
+  const double urgency = pointless ? 0 : cp::flush_urgency(model);
+  // Any refresh may turn out to be a full one, which would make the flush obsolete.
+  if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
+    // Early hosts are solved from all of their cells.
+    const bool awaited = now.share.arrears ? cp::is_waiting(model) : cp::awaits_flush(model);
+    step.start_flush = flushes_.take(
+        attempt_.env().now(),
+        {awaited, urgency >= 1, now.share.through == attempt_.state().catalog.last()});
+  }
+  step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
+}
+
+void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
+  const cp::Summary& summary = now.share.model.summary;
+  step.replay_refresh = now.refresh_has_model && !rules.gate_closed && refreshes_.take_replay();
+  rules.finishes_refresh = step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (rules.in_arrears) return;
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.gate_closed);
+  if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
+  // Expiry takes a full refresh.
+  if (rules.may_check_window(refreshes_.is_due(summary)) &&
+      !refreshes_.awaits_word_of_room(summary)) {
+    step.window_check = window_.take_check();
+  }
+  rules.starts_refresh = step.window_check.has_value();
+  step.in_full.value = refreshes_.is_owed(summary);
+  if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
+  rules.starts_refresh |= step.start_refresh.has_value();
+}
+
+// A check is cheaper than the refresh that it need not wait for.
+void Conductor::plan_check(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  if (!now.refreshing || step.finish_refresh || !model.watch ||
+      attempt_.state().roster.protocol() < kLevel5) {
+    last_check_ = cp::Check::kNone;
+    return;
+  }
+  const cp::Check check = now.sweeping                   ? cp::Check::kProbeOrLook
+                          : cp::sweep_due(model.summary) ? cp::Check::kProbe
+                                                         : cp::Check::kNone;
+  // If the gate is closed, the last one has failed.
+  if (!now.gate_closed() || check > last_check_) step.check.value = last_check_ = check;
+}
+
+void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {
+  if (!rules.may_round()) return;
+  const cp::Summary& summary = now.share.model.summary;
+  const bool loading = refreshes_.is_loading();
+  step.through = take_round(now.share.through);
+  const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
+  const bool full = entries >= kNearlyFull * attempt_.version_entries();
+  if (rules.may_run_ahead(loading, full)) {
+    ask_for_more(step.through);
+    step.cells_only = loading || cp::sweep_due(summary);
+  } else if (full && rules.is_between_refreshes() &&
+             refreshes_.wants_more_first(summary, entries)) {
+    ask_for_more(step.through);
+  }
+}
+
+ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
+  const auto& catalog = attempt_.state().catalog;
+  const ledger::StripeNumber through = round_end(attempt_, after, catalog.last());
+  const uint64_t entries = catalog.entries(after, through);
+  refreshes_.note_entries(entries);
+  rebalances_.note_entries(entries);
+  if (through > after) {
+    last_round_at_ = attempt_.env().now();
+    flushes_.note_round(last_round_at_);
+  }
+  return through;
+}
+
+// If the request is lost, the backlog seems to end, and the refresh starts.
+void Conductor::ask_for_more(ledger::StripeNumber after) const {
+  if (const auto leader = attempt_.site.ledger.consensus().leader()) {
+    attempt_.site.rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number, after});
+  }
+}
+
+// The root's own time bins stand for those of all workers.
+void Conductor::note_load(const Share& share) {
+  const uint64_t retained = attempt_.state().retained_bins;
+  std::map<Key, int64_t> bins;
+  if (retained > 0 && refreshes_.is_backlogged()) bins = share.store.nonzeros_by_time();
+  refreshes_.note_outgrew_window(bins.size() > retained);
+  load_growth_ = foreseen_growth(bins, retained);
+}
+
+SurveyStart Conductor::take_survey(const Situation& situation) {
+  const ledger::State& state = attempt_.state();
+  if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return {};
+  const ledger::Figures& figures = state.latest()->figures;
+  const Time now = attempt_.env().now();
+  return surveys_.take_start(
+      {.now = now,
+       .surveys = situation.surveys,
+       .nonzeros = figures.nonzeros,
+       .workers = attempt_.workers->size(),
+       .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
+       .loading =
+           refreshes_.is_loading() ||
+           (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
+       .stamp = hash(figures.window_start.value_or(Key()),
+                     state.latest()->batches + state.known_good_changes) ^
+                hash({figures.next_component_id, figures.fit_is_exact})});
+}
+
+// A feed with short pauses must not keep a large tensor saving.
+bool Conductor::is_idle() const {
+  const Time rested_at = std::max(last_round_at_, saved_at_) + kIdleForSaves * save_took_;
+  return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
+         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at);
+}
+
+void Conductor::note(const Step& step, std::vector<Tally> tallies) {
+  for (size_t seat = 0; seat < tallies.size(); ++seat) {
+    if (tallies[seat].arrived > 0)
+      surveys_.note_round(tallies[seat].arrived, tallies[seat].newest_time);
+    window_.note_time(tallies[seat].newest_time);
+    if (tallies_.empty() || tallies[seat].cells.digest != tallies_[seat].cells.digest)
+      rebalances_.note_change();
+  }
+  tallies_ = std::move(tallies);
+  if (step.open_window.value) next_opening_ = attempt_.env().now() + kAfterFailedSave;
+  if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
+}
+
+void Conductor::note_checkpoint(bool recorded, Duration took) {
+  saved_at_ = attempt_.env().now();
+  save_took_ = took;
+  if (!recorded) next_checkpoint_ = saved_at_ + kAfterFailedSave;
+}
+
+bool Conductor::publish(const Share& share) {
+  const ledger::State& state = attempt_.state();
+  if (cp::need(share.model.summary) == cp::Need::kRefreshNow) return false;
+  const partition::Placement before =
+      state.latest() != nullptr ? *state.latest()->placement : partition::Placement();
+  const ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
+                                       before.edits_to(*share.placement),
+                                       figures_of(share, tallies_)}};
+  attempt_.site.ledger.petition(request, [&] { return !state.accepts(request.publication); });
+  attempt_.insist_on_current();
+  return state.latest_version() == request.publication.version;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "cp/verify.h"
+#include "engine/attempt/job.h"
+#include "engine/balance/rebalance_schedule.h"
+#include "engine/loop/precedence.h"
+#include "engine/loop/step.h"
+#include "engine/model/flush_schedule.h"
+#include "engine/model/refresh_schedule.h"
+#include "engine/window/retention.h"
+
+namespace tidecp::engine {
+
+// What the root sees of its own worker when it decides.
+struct Situation {
+  const Share& share;
+  bool unpublished = false;  // The share differs from the latest version.
+  bool refreshing = false;
+  bool expiring = false;  // That refresh will move the window.
+  bool sweeping = false;  // It is a full one.
+  bool refresh_done = false;
+  bool refresh_has_model = false;
+  std::optional<cp::Reading> reading;  // It comes only once.
+  bool flushing = false;
+  bool flush_done = false;
+  bool rebalance_done = false;
+  bool checkpointing = false;
+  bool reading_arrears = false;
+  bool arrears_done = false;
+  SurveyState surveys;
+  std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
+
+  bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
+};
+
+// The root's judgement: which step comes next, and when a version is published. One for each
+// attempt. Use it under the node's lock.
+class Conductor {
+ public:
+  explicit Conductor(const Attempt& attempt) : attempt_(attempt) {}
+
+  // Nothing if there is nothing to do yet. A step that it returns must be taken. It may wait for
+  // the writers of a round's stripes.
+  std::optional<Step> decide(const Situation& now);
+
+  // Notes what a step came to, on all workers.
+  void note(const Step& step, std::vector<Tally> tallies);
+  void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
+  void note_spread(Duration took) { rebalances_.note_spread(took); }
+  void note_flush(Duration took) { flushes_.note_flush(took); }
+  void note_checkpoint(bool recorded, Duration took);
+  void note_unfinished_survey() { surveys_.note_change(); }
+
+  // Of the rebalance that the last step started.
+  const Aim& aim() const { return rebalances_.aim(); }
+
+  // Publishes the staged share if the gate is open and it covers the last admission. Returns only
+  // once the outcome is known, because rows must never be staged again under a published name.
+  bool publish(const Share& share);
+
+ private:
+  bool should_open_window(const Situation& now) const;
+
+  // Each fills in its part of the step, and reads the parts before it.
+  void plan_arrears(const Situation& now, Step& step) const;
+  void plan_background(const Situation& now, const Precedence& rules, Step& step);
+  void plan_flush(const Situation& now, Step& step);
+  void plan_refresh(const Situation& now, Precedence& rules, Step& step);
+  void plan_check(const Situation& now, Step& step);
+  void plan_round(const Situation& now, const Precedence& rules, Step& step);
+
+  // The last stripe of the next round.
+  ledger::StripeNumber take_round(ledger::StripeNumber after);
+  void ask_for_more(ledger::StripeNumber after) const;
+  void note_load(const Share& share);
+  bool is_log_too_long() const;
+  bool is_idle() const;
+  SurveyStart take_survey(const Situation& situation);
+
+  const Attempt& attempt_;
+  RefreshSchedule refreshes_{attempt_};
+  WindowSchedule window_{attempt_};
+  RebalanceSchedule rebalances_{attempt_};
+  SurveySchedule surveys_;
+  std::vector<Tally> tallies_;
+  Time last_round_at_ = attempt_.env().now();
+  FlushSchedule flushes_{last_round_at_};
+  cp::Check last_check_ = cp::Check::kNone;
+  double load_growth_ = 1;
+  Time next_checkpoint_;
+  Time next_opening_;
+  // While the window must open: the last stripe whose batches may have been told that it left rows
+  // out.
+  std::optional<ledger::StripeNumber> last_under_window_;
+  Time saved_at_;
+  Duration save_took_{};
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "cp/verify.h"
+#include "engine/attempt/share.h"
+#include "partition/evenness.h"
+
+namespace tidecp::engine {
+
+// A request, waiting at the root, to refit the latest version's cells.
+struct Verifying {
+  uint64_t seed = 0;
+  Version version = 0;  // Set once it has started.
+  double reported_fit = 0;
+  std::optional<cp::Verification> result;
+};
+
+// What a worker keeps from one attempt to the next. Use it under the node's lock.
+struct Progress {
+  // Its shares of the newest versions that it has staged, the last perhaps unpublished.
+  std::map<std::pair<Version, ledger::AttemptNumber>, std::shared_ptr<const Share>> staged;
+  std::shared_ptr<Verifying> verifying;
+
+  // Where its rounds have got to, which under a backlog is far ahead of any version.
+  ledger::StripeNumber stored_through = 0;
+  uint64_t stored_cells = 0;
+  uint64_t stored_bytes = 0;  // Of its cells, labels and rows.
+  size_t stored_labels = 0;
+  size_t staged_labels = 0;  // When it last staged a version.
+  size_t dead_labels = 0;    // Stored ones that the first refresh after an upgrade will shed.
+
+  bool recovering = false;
+  bool gate_closed = false;
+  std::optional<Time> refreshing_since;
+
+  uint64_t entries_applied = 0;
+  uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.
+  uint64_t rounds = 0;
+  uint64_t refreshes = 0;
+  bool has_refreshed_in_full = false;  // With no worker of release 0.4.0, whose search takes less.
+  uint64_t checkpoints = 0;
+  uint64_t moved_bytes = 0;
+  partition::Evenness evenness;  // Of the rounds in which this node was the root.
+  Duration round_time{};
+  Duration busy_time{};  // The part of round_time that was not spent waiting for others.
+  Duration refresh_time{};
+};
+
+}  // namespace tidecp::engine

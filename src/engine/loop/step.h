@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cp/check.h"
+#include "cp/gate.h"
+#include "engine/attempt/share.h"
+#include "engine/attempt/site.h"
+#include "engine/attempt/tally.h"
+#include "engine/survey/survey_schedule.h"
+#include "engine/window/retention.h"
+
+namespace tidecp::engine {
+
+// What all workers do next, in the order of these fields. The root decides, and broadcasts it.
+struct Step {
+  Version version = 0;  // The one being computed.
+  bool start_checkpoint = false;
+  bool save_model = false;               // With that checkpoint.
+  std::optional<uint64_t> start_verify;  // With this seed.
+  SurveyStart start_survey;
+  bool finish_arrears = false;         // Take in the cells that were read behind the rounds,
+  bool start_arrears = false;          // and read more.
+  bool show_findings = false;          // Publish a version, even if only the findings are new.
+  bool start_flush = false;            // Solve the rows for the changes that wait, in a job.
+  bool finish_flush = false;           // Wait for that job, and add its step to the model.
+  std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.
+  bool replay_refresh = false;         // Bring its model up to date, still in the background.
+  bool finish_refresh = false;
+  std::optional<WindowCheck> window_check;
+  std::optional<uint64_t> start_refresh;  // With this seed.
+  partition::Edits spread;                // Cut the sources that the round will find heavy.
+  ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
+  bool cells_only = false;                // It leaves the model to the next refresh.
+  bool finish_rebalance = false;
+  std::optional<partition::Limits> start_rebalance;
+  wire::Added<bool> open_window;  // Let the share have none. Such a step does nothing else.
+  wire::Added<bool> level5;       // No worker is of a release before that level.
+  wire::Added<bool> in_full;      // The refresh that starts is a full one.
+  wire::Added<cp::Check> check;   // If the step leaves the gate closed beside a refresh.
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,1 @@
+tidecp_folder(engine_model USES engine_attempt)

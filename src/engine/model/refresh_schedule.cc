@@ -1,0 +1,178 @@
+#include "engine/model/refresh_schedule.h"
+
+#include "cluster/ledger/messages.h"
+#include "cluster/ledger/refusals.h"
+#include "cp/gate.h"
+
+namespace tidecp::engine {
+namespace {
+
+// A backlog is only the tail of a stall until it is this old, and has brought this many entries for
+// each stored nonzero. Refreshes cost such a tail little, and its versions are still wanted.
+constexpr Duration kLeastBacklog = 1s;
+constexpr double kLeastBacklogShare = 0.25;
+
+// Or until it has itself met this many long stalls, or has lasted this long and twice as long as a
+// refresh, since it then gains little on the stream.
+constexpr int kLeastStalls = 2;
+constexpr Duration kLongBacklog = 60s;
+
+// The most entries between refreshes, for each stored nonzero. After a long refresh only time
+// counts, unless old cells are waiting to expire.
+constexpr double kMostGrowth = 0.5;
+constexpr Duration kLongRefresh = 2s;
+
+// A backlog goes on without a refresh for at most this share of its age.
+constexpr double kMostRestShare = 0.75;
+
+// A backlog may bring this many entries for each published nonzero before it is old enough for the
+// rules above. Nothing of the model would last, so it is then a load at once, for up to this long.
+constexpr double kDwarfing = 8;
+constexpr Duration kFirstRest = 30s;
+
+// Outside a backlog, about this many may share the refresh that opens the gate.
+constexpr double kAdmissionsForARefresh = 3.5;
+
+// The stream has stopped once it has paused for all of these, so that a feed with short pauses does
+// not keep a large tensor refreshing. The last is in seconds, for each nonzero of a worker.
+constexpr Duration kLeastPause = 2s;
+constexpr double kPauseInRefreshes = 3;
+constexpr double kPauseForANonzero = 1e-7;
+
+// A trickle never pauses, and hardly grows the tensor. Its flows wait as long as this many pauses.
+constexpr double kLongestWaitInPauses = 5;
+
+// A node that still awaits a refresh after one, since it had no tiles yet, gets the next so late.
+constexpr Duration kLeastRestBeforeMeasuring = 10s;
+
+}  // namespace
+
+bool RefreshSchedule::is_due(const cp::Summary& summary) const {
+  const cp::Need need = cp::need(summary);
+  // Even a model that explains everything is refreshed now and then, to free the recent changes.
+  const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
+                      (entries_ > 0 && need == cp::Need::kRefreshSoon);
+  return (wanted && !yields_to_backlog(summary)) || is_owed(summary);
+}
+
+double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
+  return std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
+                   kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+}
+
+bool RefreshSchedule::awaits_word_of_room(const cp::Summary& summary) const {
+  if (!cp::is_inherited(summary)) return false;
+  return !published_at_ ||
+         to_seconds(attempt_.env().now() - *published_at_) <= pause_seconds(summary);
+}
+
+bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
+  if (!published_at_ || attempt_.state().refusing.ends_with(ledger::kLacksRoomToRefresh))
+    return false;
+  const double pause = pause_seconds(summary);
+  const Time now = attempt_.env().now();
+  const bool stopped = attempt_.state().pending_entries == 0 &&
+                       to_seconds(now - std::max(last_round_at_, *published_at_)) > pause;
+  const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
+                                               kLongestWaitInPauses * pause;
+  const bool awaited = attempt_.state().refusing.ends_with(ledger::kAwaitsRefresh) &&
+                       finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
+  // This needs no pause in the stream, only the time in which a lack of room is reported.
+  const bool inherited =
+      cp::is_inherited(summary) && !is_backlogged() && !awaits_word_of_room(summary);
+  // A worker of release 0.4.0 cannot be told to make the refresh a full one.
+  return (inherited || (summary.exact ? stopped && awaited : stopped || overdue)) &&
+         attempt_.state().roster.protocol() >= kLevel5;
+}
+
+bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {
+  if (!are_dear()) return false;
+  const double turnover = entries * summary.energy / std::max<double>(summary.nonzeros, 1);
+  const bool closes = cp::need(summary) == cp::Need::kRefreshNow ||
+                      cp::kLeadPerTurnover * turnover > cp::allowance(summary);
+  return closes && entries_ < kAdmissionsForARefresh * attempt_.version_entries();
+}
+
+std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
+  if (!is_due(summary)) return std::nullopt;
+  entries_ = 0;
+  return attempt_.env().random();
+}
+
+// A refresh costs much the same however much is new, so a backlog clears sooner with fewer of them.
+// Each must be followed by a version, or none might ever be published.
+bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
+  const Time now = attempt_.env().now();
+  const Duration age = backlog_.age(now).value_or(0s);
+  const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
+  if (!are_dear()) return false;
+  if (attempt_.state().latest_version() <= finished_in_) return false;
+  if (dwarfs_the_tensor()) return true;
+  // The next refresh will take longer than the last by as much as the tensor has grown.
+  const double growth = entries_ / std::max<double>(summary.nonzeros, 1);
+  const double rest =
+      std::min(kMostRestShare * to_seconds(age), (1 + growth) * to_seconds(longest_rest));
+  const bool may_grow = growth < kMostGrowth || (took_ > kLongRefresh && !outgrew_window_);
+  const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
+                     backlog_.stalls() >= kLeastStalls || age > std::max(kLongBacklog, 2 * took_);
+  return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow;
+}
+
+// Whether refreshes cost enough to be worth putting off.
+bool RefreshSchedule::are_dear() const {
+  return attempt_.site.options.refresh_rest * took_ >= kLeastBacklog;
+}
+
+bool RefreshSchedule::dwarfs_the_tensor() const {
+  const ledger::Published* latest = attempt_.state().latest();
+  return latest != nullptr && !outgrew_window_ &&
+         backlog_.age(attempt_.env().now()).value_or(kFirstRest) < kFirstRest &&
+         backlog_.entries() >=
+             std::max<double>(kDwarfing * latest->figures.nonzeros, attempt_.version_entries());
+}
+
+// Skipping the model costs one full refresh. That is surely worth it only once the backlog has
+// lasted longer than refreshes take, so a short one never stops the versions of a large tensor.
+bool RefreshSchedule::is_loading() const {
+  return dwarfs_the_tensor() || backlog_.age(attempt_.env().now()).value_or(0s) >
+                                    std::max(2 * longest_, 3 * kLeastBacklog);
+}
+
+void RefreshSchedule::note_admissions() {
+  const ledger::State& state = attempt_.state();
+  const ledger::Catalog& catalog = state.catalog;
+  if (!published_at_ && state.latest() != nullptr && state.latest()->attempt == attempt_.number)
+    published_at_ = attempt_.env().now();
+  if (state.published_through() == catalog.last()) backlog_.note_caught_up();
+  if (admitted_ == catalog.last()) return;
+  const double entries =
+      catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
+  admitted_ = catalog.last();
+  backlog_.note_admission(attempt_.env().now(), entries, attempt_.version_entries());
+}
+
+void RefreshSchedule::note_finish(bool swept, bool stalled) {
+  finished_at_ = attempt_.env().now();
+  // A probe says nothing about the full refresh that a backlog puts off.
+  if (swept) took_ = finished_at_ - started_at_;
+  if (swept) unswept_since_.reset();
+  if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
+  longest_ = std::max(longest_, finished_at_ - started_at_);
+  finished_in_ = attempt_.state().latest_version();
+}
+
+void RefreshSchedule::note_none_running() {
+  started_at_ = attempt_.env().now();
+  missed_ = last_replay_ = 0;
+}
+
+// Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's
+// worth is replayed in the background first, for as long as that gains on the stream.
+bool RefreshSchedule::take_replay() {
+  if (missed_ <= attempt_.version_entries()) return false;
+  if (last_replay_ > 0 && 2 * missed_ >= last_replay_) return false;
+  last_replay_ = std::exchange(missed_, 0);
+  return true;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "cp/model.h"
+#include "engine/attempt/site.h"
+#include "engine/model/backlog.h"
+
+namespace tidecp::engine {
+
+// When the root starts a refresh, and how it brings one up to date. Use it under the node's lock.
+// What a take_ method calls for must be done.
+class RefreshSchedule {
+ public:
+  explicit RefreshSchedule(const Attempt& attempt) : attempt_(attempt) {}
+
+  // Whether a refresh should start now, and if so its seed.
+  bool is_due(const cp::Summary& summary) const;
+  std::optional<uint64_t> take_start(const cp::Summary& summary);
+
+  // Whether the stream has stopped or only trickles, and has left a model that only rounds have
+  // brought up to date. One full refresh then does all that was put off for more cells to come.
+  // One is also owed to a node that refuses batches until it has measured what one takes, and to a
+  // model that release 0.4.0 fitted. None is while a node may lack the memory for it.
+  bool is_owed(const cp::Summary& summary) const;
+
+  // Whether a node may yet report that it lacks the memory for the first refresh since the upgrade.
+  bool awaits_word_of_room(const cp::Summary& summary) const;
+
+  // Whether a round of this many entries will leave the gate closed, and more should be admitted
+  // before the refresh. Otherwise each admission would wait for one, which caps the stream's rate.
+  bool wants_more_first(const cp::Summary& summary, uint64_t entries) const;
+
+  // Whether refreshes are put off for now, even behind a closed gate.
+  bool yields_to_backlog(const cp::Summary& summary) const;
+
+  bool is_backlogged() const { return backlog_.age(attempt_.env().now()).has_value(); }
+
+  // Whether a backlog has lasted so long that rounds may leave the model to the next refresh.
+  bool is_loading() const;
+
+  // Whether a refresh's new model should replay what it missed in the background.
+  bool take_replay();
+
+  void note_entries(uint64_t entries) {
+    entries_ += entries;
+    missed_ += entries;
+    if (entries == 0) return;
+    last_round_at_ = attempt_.env().now();
+    if (!unswept_since_) unswept_since_ = last_round_at_;
+  }
+
+  void note_admissions();
+  void note_outgrew_window(bool outgrew) { outgrew_window_ = outgrew; }
+  void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
+  void note_finish(bool swept, bool stalled);
+  void note_none_running();  // Though this step may start one.
+
+ private:
+  double pause_seconds(const cp::Summary& summary) const;
+  bool are_dear() const;
+  bool dwarfs_the_tensor() const;
+
+  const Attempt& attempt_;
+  uint64_t entries_ = 0;      // Since the last refresh was started.
+  uint64_t missed_ = 0;       // By the refresh in the background,
+  uint64_t last_replay_ = 0;  // and before its last replay.
+
+  Time last_round_at_ = attempt_.env().now();
+  std::optional<Time> unswept_since_;  // The first round after the last full refresh.
+  std::optional<Time> published_at_;   // Only from then on do the workers know their room.
+  Time started_at_;
+  Time finished_at_ = Time::min();  // Of the last refresh,
+  Version finished_in_ = 0;         // and the latest version then.
+  ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
+  Duration took_{};     // By the last full refresh.
+  Duration longest_{};  // Of all refreshes.
+  Backlog backlog_;
+  bool outgrew_window_ = false;  // More time bins are stored than retention keeps.
+};
+
+}  // namespace tidecp::engine

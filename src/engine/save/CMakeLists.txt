@@ -1,0 +1,1 @@
+tidecp_folder(engine_save USES engine_attempt)

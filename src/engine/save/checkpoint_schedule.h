@@ -1,0 +1,39 @@
+#pragma once
+
+// When the tensor is saved, and how fast.
+
+#include "engine/attempt/site.h"
+
+namespace tidecp::engine {
+
+struct SaveOccasion {
+  ledger::StripeNumber through = 0;  // Of the share that would be saved.
+  // An idle cluster also saves a short log, and its model. If every node then restarts, none needs
+  // a refresh.
+  bool idle = false;
+  std::optional<double> load_growth;  // In a load, foreseen_growth().
+};
+
+// How long the log of a stream may grow.
+double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
+
+// Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
+bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
+
+// By what factor the tensor will grow until its window is full, if the later bins are like its
+// largest. The disks were sized for that, so a load may use their room for a longer log.
+double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t retained_bins);
+
+// Whether that save should have the model, which under load is only a warm start. Needs the lock.
+bool model_is_due(const Attempt& attempt, bool idle);
+
+// Paces a checkpoint, behind which every hop of a round would queue. It waits for the next
+// admission and returns the bytes that this worker may then send, so all send together, once a
+// version. There is no wait and no limit without a stream, or if the checkpoint is urgent.
+double await_checkpoint_wave(const Attempt& attempt);
+
+// Whether a backlog has made the log so long that disks for so many `nonzeros` need a checkpoint
+// before more batches.
+bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries);
+
+}  // namespace tidecp::engine

@@ -1,0 +1,1 @@
+tidecp_folder(engine_survey USES engine_attempt)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "engine/attempt/job.h"
+#include "engine/attempt/share.h"
+#include "engine/survey/survey_schedule.h"
+#include "findings/quick_survey.h"
+
+namespace tidecp::engine {
+
+// One worker's part in the surveys. A deep one may take minutes of spare time, so quick ones go on
+// beside it. Only a quick one records findings, and the next after a deep one records that too.
+class Surveys {
+ public:
+  void note_changes(const tensor::Cells& changes) { changes_.push(changes); }
+
+  // These need the lock. Every worker starts the same surveys, each with its own share.
+  // `is_mixed` says that some may speak only protocol level 4.
+  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share,
+             bool is_mixed);
+  SurveyState state() const;
+
+  // Throws what a survey threw. Says whether one has ended and left work: suspects for which it had
+  // no room, or findings that it could not record.
+  bool collect(const Attempt& attempt);
+
+ private:
+  struct Deep {
+    findings::Surveyed surveyed;
+    uint64_t batches = 0;
+  };
+
+  ChangeList changes_;  // Since the last quick survey began.
+  std::shared_ptr<findings::QuickSurveyor> quickly_ = std::make_shared<findings::QuickSurveyor>();
+  std::shared_ptr<findings::DeepSurveyor> deeply_;
+  std::optional<Job<bool>> quick_;
+  std::optional<Job<Deep>> deep_;
+};
+
+}  // namespace tidecp::engine

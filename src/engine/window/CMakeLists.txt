@@ -1,0 +1,1 @@
+tidecp_folder(engine_window USES engine_attempt)

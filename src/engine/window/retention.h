@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+
+#include "engine/attempt/share.h"
+
+namespace tidecp::engine {
+
+// The workers see whether the retention window should move.
+struct WindowCheck {
+  uint64_t bins = 0;
+  bool full = false;     // Batches are refused, so little traffic can reach the later bins.
+  bool overdue = false;  // That has lasted for another bin's time.
+};
+
+// The first time label of a window that ends at the newest bin with real traffic.
+// Bins that lie ahead of the wall clock play no part. A few stray cells never end the window, but a
+// trickle that goes on from bin to bin adds up.
+// An overdue check moves it a bin past `current` in any case, but never past the wall clock's.
+std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
+                                 const WindowCheck& check, std::optional<Key> current,
+                                 const flows::Schema& schema, int64_t wall_seconds);
+
+// The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
+// window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells
+// lie ahead of that.
+int64_t choose_clock(std::vector<int64_t> clocks, const std::map<Key, int64_t>& nonzeros_by_time);
+
+// The first time of the cells that lie so far ahead of the clock and of the window that no wrong
+// clock explains it, if there are any. They were stored before retention was set.
+std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_time,
+                                   std::optional<Key> window_end, int64_t wall_seconds);
+
+struct WindowMove {
+  std::optional<Key> start;  // Of a later window, if the data has moved on.
+  bool drops = false;        // Cells lie before it.
+  std::optional<Key> far_future;
+};
+
+// Collective.
+WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& check,
+                       const Share& share);
+
+// The dropping of the cells before a time. A refresh does it to its frozen share, while versions go
+// on with the old window. When that refresh is finished, the live share follows, at little cost.
+class Expiry {
+ public:
+  explicit Expiry(Key start) : start_(start) {}
+
+  // It leaves the model as it is, for the refresh to replace.
+  void apply(Share& share);
+
+  tensor::Cells kept(const tensor::Cells& changes) const;
+
+ private:
+  Key start_;
+};
+
+// When the root has the workers see whether the window should move. Use it under the node's lock.
+class WindowSchedule {
+ public:
+  explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
+
+  // If it returns a check, plan_window() must be called with it.
+  std::optional<WindowCheck> take_check();
+
+  void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
+
+ private:
+  // Whether batches are refused for lack of room, and that has lasted. Call it often.
+  bool watch_room(Time now);
+
+  const Attempt& attempt_;
+  Time next_;
+  WindowCheck last_;
+  std::optional<Time> overdue_at_;
+  Key newest_time_;  // Among the entries since the last check.
+
+  // Refusals add up until a batch gets in among them, since a sender may pause between its tries.
+  Duration refused_for_{};
+  std::optional<Time> refused_at_;  // Of the last look, if it saw a refusal.
+  uint64_t last_batch_ = 0;         // At the last look that saw none.
+};
+
+}  // namespace tidecp::engine
