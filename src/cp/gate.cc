@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "cp/outsize.h"
-#include "cp/row_ops.h"
 
 namespace tidecp::cp {
 namespace {

@@ -64,6 +64,10 @@ double fit(double residual_energy, double energy) {
 
 double fit(const Summary& summary) { return fit(residual_energy(summary), summary.energy); }
 
+double unit_energy(double energy, double nonzeros) {
+  return std::clamp(energy / std::max(nonzeros, 1.0), 0.0, 1.0);
+}
+
 Description describe(const Summary& summary) {
   const size_t rank = summary.ids.size();
   Description description{{}, fit(summary), summary.exact, summary.nonzeros};

@@ -138,6 +138,9 @@ struct Description {
   bool operator==(const Description&) const = default;
 };
 
+// The energy of a typical cell, or 1 if that is less: the yardstick of what is negligible.
+double unit_energy(double energy, double nonzeros);
+
 Description describe(const Summary& summary);
 
 double fit(const Summary& summary);

@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
-#include "cp/waiting.h"
+#include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
 #include "engine/attempt/tasks.h"
 #include "engine/save/checkpoint.h"

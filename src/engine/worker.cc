@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cp/waiting.h"
+#include "cp/update/waiting.h"
 #include "engine/balance/forecast.h"
 #include "engine/loop/rounds.h"
 #include "engine/recovery.h"

@@ -2,7 +2,7 @@
 
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
-#include "cp/waiting.h"
+#include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
 #include "engine/save/checkpoint_schedule.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cp/verify.h"
+#include "cp/search/verify.h"
 #include "engine/attempt/job.h"
 #include "engine/balance/rebalance_schedule.h"
 #include "engine/loop/precedence.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cp/verify.h"
+#include "cp/search/verify.h"
 #include "engine/attempt/share.h"
 #include "partition/evenness.h"
 

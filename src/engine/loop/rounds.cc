@@ -5,7 +5,7 @@
 #include "base/protocol.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
-#include "cp/mend.h"
+#include "cp/update/mend.h"
 #include "engine/attempt/delivery.h"
 #include "engine/save/checkpoint.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cp/refresh.h"
-#include "cp/waiting.h"
+#include "cp/search/refresh.h"
+#include "cp/update/waiting.h"
 #include "engine/balance/hand_over.h"
 #include "engine/balance/rebalance.h"
 #include "engine/loop/conductor.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cp/check.h"
 #include "cp/gate.h"
+#include "cp/search/check.h"
 #include "engine/attempt/share.h"
 #include "engine/attempt/site.h"
 #include "engine/attempt/tally.h"

@@ -4,8 +4,8 @@
 
 namespace tidecp::engine {
 
-// When the root has the rows solved for the changes that wait (see cp/waiting.h). They wait for as
-// long as that saves much, and no longer than the stream goes on.
+// When the root has the rows solved for the changes that wait (see cp/update/waiting.h). They wait
+// for as long as that saves much, and no longer than the stream goes on.
 class FlushSchedule {
  public:
   struct Facts {

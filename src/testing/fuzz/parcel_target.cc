@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "cp/refresh.h"
-#include "cp/round.h"
+#include "cp/search/refresh.h"
+#include "cp/update/round.h"
 #include "net/teams.h"
 #include "tensor/cell_store.h"
 #include "testing/fuzz/scene.h"

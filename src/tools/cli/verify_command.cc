@@ -1,5 +1,5 @@
 #include "base/error.h"
-#include "cp/verify.h"
+#include "cp/search/verify.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cp/gate.h"
-#include "cp/mend.h"
+#include "cp/update/mend.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {

@@ -3,10 +3,10 @@
 #include <set>
 #include <vector>
 
-#include "cp/check.h"
-#include "cp/refresh.h"
-#include "cp/verify.h"
-#include "cp/waiting.h"
+#include "cp/search/check.h"
+#include "cp/search/refresh.h"
+#include "cp/search/verify.h"
+#include "cp/update/waiting.h"
 #include "tensor/cell_store.h"
 #include "tools/study/row_accuracy.h"
 #include "tools/study/thread_team.h"

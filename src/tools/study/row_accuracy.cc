@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "cp/algebra.h"
-#include "cp/layout.h"
-#include "cp/row_ops.h"
+#include "cp/solve/layout.h"
+#include "cp/solve/row_ops.h"
 
 namespace tidecp::study {
 namespace {

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <set>
 
-#include "cp/tangle.h"
+#include "cp/search/tangle.h"
 #include "flows/batch.h"
 
 namespace tidecp::study {

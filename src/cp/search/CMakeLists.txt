@@ -1,0 +1,1 @@
+tidecp_folder(cp_search USES cp_update TEST_USES study net sim TEST_SHARDS 4)

@@ -1,0 +1,103 @@
+#include "cp/search/holes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
+
+namespace tidecp::cp {
+namespace {
+
+// Holes with under this share of a pattern's energy cannot be told from rounding.
+constexpr double kLeastShare = 1e-3;
+
+// Holes of energy e gain at most sqrt(2 e lead). That is under slope * lead + e / (2 slope).
+double beyond_slope(double energy, double slope) { return energy / (2 * slope); }
+
+// What the holes gain beyond `slope` times the booked lead. A refit has room for `rank` patterns.
+double offset(double slope, std::span<const Holes> holes, size_t rank) {
+  std::vector<double> gains;
+  for (const auto& [energy, steepness, lacking] : holes) {
+    if (steepness > slope) gains.push_back(std::max(beyond_slope(energy, slope) - lacking, 0.0));
+  }
+  std::ranges::sort(gains, std::greater());
+  return std::reduce(gains.begin(), gains.begin() + std::min(rank, gains.size()));
+}
+
+// Every slope from 1 up gives a bound. These are the ones at which it steps.
+std::vector<double> slopes(std::span<const Holes> holes) {
+  std::vector<double> all{1};
+  for (const Holes& some : holes) all.push_back(some.steepness);
+  return all;
+}
+
+// For the first `count` finds at unit norm, the entries' squares beside their fourth powers.
+tensor::Matrix powers(const Scouts& scouts, size_t count, int mode, const Weights& weights) {
+  const tensor::Matrix& own = scouts.rows.own[mode];
+  const Eigen::VectorXd scales = inverse_norms(scouts.grams[mode]);
+  tensor::Matrix both(own.rows(), 2 * count);
+  for_each_row(own.rows(), [&](size_t i) {
+    const double weight = weights.empty() ? 1 : weights[mode][i];
+    for (size_t k = 0; k < count; ++k) {
+      const size_t column = scouts.finds[k].column;
+      const double entry = own(i, column) * scales[column] / weight;
+      both(i, k) = weight * entry * entry;
+      both(i, count + k) = both(i, k) * entry * entry;
+    }
+  });
+  return both;
+}
+
+}  // namespace
+
+std::vector<Holes> find_holes(const Layout& layout, const Scouts& scouts, double weakest,
+                              double mean_energy, const Weights& weights) {
+  const auto may_lead = [&](const Scouts::Find& find) {
+    return beyond_slope(find.energy, 1) > gap(find.energy, weakest);
+  };
+  const bool flat = layout.cells().values() == tensor::Values::kBinary;
+  const size_t count =
+      layout.team().agree<size_t>(flat ? 0 : std::ranges::count_if(scouts.finds, may_lead));
+  if (count == 0) return {};
+  if (count > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
+
+  Shards rows;
+  Small sums(2 * count, layout.modes());
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    sums.col(mode) = totals(rows.own.emplace_back(powers(scouts, count, mode, weights)));
+  }
+  layout.share(rows);
+  Small on_cells = tensor::sums_on_nonzeros(layout.cells(), layout.for_cells(rows));
+  sum_over(layout.team(), {&sums, &on_cells});
+  const Eigen::VectorXd whole = sums.rowwise().prod();
+  const Eigen::VectorXd empty = whole - on_cells;
+
+  std::vector<Holes> found;
+  for (size_t k = 0; k < count; ++k) {
+    if (!(empty[k] > kLeastShare * whole[k])) continue;
+    const double energy = scouts.finds[k].energy;
+    const double steepness = std::sqrt(energy * empty[count + k] / empty[k] / mean_energy);
+    if (steepness > 1) {
+      found.push_back({energy * empty[k] / whole[k], steepness, gap(energy, weakest)});
+    }
+  }
+  return layout.team().agree(found);
+}
+
+double gain_from(double lead, std::span<const Holes> holes, size_t rank) {
+  double least = std::numeric_limits<double>::infinity();
+  for (const double slope : slopes(holes))
+    least = std::min(least, slope * lead + offset(slope, holes, rank));
+  return least;
+}
+
+double lead_for(double gain, std::span<const Holes> holes, size_t rank) {
+  double most = 0;
+  for (const double slope : slopes(holes))
+    most = std::max(most, (gain - offset(slope, holes, rank)) / slope);
+  return most;
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,305 @@
+#include "cp/search/miniature.h"
+
+#include "cp/fixtures_test.h"
+#include "cp/search/search.h"
+
+namespace tidecp::cp {
+namespace {
+
+constexpr uint64_t kClients = 20'000;
+constexpr uint64_t kHours = 10;
+
+// A service with many light sources, a scan with many light destinations, and noise.
+tensor::Entries large_hour(uint64_t hour) {
+  tensor::Entries entries = noise(120'000, hour, 400'000, hour);
+  for (uint64_t host = 0; host < kClients; ++host) {
+    for (uint64_t server = 0; server < 4; ++server) {
+      entries.append({key(host), key(1'000'000 + server), key(443), key(hour)}, 1);
+    }
+    entries.append({key(2'000'000), key(host), key(22), key(hour)}, 1);
+  }
+  return entries;
+}
+
+tensor::Entries scan(uint64_t source, uint64_t port, uint64_t hosts) {
+  tensor::Entries entries(4);
+  for (uint64_t host = 0; host < hosts; ++host) {
+    entries.append({key(source), key(host), key(port), key(kHours - 1)}, 1);
+  }
+  return entries;
+}
+
+study::Replay large_tensor(size_t members, int rank = 2) {
+  study::Replay replay(
+      {.settings = {.rank = rank}, .values = tensor::Values::kBinary, .members = members});
+  for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
+  return replay;
+}
+
+TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
+  study::Replay replay = large_tensor(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  const Als als(context, replay.members()[0].store.cells());
+  const std::optional<Miniature> miniature = Miniature::of(context, als.layout().cells(), 5);
+  ASSERT_TRUE(miniature);
+  const Layout& layout = miniature->layout();
+  EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 5);
+
+  const Shards nothing = layout.read(empty_model(context.settings));
+  const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
+  const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
+                         Seed{key(2'000'000), target, key(22), key(0)}};
+  const Scouts scouts = send_scouts(layout, nothing, seeds, 8, 1, miniature->weights());
+  ASSERT_EQ(scouts.finds.size(), 2);
+  EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.08);
+  EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
+}
+
+// Each of its labels stands for several that were left out, but none of those has such a cell.
+TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
+  study::Replay replay = large_tensor(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  const auto miniature = Miniature::of(context, replay.members()[0].store.cells(), 5);
+  ASSERT_TRUE(miniature);
+  const Layout& layout = miniature->layout();
+  const tensor::Entries kept = layout.cells().entries();
+  const auto lone = std::ranges::find_if(
+      kept.keys[0], [](Key source) { return source.low > kClients && source.low < 400'000; });
+  Seed seed;
+  for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
+  const Shards nothing = layout.read(empty_model(context.settings));
+  const Scouts scouts = send_scouts(layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
+  ASSERT_EQ(scouts.finds.size(), 1);
+  EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
+}
+
+// Pairs of hosts with a few huge counts, beside a weak service that holds the other components.
+TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
+  constexpr uint64_t kPairs = 4;
+  for (const auto [members, hours] : {std::pair<size_t, uint64_t>(1, 1), {3, 4}}) {
+    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
+    refresh_now(replay);
+    tensor::Entries pairs(4);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair) {
+      for (uint64_t hour = 0; hour < hours; ++hour)
+        pairs.append({key(pair), key(pair), key(pair), key(hour)}, 1e18);
+    }
+    replay.ingest(pairs);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair)
+      EXPECT_NEAR(predicted(replay, {key(pair), key(pair), key(pair), key(0)}), std::log(1e18), 1);
+  }
+}
+
+// Each pair has 1/10,000 of the energy, and together they are nearly a tenth of the fit.
+TEST(Miniature, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
+  constexpr uint64_t kPairs = 14;
+  constexpr size_t kNoise = 2'050'000;
+  for (const auto [members, with_the_load] : {std::pair<size_t, bool>(1, true), {3, false}}) {
+    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    tensor::Entries usual(4);
+    for (uint64_t hour = 0; hour < 10; ++hour)
+      usual.append(noise(kNoise / 10, hour, 100'000, hour));
+    for (uint64_t cell = 0; cell < 30'000; ++cell)
+      usual.append(
+          {key(200'000 + cell / 100), key(200'000 + cell / 10 % 10), key(0), key(cell % 10)}, 1);
+    tensor::Entries pairs(4);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair) {
+      for (uint64_t hour = 0; hour < 10; ++hour)
+        pairs.append({key(pair), key(pair), key(pair), key(hour)}, 23);
+    }
+    replay.load(usual);
+    if (!with_the_load) refresh_now(replay);
+    replay.ingest(pairs);
+    const double best = fit(kNoise * std::pow(std::log(2), 2), replay.summary().energy);
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * best) << with_the_load;
+  }
+}
+
+TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {}};
+  const Layout layout(context, tensor::Cells::of(noise(2'500'000, 0, 2000, 1), {}));
+  EXPECT_FALSE(Miniature::of(context, layout.cells(), 1));
+}
+
+// Scouts see an eighth of the light labels, and the sweep must give all of them their rows.
+TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
+  for (const size_t members : {1, 3}) {
+    study::Replay replay = large_tensor(members);
+    refresh_now(replay);
+    const Summary& summary = replay.summary();
+    const double planted = 5 * kClients * kHours;
+    EXPECT_NEAR(fit(summary), fit(summary.energy - planted, summary.energy), 1e-3);
+    EXPECT_NEAR(fit(summary), replay.exact_fit(), 1e-4);
+    for (uint64_t host = 0; host < 16; ++host) {
+      EXPECT_NEAR(predicted(replay, {key(host), key(1'000'000), key(443), key(3)}), 1, 0.01);
+      EXPECT_NEAR(predicted(replay, {key(2'000'000), key(host), key(22), key(3)}), 1, 0.01);
+    }
+  }
+}
+
+// The clients and the scan's targets are all the strong hosts, with one server and one scanner.
+TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  tensor::CellStore store = replay.members()[0].store;
+  tensor::Entries joined(4);
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    joined.append({key(3'000'000), key(1'000'000), key(443), key(hour)}, 1);
+  }
+  joined.append({key(3'000'001), key(3'000'002), key(7), key(0)}, 1);
+  store.apply(joined);
+
+  Als als(context, store.cells());
+  Factors model = als.warm_start(replay.members()[0].model);
+  const size_t sources = model.rows.core[0]->size();
+  EXPECT_NEAR(sources, kClients, 0.05 * kClients);
+  EXPECT_LT(model.rows.own[1].rows(), als.layout().keys(1).size() / 2);
+  als.sweep(model);
+  EXPECT_EQ(model.rows.core[0]->size(), sources);
+  als.complete(model);
+  const auto is_strong = [&](uint64_t source) {
+    const std::span<const Key> keys = als.layout().keys(0);
+    return model.rows.core[0]->labels().contains(std::ranges::find(keys, key(source)) -
+                                                 keys.begin());
+  };
+  EXPECT_TRUE(is_strong(3'000'000));
+  EXPECT_FALSE(is_strong(3'000'001));
+  const double inner = model.inner;
+  als.measure(model);
+  EXPECT_NEAR(inner / model.inner, 1, 1e-5);
+}
+
+// The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.
+TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  replay.round(scan(2'000'001, 23, 300'000));
+
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  Als als(context, replay.members()[0].store.cells());
+  Factors start = als.warm_start(replay.members()[0].model);
+  als.measure(start);
+  for (const auto [error, doubt] : {std::pair(0.0, 0.0), {1e5, 1e5}, {-3e5, 2e5}}) {
+    Search search(als, start, 5, Miniature::of(context, als.layout().cells(), 5));
+    search.estimate_incumbent(start.inner + error, doubt);
+    EXPECT_NEAR(search.quick_contest(), 300'000 - kClients * kHours, 5000) << doubt;
+  }
+}
+
+TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  Summary& summary = replay.members()[0].model.summary;
+  const double exact = replay.exact_fit();
+  summary.accounts.now.drift += 0.002 * summary.energy;
+  summary.inner -= 0.001 * summary.energy;
+  ASSERT_EQ(need(summary), Need::kRefreshSoon);
+  ASSERT_GT(exact - fit(summary), 0.001);
+
+  replay.start_refresh();
+  EXPECT_LT(uncertainty(summary), 2e-4);
+  EXPECT_NEAR(fit(summary), exact, 2e-4);
+}
+
+TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
+  for (const size_t members : {1, 3}) {
+    study::Replay replay = large_tensor(members);
+    refresh_now(replay);
+    replay.forget_costs();
+    for (uint64_t part = 0; replay.costs().sweeps.calls == 0; ++part) {
+      ASSERT_LT(part, 4);
+      replay.round(noise(110'000, kHours - 1, 400'000, 100 + part));
+      refresh_now(replay);
+      EXPECT_EQ(need(replay.summary()), Need::kNothing);
+      EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 5e-4);
+    }
+    EXPECT_EQ(replay.costs().looks.calls, 3);
+  }
+}
+
+TEST(Look, IsEnoughAfterAMemberWasReplaced) {
+  study::Replay replay = large_tensor(3);
+  refresh_now(replay);
+  replay.forget_costs();
+  replay.members()[0].model.watch.reset();
+  study::run_team(3, [&](Team& team) {
+    Model& model = replay.members()[team.seat()].model;
+    model = regroup(team, model);
+  });
+  for (const uint64_t probes : {0, 1}) {
+    replay.round(noise(1000, kHours - 1, 400'000, 100 + probes));
+    refresh_now(replay);
+    EXPECT_EQ(replay.costs().looks.calls, 1);
+    EXPECT_EQ(replay.costs().probes.calls, probes);
+  }
+  EXPECT_EQ(replay.costs().sweeps.calls, 0);
+}
+
+// The late scan would gain too little for the gate to mind, and little else has changed.
+TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
+  study::Replay replay = large_tensor(1, 3);
+  replay.round(scan(2'000'001, 23, 12'000));
+  refresh_now(replay);
+  replay.forget_costs();
+  for (const uint64_t hosts : {12'500, 16'500}) {
+    replay.round(scan(2'000'002, 25, hosts));
+    call_for_sweep(replay.members()[0].model.summary);
+    refresh_now(replay);
+    EXPECT_EQ(replay.costs().looks.calls, 1);
+  }
+  EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
+}
+
+TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
+  study::Replay replay(
+      {.settings = {.rank = 2}, .values = tensor::Values::kBinary, .retained_bins = kHours});
+  for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
+  refresh_now(replay);
+  const std::vector<ComponentId> ids = live_ids(replay.summary());
+  replay.round(large_hour(kHours));
+  refresh_now(replay);
+  EXPECT_EQ(need(replay.summary()), Need::kNothing);
+  EXPECT_EQ(live_ids(replay.summary()), ids);
+  EXPECT_EQ(replay.rows().count(kTime), kHours);
+  EXPECT_EQ(replay.summary().nonzeros, replay.members()[0].store.nonzeros());
+  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-4);
+}
+
+// A refresh starts without the faint rows. At a fit near 1, they are much of the residual.
+TEST(Miniature, TheClearedFitCountsTheFaintRows) {
+  study::Replay replay({.settings = {.rank = 2}});
+  tensor::Entries entries = noise(1000, 0, 400'000, 1);
+  for (uint64_t host = 0; host < kClients; ++host) {
+    for (uint64_t cell = 0; cell < 120; ++cell) {
+      entries.append({key(host), key(1'000'000 + cell / 10), key(443), key(cell % 10)}, 30'000);
+    }
+    entries.append({key(3'000'000 + host), key(2'000'000), key(53), key(0)},
+                   host < 1000 ? 30'000 : 1);
+  }
+  replay.round(entries);
+  refresh_now(replay);
+  Summary& summary = replay.members()[0].model.summary;
+  const double exact = replay.exact_fit();
+  summary.accounts.now.drift += 0.001 * (1 - exact) * summary.energy;
+  summary.accounts.now.changed += 1.5 * summary.accounts.sweep_after;
+  ASSERT_EQ(need(summary), Need::kRefreshSoon);
+
+  replay.start_refresh();
+  EXPECT_EQ(uncertainty(summary), 0);
+  EXPECT_NEAR(fit(summary), exact, 5e-4);
+}
+
+}  // namespace
+}  // namespace tidecp::cp

@@ -1,0 +1,434 @@
+#include "cp/search/refresh.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "cp/gate.h"
+#include "cp/outsize.h"
+#include "cp/search/effort.h"
+#include "cp/search/gather.h"
+#include "cp/search/look.h"
+#include "cp/search/probe.h"
+#include "cp/search/prune.h"
+#include "cp/search/succession.h"
+#include "cp/search/tangle.h"
+#include "cp/update/waiting.h"
+#include "factors/redeal.h"
+
+namespace tidecp::cp {
+namespace {
+
+struct Policy {
+  // The share of the tensor's energy that may change before all cells are looked at again. It rises
+  // with the square of the number of time bins, as the open one weighs less.
+  double least_growth = 0.02;
+  double growth_per_bin = 0.0003;
+  double most_growth = 0.06;
+  double most_growth_for_looks = 0.045;
+  double least_misfit = 0.001;
+
+  // Rows stray from their least-squares values by a part of what has changed since the last sweep.
+  // The next comes at about this share, which is more than an hour of an 8-hour window, or at
+  // kWorthSweeping.
+  double most_unswept = 0.17;
+  double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
+
+  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
+  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
+  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
+  double worth_sweeping_a_ride = kStillShare;
+
+  // Once a random contest has gained much, they are frequent for so many full refreshes.
+  int lucky_sweeps = 32;
+
+  // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
+  // calm.
+  double mature_bins = 10;
+  double mature_calm_bins = 4;
+
+  // Once a look finds this share of the gate's allowance owed, a sweep collects it.
+  double most_owed = 0.4;
+  // A probe has only a bound on that. Above this share, a look finds out.
+  double most_suspected = 0.6;
+
+  // A miniature's finds are off by a few of its sources, which is about this share of the energy.
+  // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
+  double least_lead = 5e-4;
+
+  // A search is made again if its result calls for a miniature this many times as fine.
+  double much_finer = 1.4;
+
+  // A measurement is good enough if it leaves the fit no more uncertain than this.
+  double nearly_sure = 0.0007;
+};
+constexpr Policy kPolicy;
+
+// The model's `shown`, with its rows where the placement says, unless some member lacks it.
+std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
+  if (context.settings.mixed) return nullptr;
+  double lacking = model.shown ? 0 : 1;
+  context.team.sum({&lacking, 1});
+  if (lacking > 0 || !model.shown) return nullptr;
+  return std::make_shared<const Model>(Model{
+      model.shown->summary, factors::redeal(context.team, model.shown->rows, context.placement)});
+}
+
+// The model's energy over that of a usual time bin.
+double bins_worth(const Summary& summary) {
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const auto usual = as_vector(summary.usual_bin);
+  const double one_bin = usual.dot(hadamard(grams, grams.size() - 1) * usual);
+  return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
+}
+
+bool is_calm(const Summary& summary, double pace) {
+  return pace * summary.accounts.sweep_after < kWorthSweeping * allowance(summary);
+}
+
+// The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
+// Cells that came and rows that were lost both show as less explained than its summary says. After
+// a restart that is little, and the search need not begin again.
+double growth_of_distrusted(const Summary& summary, double energy, double residual) {
+  const double explained_before = summary.energy - residual_energy(summary);
+  if (explained_before <= 0 || energy <= 0) return 1;
+  const double lost = 1 - (energy - residual) / energy / (explained_before / summary.energy);
+  const double added = (std::abs(energy - summary.energy) + unswept(summary.accounts)) / energy;
+  return std::min(std::max(lost, added), 1.0);
+}
+
+// What a sweep leaves. All but the rows is the root's.
+struct Swept {
+  Model model;
+  std::vector<double> rivals;
+  std::vector<Holes> holes;
+  double gain = 0;
+  int luck = 0;
+};
+
+// One refresh, from its cheapest kind to its dearest. Methods are collective.
+class Refresher {
+ public:
+  Refresher(Context context, const Model& frozen, const tensor::Cells& all,
+            const tensor::Cells& recent, uint64_t seed)
+      : context_(context),
+        team_(context.team),
+        frozen_(frozen),
+        summary_(frozen.summary),
+        all_(all),
+        recent_(recent),
+        seed_(seed),
+        census_(take_census(team_, frozen, all, recent)),
+        effort_(effort_for(context.settings, summary_, census_.pieces, seed)) {}
+
+  Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
+    if (choose([&](const Watch&) { return census_.can_probe && !sweep_due(summary_); })) {
+      Watch watch = *frozen_.watch;
+      const Suspects suspects = probe(context_, frozen_, recent_, seed_, watch);
+      if (auto cleared = clear(std::move(watch), suspects, kPolicy.most_suspected)) return *cleared;
+    }
+    shrink();
+    if (excess_) report(reading(*excess_));
+    if (excess_ && choose([&](const Watch& watch) { return !sweep_pays(watch); })) {
+      if (auto cleared = look()) return *cleared;
+    }
+    before_sweep();
+    return sweep(report);
+  }
+
+  Refreshed run_in_full(bool expired) {
+    expired_ = expired;
+    shrink();
+    return sweep([](Reading) {});
+  }
+
+ private:
+  // A choice that needs the watch. Without one it is false.
+  bool choose(absl::FunctionRef<bool(const Watch&)> choice) const {
+    const bool chosen = team_.agree(census_.watching && choice(*frozen_.watch));
+    if (chosen && !frozen_.watch) throw Error(Code::kCorrupt, "the root relies on a lost watch");
+    return chosen;
+  }
+
+  double changed_since_sweep(const Watch& watch) const {
+    return summary_.accounts.now.changed - watch.swept;
+  }
+
+  bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
+
+  bool sweep_pays(const Watch& watch) const {
+    const double worth = has_ride() ? kPolicy.worth_sweeping_a_ride : kWorthSweeping;
+    const double changed = changed_since_sweep(watch);
+    return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
+           watch.pace * changed > worth * allowance(summary_);
+  }
+
+  // Ends the refresh with the model as it is, unless the watch has too much owed.
+  std::optional<Refreshed> clear(Watch watch, const Suspects& suspects, double most_owed) const {
+    const double debt = team_.agree(owed(summary_, watch, suspects));
+    if (team_.agree(debt >= most_owed * allowance(summary_))) return std::nullopt;
+    const Accounts accounts = cleared(summary_, watch, suspects, debt);
+    return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
+  }
+
+  // Makes the miniature, and measures the model on it.
+  void shrink() {
+    if (team_.agree(effort_.small())) return;
+    if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
+    std::optional<Miniature> made =
+        Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_);
+    // A search can begin in the usual one and go on in all cells, but no look may rely on it.
+    const bool coarse =
+        !made && !context_.settings.mixed && team_.agree(fineness_ > kUsualFineness);
+    if (coarse) {
+      fineness_ = kUsualFineness;
+      if (auto usual = Miniature::of(context_, all_, seed_)) made.emplace(*std::move(usual));
+    }
+    if (!made) return;
+    miniature_.emplace(*std::move(made));
+    if (coarse || !team_.agree(summary_.accounts.trusted())) return;
+    const Excess excess = estimate_excess(*miniature_, frozen_);
+    const double doubt =
+        fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
+    if (team_.agree(doubt < kPolicy.nearly_sure)) excess_ = excess;
+  }
+
+  Reading reading(Excess excess) const {
+    const double inner =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() + excess.value;
+    return {inner - summary_.inner, summary_.accounts.now.drift - excess.doubt};
+  }
+
+  std::optional<Refreshed> look() const {
+    Watch watch = *frozen_.watch;
+    const double best = look_for_rivals(context_, *miniature_, frozen_, seed_, watch);
+    const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
+    if (team_.is_root())
+      spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
+    const double bar =
+        std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
+    if (team_.agree(best > (has_ride() ? weakest : bar))) return std::nullopt;
+    std::optional<Refreshed> cleared = clear(std::move(watch), {}, kPolicy.most_owed);
+    if (cleared) cleared->accounts.swept.changed = summary_.accounts.now.changed;
+    return cleared;
+  }
+
+  Refreshed sweep(Report report);
+  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
+  void appraise(const Als& als, Search& search, Report report);
+  void settle(Summary& summary, const Watch& watch) const;
+
+  const Context context_;
+  Team& team_;
+  const Model& frozen_;
+  const Summary& summary_;
+  const tensor::Cells& all_;
+  const tensor::Cells& recent_;
+  const uint64_t seed_;
+  const Census census_;
+  Effort effort_;
+  bool expired_ = false;                // The summary counts cells that are gone.
+  std::optional<Miniature> miniature_;  // The search moves it out, and leaves this set.
+  double fineness_ = kUsualFineness;    // Of that.
+  std::optional<Excess> excess_;        // If the miniature gave a good estimate.
+};
+
+// Gives the search the incumbent's fit, by a pass over the cells if the miniature could not.
+void Refresher::appraise(const Als& als, Search& search, Report report) {
+  Factors& incumbent = search.incumbent();
+  if (excess_)
+    return search.estimate_incumbent(hadamard(incumbent.grams).sum() + excess_->value,
+                                     excess_->doubt / 2);
+
+  const bool measured = als.measure_if_close(incumbent, fit(summary_));
+  const double measured_residual = als.residual_energy(incumbent);
+  const double model_energy = hadamard(incumbent.grams).sum();
+  const double gain = als.solve_time(incumbent);
+  const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
+  search.estimate_incumbent(incumbent.inner, 0);
+  if (!summary_.accounts.trusted()) {
+    effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
+    effort_.calm = effort_.growth < kPolicy.most_unswept;
+  } else if (!expired_) {
+    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
+    // energy.
+    const double faint =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
+    report({(residual_energy(summary_) - (residual - faint)) / 2, summary_.accounts.now.drift});
+  }
+}
+
+Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
+                            Report report) {
+  Als als(context, all);
+  const auto pack = [&](const Factors& factors) {
+    std::vector<PackedRows> rows(context.settings.modes);
+    for (size_t mode = 0; mode < rows.size(); ++mode)
+      rows[mode] = packed(als.layout(), factors.rows, mode);
+    return rows;
+  };
+  // Ids pass on by resemblance to what readers have seen.
+  std::vector<PackedRows> start =
+      frozen.shown ? pack(als.warm_start(*frozen.shown)) : std::vector<PackedRows>();
+  Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
+  Factors& incumbent = search.incumbent();
+  if (!frozen.shown) start = pack(incumbent);
+  if (miniature_) appraise(als, search, report);
+  const int luck = frozen_.watch ? frozen_.watch->luck : 0;
+  double gain = improve(als, search, effort_, luck > 0);
+  if (miniature_ && !context.settings.mixed) {
+    const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
+    if (context.team.agree(fineness > kPolicy.much_finer * fineness_)) {
+      search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
+      gain += improve(als, search, effort_, luck > 0);
+    }
+  }
+  als.complete(incumbent);
+  als.measure_if_close(incumbent, als.fit(incumbent));
+  // A rival that is stronger than the weakest component has just taken a place, or failed to.
+  std::vector<double> rivals = search.rivals();
+  const double weakest = losses(incumbent.grams).front();
+  for (double& rival : rivals) rival = std::min(rival, weakest);
+  if (const double best = search.best_find_below(weakest); rivals.empty() || best > rivals[0])
+    rivals.insert(rivals.begin(), best);
+  if (context.team.is_root()) {
+    spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
+                  gain / als.energy());
+  }
+  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals),
+          search.holes(), gain, search.was_lucky() ? kPolicy.lucky_sweeps : std::max(luck - 1, 0)};
+}
+
+// Opens the gate on a model that was just swept.
+void Refresher::settle(Summary& summary, const Watch& watch) const {
+  const double bins = effort_.small() ? 0 : bins_worth(summary);
+  Accounts& accounts = summary.accounts;
+  // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
+  // the residual is also cells that the model awaits, and the cache counts those twice.
+  const double misfit = std::max(1 - fit(summary), kPolicy.least_misfit);
+  const double leeway = std::min(2 * misfit, 1.0) * std::clamp(4 * misfit, 0.125, 1.0);
+  const double growth = kPolicy.least_growth + kPolicy.growth_per_bin * bins * bins;
+  accounts.sweep_after = leeway * std::min(growth, kPolicy.most_growth) * summary.energy;
+  const bool calm = miniature_ && is_calm(summary, watch.pace);
+  if (calm)
+    accounts.sweep_after =
+        std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
+  if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
+  reopen_books(summary);
+  accounts = cleared(summary, watch, {}, 0);
+}
+
+Refreshed Refresher::sweep(Report report) {
+  const Watch* last = census_.watching ? frozen_.watch.get() : nullptr;
+  effort_.calm = excess_ && last != nullptr && is_calm(summary_, last->pace);
+  if (last != nullptr) {
+    effort_.unsearched = changed_since_sweep(*last);
+    effort_.pace = last->pace;
+  }
+  Swept swept{empty_model(context_.settings)};
+  Model frozen = frozen_;
+  frozen.shown = shown_on_all(context_, frozen_);
+  if (should_gather(context_, census_.pieces, all_)) {
+    on_root(
+        context_, frozen, all_,
+        [&](Context solo, const Model& model, const auto& cells) {
+          swept = search_all(solo, model, cells, report);
+        },
+        /*with_shown=*/frozen.shown != nullptr);
+    swept.model.rows = factors::redeal(team_, swept.model.rows, context_.placement);
+  } else {
+    swept = search_all(context_, frozen, all_, report);
+  }
+
+  Summary& summary = swept.model.summary;
+  Watch watch{.members = team_.members(),
+              .rivals = std::move(swept.rivals),
+              .holes = std::move(swept.holes),
+              .luck = swept.luck};
+  if (last != nullptr) {
+    // ALS gains something however little is new. Cells that expired are a change too.
+    const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
+                           std::abs(summary_.energy - summary.energy);
+    // A component that takes the place of an expired one says nothing about the time before.
+    const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.gain;
+    watch.pace = std::max(gain / changed, kPolicy.pace_kept * last->pace);
+  }
+  if (team_.is_root()) settle(summary, watch);
+  summary = team_.agree(summary);
+  watch.swept = summary.accounts.now.changed;
+  if (!context_.settings.mixed) watch.holes = team_.agree(watch.holes);
+  // Only an older release needs the best rival.
+  watch.pace =
+      team_.agree(std::pair(watch.rivals.empty() ? 0 : watch.rivals[0], watch.pace)).second;
+  expect_shape(summary, context_.settings);
+  if (effort_.small()) return {swept.model, summary.accounts};
+  watch.base = {summary, swept.model.rows};
+  return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
+}
+
+// Runs a refresh at a scale at which the kernels see every value as it is.
+Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& all,
+                   const tensor::Cells& recent, uint64_t seed,
+                   absl::FunctionRef<Refreshed(Refresher)> run) {
+  double energy = all.energy();
+  if (!context.settings.mixed) context.team.sum({&energy, 1});
+  if (!context.settings.mixed && is_outsize(energy)) {
+    const Model model = magnified(*Refresher(context, shrunk(frozen), shrunk(all), {}, seed)
+                                       .run_in_full(/*expired=*/false)
+                                       .model);
+    return {model, model.summary.accounts};
+  }
+  // Once the outsize cells are gone, the rows are still a start, at any scale.
+  return run(Refresher(context, is_magnified(frozen.summary) ? shrunk(frozen) : frozen, all, recent,
+                       seed));
+}
+
+}  // namespace
+
+Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                  const tensor::Cells& recent, uint64_t seed, Report report,
+                  absl::FunctionRef<void()> before_sweep) {
+  return at_scale(context, frozen, all, recent, seed,
+                  [&](Refresher it) { return it.run(report, before_sweep); });
+}
+
+Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                       uint64_t seed) {
+  return at_scale(context, frozen, all, {}, seed,
+                  [](Refresher it) { return it.run_in_full(/*expired=*/false); });
+}
+
+Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
+                               Key first_kept, uint64_t seed) {
+  frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
+  return at_scale(context, frozen, kept, {}, seed,
+                  [](Refresher it) { return it.run_in_full(/*expired=*/true); });
+}
+
+Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
+               const tensor::Cells& changes_since_frozen) {
+  const Accounts::Totals& now = live.summary.accounts.now;
+  Model model = live;
+  if (refreshed.model) {
+    model = *refreshed.model;
+    model.rows = factors::redeal(context.team, model.rows, context.placement);
+    model.patience = live.patience;
+    model.early = live.early;
+    // No round could note the early hosts of a new component.
+    model.forgot_early = live.forgot_early || model.summary.ids != live.summary.ids;
+    model.recalled_from = live.recalled_from;
+    model = absorb(context, model, changes_since_frozen);
+    model.summary.accounts.now.doubts = std::max(model.summary.accounts.now.doubts, now.doubts);
+    model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
+  } else {
+    model.summary.accounts = refreshed.accounts;
+    model.summary.accounts.now = now;
+    model.summary.accounts.swept.drift = live.summary.accounts.swept.drift;  // See correct().
+  }
+  model.watch = refreshed.watch;
+  if (need(model.summary) != Need::kRefreshNow) model.shown.reset();
+  return model;
+}
+
+}  // namespace tidecp::cp

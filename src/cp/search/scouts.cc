@@ -1,0 +1,167 @@
+#include "cp/search/scouts.h"
+
+#include <algorithm>
+#include <bitset>
+#include <cmath>
+
+#include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Matrix;
+
+// Scouts that are more alike than this have found the same thing.
+constexpr double kSameCosine = 0.5;
+
+// A broad scout may blend patterns that seeds keep apart. So it must find this many times as much
+// as the other scout from its seed. A pattern of the fewest equal blocks has twice as much.
+constexpr double kBroadLead = 1.5;
+
+Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height) {
+  std::bitset<4096> maybe;
+  for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
+  Matrix rows(keys.size(), seeds.size());
+  for_each_row(keys.size(), [&](size_t i) {
+    if (!maybe[keys[i].low % maybe.size()]) return;
+    for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? height : 0;
+  });
+  return rows;
+}
+
+// Spreads the columns from `first` on over all labels. Their norms are then more than is assumed,
+// until this mode is solved.
+void broaden(Matrix& rows, std::span<const Key> keys, std::span<const Seed> seeds, size_t first,
+             float height) {
+  for_each_row(keys.size(), [&](size_t i) {
+    for (size_t s = first; s < seeds.size(); ++s)
+      rows(i, s) = height * ((hash(keys[i], hash(seeds[s][1], s)) >> 40) * 0x1p-24F);
+  });
+}
+
+// A scout is found only where a label was kept, so that label says nothing about those left out.
+// Else one host's beacon would count for as many as its labels' weights, and displace real
+// components. Each column loses its variance over its mean: the extra weight of a typical label.
+void discount_luck(Team& team, const Weights& weights, Scouts& scouts) {
+  const Eigen::Index count = scouts.grams[0].cols();
+  Small variances = Small::Zero(count, weights.size());
+  for (size_t mode = 0; mode < weights.size(); ++mode) {
+    const Matrix& weighted = scouts.rows.own[mode];
+    for (size_t i = 0; i < weighted.rows(); ++i) {
+      const double weight = weights[mode][i];
+      if (weight <= 1) continue;
+      const auto row = Eigen::ArrayXf::Map(weighted.row(i).data(), count).cast<double>();
+      variances.col(mode).array() += (1 - 1 / weight) * (row.square() / weight).square();
+    }
+  }
+  sum_over(team, {&variances});
+  for (size_t mode = 0; mode < weights.size(); ++mode) {
+    Small& gram = scouts.grams[mode];
+    const Eigen::ArrayXd luck = variances.col(mode).array() * inverse_norms(gram).array().pow(4);
+    const Eigen::VectorXd scale = (1 - luck).max(0).sqrt();
+    gram = scale.asDiagonal() * gram * scale.asDiagonal();
+    scouts.shared[mode] *= scale.asDiagonal();
+    scale_columns(scouts.rows.own[mode], scale);
+  }
+}
+
+std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy, size_t broad) {
+  const Small overlap = hadamard(grams);
+  const Eigen::VectorXd scale = inverse_norms(overlap);
+  std::vector<Scouts::Find> all;
+  const size_t seeds = overlap.cols() - broad;
+  for (size_t s = 0; s < overlap.cols(); ++s) {
+    const double to_beat = s < seeds ? 0 : kBroadLead * overlap(s - seeds, s - seeds);
+    if (overlap(s, s) > std::max(least_energy, to_beat)) all.push_back({s, overlap(s, s)});
+  }
+  std::ranges::stable_sort(all, std::greater(), &Scouts::Find::energy);
+  std::vector<Scouts::Find> finds;
+  for (const auto& find : all) {
+    const auto same = [&, a = find.column](const Scouts::Find& b) {
+      return std::abs(overlap(a, b.column)) * scale[a] * scale[b.column] > kSameCosine;
+    };
+    if (std::ranges::none_of(finds, same)) finds.push_back(find);
+  }
+  return finds;
+}
+
+}  // namespace
+
+std::vector<double> Scouts::energies() const {
+  std::vector<double> energies(finds.size());
+  std::ranges::transform(finds, energies.begin(), &Find::energy);
+  return energies;
+}
+
+PerMode Scouts::choice(size_t count) const {
+  const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
+  PerMode picks(grams.size(), Small::Zero(grams[0].cols(), count));
+  for (size_t mode = 0; mode < grams.size(); ++mode) {
+    for (size_t i = 0; i < count; ++i)
+      picks[mode](finds[i].column, i) = scales[mode][finds[i].column];
+  }
+  return picks;
+}
+
+double scout_height(double mean_energy, int modes) {
+  return std::sqrt(std::pow(mean_energy, 1.0 / modes));
+}
+
+Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
+                   int passes, double mean_energy, const Weights& weights, size_t broad) {
+  if (seeds.empty()) return {};
+  broad = std::min(broad, seeds.size());
+  std::vector<Seed> all(seeds.begin(), seeds.end());
+  all.insert(all.end(), seeds.begin(), seeds.begin() + broad);
+  const float height = scout_height(mean_energy, layout.modes());
+  Shards start;
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    start.own.push_back(indicators(layout.keys(mode), all, mode, height));
+    if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
+  }
+  return send_scouts(layout, explained, std::move(start), passes, mean_energy, weights, broad);
+}
+
+Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+                   double mean_energy, const Weights& weights, size_t broad) {
+  const int modes = layout.modes();
+  const double unit = unit_energy(mean_energy, 1);
+  const size_t count = start.own[0].cols();
+  const double square = std::pow(scout_height(mean_energy, modes), 2);
+  Scouts scouts{std::move(start), PerMode(modes, square * Small::Identity(count, count))};
+  PerMode& shared = scouts.shared;
+  shared.resize(modes);
+  std::vector<Small*> sums;
+  for (int mode = 0; mode < modes; ++mode) {
+    shared[mode] = tensor::cross(explained.own[mode], scouts.rows.own[mode]);
+    sums.push_back(&shared[mode]);
+  }
+  layout.share(scouts.rows);
+  sum_over(layout.team(), sums);
+
+  // A scout starts in its seed's time bin, so time comes last.
+  for (int pass = 0; pass < passes; ++pass) {
+    const int mode = pass % modes;
+    // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
+    const Small normal = hadamard(scouts.grams, mode);
+    Matrix& own = scouts.rows.own[mode];
+    layout.mttkrp(scouts.rows, mode, own);
+    tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
+    scale_columns(own, inverse_diagonal(normal));
+    sparsify(own, normal.diagonal(), unit);
+    scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
+    layout.share(scouts.rows, mode);
+
+    shared[mode] = tensor::cross(explained.own[mode], own);
+    sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
+  }
+  if (!weights.empty()) discount_luck(layout.team(), weights, scouts);
+  scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit, broad));
+  for (const Scouts::Find& find : scouts.finds) {
+    if (find.column >= count) throw Error(Code::kCorrupt, "there is no such scout");
+  }
+  return scouts;
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+
+#include "cp/algebra.h"
+#include "cp/search/miniature.h"
+#include "cp/search/seeds.h"
+
+namespace tidecp::cp {
+
+// Rank-1 fits to a residual. Each is fitted as if the others were not there.
+struct Scouts {
+  struct Find {
+    size_t column;
+    double energy;  // What it would take off the residual.
+  };
+
+  Shards rows;
+  PerMode grams;            // S'S
+  PerMode shared;           // M'S, with M what is explained.
+  std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
+
+  std::vector<double> energies() const;  // Of the finds.
+
+  // Per mode, the matrix that picks out the columns of the first `count` finds, balanced.
+  PerMode choice(size_t count) const;
+};
+
+// A sweep and a half finds nearly all that two do.
+inline int quick_passes(int modes) { return modes + modes / 2; }
+
+// What a find lacks to take the place of a component. Those passes may leave it a tenth too weak.
+inline double gap(double find, double component) { return std::max(component - 1.1 * find, 0.0); }
+
+// A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
+// no product of its rows leaves the range of floats, whatever the scale of the tensor.
+double scout_height(double mean_energy, int modes);
+
+// From one cell, a scout climbs to the block that holds the cell, even if that is one of many that
+// a far stronger pattern spans, as when clients take turns among servers. A *broad* scout keeps
+// only its seed's label in mode 1, and starts at all labels of the later modes.
+struct Party {
+  Party(size_t scouts, Settings settings)
+      : broad(settings.mixed ? 0 : scouts / 8), seeds(scouts - broad) {}
+
+  size_t broad;
+  size_t seeds;  // To be drawn for the others.
+};
+
+// Starts a scout at each seed, and `broad` more at the first ones, and solves their modes in turn,
+// `passes` times in all, against the layout's cells less `explained`, of which only the owners'
+// rows are read. `mean_energy` is that of the tensor's cells. With `weights`, all products are
+// weighted, and so are the rows returned. Collective.
+Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
+                   int passes, double mean_energy, const Weights& weights = {}, size_t broad = 0);
+
+// The same from these rows of the owners, whose columns have norms of about scout_height().
+Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+                   double mean_energy, const Weights& weights, size_t broad = 0);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,430 @@
+#include "cp/search/seeds.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+#include "base/parallel.h"
+
+namespace tidecp::cp {
+namespace {
+
+// The first two modes hold the hosts at the two ends of a flow.
+constexpr std::array kHostModes{0, 1};
+
+// A cell with so many times the mean energy is sampled by its size, or a pattern of a few such
+// cells would get no seed. That adds at most one part in as many to the sample.
+constexpr double kLargeCell = 16;
+
+// Of the sieve for long fibers: the most sums that it holds, the cells that pass on each member,
+// and what the usual missed cell and the largest add to a sum.
+constexpr size_t kMostFiberSums = 1 << 22;
+constexpr double kSiftedCells = 50'000;
+constexpr double kUsualCount = 16;
+constexpr double kMostCount = 1 << 16;
+
+struct Missed {
+  std::array<tensor::Index, kMaxModes> index;
+  uint64_t hash;  // The sum of a hash for each mode.
+  double square;  // Of its value.
+  double energy;
+  // The same if the model has nothing at the cell, and far less if it has. The cells of a block
+  // that is in the model are all underestimated too, since the block's zeros pull the model down.
+  double unknown;
+};
+
+using Odds = std::vector<double>;  // For each missed cell, in proportion to its chance to be drawn.
+
+// A draw is a race: each cell finishes after a random time that is divided by its odds.
+struct Candidate {
+  double time;
+  Seed cell;
+};
+using Race = std::vector<Candidate>;
+
+struct Draw {
+  double share;  // Of the seeds.
+  bool one_per_host;
+};
+
+// By host, by host among the newest cells, by fiber, in the newest time bin, by time bin, and by
+// the cell alone. A draw that has too few cells leaves its seeds to the next.
+constexpr std::array<Draw, 6> kDraws{
+    {{0.375, true}, {0.25, true}, {0.15625, false}, {0.09375, false}, {0.0625, false}, {1, false}}};
+using Races = std::array<Race, kDraws.size()>;
+
+uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
+
+Missed located(const tensor::Block& block, size_t i, int modes) {
+  Missed cell{.square = double{block.value[i]} * block.value[i]};
+  for (int mode = 0; mode < modes; ++mode) {
+    cell.index[mode] = block.index[mode][i];
+    cell.hash += hash_in(mode, cell.index[mode]);
+  }
+  return cell;
+}
+
+// Calls visit(cell, slot) inside a parallel_for.
+template <class Visit>
+void for_each_missed(const tensor::Cells& cells, tensor::Factors explained, Visit visit) {
+  tensor::predict(cells, explained, [&](const tensor::Block& block, auto predicted, int slot) {
+    for (size_t i = 0; i < block.size; ++i) {
+      const double residual = block.value[i] - predicted[i];
+      if (residual * block.value[i] <= 0) continue;
+      const double energy = residual * residual;
+      const double share = std::min(energy / block.value[i] / block.value[i], 1.0);
+      Missed cell = located(block, i, cells.modes());
+      cell.energy = energy;
+      cell.unknown = energy * share * share;
+      visit(cell, slot);
+    }
+  });
+}
+
+std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
+  std::vector<std::vector<Missed>> by_slot(thread_count());
+  for_each_missed(sample, explained,
+                  [&](const Missed& cell, int slot) { by_slot[slot].push_back(cell); });
+  std::vector<Missed> cells;
+  for (const auto& part : by_slot) cells.insert(cells.end(), part.begin(), part.end());
+  return cells;
+}
+
+// The cells on whose fibers most is missed, by their sum or, as in a small block, their product. A
+// sample cuts fibers short, until those of a light pattern look like chance, so these are summed
+// over all cells. `usual` are the missed cells of a sample. The sums are whole numbers, and so the
+// same in any order.
+tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
+                             const std::vector<Missed>& usual, uint64_t seed) {
+  const tensor::Cells& all = layout.cells();
+  double mean = 0;
+  for (const Missed& cell : usual) mean += cell.unknown / usual.size();
+  if (!(mean > 0) || all.pieces() <= kSiftedCells) return all.sample(mean > 0 ? 1 : 0, seed);
+
+  const int modes = all.modes();
+  std::vector<std::atomic<uint32_t>> sums(
+      std::min(std::bit_ceil(modes * all.pieces()), kMostFiberSums));
+  const auto fiber = [&](const Missed& cell, int mode) -> auto& {
+    return sums[mix(cell.hash - hash_in(mode, cell.index[mode]) + seed) & (sums.size() - 1)];
+  };
+  for_each_missed(all, layout.for_cells(explained, all), [&](const Missed& cell, int /*slot*/) {
+    const uint32_t count = std::min(kMostCount, kUsualCount * cell.unknown / mean + 0.5);
+    for (int mode = 0; mode < modes && count > 0; ++mode)
+      fiber(cell, mode).fetch_add(count, std::memory_order_relaxed);
+  });
+  using Scores = std::array<double, 2>;
+  const auto score = [&](const Missed& cell) {
+    const double own = kUsualCount * std::max(cell.square / mean, 1.0);
+    double sum = 0;
+    double product = own;
+    for (int mode = 0; mode < modes; ++mode) {
+      const double missed = fiber(cell, mode).load(std::memory_order_relaxed);
+      sum += missed;
+      product *= missed / own;
+    }
+    const double chance = (mix(cell.hash + seed) >> 40) * 0x1p-24;  // It breaks ties.
+    return Scores{sum + chance, product + chance};
+  };
+  std::vector<Scores> scores(usual.size());
+  std::ranges::transform(usual, scores.begin(), score);
+  const auto last =
+      scores.begin() + static_cast<size_t>(kSiftedCells / all.pieces() * scores.size());
+  Scores bars;
+  for (size_t kind = 0; kind < bars.size(); ++kind) {
+    std::ranges::nth_element(scores, last, std::greater(), [&](Scores its) { return its[kind]; });
+    bars[kind] = (*last)[kind];
+  }
+  const tensor::Cells kept = all.filter([&](const tensor::Block& block, size_t i) {
+    const Scores its = score(located(block, i, modes));
+    return its[0] >= bars[0] || its[1] >= bars[1];
+  });
+  return kept.sample(std::min(3 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
+}
+
+// For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
+// Groups whose hashes collide are summed together.
+Odds sums_along(const std::vector<Missed>& cells, const std::vector<int>& free,
+                const Odds& amounts) {
+  std::vector<double> groups(std::bit_ceil(4 * cells.size()));
+  std::vector<uint32_t> places(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) {
+    uint64_t hash = cells[i].hash;
+    for (const int mode : free) hash -= hash_in(mode, cells[i].index[mode]);
+    places[i] = hash & (groups.size() - 1);
+    groups[places[i]] += amounts[i];
+  }
+  Odds sums(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) sums[i] = groups[places[i]];
+  return sums;
+}
+
+// Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell. A
+// source that tries many ports on many hosts fills a block, which counts whole. If the block has
+// rank 1, two of its fibers give its energy. That is at most what the source did in that time bin.
+Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes) {
+  Odds worst(cells.size());
+  Odds second(cells.size());
+  for (int mode = 0; mode < modes; ++mode) {
+    const Odds fibers = sums_along(cells, {mode}, energies);
+    for (size_t i = 0; i < cells.size(); ++i) {
+      second[i] = std::max(second[i], std::min(worst[i], fibers[i]));
+      worst[i] = std::max(worst[i], fibers[i]);
+    }
+  }
+  std::vector<int> between(modes - 2);
+  std::iota(between.begin(), between.end(), 1);
+  Odds odds = sums_along(cells, between, energies);
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const double pattern =
+        std::max(worst[i], std::min(odds[i], worst[i] * second[i] / energies[i]));
+    odds[i] = energies[i] * pattern * pattern;
+  }
+  return odds;
+}
+
+// Finds small blocks, whose fibers may all be shorter than those of far more strays. If a block has
+// rank 1, the product of its fibers gives its energy. Its sums are exact, as errors multiply.
+Odds by_block(const std::vector<Missed>& cells, const Odds& energies, int modes) {
+  constexpr int kKeenness = 8;
+  Odds blocks = energies;
+  for (int mode = 0; mode < modes; ++mode) {
+    const auto fiber = [&](size_t i) {
+      return cells[i].hash - hash_in(mode, cells[i].index[mode]);
+    };
+    absl::flat_hash_map<uint64_t, double> fibers(cells.size());
+    for (size_t i = 0; i < cells.size(); ++i) fibers[fiber(i)] += energies[i];
+    for (size_t i = 0; i < cells.size(); ++i)
+      blocks[i] *= std::max(fibers[fiber(i)] / cells[i].square, 1.0);
+  }
+  for (size_t i = 0; i < cells.size(); ++i) blocks[i] = std::pow(blocks[i], kKeenness);
+  return blocks;
+}
+
+// Finds communities, whose fibers are all short: by what is missed at each of a cell's two hosts,
+// on its port. In a block of rank 1 the product of the two grows with the block's energy. A scan
+// has one end at which there is almost nothing.
+Odds by_host(const std::vector<Missed>& cells, const Odds& unknown, int modes) {
+  Odds odds = unknown;
+  for (const int other_end : kHostModes) {
+    const Odds slices = sums_along(cells, {other_end, modes - 1}, unknown);
+    for (size_t i = 0; i < cells.size(); ++i) odds[i] *= slices[i] * slices[i];
+  }
+  return odds;
+}
+
+// Finds the time bins that are still filling, however their fibers are split among members: by the
+// missed energy of an average cell of the bin, to the fourth power.
+Odds by_bin(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds energies) {
+  constexpr double kLeastCells = 32;  // So that a few stray cells do not count as a bin.
+  const int time = sample.modes() - 1;
+  std::vector<double> bins(sample.labels(time).size());
+  std::vector<double> sizes(bins.size(), kLeastCells);
+  for (const Missed& cell : cells) {
+    bins[cell.index[time]] += cell.energy;
+    ++sizes[cell.index[time]];
+  }
+  for (size_t i = 0; i < bins.size(); ++i) bins[i] = std::pow(bins[i] / sizes[i], 4);
+  for (size_t i = 0; i < cells.size(); ++i) energies[i] *= bins[cells[i].index[time]];
+  return energies;
+}
+
+// Leaves little of the amounts in all but about the newest `count` time bins. Earlier searches have
+// seen the rest, so a pattern that is on the rise is the likeliest to have been missed.
+Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, double count,
+            Odds amounts) {
+  const tensor::Labels& bins = sample.labels(sample.modes() - 1);
+  std::vector<tensor::Index> order(bins.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](tensor::Index i) { return bins[i]; });
+  std::vector<double> kept(bins.size());
+  for (size_t i = 0; i < order.size(); ++i)
+    kept[order[i]] = std::max(std::pow((i + 1.0) / order.size(), order.size() / count), 1e-30);
+  for (size_t i = 0; i < cells.size(); ++i) amounts[i] *= kept[cells[i].index[sample.modes() - 1]];
+  return amounts;
+}
+
+Odds untried(const tensor::Cells& sample, const std::vector<Missed>& cells,
+             std::span<const Seed> tried, Odds odds) {
+  constexpr double kSecondChance = 1e-6;
+  if (tried.empty()) return odds;
+  for (const int mode : kHostModes) {
+    absl::flat_hash_set<Key> hosts;
+    for (const Seed& seed : tried) hosts.insert(seed[mode]);
+    for (size_t i = 0; i < cells.size(); ++i) {
+      if (hosts.contains(sample.labels(mode)[cells[i].index[mode]])) odds[i] *= kSecondChance;
+    }
+  }
+  return odds;
+}
+
+// Whether two cells would probably grow into the same scout. Time does not tell them apart.
+template <class Cell>
+bool alike(const Cell& a, const Cell& b, int modes, bool one_per_host) {
+  const auto shared = [&](int mode) { return a[mode] == b[mode]; };
+  if (one_per_host && std::ranges::any_of(kHostModes, shared)) return true;
+  int differences = 0;
+  for (int mode = 0; mode < modes - 1; ++mode) differences += !shared(mode);
+  return differences <= (modes > kMinModes ? 1 : 0);
+}
+
+// Adds the candidates, in order, that are unlike all in the race, until it has `count`.
+void fill(Race& race, const Race& candidates, size_t count, int modes, bool one_per_host) {
+  for (const Candidate& candidate : candidates) {
+    const auto like = [&](const Candidate& other) {
+      return alike(other.cell, candidate.cell, modes, one_per_host);
+    };
+    if (race.size() < count && std::ranges::none_of(race, like)) race.push_back(candidate);
+  }
+}
+
+Race run_race(const tensor::Cells& sample, const std::vector<Missed>& cells, const Odds& odds,
+              size_t count, bool one_per_host, uint64_t seed) {
+  std::vector<std::pair<double, size_t>> times(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const float uniform = ((mix(cells[i].hash + seed) >> 41) + 0.5F) * 0x1p-23F;
+    times[i] = {uniform / odds[i], i};
+  }
+  std::vector<size_t> winners;
+  Race race;
+  for (auto next = times.begin(), sorted = next; next != times.end() && race.size() < count;
+       ++next) {
+    // Few cells need to finish, so they are put in order a stretch at a time.
+    if (next == sorted) {
+      sorted += std::min<ptrdiff_t>(3 * (next - times.begin()) + 256, times.end() - next);
+      std::nth_element(next, sorted, times.end());
+      std::sort(next, sorted);
+    }
+    const auto [time, i] = *next;
+    const auto like = [&](size_t winner) {
+      return alike(cells[winner].index, cells[i].index, sample.modes(), one_per_host);
+    };
+    if (std::ranges::any_of(winners, like)) continue;
+    winners.push_back(i);
+    Seed& cell = race.emplace_back(Candidate{time}).cell;
+    for (int mode = 0; mode < sample.modes(); ++mode) {
+      cell[mode] = sample.labels(mode)[cells[i].index[mode]];
+    }
+  }
+  return race;
+}
+
+Races run_races(const tensor::Cells& sample, const std::vector<Missed>& cells, size_t count,
+                uint64_t seed, std::span<const Seed> tried) {
+  const int modes = sample.modes();
+  Odds energies, unknown;
+  for (const Missed& cell : cells) {
+    energies.push_back(cell.energy);
+    unknown.push_back(cell.unknown);
+  }
+  const double bins = sample.labels(modes - 1).size();
+  const std::array<std::function<Odds()>, kDraws.size()> odds{
+      [&] { return untried(sample, cells, tried, by_host(cells, unknown, modes)); },
+      [&] {
+        return untried(sample, cells, tried,
+                       by_host(cells, newest(sample, cells, bins / 6, unknown), modes));
+      },
+      [&] { return by_fiber(cells, energies, modes); },
+      [&] { return newest(sample, cells, 0.5, energies); },
+      [&] { return by_bin(sample, cells, energies); },
+      [&] { return energies; }};
+  Races races;
+  parallel_for(races.size(), [&](size_t i, int /*slot*/) {
+    races[i] = run_race(sample, cells, odds[i](), count, kDraws[i].one_per_host, seed + i);
+  });
+  return races;
+}
+
+Bytes merge_races(BytesView earlier, BytesView later, size_t count, int modes) {
+  auto races = wire::decode<Races>(earlier);
+  const auto others = wire::decode<Races>(later);
+  for (size_t i = 0; i < races.size(); ++i) {
+    Race all = std::exchange(races[i], {});
+    all.insert(all.end(), others[i].begin(), others[i].end());
+    std::ranges::stable_sort(all, {}, &Candidate::time);
+    fill(races[i], all, count, modes, kDraws[i].one_per_host);
+  }
+  return wire::encode(races);
+}
+
+Races team_races(Team& team, const Races& mine, size_t count, int modes) {
+  return wire::decode<Races>(
+      team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
+        return merge_races(earlier, later, count, modes);
+      })));
+}
+
+std::vector<Seed> seeds_of(const Race& race) {
+  std::vector<Seed> seeds;
+  for (const Candidate& candidate : race) seeds.push_back(candidate.cell);
+  return seeds;
+}
+
+}  // namespace
+
+tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
+  std::array<double, 1> pieces{static_cast<double>(layout.cells().pieces())};
+  layout.team().sum(pieces);
+  const double share = cells * layout.team().size() / std::max(pieces[0], 1.0);
+  return layout.cells().sample(std::min(share, 1.0), seed, kLargeCell);
+}
+
+std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
+                             const Shards& explained, size_t count, uint64_t seed,
+                             std::span<const Seed> tried) {
+  const int modes = layout.modes();
+  Team& team = layout.team();
+  const Races mine = run_races(sample, missed_cells(sample, layout.for_cells(explained, sample)),
+                               count, mix(mix(seed) + team.seat()), tried);
+  const Races races = team_races(team, mine, count, modes);
+  Race drawn;
+  double share = 0;
+  for (size_t i = 0; i < races.size(); ++i) {
+    share = std::min(share + kDraws[i].share, 1.0);
+    fill(drawn, races[i], share * count, modes, kDraws[i].one_per_host);
+  }
+  return seeds_of(drawn);
+}
+
+std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
+                                  const Shards& explained, size_t count, uint64_t seed) {
+  const int modes = layout.modes();
+  seed = mix(mix(seed) + layout.team().seat());
+  const tensor::Cells sifted = on_long_fibers(
+      layout, explained, missed_cells(sample, layout.for_cells(explained, sample)), seed);
+  const std::vector<Missed> cells = missed_cells(sifted, layout.for_cells(explained, sifted));
+  Odds unknown(cells.size());
+  std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
+  Races mine;
+  mine.front() = run_race(sifted, cells, by_block(cells, unknown, modes), count, true, seed + 1);
+  mine.back() = run_race(sifted, cells, by_fiber(cells, unknown, modes), count, false, seed);
+  const Races races = team_races(layout.team(), mine, count, modes);
+  Race drawn;
+  fill(drawn, races.front(), count / 2, modes, true);
+  fill(drawn, races.back(), count, modes, false);
+  return seeds_of(drawn);
+}
+
+Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
+  constexpr double kCells = 20'000;
+  const tensor::Cells sample = seed_sample(layout, kCells, seed);
+  absl::flat_hash_map<tensor::Index, double> slices;
+  for (const Missed& cell : missed_cells(sample, layout.for_cells(explained, sample))) {
+    slices[cell.index[mode]] += cell.energy;
+  }
+  // A label with over a third of the worst one's energy has a chance.
+  std::pair<double, Key> best{};
+  for (const auto& [index, energy] : slices) {
+    const Key key = sample.labels(mode)[index];
+    best = std::max(best, {energy * (0.5 + (hash(key, seed) >> 11) * 0x1p-53), key});
+  }
+  for (const auto& theirs : layout.team().gather(best)) best = std::max(best, theirs);
+  return layout.team().agree(best.second);
+}
+
+}  // namespace tidecp::cp

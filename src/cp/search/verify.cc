@@ -1,0 +1,75 @@
+#include "cp/search/verify.h"
+
+#include <algorithm>
+
+#include "cp/outsize.h"
+#include "cp/search/gather.h"
+#include "cp/search/search.h"
+
+namespace tidecp::cp {
+namespace {
+
+constexpr double kTolerance = 1e-5;
+
+Verification refit(Context context, const Model& model, const tensor::Cells& all,
+                   VerifyEffort effort, uint64_t seed) {
+  const int rank = context.settings.rank;
+  Als als(context, all);
+  const auto converged_fit = [&](Factors factors, Order order = Order::kTimeFirst) {
+    als.converge(factors, effort.most_sweeps, kTolerance, order);
+    als.measure_if_close(factors, als.fit(factors));
+    return context.team.agree(als.fit(factors));
+  };
+
+  Verification result{.nonzeros = als.nonzeros()};
+  Factors factors = als.factors(als.layout().read(model));
+  als.measure(factors);
+  result.fit = als.fit(factors);
+  result.continued = converged_fit(std::move(factors));
+  for (int start = 0; start < effort.random_starts; ++start) {
+    for (const Order order : kOrders) {
+      const double fit = converged_fit(als.random(rank, mix(seed) + start), order);
+      result.random = std::max(result.random, fit);
+    }
+  }
+  if (effort.contests > 0) {
+    Search search(als, als.zeros(rank), seed);
+    for (int left = effort.contests * std::max(rank / 32, 1); left > 0; --left) search.contest();
+    result.seeded = converged_fit(std::move(search.incumbent()));
+  }
+  return result;
+}
+
+}  // namespace
+
+double Verification::ratio() const {
+  // Any one cell is a model that fits a little. So if no refit does, they have all failed.
+  const double best = std::max({continued, random, seeded});
+  return best > 0 ? fit / best : 0;
+}
+
+double exact_fit(Context context, const Model& model, const tensor::Cells& all) {
+  if (is_magnified(model.summary)) return exact_fit(context, shrunk(model), shrunk(all));
+  const Als als(context, all);
+  Factors factors = als.factors(als.layout().read(model));
+  als.measure(factors);
+  return context.team.agree(als.fit(factors));
+}
+
+Verification verify(Context context, const Model& model, const tensor::Cells& all,
+                    VerifyEffort effort, uint64_t seed) {
+  if (is_magnified(model.summary)) return verify(context, shrunk(model), shrunk(all), effort, seed);
+  double pieces = all.pieces();
+  context.team.sum({&pieces, 1});
+  Verification result;
+  if (should_gather(context, pieces, all)) {
+    on_root(context, model, all, [&](Context solo, const Model& whole, const auto& cells) {
+      result = refit(solo, whole, cells, effort, seed);
+    });
+  } else {
+    result = refit(context, model, all, effort, seed);
+  }
+  return context.team.agree(result);
+}
+
+}  // namespace tidecp::cp

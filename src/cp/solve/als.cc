@@ -1,0 +1,330 @@
+#include "cp/solve/als.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "cp/gate.h"
+#include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
+
+namespace tidecp::cp {
+namespace {
+
+// Only keeps a singular system solvable in floats.
+constexpr double kSlightRidge = 1e-7;
+
+// The price of energy that cancels, beside that of energy unexplained. The charge stops at a share
+// of the gate's allowance: where cancelling gains more than that, a refit would use it too.
+constexpr double kCancelPrice = 0.01;
+constexpr double kMostCharge = 0.25;
+
+// A row is faint if, were all rows like it, they would hold only this share of the energy. Such
+// rows are those of noise, and name nearly half of the cells. A small tensor has no need to tell.
+constexpr double kFaintShare = 2e-4;
+constexpr double kLeastCellsForFaint = 2e6;
+
+// Faint rows of the modes after the first may stay as rounds left them, which can be half their
+// size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is faint.
+constexpr double kMostFaintLater = 2.5e-3;
+
+// Below this, what floats lose moves a fit by under 0.0001.
+constexpr double kCloseFit = 0.6;
+
+constexpr double kTrimmedShare = 1e-3;
+constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
+
+// For each component, the part of its energy that the others cancel.
+Eigen::ArrayXd cancelled(const Small& overlap) {
+  const Eigen::ArrayXd own = overlap.diagonal();
+  return (own - overlap.rowwise().sum().array()).max(0).min(own);
+}
+
+// The mode before time comes right after it, which lets the kernels share most of a pass.
+std::vector<int> time_near_last(int modes) {
+  std::vector<int> order(modes);
+  std::iota(order.begin(), order.end(), 0);
+  std::swap(order[modes - 2], order[modes - 1]);
+  return order;
+}
+
+}  // namespace
+
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core, Signs signs) {
+  Shards rows{.core = core};
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    const std::span<const Key> keys = layout.keys(mode);
+    const tensor::Subset* some = core[mode].get();
+    tensor::Matrix& own =
+        rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
+    const float centre = signs == Signs::kBoth && mode + 1 < layout.modes() ? 0.5F : 0;
+    for_each_row(keys.size(), [&](size_t i) {
+      if (some != nullptr && !some->labels().contains(i)) return;
+      const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
+      const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
+      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F - centre;
+    });
+  }
+  return rows;
+}
+
+Als::Als(Context context, const tensor::Cells& all)
+    : layout_(context, all), settings_(context.settings) {
+  std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
+  for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
+  context.team.sum(totals);
+  nonzeros_ = static_cast<uint64_t>(totals[1]);
+  energy_ = nonzeros_ > 0 ? totals[0] : 0;
+  // A row that holds a whole cell is never faint, or all would be beside one huge count.
+  if (nonzeros_ >= kLeastCellsForFaint)
+    faint_ = std::min(kFaintShare * energy_ / totals[2], unit());
+}
+
+double Als::unit() const { return unit_energy(energy_, nonzeros_); }
+
+double Als::residual_energy(const Factors& factors) const {
+  return energy_ - 2 * factors.inner + hadamard(factors.grams).sum();
+}
+
+double Als::most_charge(const Small& overlap) const {
+  // Raw counts leave no room for it within the promise.
+  if (layout_.cells().values() == tensor::Values::kCount) return 0;
+  // Near a least-squares solution, the residual is what the model's energy leaves.
+  return kMostCharge * allowance(cp::fit(energy_ - overlap.sum(), energy_), energy_);
+}
+
+double Als::cost(const Factors& factors) const {
+  const Small overlap = hadamard(factors.grams);
+  return residual_energy(factors) +
+         std::min(kCancelPrice * cancelled(overlap).sum(), most_charge(overlap));
+}
+
+Small Als::inverse(const PerMode& grams, int mode, Restraint restraint) const {
+  Small normal = hadamard(grams, mode);
+  if (restraint != Restraint::kReadable) return ridge_inverse(normal, kSlightRidge);
+  const Small overlap = hadamard(grams);
+  const Eigen::ArrayXd charges = kCancelPrice * cancelled(overlap);
+  if (charges.sum() < most_charge(overlap)) {
+    normal.diagonal().array() *= 1 + charges * inverse_norms(overlap).array().square();
+  }
+  return ridge_inverse(normal, kRidge);
+}
+
+double Als::fit(const Factors& factors) const { return cp::fit(residual_energy(factors), energy_); }
+
+Factors Als::factors(Shards rows) const {
+  Factors factors{std::move(rows), PerMode(layout_.modes())};
+  layout_.share(factors.rows);
+  std::vector<Small*> grams;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    factors.grams[mode] = tensor::gram(factors.rows.own[mode]);
+    grams.push_back(&factors.grams[mode]);
+  }
+  sum_over(layout_.team(), grams);
+  return factors;
+}
+
+Factors Als::warm_start(const Model& model) const {
+  const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+  const bool trusted = layout_.team().agree(model.summary.accounts.trusted());
+  Shards rows;
+  decltype(Factors::faint) faint;
+  std::vector<Small*> sums;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    rows.own.push_back(may_be_faint(mode) ? tensor::Matrix() : layout_.read(model, mode));
+    if (!may_be_faint(mode)) continue;
+    Sorter sorter(layout_.keys(mode).size(), hadamard(grams, mode).diagonal(), faint_below(mode));
+    const bool keeps = trusted && mode > 0;
+    layout_.read(model, mode, [&](tensor::Matrix& some, const tensor::Subset* slab) {
+      if (keeps) return sorter.add(some, slab, tensor::gram(some));
+      sorter.add_strong(some, slab);
+    });
+    sorter.finish(mode, rows);
+    if (keeps) sums.push_back(&faint[mode].emplace(std::move(sorter).faint()).gram);
+  }
+  if (!sums.empty()) sum_over(layout_.team(), sums);
+  Factors start = factors(std::move(rows));
+  start.faint = std::move(faint);
+  return start;
+}
+
+void Als::drop_faint(Shards& rows, const PerMode& grams) const {
+  for (int mode = 0; may_be_faint(mode); ++mode) {
+    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
+    make_core(packed(layout_, rows, mode), mode, rows);
+  }
+}
+
+double Als::faint_below(int mode) const {
+  return mode == 0 ? faint_ : std::min(faint_, kMostFaintLater * unit());
+}
+
+bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
+
+// A member's part of a row is left out if it is very faint. Even if the parts of all members that
+// are lost were to add up in the same rows, they would be worth a small share of the energy.
+Floor Als::floor(const PerMode& grams, int mode) const {
+  const double members = layout_.team().size();
+  const double rows = layout_.cells().labels(mode).size() + 1;
+  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows),
+                                 kMostTrimmed * unit())};
+  std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
+  return floor;
+}
+
+Factors Als::zeros(int width) const {
+  return factors(layout_.read(empty_model({layout_.modes(), width})));
+}
+
+Factors Als::random(int width, uint64_t seed, const Core& core, Signs signs) const {
+  Factors start = factors(random_rows(layout_, width, seed, core, signs));
+  const double norm = std::pow(energy_, 0.5 / layout_.modes());
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    scale_columns(start.rows.own[mode], norm * inverse_norms(start.grams[mode]));
+  }
+  return factors(std::move(start.rows));
+}
+
+void Als::measure(Factors& factors) const {
+  factors.inner = tensor::exact_inner(layout_.cells(), layout_.for_cells(factors.rows));
+  layout_.team().sum({&factors.inner, 1});
+  for (int mode = 0; mode < layout_.modes() && !mixed(); ++mode) {
+    factors.grams[mode] = tensor::exact_gram(factors.rows.own[mode]);
+    sum_over(layout_.team(), {&factors.grams[mode]});
+  }
+}
+
+bool Als::measure_if_close(Factors& factors, double fit) const {
+  if (mixed() || !layout_.team().agree(fit > kCloseFit)) return false;
+  layout_.share(factors.rows);
+  measure(factors);
+  return true;
+}
+
+double Als::sweep(Factors& factors, Restraint restraint, Order order) {
+  std::vector<int> modes = time_near_last(layout_.modes());
+  std::rotate(modes.begin(), modes.end() - 2, modes.end());
+  if (order == Order::kByNumber) std::ranges::sort(modes);
+  ++sweeps_;
+  return solve(factors, modes, restraint);
+}
+
+double Als::solve_time(Factors& factors) const {
+  return solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
+}
+
+double Als::quick_sweep(Factors& factors) {
+  ++sweeps_;
+  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable,
+               /*every_label=*/true);
+}
+
+// Faint rows that were kept are no longer so if their component has grown manyfold.
+void Als::complete(Factors& factors) {
+  bool lacking = false;
+  for (int mode = 0; factors.rows.core[mode]; ++mode) {
+    std::optional<Faint>& faint = factors.faint[mode];
+    const double held = faint ? faint->energy(factors.grams, mode) : 0;
+    if (layout_.team().agree(held > 2 * kFaintShare * energy_)) faint.reset();
+    lacking |= !faint;
+  }
+  if (lacking) quick_sweep(factors);
+}
+
+tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint restraint,
+                               tensor::Sweep* passes) const {
+  tensor::Matrix& own = factors.rows.own[mode];
+  tensor::Matrix kept;
+  tensor::Matrix& sums = first ? kept : own;
+  layout_.mttkrp(factors.rows, mode, sums, passes);
+  const tensor::Negligible slight = negligible(hadamard(factors.grams, mode).diagonal(), unit());
+  return tensor::solve(sums, inverse(factors.grams, mode, restraint),
+                       restraint == Restraint::kExact ? nullptr : &slight, own);
+}
+
+// A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
+// mode is never the last of a sweep, so this gives no `inner`.
+tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
+  Shards& rows = factors.rows;
+  const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
+  const tensor::Negligible slight = negligible(weights, unit());
+  const Small solver = inverse(factors.grams, mode, Restraint::kReadable);
+  const Floor least = floor(factors.grams, mode);
+  Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
+  tensor::Solved solved;
+  const auto solve_slab = [&](tensor::Matrix& sums, const tensor::Subset* slab) {
+    if (first) solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
+    sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
+  };
+  layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least, solve_slab);
+  solved.gram = sorter.finish(mode, rows);
+  factors.faint[mode] = std::move(sorter).faint();
+  return solved;
+}
+
+double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
+                  bool every_label) const {
+  tensor::Sweep passes;
+  const double energy_before = hadamard(factors.grams).sum();
+  Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
+  for (const int mode : order) {
+    // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
+    const bool first = mode == order.front();
+    std::optional<Faint>& faint = factors.faint[mode];
+    // Rounds keep the faint rows of later modes well enough to tell when one has become strong.
+    const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint);
+    if (widens || !every_label) faint.reset();
+    tensor::Solved solved =
+        widens ? solve_every_label(factors, mode, first)
+               : solve_core(factors, mode, first, restraint, order.size() > 1 ? &passes : nullptr);
+    if (first) inners(0) = solved.inner_before;
+
+    factors.grams[mode] = std::move(solved.gram);
+    std::vector<Small*> sums{&factors.grams[mode]};
+    if (widens) sums.push_back(&faint->gram);
+    if (mode == order.back()) {
+      inners(1) = solved.inner;
+      sums.push_back(&inners);
+    }
+    layout_.share(factors.rows, mode);
+    sum_over(layout_.team(), sums);
+  }
+  factors.inner = inners(1);
+  return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
+}
+
+void Als::converge(Factors& factors, int most, double tolerance, Order order) {
+  constexpr double kSetback = 0.01;
+  Restraint restraint = Restraint::kNone;
+  double before = 0;
+  for (int done = 0; done < most; ++done) {
+    sweep(factors, restraint, order);
+    const double now = fit(factors);
+    if (layout_.team().agree(std::abs(now - before) <= tolerance * std::abs(now))) return;
+    // Exact ALS never loses fit. In floats it does if it has more components than the data can
+    // tell apart, and it then needs a real ridge.
+    if (layout_.team().agree(now < before - kSetback)) restraint = Restraint::kReadable;
+    before = now;
+  }
+}
+
+void Als::accelerate(Factors& factors, int most, double tolerance) {
+  Shards before = factors.rows;
+  for (int done = 0, streak = 0; done < most; ++done) {
+    for (int mode = 0; mode < layout_.modes(); ++mode) {
+      extrapolate(before.own[mode], factors.rows.own[mode], streak / (streak + 2.0F));
+    }
+    Factors trial = this->factors(std::move(before));
+    sweep(trial);
+    const auto [better, settled] = layout_.team().agree(
+        std::pair(cost(trial) < cost(factors) || streak == 0,
+                  std::abs(fit(trial) - fit(factors)) <= tolerance * std::abs(fit(trial))));
+    if (better) std::swap(factors, trial);
+    if (settled && (better || streak == 1)) return;
+    streak = better ? streak + 1 : 0;
+    before = std::move(trial.rows);
+  }
+}
+
+}  // namespace tidecp::cp

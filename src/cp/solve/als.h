@@ -1,0 +1,129 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "cp/algebra.h"
+#include "cp/solve/core.h"
+
+namespace tidecp::cp {
+
+// A model in the open, of any width. All but the rows is the same on every member. If the rows are
+// those of a core, `grams` and `inner` are exactly the core's.
+struct Factors {
+  Shards rows;
+  PerMode grams;
+  double inner = 0;  // <X, M>, once swept or measured.
+  // The rows outside the core. They are kept only to be published, and sweep() drops them.
+  std::array<std::optional<Faint>, kMaxModes> faint;
+
+  Eigen::Index width() const { return grams[0].cols(); }
+};
+
+enum class Restraint : uint8_t {
+  kExact,  // Textbook ALS, which keeps even negligible entries: for comparison with other programs.
+  kNone,   // Plain ALS, for references.
+  kReadable,  // Holds back components that cancel one another: they fit, but mean nothing.
+};
+
+// From a random start, neither order of the modes finds the better optimum on all tensors. On real
+// logs each beats the other by up to 6%.
+enum class Order : uint8_t {
+  kTimeFirst,  // The faster: two modes share a pass over the cells.
+  kByNumber,   // That of textbooks and of other programs.
+};
+inline constexpr std::array kOrders{Order::kByNumber, Order::kTimeFirst};
+
+// Positive columns begin alike, near the broadest patterns. Those with both signs find what tells
+// the parts of such a pattern apart.
+enum class Signs : uint8_t {
+  kPositive,  // Entries are uniform in [0, 1).
+  kBoth,      // They are centred on zero, except in time, over which most patterns last.
+};
+
+// The owners' rows, drawn by key: the same model however they are spread. Labels
+// outside a given core get zeros. Local.
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core = {},
+                   Signs signs = Signs::kPositive);
+
+// Exact alternating least squares on all of a team's cells. Methods are collective.
+class Als {
+ public:
+  Als(Context context, const tensor::Cells& all);
+
+  const Layout& layout() const { return layout_; }
+  bool mixed() const { return settings_.mixed; }
+  const Settings& settings() const { return settings_; }
+  double energy() const { return energy_; }
+  uint64_t nonzeros() const { return nonzeros_; }
+  double unit() const;
+  double mean_energy() const { return energy_ / std::max<double>(nonzeros_, 1); }
+  double residual_energy(const Factors& factors) const;
+  double cost(const Factors& factors) const;  // That, plus a charge for cancelling.
+  double fit(const Factors& factors) const;
+
+  // Completes factors from their owners' rows.
+  Factors factors(Shards rows) const;
+  // The model's core. A trusted one also brings its faint rows of the modes after the first.
+  Factors warm_start(const Model& model) const;
+  // Local: cuts the owners' rows down to their core.
+  void drop_faint(Shards& rows, const PerMode& grams) const;
+  Factors zeros(int width) const;
+  // Those of random_rows(), with about the tensor's energy.
+  Factors random(int width, uint64_t seed, const Core& core = {},
+                 Signs signs = Signs::kPositive) const;
+
+  // Sets `inner` and `grams` in doubles, in one slow pass over the cells.
+  void measure(Factors& factors) const;
+
+  // The same, if their fit is about `fit` and that is so high that the rounding of floats would
+  // show. Returns whether it is.
+  bool measure_if_close(Factors& factors, double fit) const;
+
+  // Solves the core's rows of each mode in turn, in one pass over the cells each. Returns the
+  // energy gained.
+  double sweep(Factors& factors, Restraint restraint = Restraint::kReadable,
+               Order order = Order::kTimeFirst);
+
+  // The same for only the time mode. It costs what measure() does.
+  double solve_time(Factors& factors) const;
+
+  // A sweep that starts with mode 0, for factors whose time mode is good already. It solves the row
+  // of every label against the core, a slab at a time, and those that are strong are the new core.
+  // A later mode that has its faint rows already keeps them, and its core.
+  double quick_sweep(Factors& factors);
+
+  // Makes that sweep unless the factors have their faint rows already.
+  void complete(Factors& factors);
+
+  // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
+  void converge(Factors& factors, int most, double tolerance, Order order = Order::kTimeFirst);
+
+  // The same for swept factors, with momentum, which crosses the long flats of ALS several times
+  // faster. It holds two more copies of the rows.
+  void accelerate(Factors& factors, int most, double tolerance);
+
+  // How many sweeps there have been.
+  int sweeps() const { return sweeps_; }
+
+ private:
+  double solve(Factors& factors, std::span<const int> order, Restraint restraint,
+               bool every_label = false) const;
+  tensor::Solved solve_core(Factors& factors, int mode, bool first, Restraint restraint,
+                            tensor::Sweep* passes) const;
+  tensor::Solved solve_every_label(Factors& factors, int mode, bool first) const;
+  bool may_be_faint(int mode) const;
+  double faint_below(int mode) const;
+  Floor floor(const PerMode& grams, int mode) const;
+  double most_charge(const Small& overlap) const;
+  Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
+
+  Layout layout_;
+  Settings settings_;
+  double energy_ = 0;
+  double faint_ = 0;  // The energy below which a row of mode 0 is faint.
+  uint64_t nonzeros_ = 0;
+  int sweeps_ = 0;
+};
+
+}  // namespace tidecp::cp

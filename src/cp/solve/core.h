@@ -1,0 +1,69 @@
+#pragma once
+
+// In a large tensor most rows are noise. There a refresh works on a model's *core*, the rows that
+// are strong, and the other labels take no room in its matrices and no arithmetic. The cells are
+// not copied: kernels pass over those that have a label outside the core.
+//
+// These functions are local, and work on the owners' rows. What they return has no copies.
+
+#include "cp/algebra.h"
+#include "cp/solve/layout.h"
+
+namespace tidecp::cp {
+
+// The rows of one mode that are too faint for the core.
+struct Faint {
+  PackedRows rows;
+  Small gram;
+
+  // What they add to |M|^2. As least-squares rows they add as much to <X, M>.
+  double energy(const PerMode& grams, int mode) const {
+    return gram.cwiseProduct(hadamard(grams, mode)).sum();
+  }
+};
+
+// Divides the rows of one mode, a slab at a time, into the core's and the faint ones. A row's
+// energy is as in sparsify(), and one that has `least` is strong.
+class Sorter {
+ public:
+  Sorter(size_t labels, const Eigen::VectorXd& weights, double least)
+      : weights_(weights),
+        least_(least),
+        strong_(labels, weights.size()),
+        faint_{strong_, Small::Zero(weights.size(), weights.size())} {}
+
+  // `gram` is that of the rows.
+  void add(const tensor::Matrix& rows, const tensor::Subset* slab, const Small& gram);
+  // Forgets the faint ones. Returns the places of the others in `rows`.
+  tensor::LabelSet add_strong(const tensor::Matrix& rows, const tensor::Subset* slab);
+
+  // Makes the strong rows that mode of `rows`, and returns their Gram matrix.
+  Small finish(int mode, Shards& rows);
+  Faint faint() && { return std::move(faint_); }  // After that.
+
+ private:
+  Eigen::VectorXd weights_;
+  double least_;
+  PackedRows strong_;
+  Faint faint_;
+};
+
+// One mode's rows, and back: the labels that have a packed row become that mode's core.
+PackedRows packed(const Layout& layout, const Shards& rows, int mode);
+void make_core(const PackedRows& strong, int mode, Shards& rows);
+
+// The same rows, in matrices that have one for every label.
+Shards whole(const Layout& layout, const Shards& rows);
+
+// a * mix_a + b * mix_b in each mode, for the labels of both cores.
+Shards mixed(const Layout& layout, const Shards& a, const PerMode& mix_a, Shards b,
+             const PerMode& mix_b);
+
+// The columns of a and then those of b, for the labels of both cores.
+Shards joined(const Layout& layout, const Shards& a, const Shards& b);
+
+// The rows with `row` added to that of one label, which joins the core.
+Shards with_added_row(const Layout& layout, const Shards& rows, int mode, Key label,
+                      std::span<const double> row);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,264 @@
+#include "cp/solve/layout.h"
+
+#include <algorithm>
+
+#include "cp/algebra.h"
+#include "cp/solve/row_ops.h"
+
+namespace tidecp::cp {
+
+using tensor::LabelSet;
+using tensor::Matrix;
+using tensor::Subset;
+
+namespace {
+
+constexpr size_t kCellsForSlabByte = 2;
+
+void run_kernel(const tensor::Cells& cells, tensor::Factors factors, int mode, Matrix& out,
+                tensor::Sweep* sweep) {
+  if (sweep != nullptr) return sweep->mttkrp(cells, factors, mode, out);
+  tensor::mttkrp(cells, factors, mode, out);
+}
+
+// The norm of a product of rows is at most the norm of one times the largest entry of each other.
+std::vector<float> sizes_of(const Matrix& rows, const Eigen::VectorXd& scales, bool norms) {
+  const Eigen::ArrayXf narrow = scales.cast<float>();
+  std::vector<float> sizes(rows.rows());
+  for_each_row(rows.rows(), [&](size_t i) {
+    const auto row = Eigen::Map<const Eigen::ArrayXf>(rows.row(i).data(), rows.cols()) * narrow;
+    sizes[i] = norms ? row.matrix().norm() : row.abs().maxCoeff();
+  });
+  return sizes;
+}
+
+}  // namespace
+
+Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
+    : team_(context.team), cells_(std::move(cells)), slab_bytes_(slab_bytes) {
+  if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
+  check(modes() == context.settings.modes, "the cells have the model's modes");
+  const std::vector<Indexes> named = cells_.named();
+  std::vector<Junction::Wanted> wanted;
+  wanted.reserve(modes());
+  for (int mode = 0; mode < modes(); ++mode) {
+    wanted.push_back({cells_.labels(mode), named[mode]});
+    named_.push_back(LabelSet::of(cells_.labels(mode).size(), named[mode]));
+  }
+  for (const Hop& hop : alone() ? std::vector<Hop>() : team_.hops()) {
+    junctions_.emplace_back(team_, hop, context.placement, wanted);
+    for (int mode = 0; mode < modes(); ++mode) wanted[mode] = {junctions_.back().keys(mode)};
+  }
+  for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
+}
+
+// A team of one reads every label's row. On a larger one, a label that no cell names costs only a
+// row of zeros, and in mode 1 usually not even that.
+bool Layout::pays_to_narrow(const Team& team, const tensor::Cells& cells) {
+  constexpr size_t kPiecesForRow = 4;
+  constexpr size_t kLabelsForZeros = 8;
+  size_t rows = cells.label_count();
+  if (team.size() == 1) return cells.pieces() <= kPiecesForRow * rows;
+  if (cells.modes() > kMinModes) {
+    rows -= cells.labels(1).size() - cells.labels(1).size() / kLabelsForZeros;
+  }
+  return cells.pieces() <= rows;
+}
+
+tensor::Factors Layout::for_cells(const Shards& rows, const tensor::Cells& some) const {
+  if (rows.copies.packed() == nullptr) return for_cells(rows);
+  LabelSet labels(cells_.labels(1).size());
+  for (const tensor::Index label : some.named(1)) labels.insert(label);
+  return rows.copies.factors(std::move(labels));
+}
+
+// A label that no cell names has no part in the work, as it has none on a larger team. The rows
+// are of the labels from `first` on.
+void Layout::keep_named(int mode, size_t first, Matrix& own) const {
+  if (!alone() || named_[mode].size() == keys(mode).size()) return;
+  for_each_row(own.rows(), [&](size_t i) {
+    if (!named_[mode].contains(first + i)) std::ranges::fill(own.row(i), 0.0F);
+  });
+}
+
+Matrix Layout::read(const factors::Rows& stored, int mode) const {
+  Matrix own;
+  stored.gather(mode, keys(mode), own);
+  keep_named(mode, 0, own);
+  return own;
+}
+
+void Layout::read(const Model& model, int mode, SlabVisitor visitor) const {
+  Matrix own;
+  for (LabelSet& labels :
+       LabelSet::all(keys(mode).size()).split(slab_rows(0, model.rows.width()))) {
+    const Subset slab(std::move(labels));
+    const size_t first = std::min(slab.span().first, keys(mode).size());
+    model.rows.gather(mode, keys(mode).subspan(first, slab.size()), own);
+    keep_named(mode, first, own);
+    scale_columns(own, as_vector(model.summary.scales[mode]));
+    visitor(own, &slab);
+  }
+}
+
+Matrix Layout::read(const Model& model, int mode) const {
+  Matrix own = read(model.rows, mode);
+  scale_columns(own, as_vector(model.summary.scales[mode]));
+  return own;
+}
+
+Shards Layout::read(const Model& model) const {
+  Shards rows;
+  for (int mode = 0; mode < modes(); ++mode) rows.own.push_back(read(model, mode));
+  return rows;
+}
+
+factors::Rows Layout::written(const factors::Rows& stored, int mode, const Matrix& own) const {
+  if (!alone()) return stored.with(mode, keys(mode), own);
+  // A store's labels include some that no cell names. They get no row.
+  return stored.with(mode, keys(mode), own, [&](size_t i) { return named_[mode].contains(i); });
+}
+
+factors::Rows Layout::written(const factors::Rows& stored, int mode, const PackedRows& own) const {
+  static constexpr std::array<factors::Word, factors::kMaxRowWords> kZeros{};
+  std::vector<const factors::Word*> rows(keys(mode).size(), kZeros.data());
+  own.point_at(rows);
+  for (size_t i = 0; alone() && i < rows.size(); ++i) {
+    if (!named_[mode].contains(i)) rows[i] = nullptr;
+  }
+  return stored.with_packed(mode, keys(mode), rows);
+}
+
+// Every member names much of mode 1, and mostly rows of zeros. Dense copies of those would cost
+// more than the cells do.
+bool Layout::wants_subset() const {
+  constexpr size_t kLeastLabels = 1024;
+  constexpr size_t kMostPiecesPerLabel = 32;
+  const size_t labels = cells_.labels(1).size();
+  return !alone() && modes() > kMinModes && labels >= kLeastLabels &&
+         cells_.pieces() <= kMostPiecesPerLabel * labels;
+}
+
+void Layout::share(Shards& rows, int mode) const { share(rows, mode, mode + 1); }
+
+void Layout::share(Shards& rows) const { share(rows, 0, modes()); }
+
+void Layout::share(Shards& rows, int first_mode, int end_mode) const {
+  if (alone()) return;
+  rows.copies.dense().resize(modes());
+  Copies relayed;
+  relayed.dense().resize(modes());
+  for (size_t hop = junctions_.size(); hop-- > 0;) {
+    const auto whole = [&](int mode) {
+      return !rows.core[mode] && (mode != 1 || (hop == 0 && !wants_subset()));
+    };
+    junctions_[hop].share(hop + 1 == junctions_.size() ? rows.owned() : relayed.factors(),
+                          hop == 0 ? rows.copies : relayed, first_mode, end_mode, whole);
+  }
+}
+
+size_t Layout::slab_rows(int mode, size_t cols) const {
+  const size_t bytes =
+      mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells_.pieces() / kCellsForSlabByte);
+  return bytes / (sizeof(float) * std::max(cols, Matrix::kPadding));
+}
+
+void Layout::for_each_slab(const PackedRows& rows, SlabVisitor visitor) const {
+  Matrix dense;
+  for (LabelSet& labels : rows.named().split(slab_rows(0, rows.cols()))) {
+    const Subset slab(std::move(labels));
+    rows.unpack(&slab, dense);
+    visitor(dense, &slab);
+  }
+}
+
+LabelSet Layout::reached(const Shards& rows, int mode, const Floor& floor) const {
+  const tensor::Factors factors = for_cells(rows);
+  tensor::Sizes sizes;
+  for (int other = 0; other < modes(); ++other) {
+    if (other != mode) sizes[other] = sizes_of(factors[other], floor.scales[other], other == 0);
+  }
+  return tensor::reached(cells_, factors, mode, sizes, std::sqrt(floor.energy));
+}
+
+// A cell whose row is in another slab of mode 1 counts as zero, so their MTTKRPs add up.
+void Layout::local_mttkrp(const Shards& rows, int mode, const Subset* slab, Matrix& out,
+                          tensor::Sweep* sweep) const {
+  const auto for_slab = [&](tensor::Factors factors) {
+    factors.subsets[mode] = slab;
+    return factors;
+  };
+  const LabelSet* packed = rows.copies.packed();
+  auto inputs = packed ? packed->split(slab_rows(1, rows.own[0].cols())) : std::vector<LabelSet>();
+  if (inputs.size() < 2) return run_kernel(cells_, for_slab(for_cells(rows)), mode, out, sweep);
+  Matrix sum(slab != nullptr ? slab->size() + 1 : cells_.labels(mode).size(), rows.own[0].cols());
+  for (LabelSet& input : inputs) {
+    tensor::mttkrp(cells_, for_slab(rows.copies.factors(std::move(input))), mode, out);
+    for_each_row(sum.rows(), [&](size_t i) {
+      std::ranges::transform(sum.row(i), out.row(i), sum.row(i).begin(), std::plus());
+    });
+  }
+  out = std::move(sum);
+}
+
+void Layout::local_slabs(const Shards& rows, int mode, const LabelSet& labels,
+                         SlabVisitor visitor) const {
+  Matrix sums;
+  for (LabelSet& some : labels.split(slab_rows(mode, rows.own[0].cols()))) {
+    const Subset slab(std::move(some));
+    // Numbering every label as itself would only cost time.
+    const Subset* subset = slab.size() == cells_.labels(mode).size() ? nullptr : &slab;
+    local_mttkrp(rows, mode, subset, sums, nullptr);
+    visitor(sums, subset);
+  }
+}
+
+PackedRows Layout::sum(Junction::Terms terms, int mode) const {
+  for (size_t hop = 1; hop < junctions_.size(); ++hop) {
+    for_each_slab(
+        junctions_[hop - 1].sum(std::exchange(terms, {}), mode),
+        [&](Matrix& sums, const Subset* slab) { junctions_[hop].pack(sums, mode, terms, slab); });
+  }
+  return junctions_.back().sum(std::move(terms), mode);
+}
+
+void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
+  if (alone()) return run_kernel(cells_, rows.owned(), mode, out, sweep);
+  Junction::Terms terms;
+  const auto pack = [&](Matrix& sums, const Subset* slab) {
+    junctions_[0].pack(sums, mode, terms, slab);
+  };
+  if (rows.core[mode]) {
+    local_slabs(rows, mode, rows.copies.forget(mode), pack);
+  } else if (mode == 1 && wants_subset()) {
+    rows.copies.forget(mode);
+    const Floor none{
+        std::vector<Eigen::VectorXd>(modes(), Eigen::VectorXd::Ones(rows.own[0].cols()))};
+    local_slabs(rows, mode, reached(rows, mode, none), pack);
+  } else {
+    Matrix& part = rows.copies.dense()[mode];
+    local_mttkrp(rows, mode, nullptr, part, sweep);
+    pack(part, nullptr);
+  }
+  sum(std::move(terms), mode).unpack(rows.core[mode].get(), out);
+}
+
+void Layout::mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
+  if (!alone()) rows.copies.forget(mode);
+  // A pass to find the labels that are reached pays only if they need several slabs.
+  const size_t all = cells_.labels(mode).size();
+  const bool many = floor != nullptr && all > slab_rows(mode, rows.own[0].cols());
+  const LabelSet labels = many ? reached(rows, mode, *floor) : LabelSet::all(all);
+  Eigen::VectorXd weights = Eigen::VectorXd::Ones(rows.own[0].cols());
+  for (int other = 0; floor != nullptr && other < modes(); ++other) {
+    if (other != mode) weights.array() *= floor->scales[other].array().square();
+  }
+  Junction::Terms terms;
+  local_slabs(rows, mode, labels, [&](Matrix& sums, const Subset* slab) {
+    if (floor != nullptr) drop_faint(sums, weights, floor->energy);
+    alone() ? visitor(sums, slab) : junctions_[0].pack(sums, mode, terms, slab);
+  });
+  if (!alone()) for_each_slab(sum(std::move(terms), mode), visitor);
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,145 @@
+#include "cp/update/settled.h"
+
+#include <algorithm>
+#include <atomic>
+#include <limits>
+
+#include "tensor/block_kernels.h"
+#include "tensor/loops.h"
+
+namespace tidecp::cp {
+
+using tensor::Index;
+using tensor::Labels;
+
+namespace {
+
+// A source is settled if it has this many times the pieces that it may get before the next flush:
+// those that it got before the last, and a few more.
+constexpr uint32_t kLeastMultiple = 8;
+constexpr uint32_t kFewMore = 8;
+
+constexpr uint32_t kMostAbsorbed = std::numeric_limits<uint16_t>::max();
+
+// A source is young if its share of new pieces exceeds the usual one by this much.
+constexpr double kYouth = 0.15;
+
+// A set has room for this share more labels than there are, so that it is seldom copied.
+constexpr size_t kSpareOneIn = 16;
+
+// Runs are sorted by source, so equal ones are counted together.
+std::vector<uint32_t> pieces_by_source(const tensor::Cells& cells) {
+  std::vector<uint32_t> counts(cells.labels(0).size());
+  const tensor::Runs& runs = cells.runs();
+  tensor::parallel_if_large(cells.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
+    std::array<Index, tensor::kBlockCells> sources;
+    for (size_t block = 0; block < runs[r]->blocks(); ++block) {
+      const size_t size = runs[r]->block_size(block);
+      runs[r]->read_ahead(block);
+      runs[r]->decode(block, 0, sources);
+      for (size_t first = 0, end = 0; first < size; first = end) {
+        while (end < size && sources[end] == sources[first]) ++end;
+        std::atomic_ref(counts[sources[first]]).fetch_add(end - first, std::memory_order_relaxed);
+      }
+    }
+  });
+  return counts;
+}
+
+}  // namespace
+
+Settled::Settled(const Settled* earlier, std::span<const Labels> labels)
+    : labels_(labels.begin(), labels.end()), sets_(labels.size()) {
+  for (size_t mode = 0; mode < labels.size(); ++mode) {
+    const bool agree = earlier != nullptr && earlier->labels_[mode].agrees_with(labels[mode]);
+    if (agree) {
+      sets_[mode] = earlier->sets_[mode];
+      if (mode == 0) absorbed_ = earlier->absorbed_;
+      labels_[mode] = std::ranges::max(labels[mode], earlier->labels_[mode], {}, &Labels::size);
+    }
+    const size_t size = labels_[mode].size();
+    sets_[mode].words.resize((size + size / kSpareOneIn) / 32 + 1);
+    if (mode == 0) absorbed_.resize(size);
+    if (earlier != nullptr && !agree) translate(*earlier, mode);
+  }
+}
+
+void Settled::translate(const Settled& earlier, size_t mode) {
+  tensor::Dictionary before;
+  before.add(earlier.labels_[mode].to_vector());
+  Indexes was(labels_[mode].size());
+  before.find(labels_[mode].to_vector(), was);
+  for (Index i = 0; i < was.size(); ++i) {
+    if (was[i] == tensor::Dictionary::kAbsent) continue;
+    if (earlier.sets_[mode].contains(was[i])) sets_[mode].insert(i);
+    if (mode == 0) absorbed_[i] = earlier.absorbed_[was[i]];
+  }
+}
+
+void Settled::add(const tensor::Cells& cells, std::span<const Indexes> named, bool recent) {
+  const std::vector<uint32_t> pieces = pieces_by_source(cells);
+  for (const Index i : named[0]) {
+    auto& [all, since_sweep] = absorbed_[i];
+    all = std::min(all + pieces[i], kMostAbsorbed);
+    if (recent) since_sweep = std::min(since_sweep + pieces[i], kMostAbsorbed);
+    const uint64_t awaited = uint64_t{recent ? pieces[i] : 0} + kFewMore;
+    sets_[0].erase(i);
+    if (all == kMostAbsorbed || all >= kLeastMultiple * awaited) sets_[0].insert(i);
+  }
+  for (size_t mode = 1; mode < sets_.size(); ++mode) {
+    for (const Index i : named[mode]) sets_[mode].insert(i);
+  }
+}
+
+Settled::Pointer Settled::after_sweep(const tensor::Cells& all,
+                                      std::span<const tensor::LabelSet> named) {
+  std::vector<Indexes> indexes(named.size());
+  std::ranges::transform(named, indexes.begin(), &tensor::LabelSet::indexes);
+  Settled settled(nullptr, all.labels());
+  settled.add(all, indexes, /*recent=*/false);
+  return std::make_shared<const Settled>(std::move(settled));
+}
+
+Settled::Pointer Settled::with(const Pointer& earlier, const tensor::Cells& cells, bool recent) {
+  Settled settled(earlier.get(), cells.labels());
+  settled.add(cells, cells.named(), recent);
+  return std::make_shared<const Settled>(std::move(settled));
+}
+
+Settled::Pointer Settled::with_times(const Settled& earlier, const tensor::Cells& changes) {
+  auto settled = std::make_shared<Settled>(earlier);
+  for (const Index i : changes.named(changes.modes() - 1)) settled->sets_.back().insert(i);
+  return settled;
+}
+
+Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels> labels) {
+  bool fits = settled != nullptr;
+  for (size_t mode = 0; fits && mode < labels.size(); ++mode) {
+    fits = settled->labels_[mode].agrees_with(labels[mode]) &&
+           labels[mode].size() <= 32 * settled->sets_[mode].words.size();
+  }
+  return fits ? settled : std::make_shared<const Settled>(Settled(settled.get(), labels));
+}
+
+Indexes Settled::young() const {
+  double all = 1;
+  double since_sweep = 0;
+  for (const Pieces pieces : absorbed_) {
+    if (pieces.all == kMostAbsorbed) continue;
+    all += pieces.all;
+    since_sweep += pieces.since_sweep;
+  }
+  const double least = since_sweep / all + kYouth;
+  Indexes sources;
+  for (Index i = 0; i < absorbed_.size(); ++i) {
+    const Pieces pieces = absorbed_[i];
+    if (pieces.all < kMostAbsorbed && pieces.since_sweep > least * pieces.all) sources.push_back(i);
+  }
+  return sources;
+}
+
+tensor::Marks Settled::cells_in(const tensor::Block& block, int mode) const {
+  return tensor::cells_in(block, mode, sets_[mode].words.data());
+}
+
+}  // namespace tidecp::cp

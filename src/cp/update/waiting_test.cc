@@ -1,0 +1,442 @@
+#include "cp/update/waiting.h"
+
+#include <numeric>
+
+#include "cp/algebra.h"
+#include "cp/fixtures_test.h"
+#include "cp/solve/layout.h"
+#include "cp/solve/row_ops.h"
+#include "cp/update/round.h"
+#include "cp/update/sift.h"
+
+namespace tidecp::cp {
+namespace {
+
+using study::Replay;
+
+constexpr uint64_t kClients = 400;
+constexpr uint64_t kServers = 20;
+constexpr uint64_t kHours = 8;
+constexpr uint64_t kParts = 250;  // Of an hour.
+
+// One part of an hour in which every client calls every server.
+tensor::Entries service(uint64_t hour, uint64_t part, uint64_t parts = kParts) {
+  tensor::Entries entries(4);
+  for (uint64_t cell = 0; cell < kClients * kServers; ++cell) {
+    if (mix(cell) % parts != part) continue;
+    entries.append({key(cell / kServers), key(cell % kServers), key(0), key(hour)}, 3);
+  }
+  return entries;
+}
+
+// The last hour is half full, and the model is exact. A team would gather fewer cells on its root,
+// and so would not learn its own labels.
+Replay grown(size_t members) {
+  Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                 .values = tensor::Values::kCount,
+                 .members = members});
+  tensor::Entries all = service(kHours, 0, 2);
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    all.append(service(hour, 0, 1));
+    all.append(noise(65'000, hour, 3000, hour));
+  }
+  replay.ingest(all);
+  return replay;
+}
+
+// Odd parts are in the half that is still to come.
+void send_parts(Replay& replay, uint64_t count) {
+  for (uint64_t i = 0; i < count; ++i) replay.round(service(kHours, 2 * i + 1));
+}
+
+void flush_now(Replay& replay) {
+  replay.start_flush();
+  replay.finish_flush();
+}
+
+const Model& root_model(Replay& replay) { return replay.members()[0].model; }
+
+bool is_due(Replay& replay) { return flush_urgency(root_model(replay)) >= 1; }
+
+// The rows of all modes but time.
+Bytes host_rows(const Replay& replay) {
+  return wire::encode(replay.rows().without_before(kTime, key(1000)));
+}
+
+class WaitingTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Members, WaitingTest, testing::Values(1, 3));
+
+TEST_P(WaitingTest, AFlushGivesYoungSourcesTheirLeastSquaresRows) {
+  Replay replay = grown(GetParam());
+  constexpr uint64_t kNewClients = 10;
+  for (uint64_t server = 0; server < kServers; ++server) {
+    tensor::Entries part = service(kHours + 1, server, kServers);
+    for (uint64_t client = 0; client < kNewClients; ++client)
+      part.append({key(5000 + client), key(server), key(0), key(kHours + 1)}, 3);
+    replay.round(part);
+    if (server % 5 == 4) flush_now(replay);
+  }
+  const study::RowAccuracy rows = replay.row_accuracy(0);
+  EXPECT_GE(rows.strong, kClients + kNewClients);
+  EXPECT_EQ(rows.right, rows.strong);
+  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 2e-3);
+}
+
+TEST_P(WaitingTest, AFlushGivesHostsThatCameBeforeTheirPeersTheirRows) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  tensor::Entries early = service(kHours, 11, 100);
+  for (uint64_t dst = 0; dst < kServers; ++dst)
+    early.append({key(99'999), key(dst), key(0), key(kHours + 1)}, 3);
+  for (uint64_t src = 0; src < 10; ++src)
+    early.append({key(src), key(99'999), key(0), key(kHours + 1)}, 3);
+  replay.round(early);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  flush_now(replay);
+  for (uint64_t part = 0; part < 50; ++part) replay.round(service(kHours + 1, part, 50));
+  flush_now(replay);
+  // Each was there for one hour, and the hours' squares add up to 9.3.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(3)}), 3 / 9.3, 0.02);
+  EXPECT_NEAR(predicted(replay, {key(2), key(99'999), key(0), key(3)}) * kClients / 10, 3 / 9.3,
+              0.02);
+}
+
+TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
+  Replay replay = grown(GetParam());
+  const Bytes rows = host_rows(replay);
+  const Summary before = replay.summary();
+  const double error = fit(before) - replay.exact_fit();
+  send_parts(replay, 20);
+
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_TRUE(host_rows(replay) == rows);
+  const auto total_in = [&](uint64_t hour) {
+    double sum = 0;
+    for (uint64_t cell = 0; cell < kClients * kServers; cell += 13) {
+      sum += predicted(replay, {key(cell / kServers), key(cell % kServers), key(0), key(hour)});
+    }
+    return sum;
+  };
+  EXPECT_NEAR(total_in(kHours) / total_in(0), 0.5 + 20.0 / kParts, 0.02);
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+  EXPECT_GT(std::abs(fit(replay.summary()) - fit(before)), 1e-4);
+  EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 5e-5);
+  EXPECT_NEAR(replay.summary().accounts.now.changed - before.accounts.now.changed,
+              replay.summary().energy - before.energy, 1e-6);
+  for (const Replay::Member& member : replay.members()) {
+    EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
+  }
+}
+
+TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
+  Replay replay = grown(GetParam());
+  Replay at_once = replay;
+  send_parts(replay, 20);
+  const Summary interim = replay.summary();
+  flush_now(replay);
+
+  tensor::Entries all(4);
+  for (uint64_t i = 0; i < 20; ++i) all.append(service(kHours, 2 * i + 1));
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    Replay::Member& member = at_once.members()[team.seat()];
+    member.model.summary.exact = false;  // A first step is corrected by less.
+    const auto changes =
+        tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
+    member.model = large_round({team, placement, {.rank = 2}}, member.model, changes,
+                               residual_energy(interim));
+  });
+
+  EXPECT_FALSE(is_waiting(root_model(replay)));
+  EXPECT_EQ(replay.summary().nonzeros, at_once.summary().nonzeros);
+  EXPECT_NEAR(replay.summary().energy, at_once.summary().energy, 1e-6);
+  EXPECT_NEAR(fit(replay.summary()), fit(at_once.summary()), 1e-6);
+  EXPECT_NEAR(replay.summary().accounts.now.changed, at_once.summary().accounts.now.changed, 1e-6);
+  const std::vector cell{key(7), key(3), key(0), key(kHours)};
+  EXPECT_NEAR(predicted(replay, cell), predicted(at_once, cell), 1e-4);
+}
+
+TEST_P(WaitingTest, ANewHostGetsItsRowWhileOthersWait) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  tensor::Entries batch = service(kHours, 11, 20);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(99'999), key(dst), key(0), key(3)}, 3);
+  }
+  replay.round(batch);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  // It was there for one hour, and the hours' squares add up to 8.25.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(3)}), 3 / 8.25, 0.02);
+}
+
+TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
+  Replay replay = grown(GetParam());
+  Replay at_once = replay;
+  for (Replay::Member& member : at_once.members()) member.model.settled.reset();
+  const auto server_row = [](const Replay& of) { return of.rows().find(1, key(2)); };
+  const auto before = server_row(replay);
+  tensor::Entries batch = service(kHours, 1, 50);
+  for (uint64_t cell = 0; cell < 3 * kServers; ++cell) {
+    batch.append({key(90'000 + cell / kServers), key(cell % kServers), key(0), key(3)}, 3);
+  }
+  replay.round(batch);
+  EXPECT_EQ(server_row(replay), before);
+  flush_now(replay);
+  at_once.round(batch);
+
+  EXPECT_NE(server_row(replay), before);
+  EXPECT_EQ(replay.summary().nonzeros, at_once.summary().nonzeros);
+  EXPECT_NEAR(replay.summary().energy, at_once.summary().energy, 1e-6);
+  EXPECT_NEAR(replay.exact_fit(), at_once.exact_fit(), 1e-5);
+  EXPECT_NEAR(fit(replay.summary()), fit(at_once.summary()), 5e-5);
+  for (const uint64_t source : {7, 90'001}) {
+    const std::vector cell{key(source), key(2), key(0), key(3)};
+    EXPECT_NEAR(predicted(replay, cell), predicted(at_once, cell), 5e-3);
+  }
+}
+
+tensor::Entries new_hosts(uint64_t first) {
+  tensor::Entries batch = service(kHours, 2 * first + 1, 100);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(90'000 + first), key(dst), key(0), key(3)}, 3);
+  }
+  batch.append({key(7), key(80'000 + first), key(0), key(3)}, 3);
+  return batch;
+}
+
+TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 20);
+  Replay in_turn = replay;
+  flush_now(in_turn);
+  replay.start_flush();
+  for (uint64_t part = 20; part < 24; ++part) {
+    replay.round(new_hosts(part));
+    in_turn.round(new_hosts(part));
+    if (part == 21) replay.place(partition::Placement::even(first_nodes(GetParam()), 3));
+  }
+  replay.finish_flush();
+
+  for (const bool waiting : {true, false}) {
+    EXPECT_EQ(is_waiting(root_model(replay)), waiting);
+    EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+    EXPECT_NEAR(replay.summary().energy, in_turn.summary().energy, 1e-6);
+    EXPECT_NEAR(replay.exact_fit(), in_turn.exact_fit(), 1e-5);
+    // What still waits was weighed against the model from before the flush.
+    EXPECT_NEAR(fit(replay.summary()), fit(in_turn.summary()), waiting ? 3e-4 : 5e-5);
+    for (const auto& [source, server] : {std::pair(7, 2), {90'020, 2}, {90'023, 2}, {7, 80'021}}) {
+      const std::vector cell{key(source), key(server), key(0), key(kHours)};
+      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), 0.01);
+    }
+    for (int mode = 0; mode < 4; ++mode) {
+      tensor::Matrix rows = replay.rows().all(mode).values;
+      scale_columns(rows, as_vector(replay.summary().scales[mode]));
+      EXPECT_TRUE(tensor::gram(rows).isApprox(unflattened(replay.summary().grams, 2)[mode], 1e-5));
+    }
+    flush_now(replay);
+    flush_now(in_turn);
+  }
+}
+
+TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 20);
+  replay.start_flush();
+  for (Replay::Member& member : replay.members()) member.model = distrust(member.model);
+  refresh_now(replay);
+  replay.round(service(kHours, 41));
+  const Bytes rows = wire::encode(replay.rows());
+  replay.finish_flush();
+  EXPECT_EQ(wire::encode(replay.rows()), rows);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+}
+
+TEST_P(WaitingTest, AdoptedCellsSettleTheirLabelsAndChangeNoRow) {
+  Replay replay = grown(GetParam());
+  const Bytes rows = host_rows(replay);
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    Replay::Member& member = replay.members()[team.seat()];
+    member.model.settled.reset();
+    member.model =
+        adopt({team, placement, {.rank = 2, .effort = 0.002}}, member.model, member.store.cells());
+  });
+  ASSERT_TRUE(is_due(replay));
+  flush_now(replay);
+  EXPECT_FALSE(is_due(replay));
+  send_parts(replay, 5);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_TRUE(host_rows(replay) == rows);
+}
+
+TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowAndTheBinSettlesWithNoFlush) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 60);
+  const Bytes rows = host_rows(replay);
+  for (uint64_t part = 0; part < 10; ++part) replay.round(service(kHours + 1, part));
+  EXPECT_TRUE(host_rows(replay) == rows);
+  const Replay::Member& root = replay.members()[0];
+  const std::vector bin{key(kHours + 1)};
+  EXPECT_TRUE(root.model.settled->contains(kTime, root.store.indexes_of(kTime, bin)[0]));
+
+  tensor::Entries batch = service(kHours + 2, 0, 10);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(99'999), key(dst), key(0), key(kHours + 2)}, 3);
+  }
+  replay.round(batch);
+  // That bin's row is a tenth of a full one's.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(0)}), 0.3 / 8.55, 0.005);
+}
+
+TEST_P(WaitingTest, ABatchOfMostlyNewHostsEndsAShortWait) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  replay.round(noise(100, 3, 1'000'000, 99));
+  EXPECT_FALSE(is_waiting(root_model(replay)));
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+}
+
+TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
+  Replay replay = grown(1);
+  Replay::Member& member = replay.members()[0];
+  tensor::Entries batch = service(3, 0, 1);
+  batch.append({key(99'999), key(2), key(0), key(3)}, 5);
+  batch.append({key(99'999), key(88'888), key(0), key(3)}, 7);
+  batch.append({key(1), key(2), key(0), key(77)}, 11);
+  const tensor::Cells changes = member.store.apply(batch);
+  const auto settled = Settled::fitted(member.model.settled, changes.labels());
+  const Sifted sifted = sift(changes, *settled, changes.energy() / 400, 1);
+
+  const auto sum = [](const tensor::Cells& cells) {
+    const tensor::Entries entries = cells.entries();
+    return std::reduce(entries.counts.begin(), entries.counts.end());
+  };
+  EXPECT_EQ(sifted.urgent, 3);
+  EXPECT_EQ(sifted.by_mode, (std::array<double, kMaxModes>{2, 1, 0, 1}));
+  EXPECT_EQ(sum(sifted.unsettled_in(0)), 5 + 7);
+  EXPECT_EQ(sum(sifted.unsettled_in(1)), 7);
+  EXPECT_TRUE(sifted.unsettled_in(2).empty());
+  EXPECT_EQ(sifted.cells.labels(kTime).size(), 2);
+  EXPECT_LT(sifted.cells.pieces(), 400);
+  EXPECT_NEAR(sum(sifted.cells), sum(changes), 0.02 * sum(changes));
+}
+
+TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
+  Replay replay = grown(3);
+  tensor::Entries batch(4);
+  for (uint64_t dst = 0; dst < kServers; ++dst) batch.append({key(1), key(dst), key(0), key(3)}, 1);
+  replay.round(batch);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  flush_now(replay);
+  for (const Replay::Member& member : replay.members()) {
+    EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
+  }
+}
+
+TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
+  Replay replay = grown(GetParam());
+  const double before = replay.summary().energy;
+  uint64_t parts = 0;
+  for (; !is_due(replay); ++parts) {
+    ASSERT_LT(parts, kParts);
+    replay.round(service(kHours, (2 * parts + 1) % kParts));
+  }
+  EXPECT_GT(parts, 10);
+  EXPECT_LT(replay.summary().energy - before, 0.012 * before);
+  for (; flush_urgency(root_model(replay)) < kFlushOverdue; ++parts) {
+    ASSERT_LT(parts, kParts);
+    replay.round(service(kHours, (2 * parts + 1) % kParts));
+  }
+  EXPECT_LT(replay.summary().energy - before, 0.03 * before);
+}
+
+TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
+  Replay replay = grown(1);
+  for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
+  flush_now(replay);
+  const double patience = root_model(replay).patience;
+  EXPECT_GT(patience, 1.4);
+
+  // A few clients become far busier, which time alone cannot explain.
+  while (!is_due(replay)) {
+    tensor::Entries batch(4);
+    for (uint64_t cell = 0; cell < 2 * kServers; ++cell) {
+      batch.append({key(cell % 2), key(cell / 2), key(0), key(1)}, 1);
+    }
+    for (uint64_t hour = 0; hour < kHours; ++hour) {
+      std::ranges::fill(batch.keys[kTime], key(hour));
+      replay.round(batch);
+    }
+  }
+  flush_now(replay);
+  EXPECT_LT(root_model(replay).patience, patience);
+}
+
+TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
+  Replay replay = grown(1);
+  std::vector cell{key(0), key(99'999), key(0), key(0)};
+  tensor::Entries batch = service(kHours, 1);
+  batch.append(cell, 1);
+  replay.round(batch);
+  flush_now(replay);
+  Replay::Member& member = replay.members()[0];
+  member.store.drop_before(key(1));
+  member.model = distrust(member.model);
+  refresh_now(replay);
+  ASSERT_FALSE(replay.rows().find(1, cell[1]));
+
+  batch = service(kHours, 3);
+  cell.back() = key(kHours);
+  batch.append(cell, 1);
+  replay.round(batch);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_TRUE(replay.rows().find(1, cell[1]));
+}
+
+TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
+  Replay replay = grown(3);
+  const double error = fit(replay.summary()) - replay.exact_fit();
+  send_parts(replay, 20);
+  Replay flushed = replay;
+  flush_now(flushed);
+  replay.members()[0].model.waiting.reset();
+  study::run_team(3, [&](Team& team) {
+    Model& model = replay.members()[team.seat()].model;
+    model.summary.accounts.checked = model.summary.accounts.now;  // As a probe leaves them.
+    model = regroup(team, model);
+    EXPECT_FALSE(is_waiting(model));
+    EXPECT_TRUE(sweep_due(model.summary));
+    EXPECT_NE(need(model.summary), Need::kRefreshNow);
+  });
+  EXPECT_NEAR(replay.exact_fit(), flushed.exact_fit(), 2e-4);
+
+  for (uint64_t part = 20; part < 25; ++part) replay.round(service(kHours, 2 * part + 1));
+  flush_now(replay);
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+  EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 2e-4);
+}
+
+TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  tensor::Entries entries(3);
+  for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);
+  entries.append({key(6), key(0), key(0)}, 1);
+  const auto cells = tensor::Cells::of(entries, tensor::Values::kCount);
+  const Layout layout({team, placement, {.modes = 3}}, cells);
+  const auto before = Settled::after_sweep(layout.cells(), layout.named());
+
+  const std::vector after{tensor::Labels(std::vector{key(7), key(6), key(5)}),
+                          tensor::Labels(std::vector{key(100), key(99)}), cells.labels(2)};
+  const auto settled = Settled::fitted(before, after);
+  EXPECT_FALSE(settled->contains(0, 0));
+  EXPECT_FALSE(settled->contains(0, 1));  // It has too few cells.
+  EXPECT_TRUE(settled->contains(0, 2));
+  EXPECT_FALSE(settled->contains(1, 0));
+  EXPECT_TRUE(settled->contains(1, 1));
+  EXPECT_EQ(Settled::fitted(settled, after), settled);
+}
+
+}  // namespace
+}  // namespace tidecp::cp

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// The empty cells of a pattern that the model leaves out. See search/holes.h.
+struct Holes {
+  double energy;     // The pattern's, outside the tensor's cells.
+  double steepness;  // Its usual value there, over the tensor's root mean square. It is above 1.
+  double lacking;    // What it lacks to take the place of the weakest component.
+};
+
+// What one refresh leaves for the next. The figures that count are the root's.
+struct Watch {
+  std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
+  Model base;                   // As of the last look or full refresh, with no watch of its own.
+  tensor::Cells probed;         // This member's changes from then to the last probe.
+  // The energies of the best patterns that `base` leaves out, strongest first.
+  std::vector<double> rivals;
+  std::vector<Holes> holes;  // Theirs.
+
+  double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
+  double pace = 0;   // What sweeps have lately gained for each unit of that.
+  int luck = 0;      // The full refreshes left in which random contests are frequent.
+};
+
+}  // namespace tidecp::cp
