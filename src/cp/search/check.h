@@ -11,7 +11,7 @@ namespace tidecp::cp {
 enum class Check : uint8_t { kNone, kProbe, kProbeOrLook };
 
 // `all` are this member's cells as of the model, and `recent` the changes that its watch lacks. The
-// new watch has them. Not for a mixed team.
+// new watch has them.
 Model check(Context context, Model model, const tensor::Cells& all, const tensor::Cells& recent,
             Check kind, uint64_t seed);
 

@@ -192,7 +192,7 @@ class Improver {
   }
 
   double hold_fine_contests() {
-    if (als_.mixed() || !agree(may_hide_patterns() || is_very_poor_and_changed())) return 0;
+    if (!agree(may_hide_patterns() || is_very_poor_and_changed())) return 0;
     double total = 0;
     for (int held = 0; held < kPolicy.most_fine_contests; ++held) {
       const double least = kPolicy.some_gain * search_.allowance();
@@ -207,7 +207,7 @@ class Improver {
 
   bool random_contest_is_due(double gained) const {
     // At so high a fit, all that it could add is arbitrary blends.
-    if (als_.mixed() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return false;
+    if (agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return false;
     const double every = lucky_ ? kPolicy.marks_if_lucky : kPolicy.marks_for_a_random_contest;
     const bool very_poor = als_.fit(search_.incumbent()) < kVeryPoorFit;
     return agree(marks(every) > 0 || (very_poor && may_hide_patterns())) ||
@@ -251,7 +251,6 @@ class Improver {
     for (int held = 0, idle = 0; held < kPolicy.most_split_contests; ++held) {
       const double gain = search_.split_contest();
       total += gain;
-      if (als_.mixed()) break;
       idle = agree(gain > 0) ? 0 : idle + 1;
       if (idle == kPolicy.most_idle_splits ||
           exceeds(losses(search_.incumbent().grams).front(), kPolicy.some_gain))
@@ -262,8 +261,7 @@ class Improver {
 
   double make_free_escapes() {
     if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
-    const bool restarts =
-        !als_.mixed() && agree(effort_.sweeps >= kPolicy.sweeps_for_restarts && rugged());
+    const bool restarts = agree(effort_.sweeps >= kPolicy.sweeps_for_restarts && rugged());
     const int count =
         std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck,
                          restarts ? kPolicy.most_restarts : kPolicy.most_free_escapes);
@@ -353,7 +351,7 @@ class Improver {
       const double before = als_.cost(model);
       als_.accelerate(model, done == 0 ? sweeps : kPolicy.paid_sweeps << done,
                       done == 0 ? kPolicy.settled_if_paid : kPolicy.settled);
-      if (als_.mixed() || !exceeds(before - als_.cost(model), kPolicy.worth_a_longer_run)) return;
+      if (!exceeds(before - als_.cost(model), kPolicy.worth_a_longer_run)) return;
     }
   }
 
@@ -369,8 +367,7 @@ class Improver {
 bool Effort::small() const { return sweeps >= kPolicy.small_sweeps; }
 
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed) {
-  const bool known = summary.accounts.trusted() && summary.energy > 0 &&
-                     (settings.mixed || !is_inherited(summary));
+  const bool known = summary.accounts.trusted() && summary.energy > 0 && !is_inherited(summary);
   const double growth = known ? std::min(unswept(summary.accounts) / summary.energy, 1.0) : 1;
   const double rank = settings.rank;
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;

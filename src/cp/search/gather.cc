@@ -20,7 +20,6 @@ constexpr double kBytesPerPiece = 200;
 bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
   if (context.team.size() == 1 || pieces >= kMostPieces) return false;
   const Settings& settings = context.settings;
-  if (settings.mixed) return true;
   double labels = 0;
   for (const tensor::Labels& of_mode : cells.labels()) labels += of_mode.size();
   context.team.sum({&labels, 1});

@@ -56,16 +56,15 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
 
 double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
                        uint64_t seed, Watch& watch) {
-  const bool mixed = context.settings.mixed;
-  const bool splits = !mixed && context.team.agree(fit(model.summary) < kVeryPoorFit);
+  const bool splits = context.team.agree(fit(model.summary) < kVeryPoorFit);
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
   Shards explained = layout.read(model);
   layout.share(explained);
-  const Party party(search_scouts(summary.ids.size(), layout.cells().values()), context.settings);
+  const Party party(search_scouts(summary.ids.size(), layout.cells().values()));
   const tensor::Cells sample = search_sample(layout, seed);
   std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
-  if (!mixed && context.team.agree(fineness_for(summary) > kUsualFineness)) {
+  if (context.team.agree(fineness_for(summary) > kUsualFineness)) {
     const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
     seeds.insert(seeds.end(), fine.begin(), fine.end());
   }
@@ -78,10 +77,8 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   {
     const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                       mean_energy, weights, party.broad);
-    watch.rivals =
-        mixed ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary));
-    if (!mixed)
-      watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
+    watch.rivals = energies_with_fold(grams, scouts, allowance(summary));
+    watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
   }
   const double best = watch.rivals.empty() ? 0 : watch.rivals[0];
   if (!splits) return best;

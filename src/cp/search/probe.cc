@@ -112,19 +112,16 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
   const Shards explained = difference(layout, frozen, watch.base);
 
-  const Party party(scout_count(context.settings.rank, recent.values()), context.settings);
+  const Party party(scout_count(context.settings.rank, recent.values()));
   const tensor::Cells sample = seed_sample(layout, kSampleCells, seed);
   std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
   // One broad, thin pattern can draw most of those. The fine ones pass it by, for longer fibers.
-  if (!context.settings.mixed) {
-    const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
-    seeds.insert(seeds.end(), fine.begin(), fine.end());
-  }
+  const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
+  seeds.insert(seeds.end(), fine.begin(), fine.end());
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                     mean_energy, weights, party.broad);
-  if (context.settings.mixed) return {scouts.energies()};
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   return {energies_with_fold(grams, scouts, allowance(summary)),
           find_holes(layout, scouts, losses(grams).front(), mean_energy, weights)};

@@ -67,7 +67,6 @@ constexpr Policy kPolicy;
 
 // The model's `shown`, with its rows where the placement says, unless some member lacks it.
 std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
-  if (context.settings.mixed) return nullptr;
   double lacking = model.shown ? 0 : 1;
   context.team.sum({&lacking, 1});
   if (lacking > 0 || !model.shown) return nullptr;
@@ -179,8 +178,7 @@ class Refresher {
     std::optional<Miniature> made =
         Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_);
     // A search can begin in the usual one and go on in all cells, but no look may rely on it.
-    const bool coarse =
-        !made && !context_.settings.mixed && team_.agree(fineness_ > kUsualFineness);
+    const bool coarse = !made && team_.agree(fineness_ > kUsualFineness);
     if (coarse) {
       fineness_ = kUsualFineness;
       if (auto usual = Miniature::of(context_, all_, seed_)) made.emplace(*std::move(usual));
@@ -277,7 +275,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (miniature_) appraise(als, search, report);
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
   double gain = improve(als, search, effort_, luck > 0);
-  if (miniature_ && !context.settings.mixed) {
+  if (miniature_) {
     const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
     if (context.team.agree(fineness > kPolicy.much_finer * fineness_)) {
       search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
@@ -357,7 +355,7 @@ Refreshed Refresher::sweep(Report report) {
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);
   watch.swept = summary.accounts.now.changed;
-  if (!context_.settings.mixed) watch.holes = team_.agree(watch.holes);
+  watch.holes = team_.agree(watch.holes);
   // Only an older release needs the best rival.
   watch.pace =
       team_.agree(std::pair(watch.rivals.empty() ? 0 : watch.rivals[0], watch.pace)).second;
@@ -372,8 +370,8 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
                    const tensor::Cells& recent, uint64_t seed,
                    absl::FunctionRef<Refreshed(Refresher)> run) {
   double energy = all.energy();
-  if (!context.settings.mixed) context.team.sum({&energy, 1});
-  if (!context.settings.mixed && is_outsize(energy)) {
+  context.team.sum({&energy, 1});
+  if (is_outsize(energy)) {
     const Model model = magnified(*Refresher(context, shrunk(frozen), shrunk(all), {}, seed)
                                        .run_in_full(/*expired=*/false)
                                        .model);

@@ -40,8 +40,7 @@ double scout_height(double mean_energy, int modes);
 // a far stronger pattern spans, as when clients take turns among servers. A *broad* scout keeps
 // only its seed's label in mode 1, and starts at all labels of the later modes.
 struct Party {
-  Party(size_t scouts, Settings settings)
-      : broad(settings.mixed ? 0 : scouts / 8), seeds(scouts - broad) {}
+  explicit Party(size_t scouts) : broad(scouts / 8), seeds(scouts - broad) {}
 
   size_t broad;
   size_t seeds;  // To be drawn for the others.

@@ -117,7 +117,7 @@ double Search::hopeful_contest(double least) {
   const double rival = kRival * weakest + kNegligible * als_.energy();
   const size_t tried = tried_.size();
   const uint64_t seed = seed_;
-  folding_ = !als_.mixed() && !regrowing_ && !fold_lost_;
+  folding_ = !regrowing_ && !fold_lost_;
   const double gain = judge_quickly(quick_challenger(least, rival));
   if (std::exchange(folding_, false)) {
     // The other finds have not had their contest.
@@ -127,7 +127,7 @@ double Search::hopeful_contest(double least) {
       spdlog::debug("a fold gained {:.2f} of the allowance", gain / allowance());
     return fold_lost_ ? hopeful_contest(least) : gain;
   }
-  if (gain > 0 || als_.mixed()) return gain;
+  if (gain > 0) return gain;
   const double lead = rivals_.size() > 1 && rivals_[1] > rival ? rivals_[0] - weakest : 0;
   if (!als_.layout().team().agree(lead > std::max(least, kWellAhead * allowance()))) return 0;
   tried_.resize(tried);
@@ -163,7 +163,7 @@ bool Search::faint_contest() {
   Team& team = als_.layout().team();
   const double rounding = kMostRounding * als_.energy();
   const std::vector<double> before = losses(incumbent_.grams, kNegligible);
-  if (als_.mixed() || !team.agree(before.front() < rounding)) return false;
+  if (!team.agree(before.front() < rounding)) return false;
   std::optional<Factors> challenger = quick_challenger(0, kClearLead * before.front());
   if (!challenger) return false;
   als_.quick_sweep(*challenger);
@@ -183,7 +183,7 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
   scouts.rows.copies.clear();
   const std::vector<double> weakest = losses(incumbent_.grams);
-  if (!als_.mixed() && !regrowing_)
+  if (!regrowing_)
     holes_ = find_holes(scouted(), scouts, weakest.front(), als_.mean_energy(), weights());
   if (std::exchange(folding_, false)) {
     Team& team = als_.layout().team();
@@ -250,7 +250,6 @@ double Search::wide_contest() {
 
 double Search::split_contest() {
   const Layout& layout = als_.layout();
-  if (als_.mixed()) return 0;
   std::vector<Split> splits = find_splits(scouted(), explained(), incumbent_.grams, tried_, ++seed_,
                                           als_.mean_energy(), weights());
   const double least =
@@ -422,7 +421,7 @@ Scouts Search::scout_miniature(PerMode& grams) {
 }
 
 Scouts Search::scout(const Shards& explained, int passes) {
-  const Party party(search_scouts(incumbent_.width(), sample_.values()), als_.settings());
+  const Party party(search_scouts(incumbent_.width(), sample_.values()));
   const std::vector<Seed> seeds =
       fine_ ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
             : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);

@@ -189,14 +189,14 @@ Factors Als::random(int width, uint64_t seed, const Core& core, Signs signs) con
 void Als::measure(Factors& factors) const {
   factors.inner = tensor::exact_inner(layout_.cells(), layout_.for_cells(factors.rows));
   layout_.team().sum({&factors.inner, 1});
-  for (int mode = 0; mode < layout_.modes() && !mixed(); ++mode) {
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
     factors.grams[mode] = tensor::exact_gram(factors.rows.own[mode]);
     sum_over(layout_.team(), {&factors.grams[mode]});
   }
 }
 
 bool Als::measure_if_close(Factors& factors, double fit) const {
-  if (mixed() || !layout_.team().agree(fit > kCloseFit)) return false;
+  if (!layout_.team().agree(fit > kCloseFit)) return false;
   layout_.share(factors.rows);
   measure(factors);
   return true;

@@ -52,7 +52,6 @@ class Als {
   Als(Context context, const tensor::Cells& all);
 
   const Layout& layout() const { return layout_; }
-  bool mixed() const { return settings_.mixed; }
   const Settings& settings() const { return settings_; }
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }

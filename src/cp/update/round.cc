@@ -116,7 +116,6 @@ class Round {
   Round(Context context, const Model& model, const tensor::Cells& changes)
       : layout_(context,
                 Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
-        mixed_(context.settings.mixed),
         model_(model),
         before_(model.summary),
         next_(model),
@@ -132,7 +131,7 @@ class Round {
     if (batch.pieces == 0) return std::move(next_);
     const bool large = interim_residual.has_value();
     // The interim rounds have noted those of a large one.
-    if (!mixed_ && !large) next_.early = early_hosts(model_, layout_, rows_);
+    if (!large) next_.early = early_hosts(model_, layout_, rows_);
     const std::vector<int> order = order_for(large, batch);
     for (const int mode : order) solve_mode(mode, mode == order.back(), large ? &sweep_ : nullptr);
     batch.news.usual = usual_;
@@ -174,15 +173,14 @@ class Round {
     Matrix mttkrp;
     layout_.mttkrp(rows_, mode, mttkrp, sweep);
     const bool is_time = mode == layout_.modes() - 1;
-    const bool watches = is_time && !mixed_;
-    Small inners = Small::Zero(watches ? 3 : 2, 1);  // The third counts what has grown.
+    Small inners = Small::Zero(is_time ? 3 : 2, 1);  // The third counts what has grown.
     if (is_time && !before_.usual_bin.empty()) {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
     Matrix& rows = rows_.own[mode];
-    const Matrix bins = watches ? rows : Matrix();
+    const Matrix bins = is_time ? rows : Matrix();
     auto [move, inner] = step_rows(rule_for(before_, cache_, mode), mttkrp, rows);
-    if (watches) {
+    if (is_time) {
       const std::vector<Growth> grown = growth(model_, layout_.keys(mode), bins, rows);
       next_.grown.insert(next_.grown.end(), grown.begin(), grown.end());
       inners(2) = grown.size();
@@ -194,7 +192,7 @@ class Round {
     }
     sum_over(layout_.team(),
              {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
-    if (watches && inners(2) > 0) ++next_.unmended;
+    if (is_time && inners(2) > 0) ++next_.unmended;
     usual_ += inners(0);
     inner_ += inners(1);
     auto scales = as_vector(next_.summary.scales[mode]);
@@ -206,7 +204,6 @@ class Round {
   }
 
   Layout layout_;
-  const bool mixed_;
   const Model& model_;
   const Summary& before_;
   Model next_;

@@ -341,7 +341,7 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   flushed.solved = is_waiting(frozen);
   if (all == nullptr) return flushed;
   flushed.solved |= solve_young(context, flushed.after, *all);
-  if (!context.settings.mixed) flushed.solved |= solve_early(context, flushed.after, *all);
+  flushed.solved |= solve_early(context, flushed.after, *all);
   return flushed;
 }
 
