@@ -14,6 +14,7 @@ import pytest
 from promises.checker import check
 from promises.findings import finding_ids_last
 from promises.history import History
+from promises.model import PROMISED_RATIO, refit_version
 from promises.record import (
     FULL_DISKS,
     MODES,
@@ -27,15 +28,16 @@ from promises.record import (
     digest,
     factor_part,
 )
-from promises.refit import Refitter
-from promises.tensor import Entries, Factors, Tensor, address_of
+from promises.refit import REFITTERS, NonnegativeRefitter, Refitter
+from promises.tensor import Entries, Factors, Floats, Tensor, address_of
 from promises.workload import FIRST_HOUR, Workload
 
-SETTINGS = Settings(rank=6)
+SETTINGS = Settings(rank=6, factors="nonnegative")
 BODIES = [Workload(batch_entries=1500).batch(number) for number in range(4)]
 ENTRIES = Entries([(seq + 1, body) for seq, body in enumerate(BODIES[:3])], SETTINGS)
 X = ENTRIES.tensor(3)
-GOOD_MODEL = Refitter(X).seeded(SETTINGS.rank)[0]
+GOOD_MODEL = NonnegativeRefitter(X).seeded(SETTINGS.rank)[0]
+NEGATIVE_WEIGHT = {"id": 0, "born": 4, "weight": -1}
 
 
 def put(record: Record, start: float, status: int, seq: int, body: str | None = None, **changes: Any) -> None:
@@ -192,7 +194,8 @@ def components_of(*versions: dict[int, int]) -> Callable[[Record], None]:
 
     def doctor(record: Record) -> None:
         for version, births in enumerate(versions, 4):
-            read(record, 10 * version, version, {"components": [{"id": i, "born": v} for i, v in births.items()]})
+            components = [{"id": i, "born": v, "weight": 1} for i, v in births.items()]
+            read(record, 10 * version, version, {"components": components})
 
     return doctor
 
@@ -257,6 +260,8 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("only_old_hours_expire", lambda r: read(r, 40, 4, {"window_start": 2_000_000_000, "nonzeros": 0})),
     ("factors_have_the_labels_sent", model_of(BODIES[:2])),
     ("factors_have_the_labels_sent", model_of(BODIES)),
+    ("nonnegative_factors_are_nonnegative", lambda r: publish(r, [-GOOD_MODEL[0], -GOOD_MODEL[1], *GOOD_MODEL[2:]])),
+    ("nonnegative_factors_are_nonnegative", lambda r: read(r, 40, 4, {"components": [NEGATIVE_WEIGHT]})),
     ("rows_match_factors", wrong_row(200)),
     ("rows_match_factors", wrong_row(404)),
     ("components_match_factors", wrong_labels((0, 2))),
@@ -382,19 +387,46 @@ def test_only_full_disks_excuse_a_refused_pin(filled_at: float, is_excused: bool
     assert (check(record).violations == {}) == is_excused
 
 
-def test_the_sparse_fit_equals_the_dense_one() -> None:
+def sparse(dense: Floats) -> Tensor:
+    return Tensor([[""] * size for size in dense.shape], list(np.nonzero(dense)), dense[dense != 0])
+
+
+@pytest.mark.parametrize("kind", REFITTERS)
+def test_the_sparse_fit_equals_the_dense_one(kind: str) -> None:
     rng = np.random.default_rng(1)
     dense = rng.random((5, 4, 3, 6)) * (rng.random((5, 4, 3, 6)) < 0.4)
-    x = Tensor([[""] * size for size in dense.shape], list(np.nonzero(dense)), dense[dense != 0])
-    refitter = Refitter(x)
+    refitter = REFITTERS[kind](sparse(dense))
     model, fit = refitter.from_random_start(3, seed=1)
     expected = 1 - np.linalg.norm(dense - np.einsum("ri,rj,rk,rl->ijkl", *model)) / np.linalg.norm(dense)
     assert [fit, refitter.fit(model)] == pytest.approx([expected] * 2)
 
 
-def test_refits_recover_an_exactly_low_rank_tensor() -> None:
+@pytest.mark.parametrize("kind", REFITTERS)
+def test_refits_recover_an_exactly_low_rank_tensor(kind: str) -> None:
     rng = np.random.default_rng(1)
     dense = np.einsum("ri,rj,rk,rl->ijkl", *(np.eye(3, 8) + (rng.random((3, 8)) < 0.3) for _ in range(4)))
-    refitter = Refitter(Tensor([[""] * 8] * 4, list(np.nonzero(dense)), dense[dense != 0]))
+    refitter = REFITTERS[kind](sparse(dense))
     assert max(refitter.from_random_start(3, seed)[1] for seed in range(5)) > 0.999
     assert refitter.seeded(3)[1] > 0.999
+
+
+def test_the_nonnegative_refit_parts_scans_that_cross() -> None:
+    """Four fibers through each of three cells. One nonnegative component for each fiber fits them exactly."""
+    dense = np.zeros((20, 20, 20, 20))
+    for a, b, c, d in (0, 0, 0, 0), (0, 1, 0, 1), (1, 1, 1, 1):
+        for fiber in dense[:, b, c, d], dense[a, :, c, d], dense[a, b, :, d], dense[a, b, c, :]:
+            fiber += 1
+    model, fit = NonnegativeRefitter(sparse(dense)).seeded(12)
+    assert fit > 0.999
+    assert min(factor.min() for factor in model) >= 0
+
+
+@pytest.mark.parametrize("kind", REFITTERS)
+def test_a_version_is_held_to_refits_of_its_own_kind(kind: str) -> None:
+    """This tensor has two signed components, and needs four nonnegative ones."""
+    dense = np.zeros((2, 2, 2, 1))
+    dense[..., 0] = [[[1, 0], [0, 1]], [[0, 1], [1, 0]]]
+    starts = (NonnegativeRefitter(sparse(dense)).from_random_start(2, seed) for seed in range(5, 25))
+    model = max(starts, key=lambda start: start[1])[0]
+    refit = refit_version(1, sparse(dense), model, Settings(rank=2, factors=kind))
+    assert (refit.promised_ratio >= PROMISED_RATIO) == (kind == "nonnegative")

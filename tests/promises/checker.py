@@ -32,6 +32,7 @@ MODEL_CHECKS = (
     model.Models.counts_are_exact,
     model.Models.outside_window_is_true,
     model.Models.factors_have_the_labels_sent,
+    model.Models.nonnegative_factors_are_nonnegative,
     model.Models.rows_match_factors,
     model.Models.components_match_factors,
     model.Models.reported_fit_is_true,

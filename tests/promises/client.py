@@ -18,7 +18,9 @@ def fetch_settings(transport: Transport, nodes: list[str], patience: float = 60)
             raise ConnectionError(f"no node describes the cluster: {reply.status} {reply.text}")
         time.sleep(RETRY_SECONDS)
     cluster = reply.json()
-    return Settings(cluster["rank"], cluster["values"], cluster["bin_seconds"])
+    return Settings(
+        cluster["rank"], cluster["values"], cluster["bin_seconds"], cluster.get("factors", Settings.factors)
+    )
 
 
 class Client:

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 
 from .history import History
 from .protocol import Verdicts, unless
-from .record import MODES, BatchId, factor_part
-from .refit import Refitter
+from .record import MODES, BatchId, Settings, factor_part
+from .refit import REFITTERS, Refitter
 from .tensor import Entries, Factors, Tensor, align, parse_factor
 from .workload import YEAR_2100
 
@@ -32,12 +32,17 @@ class Refit:
     seeded: float
 
     @property
+    def best(self) -> float:
+        return max(self.random, self.continued, self.seeded)
+
+    @property
     def promised_ratio(self) -> float:
-        return self.published / max(self.random, self.continued, self.seeded)
+        return self.published / self.best
 
 
-def _refit(version: int, x: Tensor, published: Factors, rank: int) -> Refit:
-    refitter = Refitter(x)
+def refit_version(version: int, x: Tensor, published: Factors, settings: Settings) -> Refit:
+    """The refits are of the cluster's own kind of factors."""
+    refitter, rank = REFITTERS[settings.factors](x), settings.rank
     return Refit(
         version,
         refitter.fit(published),
@@ -134,6 +139,18 @@ class Models:
                 wrong = sorted((set(live) - rows.keys()) | (rows.keys() - sent))
                 yield unless(not wrong, f"version {version}: {len(wrong)} {mode} rows missing or extra:", wrong[:5])
 
+    def nonnegative_factors_are_nonnegative(self) -> Verdicts:
+        """So are the weights of every version, whether or not its factors were kept."""
+        if self._history.record.settings.factors != "nonnegative":
+            return
+        for version, document in self._history.documents.items():
+            least = min((component["weight"] for component in document.get("components", ())), default=0)
+            yield unless(least >= 0, f"version {version} has a weight of {least}")
+        for version, factors in self.rows.items():
+            for mode, rows in zip(MODES, factors, strict=True):
+                wrong = [label for label, row in rows.items() if not all(value >= 0 for value in row)]
+                yield unless(not wrong, f"version {version}: {len(wrong)} {mode} rows are negative:", wrong[:5])
+
     def rows_match_factors(self) -> Verdicts:
         record = self._history.record
         for read in record.reads:
@@ -174,12 +191,12 @@ class Models:
         """Refits the last kept version and others drawn from the rest."""
         versions = sorted(self.rows)
         picked = [*random.Random(0).sample(versions[:-1], max(0, min(count, len(versions)) - 1)), *versions[-1:]]
-        rank = self._history.record.settings.rank
-        work = [(version, *model, rank) for version in sorted(picked[:count]) if (model := self.model(version))]
+        settings = self._history.record.settings
+        work = [(version, *model, settings) for version in sorted(picked[:count]) if (model := self.model(version))]
         if jobs == 1 or not work:
-            return [_refit(*arguments) for arguments in work]
+            return [refit_version(*arguments) for arguments in work]
         with ProcessPoolExecutor(jobs) as pool:
-            return list(pool.map(_refit, *zip(*work, strict=True)))
+            return list(pool.map(refit_version, *zip(*work, strict=True)))
 
 
 def within_two_percent(refits: list[Refit]) -> Verdicts:

@@ -28,13 +28,13 @@ ASKED_AT_ONCE = 10  # In a cluster of hundreds, each node takes a second to answ
 SPARE_PORTS = 16  # At least, for nodes that join.
 
 
-def eventually(what: str, attempt: Callable[[], T | None], patience: float = PATIENCE) -> T:
+def eventually(what: str, attempt: Callable[[], T | None], patience: float = PATIENCE, pause: float = 0.1) -> T:
     """The first true result of `attempt`."""
     deadline = time.monotonic() + patience
     while not (result := attempt()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {patience} s for {what}")
-        time.sleep(0.1)
+        time.sleep(pause)
     return result
 
 

@@ -78,6 +78,7 @@ class Settings:
     rank: int
     values: str = "log1p"
     bin_seconds: int = 3600
+    factors: str = "signed"  # A release that does not say has only this kind.
 
 
 def digest(text: str) -> str:
