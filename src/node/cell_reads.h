@@ -1,7 +1,7 @@
 #pragma once
 
 #include "engine/worker.h"
-#include "serve/service.h"
+#include "serve/view.h"
 
 namespace tidecp::node {
 

@@ -6,7 +6,7 @@
 #include "node/copies.h"
 #include "node/keeper.h"
 #include "node/memory_watch.h"
-#include "serve/service.h"
+#include "serve/cluster_service.h"
 
 namespace tidecp::node {
 

@@ -4,46 +4,32 @@
 #include "cluster/leader/membership.h"
 #include "cluster/leader/supervisor.h"
 #include "intake/window.h"
+#include "node/batch_service.h"
 #include "node/census.h"
+#include "node/cluster_service.h"
 #include "node/copies.h"
+#include "node/finding_service.h"
 #include "node/presence.h"
 #include "node/reads.h"
+#include "node/version_service.h"
+#include "serve/services.h"
 
 namespace tidecp::node {
 
 // One node: its parts, wired together. Make it under the node's lock; it then starts by itself. Its
-// methods take the lock, so any thread may call them. It must outlive its tasks.
-class Node final : public serve::Service {
+// services take the lock, so any thread may call them. It must outlive its tasks.
+class Node {
  public:
   Node(Env& env, Options options);
 
-  serve::Settings settings() override;
-  void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
-  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                             Packed packed) override;
-  std::vector<ledger::Account> receipts(const std::string& producer) override;
-  std::vector<std::string> producers(const std::string& prefix) override;
-  std::shared_ptr<const serve::View> view(const serve::Query& query) override;
-  std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name) override;
-  void unpin(const std::string& name) override;
-  std::set<std::string> known_good(const ledger::Trust& change) override;
-  serve::ClusterStatus cluster() override;
-  serve::NodeMetrics metrics() override;
-  bool is_ready() override;
-  Lineage lineage() override;
-  serve::Verification verify(uint64_t seed) override;
-  void found() override;
-  std::optional<consensus::Shortfall> resume(bool only_copies) override;
-  NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
-  void remove_node(NodeId id) override;
+  serve::Services services() { return {batches_, versions_, findings_, cluster_}; }
+  BatchService& batches() { return batches_; }
+  VersionService& versions() { return versions_; }
+  FindingService& findings() { return findings_; }
+  ClusterService& cluster() { return cluster_; }
 
   // Returns once the process may end at no cost to the others, or waiting would not help.
   void hand_over();
-
-  // For callers that keep no account of memory.
-  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) {
-    return put(producer, seq, std::move(entries), [](size_t) {});
-  }
 
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
@@ -53,10 +39,6 @@ class Node final : public serve::Service {
  private:
   void start();
   Duration team_silence() const;
-  void await_arrival();
-  void await_quorum();
-  void await_intake();
-  const char* hindrance() const;
 
   Env& env_;
   const Options options_;
@@ -85,6 +67,12 @@ class Node final : public serve::Service {
   Bounds bounds_{rpc_, ledger_};
   Reads reads_;
   Census census_;
+
+  Readiness readiness_{env_, ledger_, presence_, options_.self};
+  BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes};
+  VersionService versions_{env_, ledger_, readiness_, reads_};
+  FindingService findings_{env_, ledger_, readiness_};
+  ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
 };
 
 }  // namespace tidecp::node

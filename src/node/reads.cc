@@ -13,16 +13,14 @@ constexpr Duration kStalePeerPatience = 300ms;
 
 serve::VersionInfo info_of(const ledger::Published& published, const ledger::State& state) {
   const ledger::Figures& figures = published.figures;
-  serve::VersionInfo info{
-      .version = published.version,
-      .retired = *published.retired,
-      .batches = published.batches,
-      .nonzeros = figures.nonzeros,
-      .cell_digest = figures.cell_digest,
-      .fit = figures.fit,
-      .fit_is_exact = figures.fit_is_exact,
-      .window_start = figures.window_start,
-      .is_of_level4 = published.version < state.later.first_of_level5.value_or(~Version{0})};
+  serve::VersionInfo info{.version = published.version,
+                          .retired = *published.retired,
+                          .batches = published.batches,
+                          .nonzeros = figures.nonzeros,
+                          .cell_digest = figures.cell_digest,
+                          .fit = figures.fit,
+                          .fit_is_exact = figures.fit_is_exact,
+                          .window_start = figures.window_start};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});

@@ -5,7 +5,7 @@
 #include "node/bounds.h"
 #include "node/cell_reads.h"
 #include "node/keeper.h"
-#include "serve/service.h"
+#include "serve/version_service.h"
 
 namespace tidecp::node {
 

@@ -32,14 +32,14 @@ ledger::BatchId id_of(Call& call) {
   return {name_of(call, "producer"), *call.integer("seq", 0, kMaxSeq)};
 }
 
-void check_memory(Service& service, Call& call, size_t held, size_t total) {
+void check_memory(const Services& services, Call& call, size_t held, size_t total) {
   const auto [producer, seq] = id_of(call);
-  service.check_memory(producer, seq, held, total);
+  services.batches.check_memory(producer, seq, held, total);
 }
 
-tensor::Entries read_entries(Service& service, Call& call, size_t share,
+tensor::Entries read_entries(const Services& services, Call& call, size_t share,
                              Budget::Lease& entry_memory) {
-  const Settings settings = service.settings();
+  const Settings settings = services.cluster.settings();
   Exchange& exchange = call.exchange();
   const std::string_view type = exchange.header("Content-Type");
   Bytes body = exchange.take_body();
@@ -50,7 +50,7 @@ tensor::Entries read_entries(Service& service, Call& call, size_t share,
   if (most_bytes > share) {
     const size_t more =
         flows::most_entries(settings.schema, type, body) * (entry_bytes + kPackingBytes);
-    if (more > share) check_memory(service, call, body.size(), body.size() + more);
+    if (more > share) check_memory(services, call, body.size(), body.size() + more);
   }
   tensor::Entries entries =
       flows::decode_batch(settings.schema.unbinned(), settings.values, type, body);
@@ -60,13 +60,13 @@ tensor::Entries read_entries(Service& service, Call& call, size_t share,
   return entries;
 }
 
-void put_batch(Service& service, Budget& memory, Call& call) {
+void put_batch(const Services& services, Budget& memory, Call& call) {
   const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
   Budget::Lease entry_memory(memory);
-  const Acknowledgement ack =
-      service.put(producer, seq, read_entries(service, call, memory.capacity(), entry_memory),
-                  [&](size_t bytes) { entry_memory.settle(bytes); });
+  const Acknowledgement ack = services.batches.put(
+      producer, seq, read_entries(services, call, memory.capacity(), entry_memory),
+      [&](size_t bytes) { entry_memory.settle(bytes); });
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
                           {"entries", ack.entries},
@@ -75,12 +75,12 @@ void put_batch(Service& service, Budget& memory, Call& call) {
                           {"ahead_of_clock", ack.ahead_of_clock}});
 }
 
-void get_producer(Service& service, Call& call) {
+void get_producer(const Services& services, Call& call) {
   const std::string producer = name_of(call, "producer");
   Coverage::mapped_type admitted;
   json::array receipts;
   const bool wants_receipts = !call.text("receipts") || call.flag("receipts");
-  for (const ledger::Account& account : service.receipts(producer)) {
+  for (const ledger::Account& account : services.batches.receipts(producer)) {
     if (!admitted.empty() && admitted.back().second + 1 == account.first) {
       admitted.back().second = account.last;
     } else {
@@ -97,23 +97,23 @@ void get_producer(Service& service, Call& call) {
                           {"receipts", std::move(receipts)}});
 }
 
-void list_producers(Service& service, Call& call) {
-  const std::vector<std::string> names = service.producers(call.text("prefix").value_or(""));
+void list_producers(const Services& services, Call& call) {
+  const std::vector<std::string> names =
+      services.batches.producers(call.text("prefix").value_or(""));
   call.reply(json::object{{"producers", json::array(names.begin(), names.end())}});
 }
 
 }  // namespace
 
-Routes batch_routes(Service& service, size_t entry_bytes) {
+Routes batch_routes(const Services& services, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
-       [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch,
-       std::bind_front(check_memory, std::ref(service))},
-      {"GET", "/v1/producers", Audience::kAnyToken,
-       std::bind_front(list_producers, std::ref(service))},
+       [services, memory](Call& call) { put_batch(services, *memory, call); }, Work::kBatch,
+       std::bind_front(check_memory, services)},
+      {"GET", "/v1/producers", Audience::kAnyToken, std::bind_front(list_producers, services)},
       {"GET", "/v1/producers/{producer}", Audience::kAnyToken,
-       std::bind_front(get_producer, std::ref(service))},
+       std::bind_front(get_producer, services)},
   };
 }
 

@@ -8,7 +8,7 @@
 
 #include "serve/exchange.h"
 #include "serve/json.h"
-#include "serve/service.h"
+#include "serve/version_service.h"
 
 namespace tidecp::serve {
 

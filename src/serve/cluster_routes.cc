@@ -7,8 +7,8 @@
 namespace tidecp::serve {
 namespace {
 
-void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Call& call) {
-  const ClusterStatus status = service.cluster();
+void get_cluster(const Services& services, std::optional<int64_t> certificate_expiry, Call& call) {
+  const ClusterStatus status = services.cluster.status();
   const Settings& settings = status.settings;
   json::object document{{"leader", nullptr},
                         {"version", status.version},
@@ -40,13 +40,14 @@ void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Ca
   call.reply(document);
 }
 
-void found(Service& service, Call& call) {
-  service.found();
+void found(const Services& services, Call& call) {
+  services.cluster.found();
   call.reply(json::object{{"founded", true}});
 }
 
-void resume(Service& service, Call& call) {
-  const std::optional<consensus::Shortfall> risk = service.resume(call.flag("only_copies"));
+void resume(const Services& services, Call& call) {
+  const std::optional<consensus::Shortfall> risk =
+      services.cluster.resume(call.flag("only_copies"));
   const consensus::Shortfall nodes = risk.value_or(consensus::Shortfall());
   call.reply(json::object{{"resumed", risk.has_value()},
                           {"retired", json::value_from(nodes.absent)},
@@ -54,21 +55,21 @@ void resume(Service& service, Call& call) {
                           {"damaged", json::value_from(nodes.damaged)}});
 }
 
-void add_node(Service& service, Call& call) {
+void add_node(const Services& services, Call& call) {
   const std::optional<std::string> address = call.text("address");
   if (!address) throw Error(Code::kInvalid, "give the node's peer address, as ?address=host:port");
-  const NodeId id = service.add_node(*address, call.integer("replaces", 0, kMaxNodes - 1));
+  const NodeId id = services.cluster.add_node(*address, call.integer("replaces", 0, kMaxNodes - 1));
   call.reply(json::object{{"id", id}, {"address", *address}});
 }
 
-void remove_node(Service& service, Call& call) {
+void remove_node(const Services& services, Call& call) {
   const NodeId id = *call.integer("id", 0, kMaxNodes - 1);
-  service.remove_node(id);
+  services.cluster.remove_node(id);
   call.reply(json::object{{"id", id}, {"state", "leaving"}}, 202);
 }
 
-void verify(Service& service, Call& call) {
-  const Verification result = service.verify(call.integer("seed").value_or(1));
+void verify(const Services& services, Call& call) {
+  const Verification result = services.cluster.verify(call.integer("seed").value_or(1));
   call.reply(json::object{{"version", result.version},
                           {"reported_fit", result.reported_fit},
                           {"exact_fit", result.exact_fit},
@@ -77,24 +78,26 @@ void verify(Service& service, Call& call) {
                           {"seeded_fit", result.seeded_fit}});
 }
 
-void get_readiness(Service& service, Call& call) {
-  if (!service.is_ready()) throw Error(Code::kUnavailable, "this node cannot take batches now");
+void get_readiness(const Services& services, Call& call) {
+  if (!services.cluster.is_ready())
+    throw Error(Code::kUnavailable, "this node cannot take batches now");
   call.reply(json::object{{"status", "ready"}});
 }
 
 }  // namespace
 
-Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expiry) {
-  const auto self = std::ref(service);
+Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry) {
   return {
       {"GET", "/v1/cluster", Audience::kAnyToken,
-       std::bind_front(get_cluster, self, certificate_expiry), Work::kStatus},
-      {"POST", "/v1/cluster/init", Audience::kAdmin, std::bind_front(found, self)},
-      {"POST", "/v1/cluster/resume", Audience::kAdmin, std::bind_front(resume, self)},
-      {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, self)},
-      {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin, std::bind_front(remove_node, self)},
-      {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, self)},
-      {"GET", "/readyz", Audience::kAnyone, std::bind_front(get_readiness, self), Work::kStatus},
+       std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus},
+      {"POST", "/v1/cluster/init", Audience::kAdmin, std::bind_front(found, services)},
+      {"POST", "/v1/cluster/resume", Audience::kAdmin, std::bind_front(resume, services)},
+      {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, services)},
+      {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin,
+       std::bind_front(remove_node, services)},
+      {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, services)},
+      {"GET", "/readyz", Audience::kAnyone, std::bind_front(get_readiness, services),
+       Work::kStatus},
       {"GET", "/healthz", Audience::kAnyone,
        [](Call& call) { call.reply(json::object{{"status", "alive"}}); }, Work::kInstant},
   };

@@ -49,7 +49,7 @@ bool Profiler::is_cancelled(size_t column, const Profile& profile) {
 
 json::object Profiler::describe(size_t column, const Profile& profile) {
   json::object document = component_json(view_.info().components[column]);
-  if (!view_.info().is_of_level4) document["cancelled"] = is_cancelled(column, profile);
+  document["cancelled"] = is_cancelled(column, profile);
   json::object& top = document["top"].emplace_object();
   for (int mode = 0; mode < schema_.modes(); ++mode) {
     json::array& list = top[schema_.mode_name(mode)].emplace_array();
@@ -61,22 +61,22 @@ json::object Profiler::describe(size_t column, const Profile& profile) {
   return document;
 }
 
-void get_component(Service& service, Call& call) {
+void get_component(const Services& services, Call& call) {
   const uint64_t id = *call.integer("id");
   const size_t top = call.integer("top", 1, kMaxTop).value_or(10);
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const size_t column = column_of(info, id);
-  const flows::Schema schema = service.settings().schema;
+  const flows::Schema schema = services.cluster.settings().schema;
   json::object document = Profiler(schema, *view).describe(column, view->top(column, top));
   document["version"] = info.version;
   call.reply(*view, document);
 }
 
-void get_components(Service& service, Call& call) {
+void get_components(const Services& services, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(3);
-  const flows::Schema schema = service.settings().schema;
-  const auto view = service.view(call.query());
+  const flows::Schema schema = services.cluster.settings().schema;
+  const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const std::vector<Profile> profiles = view->top_of_all(top);
   Profiler profiler(schema, *view);
@@ -146,16 +146,16 @@ std::vector<std::vector<Key>> labels_asked_for(const Call& call, const flows::Sc
   return among;
 }
 
-void get_cells_at_labels(Service& service, Call& call) {
+void get_cells_at_labels(const Services& services, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
-  const Settings settings = service.settings();
+  const Settings settings = services.cluster.settings();
   const flows::Schema& schema = settings.schema;
   const std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
   if (among[0].empty() || among[0].size() > kDrilledSources) {
     throw Error(Code::kInvalid, "{} must list 1 to {} labels", schema.mode_name(0),
                 kDrilledSources);
   }
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   json::array list;
   for (const Cell& cell : view->cells(among, top, std::nullopt))
     list.push_back(cell_json(settings, cell));
@@ -163,9 +163,9 @@ void get_cells_at_labels(Service& service, Call& call) {
 }
 
 // A page ends at a cell and not at a number, so cells that come meanwhile shift nothing.
-void get_cells_of_host(Service& service, Call& call) {
+void get_cells_of_host(const Services& services, Call& call) {
   const size_t limit = call.integer("limit", 1, kMaxCells).value_or(100);
-  const Settings settings = service.settings();
+  const Settings settings = services.cluster.settings();
   const flows::Schema& schema = settings.schema;
   if (!schema.is_flows()) throw Error(Code::kNotFound, "this tensor is not of flows");
   std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
@@ -177,7 +177,7 @@ void get_cells_of_host(Service& service, Call& call) {
     for (int mode = 1; mode < schema.modes(); ++mode)
       after.push_back(schema.parse_label(mode, last[mode - 1]));
   }
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   const std::vector<Cell> cells = view->cells(among, limit + 1, after);
   json::array list;
   for (const Cell& cell : cells | std::views::take(limit))
@@ -193,11 +193,11 @@ void get_cells_of_host(Service& service, Call& call) {
                                  {"cells", std::move(list)}});
 }
 
-void get_cells(Service& service, Call& call) {
+void get_cells(const Services& services, Call& call) {
   const uint64_t id = *call.integer("id");
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
-  const Settings settings = service.settings();
-  const auto view = service.view(call.query());
+  const Settings settings = services.cluster.settings();
+  const auto view = services.versions.view(call.query());
   json::array list;
   for (const auto& [cell, value, modelled] :
        strongest_cells(*view, column_of(view->info(), id), settings.values, top)) {
@@ -229,10 +229,10 @@ json::array memberships_json(const VersionInfo& info, const std::vector<float>& 
   return list;
 }
 
-void look_up(Service& service, Call& call) {
-  const flows::Schema schema = service.settings().schema;
+void look_up(const Services& services, Call& call) {
+  const flows::Schema schema = services.cluster.settings().schema;
   const std::string label = *call.text("label");
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   json::object modes;
   json::value canonical;
@@ -259,20 +259,20 @@ void look_up(Service& service, Call& call) {
 
 }  // namespace
 
-Routes component_routes(Service& service) {
+Routes component_routes(const Services& services) {
   return {
       {"GET", "/v1/versions/{version}/components", Audience::kReader,
-       std::bind_front(get_components, std::ref(service)), Work::kList},
+       std::bind_front(get_components, services), Work::kList},
       {"GET", "/v1/versions/{version}/components/{id}", Audience::kReader,
-       std::bind_front(get_component, std::ref(service))},
+       std::bind_front(get_component, services)},
       {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,
-       std::bind_front(get_cells, std::ref(service)), Work::kDrillDown},
+       std::bind_front(get_cells, services), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/cells", Audience::kReader,
-       std::bind_front(get_cells_at_labels, std::ref(service)), Work::kDrillDown},
+       std::bind_front(get_cells_at_labels, services), Work::kDrillDown},
       {"GET", "/v1/hosts/{address}/cells", Audience::kReader,
-       std::bind_front(get_cells_of_host, std::ref(service)), Work::kDrillDown},
+       std::bind_front(get_cells_of_host, services), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
-       std::bind_front(look_up, std::ref(service))},
+       std::bind_front(look_up, services)},
   };
 }
 

@@ -3,7 +3,7 @@
 #include <list>
 #include <mutex>
 
-#include "serve/service.h"
+#include "serve/view.h"
 
 namespace tidecp::serve {
 

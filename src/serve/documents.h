@@ -4,7 +4,7 @@
 
 #include "serve/call.h"
 #include "serve/json.h"
-#include "serve/service.h"
+#include "serve/view.h"
 
 namespace tidecp::serve {
 

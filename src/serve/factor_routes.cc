@@ -77,10 +77,10 @@ class Pace {
 
 // Each page of rows is one piece of the reply, so an export holds nothing else while its client
 // reads.
-void get_factor(Service& service, Call& call) {
-  const flows::Schema schema = service.settings().schema;
+void get_factor(const Services& services, Call& call) {
+  const flows::Schema schema = services.cluster.settings().schema;
   const FactorText text{schema, mode_of(call, schema), format_of(call)};
-  const std::shared_ptr<const View> view = service.view(call.query());
+  const std::shared_ptr<const View> view = services.versions.view(call.query());
   const std::shared_ptr<FactorPages> pages = view->open_factor(text.mode);
   const auto append_page = [text, view, pages](Bytes& out) {
     return pages->visit_next(
@@ -99,11 +99,11 @@ void get_factor(Service& service, Call& call) {
                          has_more ? Exchange::Source(append_paced) : nullptr);
 }
 
-void get_row(Service& service, Call& call) {
-  const flows::Schema schema = service.settings().schema;
+void get_row(const Services& services, Call& call) {
+  const flows::Schema schema = services.cluster.settings().schema;
   const int mode = mode_of(call, schema);
   const Key key = schema.parse_label(mode, *call.text("label"));
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   const std::optional<std::vector<float>> row = view->row(mode, key);
   if (!row) {
     call.stamp(*view);
@@ -119,15 +119,15 @@ void get_row(Service& service, Call& call) {
 
 }  // namespace
 
-Routes factor_routes(Service& service) {
+Routes factor_routes(const Services& services) {
   return {
       // Times are few, and the console plots them, so they do not queue behind hosts.
       {"GET", "/v1/versions/{version}/factors/{mode=hour}", Audience::kReader,
-       std::bind_front(get_factor, std::ref(service))},
+       std::bind_front(get_factor, services)},
       {"GET", "/v1/versions/{version}/factors/{mode}", Audience::kReader,
-       std::bind_front(get_factor, std::ref(service)), Work::kExport},
+       std::bind_front(get_factor, services), Work::kExport},
       {"GET", "/v1/versions/{version}/rows/{mode}/{label}", Audience::kReader,
-       std::bind_front(get_row, std::ref(service))},
+       std::bind_front(get_row, services)},
   };
 }
 

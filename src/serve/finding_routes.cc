@@ -125,12 +125,12 @@ size_t top_of(const Call& call) {
 
 size_t limit_of(const Call& call) { return call.integer("limit", 1, kMaxTop).value_or(kMaxTop); }
 
-void get_findings(Service& service, Call& call) {
+void get_findings(const Services& services, Call& call) {
   const Selection selection(call);
   const size_t top = top_of(call);
   const size_t limit = limit_of(call);
   const uint64_t offset = call.integer("offset", 0, findings::kPolicy.most_current).value_or(0);
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   std::vector<Shared<Finding>> passed;
   size_t listed = 0;
@@ -155,7 +155,7 @@ void get_findings(Service& service, Call& call) {
   json::object kinds;
   for (size_t kind = 0; kind < by_kind.size(); ++kind)
     kinds[findings::kKindNames[kind]] = by_kind[kind];
-  const uint64_t surveyed = service.settings().schema.is_flows()
+  const uint64_t surveyed = services.cluster.settings().schema.is_flows()
                                 ? view->findings().surveyed_batches(info.version)
                                 : info.batches;
   json::object reply{{"version", info.version},
@@ -169,12 +169,12 @@ void get_findings(Service& service, Call& call) {
   call.reply(*view, std::move(reply));
 }
 
-void get_history(Service& service, Call& call) {
+void get_history(const Services& services, Call& call) {
   const Selection selection(call);
   const size_t top = top_of(call);
   const size_t limit = limit_of(call);
   uint64_t after = call.integer("after").value_or(0);
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   json::array list;
   for (const Book::Revision* revision : view->findings().history()) {
     if (list.size() == limit) break;
@@ -190,9 +190,9 @@ void get_history(Service& service, Call& call) {
                                  {"findings", std::move(list)}});
 }
 
-void get_finding(Service& service, Call& call) {
+void get_finding(const Services& services, Call& call) {
   const uint64_t id = *call.integer("id");
-  const auto view = service.view(call.query());
+  const auto view = services.versions.view(call.query());
   for (const Book::Revision& revision : view->findings().revisions) {
     if (!revision.is_last || revision.finding->id != id) continue;
     json::object item = history_json(view->info(), revision, *revision.finding, SIZE_MAX);
@@ -209,7 +209,7 @@ void reply_known_good(Call& call, const std::set<std::string>& hosts) {
   call.reply(json::object{{"known_good", json::array(hosts.begin(), hosts.end())}});
 }
 
-void change_known_good(Service& service, Call& call) {
+void change_known_good(const Services& services, Call& call) {
   const std::string_view length = call.exchange().header("Content-Length");
   const bool has_body =
       (!length.empty() && length != "0") || !call.exchange().header("Transfer-Encoding").empty();
@@ -223,11 +223,11 @@ void change_known_good(Service& service, Call& call) {
   for (const std::string& host : call.list("add")) added[findings::parse_network(host)] = host;
   for (const std::string& host : change.remove) removed.insert(findings::parse_network(host));
   for (const auto& [network, host] : added) change.add.push_back(host);
-  for (const std::string& host : service.known_good({})) {
+  for (const std::string& host : services.findings.known_good({})) {
     const findings::KeyRange network = findings::parse_network(host);
     if (removed.contains(network) || added.contains(network)) change.remove.push_back(host);
   }
-  const std::set<std::string> hosts = service.known_good(change);
+  const std::set<std::string> hosts = services.findings.known_good(change);
   const auto is_listed = [&](const std::string& host) { return hosts.contains(host); };
   if (!std::ranges::all_of(change.add, is_listed)) {
     throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
@@ -238,16 +238,16 @@ void change_known_good(Service& service, Call& call) {
 
 }  // namespace
 
-Routes finding_routes(Service& service) {
-  const auto self = std::ref(service);
+Routes finding_routes(const Services& services) {
   return {
       {"GET", "/v1/versions/{version}/findings", Audience::kReader,
-       std::bind_front(get_findings, self), Work::kList},
-      {"GET", "/v1/findings", Audience::kReader, std::bind_front(get_history, self), Work::kList},
-      {"GET", "/v1/findings/{id}", Audience::kReader, std::bind_front(get_finding, self)},
+       std::bind_front(get_findings, services), Work::kList},
+      {"GET", "/v1/findings", Audience::kReader, std::bind_front(get_history, services),
+       Work::kList},
+      {"GET", "/v1/findings/{id}", Audience::kReader, std::bind_front(get_finding, services)},
       {"GET", "/v1/known-good", Audience::kReader,
-       [&service](Call& call) { reply_known_good(call, service.known_good({})); }},
-      {"POST", "/v1/known-good", Audience::kAdmin, std::bind_front(change_known_good, self)},
+       [services](Call& call) { reply_known_good(call, services.findings.known_good({})); }},
+      {"POST", "/v1/known-good", Audience::kAdmin, std::bind_front(change_known_good, services)},
   };
 }
 

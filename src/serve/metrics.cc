@@ -143,17 +143,17 @@ void Metrics::count_request(const std::string& route, int status, Duration took)
   request_seconds_.Add({{"route", route}}, buckets).Observe(to_seconds(took));
 }
 
-std::string Metrics::scrape(Service& service, size_t connections) const {
+std::string Metrics::scrape(const Services& services, size_t connections) const {
   Families families = registry_.Collect();
   add(families, "http_connections", kGauge, "Open connections of clients", connections);
-  add(families, "ready", kGauge, "1 if this node can take batches", service.is_ready());
-  const NodeMetrics metrics = service.metrics();
+  add(families, "ready", kGauge, "1 if this node can take batches", services.cluster.is_ready());
+  const NodeMetrics metrics = services.cluster.metrics();
   for (const Figure& figure : kFigures) {
     const auto read = [&](auto member) { return static_cast<double>(metrics.*member); };
     add(families, figure.name, figure.type, figure.help, std::visit(read, figure.member));
   }
   try {
-    add_version(families, *service.view({.allow_stale = true, .try_to_confirm = 500ms}));
+    add_version(families, *services.versions.view({.allow_stale = true, .try_to_confirm = 500ms}));
   } catch (const Error&) {
     add(families, "version", kGauge, "The newest version that this node knows", 0);
   }

@@ -6,7 +6,7 @@
 #include <prometheus/registry.h>
 
 #include "serve/json.h"
-#include "serve/service.h"
+#include "serve/services.h"
 
 namespace tidecp::serve {
 
@@ -24,7 +24,7 @@ class Metrics {
   void count_request(const std::string& route, int status, Duration took);
 
   // Works without a leader, which is when it is needed most.
-  std::string scrape(Service& service, size_t connections) const;
+  std::string scrape(const Services& services, size_t connections) const;
 
  private:
   prometheus::Registry registry_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The HTTP interface, as docs/api.md describes it. Routes borrow the service, and are called from
+// The HTTP interface, as docs/api.md describes it. Routes borrow the services, and are called from
 // many threads at once.
 
 #include <functional>
@@ -10,7 +10,7 @@
 #include "serve/access.h"
 #include "serve/call.h"
 #include "serve/limits.h"
-#include "serve/service.h"
+#include "serve/services.h"
 
 namespace tidecp::serve {
 
@@ -25,13 +25,13 @@ struct Route {
 
 using Routes = std::vector<Route>;
 
-Routes batch_routes(Service& service, size_t entry_bytes);
-Routes version_routes(Service& service);
-Routes factor_routes(Service& service);
-Routes component_routes(Service& service);
-Routes finding_routes(Service& service);
+Routes batch_routes(const Services& services, size_t entry_bytes);
+Routes version_routes(const Services& services);
+Routes factor_routes(const Services& services);
+Routes component_routes(const Services& services);
+Routes finding_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.
-Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expiry);
+Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
 Routes console_routes();
 
 }  // namespace tidecp::serve

@@ -13,8 +13,8 @@ namespace tidecp::serve {
 
 class Server::Impl {
  public:
-  Impl(Service& service, const Options& options)
-      : service_(service),
+  Impl(const Services& services, const Options& options)
+      : services_(services),
         tls_(options.credentials ? std::optional(options.credentials->server_context())
                                  : std::nullopt),
         listener_(options.host, options.port, tls_ ? tls_->native_handle() : nullptr,
@@ -24,10 +24,10 @@ class Server::Impl {
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
         loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
-    std::ranges::move(batch_routes(service, options.policy.entry_mebibytes << 20),
+    std::ranges::move(batch_routes(services, options.policy.entry_mebibytes << 20),
                       std::back_inserter(routes_));
     for (const auto routes_of : {version_routes, factor_routes, component_routes, finding_routes}) {
-      std::ranges::move(routes_of(service), std::back_inserter(routes_));
+      std::ranges::move(routes_of(services), std::back_inserter(routes_));
     }
     std::optional<int64_t> expiry;
     if (options.credentials) {
@@ -36,11 +36,11 @@ class Server::Impl {
       const std::string warning = os::expiry_warning(*expiry, time(nullptr));
       if (!warning.empty()) spdlog::warn(warning);
     }
-    std::ranges::move(cluster_routes(service, expiry), std::back_inserter(routes_));
+    std::ranges::move(cluster_routes(services, expiry), std::back_inserter(routes_));
     routes_.push_back({"GET", "/metrics", Audience::kReader,
-                       [this, &service](Call& call) {
+                       [this](Call& call) {
                          call.exchange().reply(200, Metrics::kContentType,
-                                               metrics_.scrape(service, listener_.connections()));
+                                               metrics_.scrape(services_, listener_.connections()));
                        },
                        Work::kStatus});
   }
@@ -86,7 +86,7 @@ class Server::Impl {
     if (header.empty()) return;
     const std::vector<std::string> meant = absl::StrSplit(std::string(header), ',');
     const auto find = [&](ClusterId id) { return std::ranges::find(meant, cluster_name(id)); };
-    const Lineage own = service_.lineage();
+    const Lineage own = services_.cluster.lineage();
     if (std::ranges::all_of(own, [&](ClusterId id) { return find(id) == meant.end(); }) ||
         find(own.back()) < meant.end() - 1) {
       throw Rejection(421, "this node belongs to another cluster than the one that was meant");
@@ -119,7 +119,7 @@ class Server::Impl {
     throw Rejection(405, "this path takes only " + methods);
   }
 
-  Service& service_;
+  const Services services_;
   Routes routes_;
   Metrics metrics_;
   std::optional<Access> access_;
@@ -127,8 +127,8 @@ class Server::Impl {
   Listener listener_;  // Last, so that its threads end before what they use.
 };
 
-Server::Server(Service& service, const Options& options)
-    : impl_(std::make_unique<Impl>(service, options)) {}
+Server::Server(const Services& services, const Options& options)
+    : impl_(std::make_unique<Impl>(services, options)) {}
 
 Server::~Server() = default;
 

@@ -6,7 +6,7 @@
 
 #include "env/os/credentials.h"
 #include "serve/limits.h"
-#include "serve/service.h"
+#include "serve/services.h"
 
 namespace tidecp::serve {
 
@@ -18,14 +18,14 @@ struct Options {
   ConnectionPolicy policy;
 };
 
-// A node's HTTP interface and console. It borrows the service, and calls it from threads of its
+// A node's HTTP interface and console. It borrows the services, and calls them from threads of its
 // own.
 class Server {
  public:
   // Binds the port. Throws kIo if it cannot, and kInvalid if the credentials are bad.
-  Server(Service& service, const Options& options);
+  Server(const Services& services, const Options& options);
 
-  // Cuts every connection, and waits for the calls to the service that are under way.
+  // Cuts every connection, and waits for the calls to the services that are under way.
   ~Server();
 
   // Begins to answer, and returns at once.

@@ -8,7 +8,7 @@
 
 #include "env/os/scratch_folder.h"
 #include "flows/batch.h"
-#include "serve/fake_service.h"
+#include "serve/fake_services.h"
 #include "serve/json.h"
 #include "tools/client/connection.h"
 
@@ -38,8 +38,8 @@ class Api : public testing::Test {
     return kinds;
   }
 
-  FakeService service_;
-  Server server_{service_, {}};
+  FakeServices services_;
+  Server server_{services_.all(), {}};
   client::Connection http_{fmt::format("http://127.0.0.1:{}", server_.port()), {}};
 };
 
@@ -68,7 +68,7 @@ TEST_F(Api, RefusesBadBatchesAndStoresNothing) {
   }
   EXPECT_EQ(put(std::string(129, 'a') + "/0").status, 400);
   EXPECT_EQ(http_.put("/v1/batches/a/0", "application/json", "{}").status, 415);
-  EXPECT_TRUE(service_.receipts("a").empty());
+  EXPECT_TRUE(services_.batches.receipts("a").empty());
   EXPECT_EQ(put("a/9223372036854775807").status, 200);
 }
 
@@ -203,8 +203,8 @@ TEST(Tokens, SeparateReadingIngestAndAdministration) {
   const std::filesystem::path dir = scratch / "keys";
   os::create_credentials(dir, {});
   const os::Credentials credentials = os::Credentials::load(dir);
-  FakeService service;
-  Server server(service, {.credentials = credentials});
+  FakeServices services;
+  Server server(services.all(), {.credentials = credentials});
   server.start();
   const auto statuses = [&](const std::string& token) {
     client::Connection http(fmt::format("https://127.0.0.1:{}", server.port()),

@@ -78,28 +78,28 @@ void reply_with_version(Call& call, const View& view, CoversCache& cache, bool w
   call.exchange().reply(200, kJsonType, text);
 }
 
-void pin_latest(Service& service, CoversCache& cache, Call& call) {
+void pin_latest(const Services& services, CoversCache& cache, Call& call) {
   const double seconds = call.real("seconds", 0, kMaxPinSeconds).value_or(kDefaultPinSeconds);
   std::random_device random;
   const std::string name =
       call.text("pin") ? name_of(call, "pin") : fmt::format("{:08x}{:08x}", random(), random());
   const bool with_covers = wants_covers(call);  // A request that is refused must move no pin.
-  const auto view = service.pin(from_seconds(seconds), name);
+  const auto view = services.versions.pin(from_seconds(seconds), name);
   call.exchange().set_header("Tidecp-Pin", name);
   reply_with_version(call, *view, cache, with_covers);
 }
 
-void unpin(Service& service, Call& call) {
+void unpin(const Services& services, Call& call) {
   const std::string name = name_of(call, "pin");
-  service.unpin(name);
+  services.versions.unpin(name);
   call.reply(json::object{{"pin", name}});
 }
 
-void get_changes(Service& service, Call& call) {
+void get_changes(const Services& services, Call& call) {
   const std::optional<Version> since = call.integer("since");
   if (!since) throw Error(Code::kInvalid, "name the earlier version, as in ?since=40");
   const Query query = call.query();
-  const auto view = service.view(query);
+  const auto view = services.versions.view(query);
   const VersionInfo& info = view->info();
   if (view->may_be_skipped(*since)) {
     // Unlike lost rows, this is not mended by the next version, so it is 410 for `latest` too.
@@ -121,18 +121,19 @@ void get_changes(Service& service, Call& call) {
 
 }  // namespace
 
-Routes version_routes(Service& service) {
+Routes version_routes(const Services& services) {
   auto cache = std::make_shared<CoversCache>();
   return {
       {"GET", "/v1/versions/{version}", Audience::kAnyToken,
-       [&service, cache](Call& call) {
-         reply_with_version(call, *service.view(call.query()), *cache, wants_covers(call));
+       [services, cache](Call& call) {
+         reply_with_version(call, *services.versions.view(call.query()), *cache,
+                            wants_covers(call));
        }},
       {"POST", "/v1/versions/latest/pin", Audience::kReader,
-       [&service, cache](Call& call) { pin_latest(service, *cache, call); }},
-      {"DELETE", "/v1/pins/{pin}", Audience::kReader, std::bind_front(unpin, std::ref(service))},
+       [services, cache](Call& call) { pin_latest(services, *cache, call); }},
+      {"DELETE", "/v1/pins/{pin}", Audience::kReader, std::bind_front(unpin, services)},
       {"GET", "/v1/versions/{version}/changes", Audience::kReader,
-       std::bind_front(get_changes, std::ref(service))},
+       std::bind_front(get_changes, services)},
   };
 }
 

@@ -6,14 +6,14 @@ namespace tidecp::fuzz {
 namespace {
 
 void read_everything(node::Node& node) {
-  const auto view = node.pin(1s, "fuzz");
+  const auto view = node.versions().pin(1s, "fuzz");
   const std::vector<Key> sources = sample_flows(8, 0).keys[flows::kSrc];
   for (const Key source : sources) view->row(flows::kSrc, source);
   view->factor(flows::kSrc, [](size_t) {}, [](Key, std::span<const float>) {});
   view->top_of_all(2);
   view->cells({sources}, 4, std::nullopt);
-  node.cluster();
-  node.verify(1);
+  node.cluster().status();
+  node.cluster().verify(1);
 }
 
 // One heavy source, whose tile is cut.
@@ -83,7 +83,7 @@ void Scene::play(absl::FunctionRef<bool()> enough) {
 }
 
 void Scene::act() {
-  eventually(0, [&] { nodes_[0]->found(); });
+  eventually(0, [&] { nodes_[0]->cluster().found(); });
   put_and_read(0, sample_flows(20, 0));
   put_and_read(1, sample_flows(400, 1));
   if (founders_ == kSceneNodes) {
@@ -94,7 +94,7 @@ void Scene::act() {
     world_.run_for(20s);
     for (uint64_t seed = 2; seed < 6; ++seed) put_and_read(2, sample_flows(4, seed));
 
-    eventually(1, [&] { nodes_[1]->add_node("newcomer:1", std::nullopt); });
+    eventually(1, [&] { nodes_[1]->cluster().add_node("newcomer:1", std::nullopt); });
     start(founders_);
     world_.run_for(5s);
     put_and_read(0, scan(4));
@@ -107,9 +107,10 @@ void Scene::act() {
 void Scene::put_and_read(NodeId id, const tensor::Entries& entries) {
   const uint64_t seq = batches_++;
   Version version = 0;
-  eventually(id, [&] { version = nodes_[id]->put("fuzz", seq, entries).version; });
+  eventually(id, [&] { version = nodes_[id]->batches().put("fuzz", seq, entries).version; });
   eventually(id, [&] {
-    if (nodes_[id]->view({})->info().version < version) throw Error(Code::kBusy, "not yet");
+    if (nodes_[id]->versions().view({})->info().version < version)
+      throw Error(Code::kBusy, "not yet");
     read_everything(*nodes_[id]);
   });
 }

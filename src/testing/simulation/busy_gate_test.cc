@@ -23,7 +23,7 @@ TEST_F(BusyGate, HoldsUpNeitherANodeThatStopsNorItsReturn) {
         tensor::Entries entries(flows::kFlowModes);
         for (uint64_t i = 0; i < 10; ++i)
           entries.append({{0, seq}, {0, i}, {0, seq}, {}}, 1 + seq * seq * seq);
-        cluster().ask(0, [&](node::Node& node) { node.put("p", seq, entries); });
+        cluster().ask(0, [&](node::Node& node) { node.batches().put("p", seq, entries); });
         world().run_for(1ms);
       }
       --feeding;

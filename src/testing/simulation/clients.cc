@@ -175,9 +175,10 @@ bool Clients::read_factors(NodeId node, Version version) {
 std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
   read.began = cluster_.now();
   const Version published = cluster_.highest_version();
-  const auto error = cluster_.ask(node, [&](serve::Service& service) {
-    const auto view = read.pinned_for > 0s ? service.pin(read.pinned_for, std::to_string(++pins_))
-                                           : service.view(read.query);
+  const auto error = cluster_.ask(node, [&](node::Node& service) {
+    const auto view = read.pinned_for > 0s
+                          ? service.versions().pin(read.pinned_for, std::to_string(++pins_))
+                          : service.versions().view(read.query);
     read.info = {view->info(), view->coverage(0)};
     read.staleness_seconds = view->staleness().seconds;
     read.ended = cluster_.now();

@@ -13,7 +13,7 @@ Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
     for (NodeId id = 0;; id = (id + 1) % plan_.nodes) {
       world_.run_for(50ms);
       if (newest_state().settings) return;
-      ask(id, [](node::Node& node) { node.found(); });
+      ask(id, [](node::Node& node) { node.cluster().found(); });
     }
   });
   world_.spawn([this] { answer_lone_voters(); });
@@ -30,7 +30,8 @@ void Cluster::answer_lone_voters() {
       return is_lone && consensus.obstacle().starts_with("the only voter");
     });
     if (asks == members_.end() || !no_disk_went_back()) continue;
-    if (!ask(*asks, [](node::Node& node) { node.resume(false); })) mark("a lone voter was resumed");
+    if (!ask(*asks, [](node::Node& node) { node.cluster().resume(false); }))
+      mark("a lone voter was resumed");
   }
 }
 

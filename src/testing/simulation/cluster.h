@@ -46,7 +46,7 @@ class Cluster {
   // How a node answers a batch. A test may plant a bug here.
   using Put = Version(node::Node&, Env&, const ledger::BatchId&, const tensor::Entries&);
   std::function<Put> put = [](node::Node& node, Env&, const auto& id, const auto& entries) {
-    return node.put(id.producer, id.seq, entries).version;
+    return node.batches().put(id.producer, id.seq, entries).version;
   };
 
   // A lone voter that has rebooted asks for the operator's word, and gets it while this holds.

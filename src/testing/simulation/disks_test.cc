@@ -71,7 +71,7 @@ TEST_F(Disks, AFileThatCouldNotBeReadIsKeptForAPinnedVersion) {
   cluster().start(0);
   demand_progress(cluster(), clients(), {0});
   EXPECT_TRUE(clients().read_factors(0, pinned));
-  cluster().ask(0, [](node::Node& node) { node.unpin("1"); });
+  cluster().ask(0, [](node::Node& node) { node.versions().unpin("1"); });
 }
 
 TEST_F(Disks, TheScrubMendsWhatTheNextStartWouldMiss) {
@@ -105,7 +105,7 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
     for (const NodeId node : {0, 1, 2}) cluster().start(node);
     const Version least = ledger::number_at(cluster().machine(4).wall_seconds(), born);
     const auto resumed = [&] {
-      return !cluster().ask(wrong, [](node::Node& node) { node.resume(false); });
+      return !cluster().ask(wrong, [](node::Node& node) { node.cluster().resume(false); });
     };
     ASSERT_TRUE(world().run_until(resumed, 20s, 500ms));
     EXPECT_GE(state().least_version, least);
@@ -160,7 +160,8 @@ TEST_F(Resumes, LatestAndResendsNameNoVersionFromBeforeTheJump) {
 
   bool resumed = false;
   world().spawn([&] {
-    while (cluster().ask(0, [](node::Node& node) { node.resume(false); })) world().run_for(100ms);
+    while (cluster().ask(0, [](node::Node& node) { node.cluster().resume(false); }))
+      world().run_for(100ms);
     resumed = true;
   });
   std::optional<Document> first;

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "serve/service.h"
+#include "serve/services.h"
 
 namespace tidecp::simulation {
 

@@ -16,7 +16,8 @@ TEST_F(Ledger, AnIdWhoseContentIsForgottenIsNeverAcknowledged) {
   const auto remembered = std::exchange(pages, {});
   for (const tensor::Entries& entries :
        {clients().history().batches.at(id).contents[0], tensor::Entries(4)}) {
-    const auto error = cluster().ask(0, [&](node::Node& node) { node.put("p", id.seq, entries); });
+    const auto error =
+        cluster().ask(0, [&](node::Node& node) { node.batches().put("p", id.seq, entries); });
     ASSERT_TRUE(error);
     EXPECT_EQ(error->code(), Code::kGone);
   }

@@ -62,8 +62,8 @@ std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History
       sources.insert(entries.keys[0].begin(), entries.keys[0].end());
     }
   }
-  return cluster.ask(asked, [&](serve::Service& service) {
-    const auto view = service.view({});
+  return cluster.ask(asked, [&](node::Node& service) {
+    const auto view = service.versions().view({});
     CellCounts stored;
     for (const auto& cell :
          view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt)) {
@@ -111,8 +111,8 @@ std::set<NodeId> nodes_up(Cluster& cluster) {
   std::set<NodeId> up;
   const std::optional<NodeId> leader = cluster.leader();
   if (!leader || cluster.machine(*leader).paused()) return up;
-  cluster.ask(*leader, [&](serve::Service& service) {
-    for (const serve::NodeStatus& node : service.cluster().nodes) {
+  cluster.ask(*leader, [&](node::Node& service) {
+    for (const serve::NodeStatus& node : service.cluster().status().nodes) {
       if (node.up) up.insert(node.id);
     }
   });

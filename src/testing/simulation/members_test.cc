@@ -8,8 +8,9 @@ namespace {
 class Members : public Scenario {
  protected:
   std::optional<Error> ask_to_replace(NodeId node) {
-    return cluster().ask(*cluster().leader(),
-                         [&](node::Node& leader) { leader.add_node("successor:1", node); });
+    return cluster().ask(*cluster().leader(), [&](node::Node& leader) {
+      leader.cluster().add_node("successor:1", node);
+    });
   }
 };
 

@@ -29,9 +29,9 @@ void Operator::replace(NodeId node) {
 void Operator::remove(NodeId node) {
   unsettled_.insert(node);
   command([this, node] {
-    insist([&](serve::Service& service) {
+    insist([&](node::Node& service) {
       try {
-        service.remove_node(node);
+        service.cluster().remove_node(node);
       } catch (const Error& error) {
         if (error.code() != Code::kNotFound) throw;  // An earlier try had its effect.
       }
@@ -52,7 +52,7 @@ void Operator::command(std::function<void()> body) {
   });
 }
 
-void Operator::insist(absl::FunctionRef<void(serve::Service&)> request) {
+void Operator::insist(absl::FunctionRef<void(node::Node&)> request) {
   while (const auto error = cluster_.ask(cluster_.any_of(cluster_.members()), request)) {
     spdlog::trace("a command failed: {}", error->what());
     cluster_.world().run_for(500ms);
@@ -62,7 +62,7 @@ void Operator::insist(absl::FunctionRef<void(serve::Service&)> request) {
 NodeId Operator::enrol(std::optional<NodeId> replaces) {
   const std::string address = fmt::format("newcomer{}:1", addresses_++);
   NodeId node = 0;
-  insist([&](serve::Service& service) { node = service.add_node(address, replaces); });
+  insist([&](node::Node& service) { node = service.cluster().add_node(address, replaces); });
   return node;
 }
 
@@ -71,8 +71,8 @@ void Operator::await(absl::FunctionRef<bool(const ledger::Roster&)> done) {
   for (bool settled = false; !settled;) {
     cluster_.world().run_for(250ms);
     const NodeId node = cluster_.any_of(cluster_.members());
-    cluster_.ask(node, [&](serve::Service& service) {
-      service.receipts("");
+    cluster_.ask(node, [&](node::Node& service) {
+      service.batches().receipts("");
       settled = done(cluster_.ledger(node)->state().roster);
     });
   }

@@ -24,7 +24,7 @@ class Operator {
 
  private:
   void command(std::function<void()> body);
-  void insist(absl::FunctionRef<void(serve::Service&)> request);
+  void insist(absl::FunctionRef<void(node::Node&)> request);
   NodeId enrol(std::optional<NodeId> replaces);
   void await(absl::FunctionRef<bool(const ledger::Roster&)> done);
 

@@ -16,14 +16,14 @@ class Pins : public Scenario {
   }
 
   void TearDown() override {
-    if (!HasFailure()) cluster().ask(0, [](node::Node& node) { node.unpin("1"); });
+    if (!HasFailure()) cluster().ask(0, [](node::Node& node) { node.versions().unpin("1"); });
     Scenario::TearDown();
   }
 
   void expect_readable(NodeId node) {
     EXPECT_TRUE(clients().read_factors(node, pinned_));
     const auto error = cluster().ask(node, [&](node::Node& service) {
-      const auto view = service.view({.version = pinned_});
+      const auto view = service.versions().view({.version = pinned_});
       view->top_of_all(3);
       EXPECT_LT(view->staleness().seconds, serve::Staleness::kUnknown);
     });
@@ -109,11 +109,11 @@ TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
   const auto before = logs();
   cluster().ask(0, [](node::Node& node) {
     const ledger::State& known = node.ledger().state();
-    for (const std::string name : {"a", "a", "b"}) node.pin(1h, name);
+    for (const std::string name : {"a", "a", "b"}) node.versions().pin(1h, name);
     ASSERT_EQ(known.versions.at(known.latest_version()).pins, 2);
-    node.unpin("a");
+    node.versions().unpin("a");
     EXPECT_TRUE(known.later.kept.contains(known.latest_version()));
-    node.unpin("b");
+    node.versions().unpin("b");
     EXPECT_TRUE(known.later.kept.empty());
   });
   world().run_for(3s);
@@ -123,7 +123,8 @@ TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
 TEST_F(Pins, OutlastRemovalsAndThenAFailure) {
   pin_on(5);
   for (const NodeId node : {4, 3}) {
-    ASSERT_FALSE(cluster().ask(0, [&](node::Node& service) { service.remove_node(node); }));
+    ASSERT_FALSE(
+        cluster().ask(0, [&](node::Node& service) { service.cluster().remove_node(node); }));
     ASSERT_TRUE(world().run_until([&] { return state().roster.find(node) == nullptr; }, 2min));
     cluster().retire(node);
   }
@@ -136,9 +137,9 @@ TEST_F(Pins, OutlastRemovalsAndThenAFailure) {
 TEST_F(Pins, ANodeThatIsLeavingIsNotReady) {
   pin_on(4);
   cluster().ask(3, [](node::Node& node) {
-    EXPECT_TRUE(node.is_ready());
-    node.remove_node(3);
-    EXPECT_FALSE(node.is_ready());
+    EXPECT_TRUE(node.cluster().is_ready());
+    node.cluster().remove_node(3);
+    EXPECT_FALSE(node.cluster().is_ready());
   });
   ASSERT_TRUE(world().run_until([&] { return state().roster.find(3) == nullptr; }, 2min));
   cluster().retire(3);
@@ -150,9 +151,9 @@ TEST_F(Pins, ANodeThatIsCutOffCountsNoBatchesAndIsNotReady) {
   for (const NodeId node : all_but({cut})) cluster().machine(node).pause();
   world().run_for(5s);
   cluster().ask(cut, [](node::Node& node) {
-    EXPECT_FALSE(node.is_ready());
+    EXPECT_FALSE(node.cluster().is_ready());
     const serve::Query query{.allow_stale = true, .try_to_confirm = 500ms};
-    EXPECT_EQ(node.view(query)->staleness().batches_behind, std::nullopt);
+    EXPECT_EQ(node.versions().view(query)->staleness().batches_behind, std::nullopt);
   });
   for (const NodeId node : all_but({cut})) cluster().machine(node).resume();
   await_up();

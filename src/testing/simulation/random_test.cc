@@ -117,12 +117,12 @@ TEST(Planted, AnAcknowledgementBeforeAdmissionIsCaught) {
     trial.cluster.put = [](node::Node& node, Env& env, const ledger::BatchId& id,
                            const tensor::Entries& entries) {
       const ledger::State& state = node.ledger().state();
-      if (!node.is_ready() || id.producer != "sensor-0" || state.book.find(id)) {
-        return node.put(id.producer, id.seq, entries).version;
+      if (!node.cluster().is_ready() || id.producer != "sensor-0" || state.book.find(id)) {
+        return node.batches().put(id.producer, id.seq, entries).version;
       }
       env.spawn([&node, id, entries] {
         try {
-          node.put(id.producer, id.seq, entries);
+          node.batches().put(id.producer, id.seq, entries);
         } catch (const Error&) {
           return;
         }
@@ -162,7 +162,7 @@ TEST(Planted, ABatchStoredWithOtherCountsIsCaught) {
     trial.cluster.put = [](node::Node& node, Env&, const ledger::BatchId& id,
                            tensor::Entries entries) {
       if (id.seq == 3) entries.counts[0] *= 2;
-      return node.put(id.producer, id.seq, std::move(entries)).version;
+      return node.batches().put(id.producer, id.seq, std::move(entries)).version;
     };
   };
   // In some seeds the check of the versions' digests catches it instead.
@@ -173,7 +173,7 @@ TEST(Planted, ARefusalThatHasAnEffectIsCaught) {
   const auto lying = [](Trial& trial) {
     trial.cluster.put = [](node::Node& node, Env& env, const ledger::BatchId& id,
                            const tensor::Entries& entries) {
-      const Version version = node.put(id.producer, id.seq, entries).version;
+      const Version version = node.batches().put(id.producer, id.seq, entries).version;
       if (env.random() % 8 == 0) throw Error(Code::kBusy, "not really");
       return version;
     };

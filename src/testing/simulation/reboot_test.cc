@@ -16,7 +16,8 @@ class Reboots : public Scenario {
     for (const NodeId node : failing) cluster().stop(node);
     const std::set<NodeId> rest = all_but(failing);
     const auto resumed = [&] {
-      return !cluster().ask(cluster().any_of(rest), [](node::Node& node) { node.resume(false); });
+      return !cluster().ask(cluster().any_of(rest),
+                            [](node::Node& node) { node.cluster().resume(false); });
     };
     require(world().run_until(resumed, 20s, 500ms), "the cluster cannot be resumed");
     demand_progress(cluster(), clients(), rest, 20s);
@@ -89,7 +90,8 @@ TEST_F(Reboots, AFollowerResumesPastALeaderThatAwaitsAStoppedNode) {
   const NodeId stopped = (leader + 1) % 5;
   cluster().stop(stopped);
   world().run_for(1s);
-  EXPECT_FALSE(cluster().ask((leader + 2) % 5, [](node::Node& node) { node.resume(false); }));
+  EXPECT_FALSE(
+      cluster().ask((leader + 2) % 5, [](node::Node& node) { node.cluster().resume(false); }));
   demand_progress(cluster(), clients(), all_but({stopped}), 20s);
   cluster().start(stopped);
 }

@@ -17,7 +17,7 @@ class SlowClock : public Scenario, public testing::WithParamInterface<NodeId> {
       entries.append({{0, source}, {0, 1}, {0, 1}, {0, hour * kHour}}, 1);
     }
     serve::Acknowledgement ack;
-    const auto put = [&](node::Node& node) { ack = node.put("p", sent_++, entries); };
+    const auto put = [&](node::Node& node) { ack = node.batches().put("p", sent_++, entries); };
     EXPECT_EQ(cluster().ask(to, put), std::nullopt);
     return ack;
   }
@@ -65,7 +65,7 @@ TEST_P(Lengthening, StoresJustTheOldRowsThatNoAcknowledgementLeftOut) {
       entries.append({{0, seq}, {0, 1}, {0, port}, {0, time}}, 1);
     }
     serve::Acknowledgement ack;
-    const auto put = [&](node::Node& node) { ack = node.put("p", seq, entries); };
+    const auto put = [&](node::Node& node) { ack = node.batches().put("p", seq, entries); };
     while (cluster().ask(seq % 2, put)) world().run_for(10ms);
     stored += ack.entries - ack.outside_window;
   };
@@ -112,7 +112,7 @@ TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
     for (uint64_t port = 0; port < 20; ++port) {
       entries.append({{0, 1}, {0, 1}, {0, port}, {0, time}}, 1);
     }
-    return cluster().ask(0, [&](node::Node& node) { node.put("p", seq, entries); });
+    return cluster().ask(0, [&](node::Node& node) { node.batches().put("p", seq, entries); });
   };
   EXPECT_EQ(send(0, now), std::nullopt);
   ASSERT_TRUE(world().run_until([&] { return state().has_window(); }, 60s, 10ms));
@@ -155,14 +155,16 @@ class StrayBin : public Scenario {
     for (uint64_t i = 0; i < cells; ++i) {
       entries.append({{0, i % 30}, {0, i / 30}, {0, sent_}, {0, hour * kHour}}, 1);
     }
-    const auto send = [&](node::Node& node) { node.put("p", sent_++, entries); };
+    const auto send = [&](node::Node& node) { node.batches().put("p", sent_++, entries); };
     EXPECT_EQ(cluster().ask(0, send), std::nullopt);
   }
 
   // The cluster goes on saying for some seconds that it takes only smaller ones.
   void have_large_batch_refused() {
     uint64_t& resident = cluster().machine(0).conditions().memory_bytes;
-    const auto announce = [&](node::Node& node) { node.check_memory("p", sent_, 0, 700 << 20); };
+    const auto announce = [&](node::Node& node) {
+      node.batches().check_memory("p", sent_, 0, 700 << 20);
+    };
     resident = 400 << 20;
     EXPECT_NE(cluster().ask(0, announce), std::nullopt);
     resident = 0;

@@ -161,7 +161,8 @@ void Nemesis::resume_without_some() {
   cluster_.world().fabric().partition(absent);
   for (const NodeId node : present) cluster_.start(node);
   const auto resumed = [&] {
-    return !cluster_.ask(cluster_.any_of(present), [](node::Node& node) { node.resume(false); });
+    return !cluster_.ask(cluster_.any_of(present),
+                         [](node::Node& node) { node.cluster().resume(false); });
   };
   require(cluster_.world().run_until(resumed, 90s, 500ms), "nodes {} cannot be resumed", present);
   demand_progress(cluster_, clients_, present);

@@ -23,7 +23,8 @@ class Room : public Scenario {
   }
 
   void ask_to_remove(NodeId node) {
-    ASSERT_FALSE(cluster().ask(0, [&](node::Node& service) { service.remove_node(node); }));
+    ASSERT_FALSE(
+        cluster().ask(0, [&](node::Node& service) { service.cluster().remove_node(node); }));
   }
   void await_removal(NodeId node) {
     ASSERT_TRUE(world().run_until([&] { return state().roster.find(node) == nullptr; }, 2min));
@@ -70,7 +71,7 @@ TEST_F(Room, ARemovalIsRefusedWhileMostOtherDisksAreFull) {
   ASSERT_FALSE(state().is_drained(3));
   for (const NodeId node : {0, 1}) fill(node);
   world().run_for(5s);
-  const auto error = cluster().ask(0, [](node::Node& node) { node.remove_node(3); });
+  const auto error = cluster().ask(0, [](node::Node& node) { node.cluster().remove_node(3); });
   ASSERT_TRUE(error);
   EXPECT_EQ(error->code(), Code::kConflict);
   enlarge(1);
@@ -105,7 +106,7 @@ TEST_F(Room, ARemovalIsRefusedUntilTheDisksHaveRoomForTheLargerFragments) {
         drive(node).used_bytes() + cluster().options().log.reserve_bytes + fragment_bytes(node) / 3;
   }
   world().run_for(1s);
-  const auto error = cluster().ask(0, [](node::Node& node) { node.remove_node(3); });
+  const auto error = cluster().ask(0, [](node::Node& node) { node.cluster().remove_node(3); });
   ASSERT_TRUE(error);
   EXPECT_EQ(error->code(), Code::kConflict);
   for (const NodeId node : cluster().members()) enlarge(node);
@@ -160,11 +161,11 @@ TEST_F(Room, APinWhoseRowsWentWithARemovedNodeHoldsUpNoOther) {
     demand_progress(cluster(), clients(), {1, 2});
     world().run_for(4s);
     const Time began = world().now();
-    EXPECT_FALSE(cluster().ask(1, [](node::Node& node) { node.pin(1s, "new"); }));
+    EXPECT_FALSE(cluster().ask(1, [](node::Node& node) { node.versions().pin(1s, "new"); }));
     EXPECT_LT(world().now() - began, 5s);
   }
   EXPECT_FALSE(state().later.kept.contains(lost));
-  cluster().ask(1, [](node::Node& node) { node.unpin("old"); });
+  cluster().ask(1, [](node::Node& node) { node.versions().unpin("old"); });
 }
 
 TEST_F(Room, APinWhoseLastShareIsLostLeavesNoFragmentsAndStopsDiscarding) {
@@ -180,7 +181,7 @@ TEST_F(Room, APinWhoseLastShareIsLostLeavesNoFragmentsAndStopsDiscarding) {
   EXPECT_FALSE(state().later.kept.contains(lost));
   EXPECT_LE(fragment_bytes(1), before);
   EXPECT_EQ(state().oldest_era, era);
-  cluster().ask(1, [](node::Node& node) { node.unpin("old"); });
+  cluster().ask(1, [](node::Node& node) { node.versions().unpin("old"); });
 }
 
 TEST_F(Room, APinThatFindsNoneLeavesNoFragments) {
@@ -189,7 +190,7 @@ TEST_F(Room, APinThatFindsNoneLeavesNoFragments) {
   for (const NodeId node : {0, 1}) fill(node);
   world().run_for(5s);
   const size_t before = fragment_bytes(2);
-  EXPECT_TRUE(cluster().ask(2, [](node::Node& node) { node.pin(1h, "a"); }));
+  EXPECT_TRUE(cluster().ask(2, [](node::Node& node) { node.versions().pin(1h, "a"); }));
   world().run_for(10s);
   EXPECT_LE(fragment_bytes(2), before);
   for (const NodeId node : {0, 1}) enlarge(node);
@@ -201,9 +202,9 @@ TEST_F(Room, ACopyThatGotNoPinIsFreedOnceADiskIsFull) {
   // The last record of a write, whose client has gone.
   cluster().ask(0, [](node::Node& node) {
     const ledger::State& known = node.ledger().state();
-    node.pin(1h, "a");
+    node.versions().pin(1h, "a");
     const ledger::Keep keep{known.latest_version(), known.later.kept.begin()->second};
-    node.unpin("a");
+    node.versions().unpin("a");
     node.ledger().propose(keep);
   });
   world().run_for(30s);
@@ -227,7 +228,8 @@ TEST_F(Room, SteadyPinsLeaveTimeToRepairAnOlderOne) {
   world().spawn([this, goes_on] {
     while (*goes_on) {
       clients().flood(1);
-      world().spawn([this] { cluster().ask(2, [](node::Node& node) { node.pin(1s, "brief"); }); });
+      world().spawn(
+          [this] { cluster().ask(2, [](node::Node& node) { node.versions().pin(1s, "brief"); }); });
       world().run_for(40ms);
     }
   });
@@ -239,7 +241,7 @@ TEST_F(Room, SteadyPinsLeaveTimeToRepairAnOlderOne) {
   *goes_on = false;
   drive(1).conditions().sync_latency = 1ms;
   world().run_for(10s);
-  cluster().ask(0, [](node::Node& node) { node.unpin("1"); });
+  cluster().ask(0, [](node::Node& node) { node.versions().unpin("1"); });
 }
 
 }  // namespace

@@ -173,7 +173,9 @@ TEST_P(FarFuture, RowsThatWereDroppedStayAwayThroughACrash) {
   const auto cells_of_source = [&] {
     demand_progress(cluster(), clients(), all_but({}));
     std::vector<serve::Cell> cells;
-    const auto read = [&](node::Node& node) { cells = node.view({})->cells({{source}}, 9, {}); };
+    const auto read = [&](node::Node& node) {
+      cells = node.versions().view({})->cells({{source}}, 9, {});
+    };
     EXPECT_EQ(cluster().ask(0, read), std::nullopt);
     return cells.size();
   };

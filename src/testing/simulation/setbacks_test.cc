@@ -116,7 +116,7 @@ TEST_F(HalfBroken, ANodeThatCannotReachSomeWritersKeepsNoBatchWaiting) {
 TEST_F(HalfBroken, ANodeThatIsCutOffGivesUpAVerification) {
   found(3);
   const NodeId asked = followers(1).front();
-  const auto verify = [&](node::Node& node) { node.verify(1); };
+  const auto verify = [&](node::Node& node) { node.cluster().verify(1); };
   for (const NodeId node : cluster().members()) cluster().machine(node).set_slowness(10);
   world().spawn([this, asked] {
     world().run_for(50ms);

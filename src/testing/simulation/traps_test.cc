@@ -389,7 +389,7 @@ TEST_F(Traps, ANodeThatLagsGivesNoCellsOfAnOlderVersion) {
     // Cuts of both its links in a row count as a loss of packets, which sidelines the leader.
     const auto takes_batches = [&] {
       const std::optional<NodeId> next = cluster().leader();
-      return next && cluster().node(*next)->is_ready();
+      return next && cluster().node(*next)->cluster().is_ready();
     };
     ASSERT_TRUE(world().run_until(takes_batches, 15s));
   }

@@ -135,7 +135,7 @@ void Trial::watch() {
 // Once a node has been audited, it has every fragment that the ledger counts on it for.
 void Trial::check_fragments(NodeId id) {
   node::Node* node = cluster.node(id);
-  if (node == nullptr || nemesis.is_rotten(id) || !node->is_ready()) return;
+  if (node == nullptr || nemesis.is_rotten(id) || !node->cluster().is_ready()) return;
   const ledger::State& state = node->ledger().state();
   require(!state.roster.find(id)->audited || node->log().audit(state.receipts()).empty(),
           "node {} lacks a fragment that the ledger counts on", id);

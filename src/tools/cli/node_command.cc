@@ -241,8 +241,9 @@ void await_sigterm() {
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
     if (!flags.join.empty()) confirm_cluster(join, seat, node->ledger().consensus(), env);
-    serve::Server server(*node, {flags.host, flags.port, credentials, forgo_allocator_cache,
-                                 serve::ConnectionPolicy::within(options.memory_limit_bytes)});
+    serve::Server server(node->services(),
+                         {flags.host, flags.port, credentials, forgo_allocator_cache,
+                          serve::ConnectionPolicy::within(options.memory_limit_bytes)});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);

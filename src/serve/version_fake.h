@@ -1,14 +1,15 @@
 #pragma once
 
-// For tests: a service with one small version, whose components are a beacon and a port scan.
+// For tests: one small version, whose components are a beacon and a port scan.
 
 #include <algorithm>
-#include <cmath>
-#include <mutex>
+#include <array>
+#include <map>
 
 #include "base/error.h"
 #include "flows/address.h"
-#include "serve/service.h"
+#include "flows/schema.h"
+#include "serve/version_service.h"
 
 namespace tidecp::serve {
 
@@ -111,36 +112,8 @@ class FakeView final : public View {
   std::array<std::map<Key, std::vector<float>>, flows::kFlowModes> factors_;
 };
 
-class FakeService final : public Service {
+class FakeVersions final : public VersionService {
  public:
-  Settings settings() override { return {.rank = 2}; }
-
-  // The producers "busy" and "unsure" are always refused.
-  void check_memory(const std::string& /*producer*/, uint64_t /*seq*/, size_t /*held*/,
-                    size_t /*total*/) override {}
-
-  Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                      Packed /*packed*/) override {
-    if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");
-    if (producer == "unsure") throw Error(Code::kUnavailable, "there is no leader");
-    const std::lock_guard lock(mutex_);
-    if (batches_.try_emplace({producer, seq}, entries).first->second != entries) {
-      throw Error(Code::kConflict, "that batch has other content");
-    }
-    return {entries.size(), 43};
-  }
-
-  std::vector<ledger::Account> receipts(const std::string& producer) override {
-    const std::lock_guard lock(mutex_);
-    std::vector<ledger::Account> accounts;
-    for (const auto& [id, entries] : batches_) {
-      if (id.first == producer) accounts.push_back({id.second, id.second, entries.size(), 255});
-    }
-    return accounts;
-  }
-
-  std::vector<std::string> producers(const std::string& prefix) override { return {prefix + "a"}; }
-
   std::shared_ptr<const View> view(const Query& query) override {
     if (query.version.value_or(42) < 42) throw Error(Code::kGone, "that version has expired");
     if (query.version > 42U) throw Error(Code::kNotFound, "that version is not published");
@@ -151,37 +124,8 @@ class FakeService final : public Service {
   std::shared_ptr<const View> pin(Duration, const std::string&) override { return view_; }
   void unpin(const std::string&) override {}
 
-  std::set<std::string> known_good(const ledger::Trust& change) override {
-    return {change.add.begin(), change.add.end()};
-  }
-
-  ClusterStatus cluster() override {
-    return {settings(), 0, 42, "", {{0, "http://a:1", "a:2", true, "up", metrics()}}};
-  }
-
-  NodeMetrics metrics() override {
-    return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
-  }
-
-  Lineage lineage() override { return {1}; }
-  bool is_ready() override { return false; }
-  Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
-
-  void found() override { throw Error(Code::kConflict, "the cluster exists already"); }
-  std::optional<consensus::Shortfall> resume(bool) override { return std::nullopt; }
-
-  NodeId add_node(const std::string&, std::optional<NodeId> replaces) override {
-    return replaces.value_or(1);
-  }
-
-  void remove_node(NodeId id) override {
-    if (id != 0) throw Error(Code::kNotFound, "there is no node {}", id);
-  }
-
  private:
   const std::shared_ptr<const View> view_ = std::make_shared<FakeView>();
-  std::mutex mutex_;
-  std::map<std::pair<std::string, uint64_t>, tensor::Entries> batches_;
 };
 
 }  // namespace tidecp::serve

@@ -1,0 +1,62 @@
+#include "node/batch_service.h"
+
+namespace tidecp::node {
+
+void BatchService::check_memory(const std::string& producer, uint64_t seq, size_t held,
+                                size_t total) {
+  const intake::Reading reading{.held = held, .total = total, .limit = memory_limit_bytes_};
+  env_.locked([&] {
+    if (!reading.never_fits() && reading.fits(env_.memory_bytes())) return;
+    readiness_.await_intake();
+    intake_.check_unread({producer, seq}, reading);
+  });
+}
+
+serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t seq,
+                                         tensor::Entries entries, Packed packed) {
+  const auto [times_matter, schema] = locked(env_, [&] {
+    readiness_.await_arrival();
+    return std::pair(window_.matters(), ledger_.state().settings->schema);
+  });
+  // A sender may bin the times itself, in one form of a batch and not in the other.
+  const uint32_t rows_digest =
+      schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
+  schema.bin_times(entries.keys.back());
+  intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
+  const auto horizon = locked(env_, [&] { return window_.horizon(times); });
+  intake::Batch made = intake::make_batch({producer, seq}, std::move(entries), times, horizon);
+  made.stub.rows.digest = rows_digest;
+  packed(made.entries.size());
+  return locked(env_, [&] {
+    readiness_.await_intake();
+    const ledger::Admission batch = intake_.put(std::move(made));
+    const uint64_t late = window_.count_late(times, batch.version);
+    return serve::Acknowledgement{batch.entries, batch.version,
+                                  std::min(late + batch.rows.ahead_of_clock, batch.entries),
+                                  batch.rows.ahead_of_clock};
+  });
+}
+
+std::vector<ledger::Account> BatchService::receipts(const std::string& producer) {
+  return locked(env_, [&] {
+    readiness_.await_arrival();
+    ledger_.confirm();
+    return ledger_.state().book.accounts(producer);
+  });
+}
+
+std::vector<std::string> BatchService::producers(const std::string& prefix) {
+  return locked(env_, [&] {
+    readiness_.await_arrival();
+    ledger_.confirm();
+    const ledger::Coverage& admitted = ledger_.state().book.admitted;
+    std::vector<std::string> names;
+    for (auto it = admitted.lower_bound(prefix);
+         it != admitted.end() && it->first.starts_with(prefix); ++it) {
+      names.push_back(it->first);
+    }
+    return names;
+  });
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "intake/intake.h"
+#include "intake/window.h"
+#include "node/readiness.h"
+#include "serve/batch_service.h"
+
+namespace tidecp::node {
+
+// The node's side of the batch routes. Its methods take the node's lock. It borrows all that it is
+// given.
+class BatchService final : public serve::BatchService {
+ public:
+  BatchService(Env& env, ledger::Ledger& ledger, Readiness& readiness, intake::Intake& intake,
+               intake::Window& window, uint64_t memory_limit_bytes)
+      : env_(env),
+        ledger_(ledger),
+        readiness_(readiness),
+        intake_(intake),
+        window_(window),
+        memory_limit_bytes_(memory_limit_bytes) {}
+
+  void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
+  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                             Packed packed) override;
+  std::vector<ledger::Account> receipts(const std::string& producer) override;
+  std::vector<std::string> producers(const std::string& prefix) override;
+
+  // For callers that keep no account of memory.
+  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) {
+    return put(producer, seq, std::move(entries), [](size_t) {});
+  }
+
+ private:
+  Env& env_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+  intake::Intake& intake_;
+  intake::Window& window_;
+  const uint64_t memory_limit_bytes_;
+};
+
+}  // namespace tidecp::node

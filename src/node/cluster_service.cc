@@ -1,0 +1,100 @@
+#include "node/cluster_service.h"
+
+#include "cluster/leader/supervisor.h"
+
+namespace tidecp::node {
+namespace {
+
+struct AskVerify {
+  static constexpr net::MessageKind kKind = 72;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = serve::Verification;
+  uint64_t seed = 0;
+};
+
+}  // namespace
+
+ClusterService::ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness,
+                               engine::Worker& worker, leader::Membership& membership, Reads& reads,
+                               Census& census)
+    : env_(rpc.env()),
+      rpc_(rpc),
+      ledger_(ledger),
+      readiness_(readiness),
+      membership_(membership),
+      reads_(reads),
+      census_(census) {
+  rpc_.serve<AskVerify>([&worker](NodeId, const AskVerify& ask) {
+    const engine::Verifying done = worker.verify(ask.seed);
+    const cp::Verification& fits = *done.result;
+    return serve::Verification{done.version,   done.reported_fit, fits.fit,
+                               fits.continued, fits.random,       fits.seeded};
+  });
+}
+
+serve::Settings ClusterService::settings() {
+  return locked(env_, [this] {
+    if (!ledger_.state().settings) readiness_.await_arrival();
+    return *ledger_.state().settings;
+  });
+}
+
+Lineage ClusterService::lineage() {
+  return locked(env_, [this] {
+    if (ledger_.consensus().lineage().empty()) readiness_.await_arrival();
+    return ledger_.consensus().lineage();
+  });
+}
+
+serve::ClusterStatus ClusterService::status() {
+  return locked(env_, [this] {
+    readiness_.await_arrival();
+    return census_.cluster();
+  });
+}
+
+serve::NodeMetrics ClusterService::metrics() {
+  return locked(env_, [this] { return census_.metrics(); });
+}
+
+bool ClusterService::is_ready() {
+  return locked(env_, [this] { return readiness_.is_ready(); });
+}
+
+serve::Verification ClusterService::verify(uint64_t seed) {
+  return locked(env_, [&] {
+    reads_.view({});
+    const ledger::AttemptNumber attempt = ledger_.state().attempt;
+    const NodeId root = ledger_.state().workers->front();
+    // A node that is cut off hears of no new attempt.
+    Time led_at = env_.now();
+    return rpc_.call(root, AskVerify{seed}, 24h, [&] {
+      if (ledger_.consensus().leader()) led_at = env_.now();
+      return ledger_.state().attempt != attempt || rpc_.is_unreachable(root) ||
+             env_.now() - led_at > leader::silence_limit(ledger_.state().roster.members.size());
+    });
+  });
+}
+
+void ClusterService::found() {
+  env_.locked([this] {
+    ledger_.consensus().found();
+    // With its first record in place, the cluster cannot be founded again.
+    ledger_.wait_until(env_.now() + Readiness::kPatience,
+                       [this] { return ledger_.state().settings.has_value(); });
+  });
+}
+
+std::optional<consensus::Shortfall> ClusterService::resume(bool only_copies) {
+  return locked(env_, [&] { return ledger_.resume(only_copies); });
+}
+
+NodeId ClusterService::add_node(const std::string& address, std::optional<NodeId> replaces) {
+  return locked(env_, [&] { return membership_.add(address, replaces); });
+}
+
+void ClusterService::remove_node(NodeId id) {
+  env_.locked([&] { membership_.remove(id); });
+}
+
+}  // namespace tidecp::node

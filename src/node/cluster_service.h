@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/leader/membership.h"
+#include "node/census.h"
+#include "node/readiness.h"
+#include "node/reads.h"
+#include "serve/cluster_service.h"
+
+namespace tidecp::node {
+
+// The node's side of the operators' routes. Its methods take the node's lock. It borrows all that
+// it is given.
+class ClusterService final : public serve::ClusterService {
+ public:
+  ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness,
+                 engine::Worker& worker, leader::Membership& membership, Reads& reads,
+                 Census& census);
+
+  serve::Settings settings() override;
+  serve::ClusterStatus status() override;
+  serve::NodeMetrics metrics() override;
+  bool is_ready() override;
+  Lineage lineage() override;
+  serve::Verification verify(uint64_t seed) override;
+  void found() override;
+  std::optional<consensus::Shortfall> resume(bool only_copies) override;
+  NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
+  void remove_node(NodeId id) override;
+
+ private:
+  Env& env_;
+  net::Rpc& rpc_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+  leader::Membership& membership_;
+  Reads& reads_;
+  Census& census_;
+};
+
+}  // namespace tidecp::node

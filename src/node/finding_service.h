@@ -1,0 +1,23 @@
+#pragma once
+
+#include "node/readiness.h"
+#include "serve/finding_service.h"
+
+namespace tidecp::node {
+
+// The node's side of the finding routes. Its methods take the node's lock. It borrows all that it
+// is given.
+class FindingService final : public serve::FindingService {
+ public:
+  FindingService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
+      : env_(env), ledger_(ledger), readiness_(readiness) {}
+
+  std::set<std::string> known_good(const ledger::Trust& change) override;
+
+ private:
+  Env& env_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+};
+
+}  // namespace tidecp::node

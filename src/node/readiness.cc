@@ -1,0 +1,43 @@
+#include "node/readiness.h"
+
+namespace tidecp::node {
+
+void Readiness::await_arrival() {
+  if (ledger_.state().settings) ledger_.refuse_if_removed();
+  const auto arrived = [this] { return presence_.has_arrived() && ledger_.state().settings; };
+  if (!ledger_.wait_until(env_.now() + kPatience, arrived)) {
+    throw ledger_.consensus().unavailable("this node has not caught up with the cluster");
+  }
+}
+
+// A request that needs a quorum is told what the cluster awaits, if that is known.
+void Readiness::await_quorum() {
+  await_arrival();
+  const auto unhindered = [this] { return ledger_.consensus().obstacle().empty(); };
+  if (!ledger_.wait_until(env_.now() + kPatience, unhindered)) {
+    throw ledger_.consensus().unavailable("the cluster has no leader");
+  }
+}
+
+// Why this node turns every batch away, or null. A node that has left hears nothing more, and would
+// keep a batch waiting.
+const char* Readiness::hindrance() const {
+  const ledger::Member* self = ledger_.state().roster.find(self_);
+  if (self == nullptr || self->leaving) return "is leaving the cluster";
+  if (presence_.is_stopping()) return "is stopping";
+  return presence_.is_sidelined() ? "is losing packets" : nullptr;
+}
+
+void Readiness::await_intake() {
+  await_quorum();
+  if (const char* cause = hindrance())
+    throw Error(Code::kUnavailable, "this node {}: use another", cause);
+}
+
+// A batch waits a little for the others, and fails if they do not come.
+bool Readiness::is_ready() const {
+  return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
+         ledger_.is_in_touch() && ledger_.state().attempt != 0;
+}
+
+}  // namespace tidecp::node

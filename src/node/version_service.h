@@ -1,0 +1,27 @@
+#pragma once
+
+#include "node/readiness.h"
+#include "node/reads.h"
+#include "serve/version_service.h"
+
+namespace tidecp::node {
+
+// The node's side of the routes that read versions. Its methods take the node's lock. It borrows
+// all that it is given.
+class VersionService final : public serve::VersionService {
+ public:
+  VersionService(Env& env, ledger::Ledger& ledger, Readiness& readiness, Reads& reads)
+      : env_(env), ledger_(ledger), readiness_(readiness), reads_(reads) {}
+
+  std::shared_ptr<const serve::View> view(const serve::Query& query) override;
+  std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name) override;
+  void unpin(const std::string& name) override;
+
+ private:
+  Env& env_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+  Reads& reads_;
+};
+
+}  // namespace tidecp::node

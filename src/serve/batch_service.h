@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "cluster/ledger/batch_book.h"
+#include "tensor/entries.h"
+
+namespace tidecp::serve {
+
+struct Acknowledgement {
+  uint64_t entries = 0;
+  Version version = 0;          // The first version that covers the batch.
+  uint64_t outside_window = 0;  // Entries that retention leaves out of the tensor.
+  uint64_t ahead_of_clock = 0;  // Those of them that lie in the future. The rest are too old.
+};
+
+// Takes batches, and says which it has taken.
+class BatchService {
+ public:
+  // Is told how many bytes a batch still takes, once its entries are encoded and freed.
+  using Packed = absl::FunctionRef<void(size_t bytes)>;
+
+  virtual ~BatchService() = default;
+
+  // Throws kTooLarge, kBusy or kUnavailable unless the node has the memory to go on reading a batch
+  // that takes `held` bytes now, and will take up to `total`.
+  virtual void check_memory(const std::string& producer, uint64_t seq, size_t held,
+                            size_t total) = 0;
+
+  // The times are as they were sent, not yet binned.
+  // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
+  virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                              Packed packed) = 0;
+
+  // What a producer's admitted batches held, ascending, including those that no version covers yet.
+  virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
+
+  // The names that begin with `prefix` and have an admitted batch, ascending.
+  virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+};
+
+}  // namespace tidecp::serve

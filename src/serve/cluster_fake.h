@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/error.h"
+#include "serve/cluster_service.h"
+
+namespace tidecp::serve {
+
+// For tests: a cluster of one node.
+class FakeCluster final : public ClusterService {
+ public:
+  Settings settings() override { return {.rank = 2}; }
+
+  ClusterStatus status() override {
+    return {settings(), 0, 42, "", {{0, "http://a:1", "a:2", true, "up", metrics()}}};
+  }
+
+  NodeMetrics metrics() override {
+    return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
+  }
+
+  Lineage lineage() override { return {1}; }
+  bool is_ready() override { return false; }
+  Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
+
+  void found() override { throw Error(Code::kConflict, "the cluster exists already"); }
+  std::optional<consensus::Shortfall> resume(bool) override { return std::nullopt; }
+
+  NodeId add_node(const std::string&, std::optional<NodeId> replaces) override {
+    return replaces.value_or(1);
+  }
+
+  void remove_node(NodeId id) override {
+    if (id != 0) throw Error(Code::kNotFound, "there is no node {}", id);
+  }
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "cluster/ledger/records.h"
+#include "consensus/quorum.h"
+
+namespace tidecp::serve {
+
+using ledger::Settings;
+
+// Counters run from the node's start.
+struct NodeMetrics {
+  uint64_t nonzeros = 0;
+  uint64_t tiles = 0;
+  uint64_t entries_applied = 0;  // Entries that arrived at this node's tiles.
+  uint64_t rounds = 0;
+  uint64_t refreshes = 0;
+  uint64_t checkpoints = 0;
+  uint64_t batches_refused = 0;
+  uint64_t moved_bytes = 0;  // Tiles sent away by rebalancing.
+  uint64_t cell_bytes = 0;
+  uint64_t row_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t needed_memory_bytes = 0;  // For a refresh, once it has taken over from a failed peer.
+  uint64_t disk_bytes = 0;
+  uint64_t control_bytes_sent = 0;  // These three add up to peer_bytes_sent.
+  uint64_t round_bytes_sent = 0;
+  uint64_t bulk_bytes_sent = 0;
+  uint64_t round_bytes_received = 0;
+  double cpu_seconds = 0;
+  double background_cpu_seconds = 0;  // Refreshes, checkpoints and exports.
+  double round_seconds = 0;
+  double refresh_seconds = 0;
+  // The entries of the rounds that it was the root of, by the round's max over mean in percent.
+  std::map<uint32_t, uint64_t> round_balance;
+  std::map<uint32_t, uint64_t> round_balance_by_chance;
+};
+
+struct NodeStatus {
+  NodeId id = 0;
+  std::string url;
+  std::string address;  // For peers.
+  bool up = false;
+  std::string state;  // "up", "down", "joining", "repairing", "slow", "stopping" or "leaving".
+  NodeMetrics metrics;
+};
+
+struct ClusterStatus {
+  Settings settings;
+  std::optional<NodeId> leader;
+  Version version = 0;
+  std::string refusing;  // Why ingest is being refused, or empty.
+  std::vector<NodeStatus> nodes;
+  uint32_t protocol = 0;  // The newest that every member speaks.
+  Lineage lineage;
+};
+
+inline std::string cluster_name(ClusterId id) { return fmt::format("{:016x}", id); }
+
+struct Verification {
+  Version version = 0;
+  double reported_fit = 0;
+  double exact_fit = 0;
+  double continued_fit = 0;  // ALS continued from the version's factors.
+  double random_fit = 0;     // The best of five random starts.
+  double seeded_fit = 0;
+};
+
+// Describes the cluster, and changes its members.
+class ClusterService {
+ public:
+  virtual ~ClusterService() = default;
+
+  // Throws kUnavailable until the node knows them.
+  virtual Settings settings() = 0;
+
+  // The ids that the node's cluster has had. Throws kUnavailable until it knows them.
+  virtual Lineage lineage() = 0;
+
+  virtual ClusterStatus status() = 0;  // Answers without a leader too.
+  virtual NodeMetrics metrics() = 0;   // This node's.
+  virtual bool is_ready() = 0;         // Caught up, and able to take batches.
+
+  // Refits the latest version's cells in the background. May take as long as many refreshes.
+  virtual Verification verify(uint64_t seed) = 0;
+
+  // Makes a cluster of the empty founders. Throws kConflict if there is one already.
+  virtual void found() = 0;
+
+  // Lets a cluster with no quorum go on, if a majority is present. With `only_copies`, every voter
+  // must be, on a copied folder. Returns the nodes that were not sound, or nothing if there was a
+  // quorum.
+  virtual std::optional<consensus::Shortfall> resume(bool only_copies) = 0;
+
+  // Returns the id that the node at this peer address must start with. It begins to vote once the
+  // log is safe under the larger membership. With `replaces`, it takes over that node's id.
+  virtual NodeId add_node(const std::string& address, std::optional<NodeId> replaces) = 0;
+
+  // Starts the removal. The node leaves status() once it is safe to stop.
+  virtual void remove_node(NodeId id) = 0;
+};
+
+}  // namespace tidecp::serve

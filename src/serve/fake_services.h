@@ -1,0 +1,21 @@
+#pragma once
+
+#include "serve/batch_fake.h"
+#include "serve/cluster_fake.h"
+#include "serve/finding_fake.h"
+#include "serve/services.h"
+#include "serve/version_fake.h"
+
+namespace tidecp::serve {
+
+// For tests of routes, which need no node.
+struct FakeServices {
+  Services all() { return {batches, versions, findings, cluster}; }
+
+  FakeBatches batches;
+  FakeVersions versions;
+  FakeFindings findings;
+  FakeCluster cluster;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "serve/finding_service.h"
+
+namespace tidecp::serve {
+
+// For tests.
+class FakeFindings final : public FindingService {
+ public:
+  std::set<std::string> known_good(const ledger::Trust& change) override {
+    return {change.add.begin(), change.add.end()};
+  }
+};
+
+}  // namespace tidecp::serve

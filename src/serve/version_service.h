@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "serve/view.h"
+
+namespace tidecp::serve {
+
+struct Query {
+  std::optional<Version> version;  // Latest if unset.
+  bool allow_stale = false;
+  Version min_version = 0;
+  Duration try_to_confirm{};  // With allow_stale, for this long.
+};
+
+// Opens and pins published versions.
+class VersionService {
+ public:
+  virtual ~VersionService() = default;
+
+  // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
+  virtual std::shared_ptr<const View> view(const Query& query) = 0;
+
+  // The latest version. It replaces any pin of that name. Throws kBusy if there are too many.
+  virtual std::shared_ptr<const View> pin(Duration duration, const std::string& name) = 0;
+  virtual void unpin(const std::string& name) = 0;
+};
+
+}  // namespace tidecp::serve
