@@ -108,11 +108,12 @@ void list_producers(const Services& services, Call& call) {
 Routes batch_routes(const Services& services, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
-      {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
+      {"PUT", "/v1/batches/{producer}/{seq}", no_arguments(), Audience::kCollector,
        [services, memory](Call& call) { put_batch(services, *memory, call); }, Work::kBatch,
        std::bind_front(check_memory, services)},
-      {"GET", "/v1/producers", Audience::kAnyToken, std::bind_front(list_producers, services)},
-      {"GET", "/v1/producers/{producer}", Audience::kAnyToken,
+      {"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}), Audience::kAnyToken,
+       std::bind_front(list_producers, services)},
+      {"GET", "/v1/producers/{producer}", taking({{"receipts"}}), Audience::kAnyToken,
        std::bind_front(get_producer, services)},
   };
 }

@@ -46,7 +46,7 @@ bool Call::match(std::string_view pattern) {
   if (pattern == "/") return path_.empty();
   if (std::ranges::count(pattern, '/') != path_.size()) return false;
   const std::vector<std::string> parts = split(pattern, '/');
-  Arguments arguments;
+  PathArguments arguments;
   for (size_t i = 0; i < parts.size(); ++i) {
     if (parts[i].starts_with('{')) {
       const std::vector<std::string> name = split(parts[i].substr(1, parts[i].size() - 2), '=');
@@ -60,7 +60,21 @@ bool Call::match(std::string_view pattern) {
   return true;
 }
 
+void Call::accept(Arguments taken) {
+  check_arguments(taken, url_.params());
+  taken_ = std::move(taken);
+}
+
+bool Call::takes(const std::string& name) const {
+  return path_arguments_.contains(name) || std::ranges::count(taken_, name, &Argument::name) > 0;
+}
+
+void Call::insist_on_taking(const std::string& name) const {
+  if (!takes(name)) throw std::logic_error("the route does not declare its argument " + name);
+}
+
 std::optional<std::string> Call::text(const std::string& name) const {
+  insist_on_taking(name);
   if (path_arguments_.contains(name)) return path_arguments_.at(name);
   for (const auto& parameter : url_.params()) {
     if (parameter.key == name) return parameter.value;
@@ -69,6 +83,7 @@ std::optional<std::string> Call::text(const std::string& name) const {
 }
 
 std::vector<std::string> Call::list(const std::string& name) const {
+  insist_on_taking(name);
   std::vector<std::string> items;
   for (const auto& parameter : url_.params()) {
     if (parameter.key != name) continue;
@@ -94,7 +109,8 @@ bool Call::flag(const std::string& name) const {
 }
 
 Query Call::query() const {
-  return {.version = text("version") == "latest" ? std::nullopt : integer("version"),
+  const bool is_latest = !takes("version") || text("version") == "latest";
+  return {.version = is_latest ? std::nullopt : integer("version"),
           .allow_stale = flag("allow_stale"),
           .min_version = integer("min_version").value_or(0)};
 }

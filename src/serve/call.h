@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "serve/arguments.h"
 #include "serve/exchange.h"
 #include "serve/json.h"
 #include "serve/version_service.h"
@@ -24,8 +25,11 @@ class Call {
   // such as "{mode=hour}" matches only that value.
   bool match(std::string_view pattern);
 
-  // An argument from the path or the query. Of repeats, text() gives the first, and list() all of
-  // them, split at commas.
+  // Checks the query against the arguments that the route takes, which may then be read.
+  void accept(Arguments taken);
+  bool takes(const std::string& name) const;
+
+  // An argument from the path or the query. list() gives the items of all its repeats.
   std::optional<std::string> text(const std::string& name) const;
   std::vector<std::string> list(const std::string& name) const;
   std::optional<uint64_t> integer(const std::string& name, uint64_t least = 0,
@@ -33,7 +37,7 @@ class Call {
   std::optional<double> real(const std::string& name, double least, double most) const;
   bool flag(const std::string& name) const;
 
-  // The version that the arguments version, allow_stale and min_version ask for.
+  // The version that the path and the arguments of_a_read() ask for.
   Query query() const;
 
   void reply(const json::value& document, int status = 200);
@@ -44,13 +48,16 @@ class Call {
   void reply(const View& view, const json::value& document);
 
  private:
-  using Arguments = std::map<std::string, std::string>;
+  using PathArguments = std::map<std::string, std::string>;
+
+  void insist_on_taking(const std::string& name) const;
 
   Exchange& exchange_;
   boost::urls::url_view
       url_;  // Its query is decoded on demand, which could take 50 times its size.
   std::vector<std::string> path_;
-  Arguments path_arguments_;
+  PathArguments path_arguments_;
+  Arguments taken_;
 };
 
 }  // namespace tidecp::serve

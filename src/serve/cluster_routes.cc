@@ -88,17 +88,21 @@ void get_readiness(const Services& services, Call& call) {
 
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry) {
   return {
-      {"GET", "/v1/cluster", Audience::kAnyToken,
+      {"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
        std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus},
-      {"POST", "/v1/cluster/init", Audience::kAdmin, std::bind_front(found, services)},
-      {"POST", "/v1/cluster/resume", Audience::kAdmin, std::bind_front(resume, services)},
-      {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, services)},
-      {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin,
+      {"POST", "/v1/cluster/init", no_arguments(), Audience::kAdmin,
+       std::bind_front(found, services)},
+      {"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,
+       std::bind_front(resume, services)},
+      {"POST", "/v1/cluster/nodes", taking({{"address"}, {"replaces"}}), Audience::kAdmin,
+       std::bind_front(add_node, services)},
+      {"DELETE", "/v1/cluster/nodes/{id}", no_arguments(), Audience::kAdmin,
        std::bind_front(remove_node, services)},
-      {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, services)},
-      {"GET", "/readyz", Audience::kAnyone, std::bind_front(get_readiness, services),
-       Work::kStatus},
-      {"GET", "/healthz", Audience::kAnyone,
+      {"POST", "/v1/verify", taking({{"seed"}}), Audience::kAdmin,
+       std::bind_front(verify, services)},
+      {"GET", "/readyz", no_arguments(), Audience::kAnyone,
+       std::bind_front(get_readiness, services), Work::kStatus},
+      {"GET", "/healthz", no_arguments(), Audience::kAnyone,
        [](Call& call) { call.reply(json::object{{"status", "alive"}}); }, Work::kInstant},
   };
 }

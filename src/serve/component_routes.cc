@@ -139,7 +139,9 @@ json::object cell_json(const Settings& settings, const Cell& cell) {
 std::vector<std::vector<Key>> labels_asked_for(const Call& call, const flows::Schema& schema) {
   std::vector<std::vector<Key>> among(schema.modes());
   for (int mode = 0; mode < schema.modes(); ++mode) {
-    for (const std::string& label : call.list(std::string(schema.mode_name(mode)))) {
+    const std::string name(schema.mode_name(mode));
+    if (!call.takes(name)) continue;
+    for (const std::string& label : call.list(name)) {
       among[mode].push_back(schema.parse_label(mode, label));
     }
   }
@@ -171,7 +173,8 @@ void get_cells_of_host(const Services& services, Call& call) {
   std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
   among[flows::kSrc] = {schema.parse_label(flows::kSrc, *call.text("address"))};
   std::vector<Key> after;
-  if (const std::vector<std::string> last = call.list("after"); !last.empty()) {
+  if (call.text("after")) {
+    const std::vector<std::string> last = call.list("after");
     if (last.size() != flows::kHour) throw Error(Code::kInvalid, "after must be a page's next");
     after = among[flows::kSrc];
     for (int mode = 1; mode < schema.modes(); ++mode)
@@ -261,17 +264,23 @@ void look_up(const Services& services, Call& call) {
 
 Routes component_routes(const Services& services) {
   return {
-      {"GET", "/v1/versions/{version}/components", Audience::kReader,
+      {"GET", "/v1/versions/{version}/components", of_a_read({{"top"}}), Audience::kReader,
        std::bind_front(get_components, services), Work::kList},
-      {"GET", "/v1/versions/{version}/components/{id}", Audience::kReader,
+      {"GET", "/v1/versions/{version}/components/{id}", of_a_read({{"top"}}), Audience::kReader,
        std::bind_front(get_component, services)},
-      {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,
-       std::bind_front(get_cells, services), Work::kDrillDown},
-      {"GET", "/v1/versions/{version}/cells", Audience::kReader,
+      {"GET", "/v1/versions/{version}/components/{id}/cells", of_a_read({{"top"}}),
+       Audience::kReader, std::bind_front(get_cells, services), Work::kDrillDown},
+      {"GET", "/v1/versions/{version}/cells",
+       of_a_read({{kEachMode, Argument::kListOrNone}, {"top"}}), Audience::kReader,
        std::bind_front(get_cells_at_labels, services), Work::kDrillDown},
-      {"GET", "/v1/hosts/{address}/cells", Audience::kReader,
-       std::bind_front(get_cells_of_host, services), Work::kDrillDown},
-      {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
+      {"GET", "/v1/hosts/{address}/cells",
+       of_a_read({{"dst", Argument::kList},
+                  {"port", Argument::kList},
+                  {"hour", Argument::kList},
+                  {"limit"},
+                  {"after"}}),
+       Audience::kReader, std::bind_front(get_cells_of_host, services), Work::kDrillDown},
+      {"GET", "/v1/versions/{version}/lookup/{label}", of_a_read(), Audience::kReader,
        std::bind_front(look_up, services)},
   };
 }

@@ -90,6 +90,8 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
     message.on_body_freed([&memory, loop = co_await boost::asio::this_coro::executor] {
       boost::asio::post(loop, [&memory] { memory->settle(0); });
     });
+  } else if (plan.most_body_bytes > 0 && !message.is_whole()) {
+    co_await read_small_body(message, plan.most_body_bytes, *memory);
   }
   if (plan.work == Work::kInstant) {
     plan.answer();
@@ -117,14 +119,26 @@ awaitable<void> Connection::read_header(Message& message, Quota::Lease& memory) 
   memory.settle(message.field_bytes() > kUsualBytes ? message.field_bytes() : 0);
 }
 
-// Memory is taken for what has arrived and as much again, and never for what is only declared.
-awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota::Lease& memory) {
-  if (message.is_whole()) co_return;
+awaitable<void> Connection::begin_body(Message& message, Quota::Lease& memory) {
   if (boost::beast::iequals(message.header("Expect"), "100-continue")) {
     co_await send("HTTP/1.1 100 Continue\r\n\r\n", memory);
   }
   socket_.allow(policy_.patience);
   parse(message, {});
+}
+
+awaitable<void> Connection::read_small_body(Message& message, size_t most, Quota::Lease& memory) {
+  co_await begin_body(message, memory);
+  while (!message.is_whole() && message.body().size() <= most) {
+    memory.settle(message.body().size() + unparsed_.size());
+    co_await read_more(message, ConnectionPolicy::kFirstReadBytes);
+  }
+}
+
+// Memory is taken for what has arrived and as much again, and never for what is only declared.
+awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota::Lease& memory) {
+  if (message.is_whole()) co_return;
+  co_await begin_body(message, memory);
   Bytes& body = message.body();
   const std::optional<size_t> length = message.declared_length();
   size_t room = 0;

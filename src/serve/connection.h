@@ -14,6 +14,10 @@ struct Plan {
   std::function<void()> answer;  // It replies. If it throws instead, the client gets the error.
   std::function<void()> done;    // Optional. It is called once a reply has ended, whole or not.
 
+  // Work other than a batch gets its body only until it has more bytes than this. With zero it gets
+  // none.
+  size_t most_body_bytes = 0;
+
   // Optional. It is called on a thread as a body grows past its share, with the bytes that it takes
   // now and may take at most. If it throws, the body is dropped and the client gets the error.
   std::function<void(size_t held, size_t total)> check_memory;
@@ -39,6 +43,8 @@ class Connection {
   awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
   awaitable<void> read_header(Message& message, Quota::Lease& memory);
   awaitable<void> read_body(Message& message, const Plan& plan, Quota::Lease& memory);
+  awaitable<void> read_small_body(Message& message, size_t most, Quota::Lease& memory);
+  awaitable<void> begin_body(Message& message, Quota::Lease& memory);
   awaitable<void> check_memory(Message& message, const Plan& plan, Quota::Lease& memory,
                                size_t total);
   void allow_for_body(size_t bytes_read);

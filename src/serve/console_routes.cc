@@ -23,9 +23,9 @@ void get_asset(const console::Asset& asset, Call& call) {
 Routes console_routes() {
   Routes routes;
   for (const console::Asset& asset : console::assets()) {
-    routes.push_back({"GET",
-                      asset.name == "index.html" ? "/" : fmt::format("/console/{}", asset.name),
-                      Audience::kAnyone, std::bind_front(get_asset, asset), Work::kInstant});
+    routes.push_back(
+        {"GET", asset.name == "index.html" ? "/" : fmt::format("/console/{}", asset.name),
+         no_arguments(), Audience::kAnyone, std::bind_front(get_asset, asset), Work::kInstant});
   }
   return routes;
 }

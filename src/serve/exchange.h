@@ -34,7 +34,7 @@ class Exchange {
   virtual std::string_view target() const = 0;
   virtual std::string_view header(std::string_view name) const = 0;  // Empty if absent.
 
-  // Only Work::kBatch has a body. Call it at most once.
+  // As much of the body as the Plan asks for. Call it at most once.
   virtual Bytes take_body() = 0;
 
   // Lets other uploads have the body's memory, while this request still waits for its answer.

@@ -122,11 +122,11 @@ void get_row(const Services& services, Call& call) {
 Routes factor_routes(const Services& services) {
   return {
       // Times are few, and the console plots them, so they do not queue behind hosts.
-      {"GET", "/v1/versions/{version}/factors/{mode=hour}", Audience::kReader,
-       std::bind_front(get_factor, services)},
-      {"GET", "/v1/versions/{version}/factors/{mode}", Audience::kReader,
+      {"GET", "/v1/versions/{version}/factors/{mode=hour}", of_a_read({{"format"}}),
+       Audience::kReader, std::bind_front(get_factor, services)},
+      {"GET", "/v1/versions/{version}/factors/{mode}", of_a_read({{"format"}}), Audience::kReader,
        std::bind_front(get_factor, services), Work::kExport},
-      {"GET", "/v1/versions/{version}/rows/{mode}/{label}", Audience::kReader,
+      {"GET", "/v1/versions/{version}/rows/{mode}/{label}", of_a_read(), Audience::kReader,
        std::bind_front(get_row, services)},
   };
 }

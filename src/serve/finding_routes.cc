@@ -125,6 +125,19 @@ size_t top_of(const Call& call) {
 
 size_t limit_of(const Call& call) { return call.integer("limit", 1, kMaxTop).value_or(kMaxTop); }
 
+// What both lists of findings take, and the argument by which one of them is paged.
+Arguments of_a_list(std::string_view paging) {
+  return of_a_read({{"kind"},
+                    {"host", Argument::kList},
+                    {"port"},
+                    {"since"},
+                    {"component"},
+                    {"hide", Argument::kListOrNone},
+                    {"top"},
+                    {"limit"},
+                    {paging}});
+}
+
 void get_findings(const Services& services, Call& call) {
   const Selection selection(call);
   const size_t top = top_of(call);
@@ -210,19 +223,20 @@ void reply_known_good(Call& call, const std::set<std::string>& hosts) {
 }
 
 void change_known_good(const Services& services, Call& call) {
-  const std::string_view length = call.exchange().header("Content-Length");
-  const bool has_body =
-      (!length.empty() && length != "0") || !call.exchange().header("Transfer-Encoding").empty();
-  if (has_body && !call.text("add") && !call.text("remove")) {
-    throw Error(Code::kInvalid, "the body is not read: give the change as ?add=A,B&remove=C");
-  }
   // An entry is one network however it is written, and is listed as it was last added.
   ledger::Trust change{.remove = call.list("remove")};
   std::map<findings::KeyRange, std::string> added;
   std::set<findings::KeyRange> removed;
   for (const std::string& host : call.list("add")) added[findings::parse_network(host)] = host;
   for (const std::string& host : change.remove) removed.insert(findings::parse_network(host));
-  for (const auto& [network, host] : added) change.add.push_back(host);
+  if (added.empty() && removed.empty()) {
+    throw Error(Code::kInvalid, "give the change as ?add=A,B&remove=C");
+  }
+  for (const auto& [network, host] : added) {
+    if (removed.contains(network))
+      throw Error(Code::kInvalid, "{} is both added and removed", host);
+    change.add.push_back(host);
+  }
   for (const std::string& host : services.findings.known_good({})) {
     const findings::KeyRange network = findings::parse_network(host);
     if (removed.contains(network) || added.contains(network)) change.remove.push_back(host);
@@ -240,14 +254,17 @@ void change_known_good(const Services& services, Call& call) {
 
 Routes finding_routes(const Services& services) {
   return {
-      {"GET", "/v1/versions/{version}/findings", Audience::kReader,
+      {"GET", "/v1/versions/{version}/findings", of_a_list("offset"), Audience::kReader,
        std::bind_front(get_findings, services), Work::kList},
-      {"GET", "/v1/findings", Audience::kReader, std::bind_front(get_history, services),
-       Work::kList},
-      {"GET", "/v1/findings/{id}", Audience::kReader, std::bind_front(get_finding, services)},
-      {"GET", "/v1/known-good", Audience::kReader,
+      {"GET", "/v1/findings", of_a_list("after"), Audience::kReader,
+       std::bind_front(get_history, services), Work::kList},
+      {"GET", "/v1/findings/{id}", of_a_read(), Audience::kReader,
+       std::bind_front(get_finding, services)},
+      {"GET", "/v1/known-good", no_arguments(), Audience::kReader,
        [services](Call& call) { reply_known_good(call, services.findings.known_good({})); }},
-      {"POST", "/v1/known-good", Audience::kAdmin, std::bind_front(change_known_good, services)},
+      {"POST", "/v1/known-good",
+       taking({{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
+       Audience::kAdmin, std::bind_front(change_known_good, services)},
   };
 }
 

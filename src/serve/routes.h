@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "serve/access.h"
+#include "serve/arguments.h"
 #include "serve/call.h"
 #include "serve/limits.h"
 #include "serve/services.h"
@@ -17,6 +18,7 @@ namespace tidecp::serve {
 struct Route {
   std::string_view method;
   std::string pattern;
+  Arguments arguments;  // Any other gets 400, and the route can read only these.
   Audience audience;
   std::function<void(Call&)> answer;
   Work work = Work::kRead;

@@ -37,7 +37,7 @@ class Server::Impl {
       if (!warning.empty()) spdlog::warn(warning);
     }
     std::ranges::move(cluster_routes(services, expiry), std::back_inserter(routes_));
-    routes_.push_back({"GET", "/metrics", Audience::kReader,
+    routes_.push_back({"GET", "/metrics", no_arguments(), Audience::kReader,
                        [this](Call& call) {
                          call.exchange().reply(200, Metrics::kContentType,
                                                metrics_.scrape(services_, listener_.connections()));
@@ -65,7 +65,11 @@ class Server::Impl {
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
     access_->require(route.audience, exchange);
-    const bool wants_hundreds = call.text("top").value_or("").size() > 2;
+    // Learning the modes may take a wait, so such a route's arguments are checked on its thread.
+    const bool takes_modes = std::ranges::count(route.arguments, kEachMode, &Argument::name) > 0;
+    if (!takes_modes) call.accept(route.arguments);
+    plan.most_body_bytes = kMostEmptyBodyBytes;
+    const bool wants_hundreds = call.takes("top") && call.text("top").value_or("").size() > 2;
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
     if (route.check_memory) {
       plan.check_memory = [this, &route, call](size_t held, size_t total) mutable {
@@ -73,10 +77,27 @@ class Server::Impl {
         route.check_memory(call, held, total);
       };
     }
-    plan.answer = [this, &route, call = std::move(call)]() mutable {
+    plan.answer = [this, &route, takes_modes, call = std::move(call)]() mutable {
       if (route.audience != Audience::kAnyone) insist_on_cluster(call.exchange());
+      if (takes_modes) call.accept(with_modes_named(route.arguments));
+      if (route.work != Work::kBatch) check_body_is_empty(call.exchange().take_body());
       answer(route, call);
     };
+  }
+
+  Arguments with_modes_named(const Arguments& arguments) const {
+    const flows::Schema schema = services_.cluster.settings().schema;
+    Arguments named;
+    for (const Argument& argument : arguments) {
+      if (argument.name != kEachMode) {
+        named.push_back(argument);
+        continue;
+      }
+      for (int mode = 0; mode < schema.modes(); ++mode) {
+        named.push_back({schema.mode_name(mode), argument.form});
+      }
+    }
+    return named;
   }
 
   // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
@@ -98,8 +119,7 @@ class Server::Impl {
     try {
       route.answer(call);
     } catch (const Error& error) {
-      const bool is_of_latest =
-          route.pattern.starts_with("/v1/versions/") && call.text("version") == "latest";
+      const bool is_of_latest = call.takes("version") && call.text("version") == "latest";
       if (error.code() != Code::kGone || !is_of_latest) throw;
       throw Error(Code::kUnavailable, "{}: the next version will be whole", error.what());
     }

@@ -72,10 +72,52 @@ TEST_F(Api, RefusesBadBatchesAndStoresNothing) {
   EXPECT_EQ(put("a/9223372036854775807").status, 200);
 }
 
-TEST_F(Api, RefusesAChangeOfKnownGoodHostsThatIsInTheBody) {
+TEST_F(Api, RefusesArgumentsThatAreInTheBody) {
   const std::string_view form = "application/x-www-form-urlencoded";
+  const std::string_view object = "application/json";
   EXPECT_EQ(http_.post("/v1/known-good", form, "add=10.0.0.1").status, 400);
-  EXPECT_EQ(http_.post("/v1/known-good?add=10.0.0.1", "application/json", "{}").status, 200);
+  EXPECT_EQ(http_.post("/v1/versions/latest/pin", form, "seconds=600").status, 400);
+  EXPECT_THAT(http_.post("/v1/known-good?add=10.0.0.1", object, R"({"port": 123})").body,
+              HasSubstr("port"));
+  EXPECT_EQ(http_.post("/v1/verify", form, std::string(9000, ' ') + "seed=2").status, 400);
+  EXPECT_EQ(http_.post("/v1/known-good?add=10.0.0.1", object, "{ }\n").status, 200);
+}
+
+TEST_F(Api, NamesAnUnknownArgumentAndThoseThatAreTaken) {
+  EXPECT_EQ(http_.post("/v1/known-good?add=192.0.2.99&colour=red").json().at("error"),
+            "unknown argument 'colour': this request takes add, remove");
+  EXPECT_EQ(get("42/cells?src=10.0.0.1&mode2=5").json().at("error"),
+            "unknown argument 'mode2': this request takes src, dst, port, hour, top, allow_stale, "
+            "min_version");
+  EXPECT_EQ(http_.get("/healthz?full").json().at("error"),
+            "unknown argument 'full': this request takes none");
+  EXPECT_EQ(put("a/0?dry_run=true").status, 400);
+  EXPECT_TRUE(services_.batches.receipts("a").empty());
+}
+
+TEST_F(Api, RefusesAnArgumentThatWouldHaveNoEffect) {
+  for (const std::string path :
+       {"versions/latest?version=41", "versions/42?producer=a&covers=false",
+        "versions/42?producer=", "versions/42/findings?kind=beacon&kind=port_scan",
+        "versions/42/findings?host=", "versions/42/findings?host=,", "versions/42/findings?after=1",
+        "findings?offset=1", "findings?version=42", "findings/1?top=1",
+        "hosts/10.0.0.1/cells?src=10.0.0.2",
+        "hosts/10.0.0.1/cells?dst=", "hosts/10.0.0.1/cells?after=,", "cluster?=1"}) {
+    EXPECT_EQ(http_.get("/v1/" + path).status, 400) << path;
+  }
+  for (const std::string path :
+       {"known-good", "known-good?add=&remove=", "known-good?add=10.0.0.1&remove=10.0.0.1/32",
+        "versions/latest/pin?min_version=50"}) {
+    EXPECT_EQ(http_.post("/v1/" + path).status, 400) << path;
+  }
+}
+
+TEST_F(Api, TakesAnEmptyArgumentWhereThatMeansSomething) {
+  for (const std::string path :
+       {"cluster?", "producers?prefix=", "versions/42/findings?hide=&&top=1"}) {
+    EXPECT_EQ(http_.get("/v1/" + path).status, 200) << path;
+  }
+  EXPECT_EQ(http_.post("/v1/known-good?add=10.0.0.1&remove=").status, 200);
 }
 
 TEST_F(Api, TellsBackpressureFromAnUnknownOutcome) {

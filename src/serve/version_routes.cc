@@ -48,7 +48,13 @@ json::array ids_of(const json::array& components) {
   return ids;
 }
 
-bool wants_covers(const Call& call) { return !call.text("covers") || call.flag("covers"); }
+bool wants_covers(const Call& call) {
+  const bool wants = !call.text("covers") || call.flag("covers");
+  if (!wants && call.text("producer")) {
+    throw Error(Code::kInvalid, "producer narrows covers, so it cannot go with covers=false");
+  }
+  return wants;
+}
 
 // `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.
 void reply_with_version(Call& call, const View& view, CoversCache& cache, bool with_covers) {
@@ -124,15 +130,16 @@ void get_changes(const Services& services, Call& call) {
 Routes version_routes(const Services& services) {
   auto cache = std::make_shared<CoversCache>();
   return {
-      {"GET", "/v1/versions/{version}", Audience::kAnyToken,
+      {"GET", "/v1/versions/{version}", of_a_read({{"covers"}, {"producer"}}), Audience::kAnyToken,
        [services, cache](Call& call) {
          reply_with_version(call, *services.versions.view(call.query()), *cache,
                             wants_covers(call));
        }},
-      {"POST", "/v1/versions/latest/pin", Audience::kReader,
-       [services, cache](Call& call) { pin_latest(services, *cache, call); }},
-      {"DELETE", "/v1/pins/{pin}", Audience::kReader, std::bind_front(unpin, services)},
-      {"GET", "/v1/versions/{version}/changes", Audience::kReader,
+      {"POST", "/v1/versions/latest/pin", taking({{"seconds"}, {"pin"}, {"covers"}, {"producer"}}),
+       Audience::kReader, [services, cache](Call& call) { pin_latest(services, *cache, call); }},
+      {"DELETE", "/v1/pins/{pin}", no_arguments(), Audience::kReader,
+       std::bind_front(unpin, services)},
+      {"GET", "/v1/versions/{version}/changes", of_a_read({{"since"}}), Audience::kReader,
        std::bind_front(get_changes, services)},
   };
 }
