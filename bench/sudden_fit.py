@@ -286,7 +286,7 @@ def row(name: str, results: list[Result]) -> str:
     ratios = [it.refit.promised_ratio for it in results]
     to_signed = [it.refit.published / max(it.signed, it.refit.best) for it in results]
     from_nothing = [max(it.refit.random, it.refit.seeded) / it.refit.published for it in results]
-    figures = (min(ratios), statistics.median(ratios), max(it.fit_error for it in results), min(to_signed))
+    figures = [min(ratios), statistics.median(ratios), max(it.fit_error for it in results), min(to_signed)]
     figures += statistics.median(to_signed), min(from_nothing)
     counts = len(results), sum(not it.held for it in results)
     return "| " + " | ".join((name, *map(str, counts), *(f"{it:.4f}" for it in figures))) + " |"
