@@ -10,3 +10,42 @@ seen](../unseen-rollbacks.md) has the pairs of runs, and the remedies that we co
 
 **Test:** `NO_WITNESS` in `tests/test_spec.py` is the snapshot with memory, and finds the lost record.
 `tests/test_second_history.py`, `test_a_snapshot_with_memory_loses_nothing`. It is expected to fail.
+
+## A second opinion
+
+A reviewer who had no part in the design tried to break that argument, by reasoning and by reading `src/consensus`. No virtual machine was restored.
+
+**The verdict: it stands for a node that has only its disk, its memory and its peers' messages. It is too strong as "no running node can tell".**
+Some hypervisors do tell, and one case is visible to the peers. Nothing closes all three kinds on every machine, so K3 stays under Limits.
+
+### Why it stands
+
+Let a commit need W nodes and an election E. To go on without any f nodes, both are at most N - f, so they share N - 2f. That is one node if N is odd.
+If that one forgets, and nothing shows it, no voter knows the entry. So r unseen rollbacks need N >= 2f + r + 1, and "any minority" leaves r = 0.
+
+The same count says how much must go wrong. Each of the f + 1 or more nodes that hold the entry has to be rolled back or unheard, and that is a majority.
+The brief promises nothing there, but the manual's "it may stop, and does not guess" fails.
+
+### What else a node could ask
+
+| Source | What it adds | Why it is no whole fix |
+|---|---|---|
+| The VM generation id | The hypervisor changes it at a restore. | Linux uses it only to reseed its random numbers. A program cannot read it, and the event that one release sent was taken out again. It would also arrive after the node had answered. |
+| VMClock's `vm_generation_counter` | **A real fix of the first kind, where it exists.** It is a word in `/dev/vmclock0`, which has its new value before the guest runs again, and which a live migration leaves alone. | It needs Linux 7.0 and a hypervisor that offers it, such as a recent Firecracker. Debian 12 has Linux 6.1. It misses a process checkpoint, and a disk's snapshot. |
+| The node's clock against the host's, or against a peer's | A restored guest has usually lost time. C remembers how B's clock stood to its own, so the two runs do differ, which the first argument overlooks. | A paused guest has lost time too. With A dead, a pause of B would then stop the cluster until an operator came, and that is far more common than a restore. Some hypervisors move the clock on. And at a drift of 0.1%, a peer that was away for a day misses a rollback of 86 s. |
+| Clients that send the newest version that they know | A node that is behind it would refuse. | It helps only if such a client speaks first. One wrong number from a client would stop a sound cluster. |
+| Clients that keep their logs | `ingest` sends again what the cluster lacks, since the cluster's memory of a log goes back with its rows. | That repairs the cells, and only while the logs last. Versions have still gone backward. |
+| A witness on other machines | It is outside the snapshot. | It must be written before each acknowledgement and bear failures itself, so it is one more voter, and the count above applies. An even N has this slack already: four nodes bear one crash and one unseen rollback. |
+| A counter in a TPM | It survives a disk's restore. | A virtual TPM is in the snapshot. A real one takes milliseconds for a write and wears out, and a counter that moves less often than each sync leaves a gap. |
+
+With VMClock, a node would read the counter after it receives a message and before it answers, and would note it in the witness. On a change it would exit, and start as unproven.
+A snapshot between that read and the answer is harmless, since the answer was due in the first history too. This was not built: we have no machine with the device to test it on.
+
+### A case that the argument misses
+
+It has the restored node as a follower. Suppose that the *leader* is restored with its memory, and is back before the others have elected another. It then leads the same term with a shorter log.
+Followers compare entries by term and index, so they take its new entries for those that they hold. `Leader::receive` drops an acknowledgement that is ahead of the leader's log, and
+counts it once that log has grown as long. So one fault could part the histories, with every node reachable.
+
+Here the peers can tell: an `Ack` of this term whose `matched` or `beat` is beyond the leader's own proves that the leader went back. It should stop at that, and come back as unproven.
+The window is an election's timeout, and a restore usually takes longer.
