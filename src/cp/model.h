@@ -18,8 +18,6 @@ struct Settings {
   // Scales the work that a refresh may spend on a small tensor beyond what its new cells pay for.
   // At 1 that is about 0.1 s, or a few seconds if the tensor is all new. The fit promise needs it.
   double effort = 1;
-  // Some members may run release 0.4.0, so none may take a collective step that it lacks.
-  bool mixed = false;
   // What each member can spare for the moves of a search that hold many copies of the rows.
   double search_bytes = 1e18;
 };

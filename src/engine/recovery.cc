@@ -142,11 +142,9 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
   }
 }
 
-// A resume may have undone components, whose ids must not be used again. Workers of release 0.4.0
-// would not follow.
+// A resume may have undone components, whose ids must not be used again.
 cp::ComponentId least_new_id(const Attempt& attempt) {
-  return locked(attempt.env(),
-                [&] { return attempt.workers_are_upgraded() ? attempt.state().least_version : 0; });
+  return locked(attempt.env(), [&] { return attempt.state().least_version; });
 }
 
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
@@ -221,18 +219,17 @@ void expect_saved_cells(const Attempt& attempt, const Placement& before,
 void settle_cells(const Attempt& attempt, Team& team, const ledger::Published& latest,
                   const ledger::Catalog& saved, bool ahead, Share& share) {
   const ledger::Figures& figures = latest.figures;
-  const bool upgraded = locked(attempt.env(), [&] { return attempt.workers_are_upgraded(); });
-  if (!upgraded || cp::need(share.model.summary) == cp::Need::kRefreshNow ||
+  if (cp::need(share.model.summary) == cp::Need::kRefreshNow ||
       figures.nonzeros < attempt.site.options.least_cells_in_arrears * team.size()) {
     share.arrears->pay_all(attempt, share.store);
   }
   expect_saved_cells(attempt, *latest.placement, saved, share);
   std::optional<CellTotals> totals{
       {static_cast<int64_t>(figures.nonzeros), figures.cell_digest, figures.energy}};
-  if (ahead) totals = upgraded ? totals_saved_ahead(attempt, team, saved, share) : std::nullopt;
+  if (ahead) totals = totals_saved_ahead(attempt, team, saved, share);
   if (totals) {
     share.arrears->open_account(*totals, share.store);
-    if (upgraded) share.arrears->check_expected(attempt, team, share.store);
+    share.arrears->check_expected(attempt, team, share.store);
   }
   if (!totals || share.arrears->audit(attempt, team, share.store)) share.arrears.reset();
 }

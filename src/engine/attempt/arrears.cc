@@ -19,7 +19,6 @@ constexpr size_t kRestoringTasks = 4;
 struct Verdict {
   bool whole = false;
   bool same = false;
-  wire::Added<bool> all_can_look_again;
 };
 
 ledger::CountKinds counts_of(const Attempt& attempt) {
@@ -215,17 +214,13 @@ bool Arrears::audit(const Attempt& attempt, Team& team, const tensor::CellStore&
   }
   ledger::CountKinds counts = counts_of(attempt);
   const auto is_same = [&] { return have_same_cells(published_, found, attempt.settings, counts); };
-  const Verdict verdict = team.agree(Verdict{whole, is_same(), {locked(attempt.env(), [&] {
-                                               return attempt.state().roster.protocol() >= kLevel5;
-                                             })}});
+  const Verdict verdict = team.agree(Verdict{whole, is_same()});
   if (!verdict.whole || verdict.same) return verdict.whole;
   // This reads every cell, so it is left until the digests differ.
-  if (verdict.all_can_look_again.value) {
-    double rounded = may_have_rounded(store, counts) ? 1 : 0;
-    team.sum({&rounded, 1});
-    counts.inexact |= rounded > 0;
-    if (team.agree(is_same())) return true;
-  }
+  double rounded = may_have_rounded(store, counts) ? 1 : 0;
+  team.sum({&rounded, 1});
+  counts.inexact |= rounded > 0;
+  if (team.agree(is_same())) return true;
   throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
 }
 

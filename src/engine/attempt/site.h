@@ -39,11 +39,11 @@ struct Attempt {
   // The most that one round should bring all workers together.
   uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
 
-  cp::Context context(Team& team, const partition::Placement& placement, bool mixed = true) const {
+  cp::Context context(Team& team, const partition::Placement& placement) const {
     return {team,
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             mixed, site.options.search_bytes}};
+             site.options.search_bytes}};
   }
 
   bool is_spared() const { return !std::ranges::binary_search(*heirs, self()); }
@@ -59,16 +59,6 @@ struct Attempt {
   bool abandoned() const { return state().attempt != number; }
   void insist_on_current() const {
     if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
-  }
-
-  // Whether no worker is of release 0.4.0. Unlike the cluster's level, that is the same on all
-  // workers for as long as the attempt can go on.
-  bool workers_are_upgraded() const {
-    insist_on_current();
-    return std::ranges::all_of(*workers, [this](NodeId worker) {
-      const ledger::Member* member = state().roster.find(worker);
-      return member == nullptr || member->protocol >= kLevel5;
-    });
   }
 
   // Waits until `ready()` or the deadline. Throws kUnavailable if the attempt is abandoned.

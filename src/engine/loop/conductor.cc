@@ -57,8 +57,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   } else if (!last_under_window_) {
     last_under_window_ = state.catalog.last();
   }
-  step.open_window.value = should_open_window(now);
-  if (step.open_window.value) return step;
+  step.open_window = should_open_window(now);
+  if (step.open_window) return step;
 
   refreshes_.note_admissions();
   note_load(now.share);
@@ -83,7 +83,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     step.start_rebalance = rebalances_.take_start(tallies_);
   }
 
-  const bool checks = rules.gate_closed && step.check.value != cp::Check::kNone;
+  const bool checks = rules.gate_closed && step.check != cp::Check::kNone;
   return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
                                                                      : std::nullopt;
 }
@@ -154,7 +154,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
     step.window_check = window_.take_check();
   }
   rules.starts_refresh = step.window_check.has_value();
-  step.in_full.value = refreshes_.is_owed(summary);
+  step.in_full = refreshes_.is_owed(summary);
   if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
   rules.starts_refresh |= step.start_refresh.has_value();
 }
@@ -162,8 +162,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
 // A check is cheaper than the refresh that it need not wait for.
 void Conductor::plan_check(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
-  if (!now.refreshing || step.finish_refresh || !model.watch ||
-      attempt_.state().roster.protocol() < kLevel5) {
+  if (!now.refreshing || step.finish_refresh || !model.watch) {
     last_check_ = cp::Check::kNone;
     return;
   }
@@ -171,7 +170,7 @@ void Conductor::plan_check(const Situation& now, Step& step) {
                           : cp::sweep_due(model.summary) ? cp::Check::kProbe
                                                          : cp::Check::kNone;
   // If the gate is closed, the last one has failed.
-  if (!now.gate_closed() || check > last_check_) step.check.value = last_check_ = check;
+  if (!now.gate_closed() || check > last_check_) step.check = last_check_ = check;
 }
 
 void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {
@@ -254,7 +253,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
-  if (step.open_window.value) next_opening_ = attempt_.env().now() + kAfterFailedSave;
+  if (step.open_window) next_opening_ = attempt_.env().now() + kAfterFailedSave;
   if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 

@@ -38,7 +38,7 @@ struct Progress {
   uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.
   uint64_t rounds = 0;
   uint64_t refreshes = 0;
-  bool has_refreshed_in_full = false;  // With no worker of release 0.4.0, whose search takes less.
+  bool has_refreshed_in_full = false;
   uint64_t checkpoints = 0;
   uint64_t moved_bytes = 0;
   partition::Evenness evenness;  // Of the rounds in which this node was the root.

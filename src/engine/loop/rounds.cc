@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/protocol.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
 #include "cp/update/mend.h"
@@ -71,7 +70,6 @@ void Rounds::run() {
         (step.finish_rebalance && !rebalance_) || (step.finish_arrears && !arrears_)) {
       throw Error(Code::kCorrupt, "the root would finish a job that was not started");
     }
-    mixed_ = !step.level5.value;
     const Time started_at = env_.now();
     const Duration waited_before = locked(env_, [&] {
       start_jobs(step);
@@ -81,7 +79,7 @@ void Rounds::run() {
     bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
                    step.through > share_.through;
     Tally tally;
-    if (step.open_window.value) changed |= open_window(step.version - 1);
+    if (step.open_window) changed |= open_window(step.version - 1);
     if (step.finish_arrears) changed |= finish_arrears();
     if (step.start_arrears && share_.arrears) start_arrears();
     if (step.start_flush) start_flush();
@@ -90,19 +88,17 @@ void Rounds::run() {
     if (step.replay_refresh) replay_refresh(mix(step.through));
     if (step.finish_refresh) finish_refresh();
     if (step.window_check) changed |= move_window(*step.window_check, step.version);
-    if (step.start_refresh) start_refresh(*step.start_refresh, step.in_full.value);
+    if (step.start_refresh) start_refresh(*step.start_refresh, step.in_full);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;
     if (step.finish_rebalance) changed |= finish_rebalance();
     if (step.start_rebalance) start_rebalance(*step.start_rebalance);
     if (changed) mend_rows();
-    changed |= check_gate(step.check.value, mix(step.through));
+    changed |= check_gate(step.check, mix(step.through));
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
-    // The root of an older release has a laxer gate, and may publish.
-    const bool may_publish = mixed_ ? share_.model.summary.accounts.trusted() : !closed;
-    if (changed && may_publish) stage(step.version);
+    if (changed && !closed) stage(step.version);
     tally_store(share_, team_.is_root(), tally);
     const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
     count_dead_labels();
@@ -154,10 +150,7 @@ Step Rounds::await_step() {
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
     team_.note_idle();
-    if (step) {
-      step->level5.value = attempt_.state().roster.protocol() >= kLevel5;
-      return *step;
-    }
+    if (step) return *step;
     attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
   }
 }
@@ -188,17 +181,16 @@ void Rounds::start_jobs(const Step& step) {
                           return write_checkpoints(attempt, team, std::move(share), version, model);
                         });
   }
-  if (step.start_survey.any())
-    surveys_.start(attempt_, ++jobs_started_, step.start_survey, share_, mixed_);
+  if (step.start_survey.any()) surveys_.start(attempt_, ++jobs_started_, step.start_survey, share_);
   if (step.start_verify) {
     if (team_.is_root() && progress_.verifying) {
       progress_.verifying->version = step.version - 1;
       progress_.verifying->reported_fit = cp::fit(share_.model.summary);
     }
-    const auto verify = [share = share_, seed = *step.start_verify, mixed = mixed_](
-                            const Attempt& attempt, Team& team) {
-      return cp::verify(attempt.context(team, *share.placement, mixed), share.model,
-                        share.store.cells(), {}, seed);
+    const auto verify = [share = share_, seed = *step.start_verify](const Attempt& attempt,
+                                                                    Team& team) {
+      return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(),
+                        {}, seed);
     };
     verify_.emplace(attempt_, ++jobs_started_, verify);
   }
@@ -254,10 +246,9 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
   if (hand_over_) hand_over_->note_round(std::move(delivery.entries));
   delivery.entries = {};
-  share_.model =
-      step.cells_only || !share_.model.summary.accounts.trusted()
-          ? cp::distrust(share_.model)
-          : cp::absorb(attempt_.context(team_, placement, mixed_), share_.model, changes);
+  share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
+                     ? cp::distrust(share_.model)
+                     : cp::absorb(attempt_.context(team_, placement), share_.model, changes);
   if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
 
@@ -281,16 +272,16 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 
 void Rounds::mend_rows() {
   if (share_.arrears) return;  // It needs all cells.
-  share_.model = cp::mend(attempt_.context(team_, *share_.placement, mixed_), share_.model,
-                          share_.store.cells());
+  share_.model =
+      cp::mend(attempt_.context(team_, *share_.placement), share_.model, share_.store.cells());
 }
 
 void Rounds::start_flush() {
   // Young sources are solved from all of their cells, so not while some have yet to be read.
   auto flush = [model = share_.model, cells = share_.store.cells(), whole = !share_.arrears,
-                placement = share_.placement, mixed = mixed_](const Attempt& attempt, Team& team) {
+                placement = share_.placement](const Attempt& attempt, Team& team) {
     cp::Flushed flushed =
-        cp::flush(attempt.context(team, *placement, mixed), model, whole ? &cells : nullptr);
+        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
     if (flushed.solved) send_ahead(attempt, team, flushed.after.rows);
     return flushed;
   };

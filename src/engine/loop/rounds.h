@@ -64,7 +64,6 @@ class Rounds {
   Conductor conductor_;      // Used on the root only,
   bool unpublished_ = true;  // as is this.
 
-  bool mixed_ = true;                    // As in cp::Settings, by the root's last step.
   size_t dead_labels_ = 0;               // As in Progress,
   std::optional<double> counted_cells_;  // and the cells when they were counted, for these tiles.
   uint32_t jobs_started_ = 0;

@@ -9,14 +9,14 @@
 namespace tidecp::engine {
 
 void Rounds::start_refresh(uint64_t seed, bool in_full) {
-  if (!mixed_) shed_dead_labels();
+  shed_dead_labels();
   share_.settling.append(std::exchange(share_.recent, {}));
   refreshed_ranges_ = ranges_of(*share_.placement, attempt_.self());
   unchecked_ = share_.settling;
   sweeping_ = std::make_shared<bool>(in_full);
   auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, sweeping = sweeping_, seed,
-                  in_full, mixed = mixed_](const Attempt& attempt, Team& team) mutable {
-    const cp::Context context = attempt.context(team, *frozen.placement, mixed);
+                  in_full](const Attempt& attempt, Team& team) mutable {
+    const cp::Context context = attempt.context(team, *frozen.placement);
     if (expiry) expiry->apply(frozen);
     const auto report = [&](cp::Reading measured) {
       attempt.env().locked([&] {
@@ -57,18 +57,18 @@ void Rounds::set_refresh_priority(uint64_t round_entries) const {
 bool Rounds::check_gate(cp::Check kind, uint64_t seed) {
   const auto is_closed = [&] { return cp::need(share_.model.summary) == cp::Need::kRefreshNow; };
   if (kind == cp::Check::kNone || !is_closed()) return false;
-  share_.model = cp::check(attempt_.context(team_, *share_.placement, mixed_), share_.model,
-                           share_.store.cells(),
-                           std::exchange(unchecked_, {}).sum(attempt_.settings), kind, seed);
+  share_.model =
+      cp::check(attempt_.context(team_, *share_.placement), share_.model, share_.store.cells(),
+                std::exchange(unchecked_, {}).sum(attempt_.settings), kind, seed);
   return !is_closed();
 }
 
 // It checks the new model too, or all that it missed would close the gate once it takes over.
 void Rounds::replay_refresh(uint64_t seed) {
-  if (!mixed_) share_.settling.append(std::exchange(share_.recent, {}));
-  auto replay = [refreshed = take_refresh(), live = share_, expiry = expiry_, seed, mixed = mixed_,
+  share_.settling.append(std::exchange(share_.recent, {}));
+  auto replay = [refreshed = take_refresh(), live = share_, expiry = expiry_, seed,
                  missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
-    const cp::Context context = attempt.context(team, *live.placement, mixed);
+    const cp::Context context = attempt.context(team, *live.placement);
     tensor::Cells changes = missed.sum(attempt.settings);
     if (expiry) {
       changes = expiry->kept(changes);
@@ -76,11 +76,9 @@ void Rounds::replay_refresh(uint64_t seed) {
     }
     cp::Refreshed replayed = refreshed;
     replayed.model = cp::catch_up(context, refreshed, live.model, changes);
-    if (!mixed) {
-      replayed.model = cp::check(context, *replayed.model, live.store.cells(), changes,
-                                 cp::Check::kProbeOrLook, seed);
-      replayed.watch = replayed.model->watch;
-    }
+    replayed.model = cp::check(context, *replayed.model, live.store.cells(), changes,
+                               cp::Check::kProbeOrLook, seed);
+    replayed.watch = replayed.model->watch;
     send_ahead(attempt, team, replayed.model->rows);
     return replayed;
   };
@@ -96,8 +94,8 @@ void Rounds::finish_refresh() {
     const ChangeList recent = std::exchange(share_.recent, {});
     share_.recent.push(expiry->kept(recent.sum(attempt_.settings)));
   }
-  share_.model = cp::catch_up(attempt_.context(team_, *share_.placement, mixed_), refreshed,
-                              share_.model, missed);
+  share_.model =
+      cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model, missed);
   if (refreshed.model) {
     share_.adopted = refreshed_ranges_;
     adopt_new_tiles();
@@ -105,7 +103,7 @@ void Rounds::finish_refresh() {
   share_.settling = unchecked_ = {};
   env_.locked([&] {
     ++progress_.refreshes;
-    progress_.has_refreshed_in_full |= refreshed.model && !mixed_;
+    progress_.has_refreshed_in_full |= refreshed.model.has_value();
   });
 }
 

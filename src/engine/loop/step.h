@@ -12,7 +12,8 @@ namespace tidecp::engine {
 
 // What all workers do next, in the order of these fields. The root decides, and broadcasts it.
 struct Step {
-  Version version = 0;  // The one being computed.
+  Version version = 0;       // The one being computed.
+  bool open_window = false;  // Let the share have none. Such a step does nothing else.
   bool start_checkpoint = false;
   bool save_model = false;               // With that checkpoint.
   std::optional<uint64_t> start_verify;  // With this seed.
@@ -27,15 +28,13 @@ struct Step {
   bool finish_refresh = false;
   std::optional<WindowCheck> window_check;
   std::optional<uint64_t> start_refresh;  // With this seed.
+  bool in_full = false;                   // That refresh is a full one.
   partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
   bool cells_only = false;                // It leaves the model to the next refresh.
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
-  wire::Added<bool> open_window;  // Let the share have none. Such a step does nothing else.
-  wire::Added<bool> level5;       // No worker is of a release before that level.
-  wire::Added<bool> in_full;      // The refresh that starts is a full one.
-  wire::Added<cp::Check> check;   // If the step leaves the gate closed beside a refresh.
+  cp::Check check = cp::Check::kNone;  // If the step leaves the gate closed beside a refresh.
 };
 
 }  // namespace tidecp::engine

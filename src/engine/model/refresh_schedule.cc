@@ -80,9 +80,7 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
   // This needs no pause in the stream, only the time in which a lack of room is reported.
   const bool inherited =
       cp::is_inherited(summary) && !is_backlogged() && !awaits_word_of_room(summary);
-  // A worker of release 0.4.0 cannot be told to make the refresh a full one.
-  return (inherited || (summary.exact ? stopped && awaited : stopped || overdue)) &&
-         attempt_.state().roster.protocol() >= kLevel5;
+  return inherited || (summary.exact ? stopped && awaited : stopped || overdue);
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {

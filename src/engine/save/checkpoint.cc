@@ -70,7 +70,6 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
 Manifest make_manifest(const Attempt& attempt, Team& team, const Share& share,
                        const Checkpoint& checkpoint, bool is_last) {
   Manifest manifest;
-  if (!locked(attempt.env(), [&] { return attempt.workers_are_upgraded(); })) return manifest;
   for (const CellTotals& part : team.gather(CellTotals::of(share.store))) {
     manifest.whole = manifest.whole.value_or(CellTotals()) + part;
   }
@@ -99,11 +98,8 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   const auto applied = [&] { return ledger.consensus().applied_index(); };
   const fragments::Era era = team.agree(locked(env, applied));
   env.locked([&] { attempt.wait_until(kNever, [&] { return applied() >= era; }); });
-  const Manifest manifest = make_manifest(attempt, team, share, checkpoint, is_last);
-  const bool upgraded = locked(env, [&] { return attempt.state().roster.protocol() >= kLevel5; });
-  ObjectEncoder object(checkpoint, share, team.seat(),
-                       upgraded ? kCheckpointPolicy.most_list_bytes : SIZE_MAX,
-                       upgraded ? std::optional(manifest) : std::nullopt);
+  ObjectEncoder object(checkpoint, share, team.seat(), kCheckpointPolicy.most_list_bytes,
+                       make_manifest(attempt, team, share, checkpoint, is_last));
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
     return unlocked(env, [&] { return object.take(segment); });

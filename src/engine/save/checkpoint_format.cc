@@ -135,7 +135,7 @@ std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
 }
 
 ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer,
-                             size_t most_list_bytes, std::optional<Manifest> manifest)
+                             size_t most_list_bytes, Manifest manifest)
     : checkpoint_(checkpoint),
       share_(share),
       writer_(writer),
@@ -189,8 +189,7 @@ Bytes ObjectEncoder::encode(Segment segment) const {
 Bytes ObjectEncoder::encode_head() const {
   std::optional<cp::Summary> summary;
   if (checkpoint_.has_model && writer_ == 0) summary = share_.model.summary;
-  if (manifest_) return stamped(Head{*manifest_, std::move(summary)}, kHeadFormat);
-  return summary ? stamped(*summary) : Bytes(1, '\0');
+  return stamped(Head{manifest_, std::move(summary)}, kHeadFormat);
 }
 
 std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,

@@ -31,9 +31,8 @@ std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint);
 class ObjectEncoder {
  public:
   // Tiles whose list of keys would be longer than `most_list_bytes` get an empty one instead.
-  // Release 0.4.0 reads neither that nor an object with a manifest.
   ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer,
-                size_t most_list_bytes = SIZE_MAX, std::optional<Manifest> manifest = {});
+                size_t most_list_bytes, Manifest manifest);
 
   size_t segments() const { return layout_.size(); }
 
@@ -49,7 +48,7 @@ class ObjectEncoder {
   const Share& share_;
   const size_t writer_;
   const size_t most_list_bytes_;
-  const std::optional<Manifest> manifest_;
+  const Manifest manifest_;
   const std::vector<Segment> layout_;
   std::optional<tensor::SharedKeys> keys_;
   Bytes encoded_keys_;

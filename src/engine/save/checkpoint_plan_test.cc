@@ -81,7 +81,7 @@ class Disks {
       if (checkpoint.tiles_sharing_keys > 0 && varies_sharing)
         checkpoint.tiles_sharing_keys = random() % 3 * 2;
       for (size_t writer = 0; writer < checkpoint.writers.size(); ++writer) {
-        ObjectEncoder object(checkpoint, share, writer, most_list_bytes);
+        ObjectEncoder object(checkpoint, share, writer, most_list_bytes, {});
         fragments::Receipt receipt{.id = {objects_.size()}, .holders = {0, 1, 2}};
         objects_.emplace_back();
         for (size_t segment = 0; segment < object.segments(); ++segment) {

@@ -37,14 +37,15 @@ struct Proposal {
 };
 
 // Collective. Another worker's ledger may be behind the root's.
-findings::Terms agree_on_terms(Team& team, bool is_mixed, const Proposal& own) {
-  const Proposal agreed = is_mixed ? own : team.agree(own);
-  return {is_mixed, findings::Networks(agreed.known_good), agreed.retained_bins};
+findings::Terms agree_on_terms(Team& team, const Proposal& own) {
+  const Proposal agreed = team.agree(own);
+  return {.known_good = findings::Networks(agreed.known_good),
+          .retained_bins = agreed.retained_bins};
 }
 
 // On the root, without the lock. Only a full survey accounts for its `batches`: any other may miss
 // a beacon or a slow scan in them.
-void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches, bool is_mixed) {
+void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches) {
   Env& env = attempt.env();
   const auto [book, good] =
       locked(env, [&] { return std::pair(attempt.state().findings, known_good(attempt)); });
@@ -53,7 +54,6 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
   std::vector<findings::Finding> found;
   for (findings::Finding& finding : surveyed.findings) {
     if (!findings::hide(finding, surveyed.scope.known_good) || finding.src.empty()) continue;
-    if (is_mixed) finding.detail = {};
     found.push_back(std::move(finding));
   }
   if (surveyed.scope.is_full() && !found.empty()) {
@@ -72,9 +72,7 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
   for (findings::Update& part : findings::split(std::move(update), batches_before)) {
     findings::Details details = findings::details_of(part.put);
     ledger::Survey survey{attempt.number, std::move(part)};
-    const ledger::Record record =
-        is_mixed ? ledger::Record(std::move(survey))
-                 : ledger::DetailedSurvey{std::move(survey), std::move(details)};
+    const ledger::Record record = ledger::DetailedSurvey{std::move(survey), std::move(details)};
     env.locked([&] { attempt.site.ledger.propose(record); });
   }
 }
@@ -82,7 +80,7 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
 }  // namespace
 
 void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
-                    const Share& share, bool is_mixed) {
+                    const Share& share) {
   // Only the root uses these. The share may hold more batches, which the next version will cover.
   uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
   const Shared<findings::Book> book = attempt.state().findings;
@@ -92,7 +90,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
       deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
     deep_.emplace(attempt, job_number,
                   [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
-                    const findings::Terms terms = agree_on_terms(team, is_mixed, proposal);
+                    const findings::Terms terms = agree_on_terms(team, proposal);
                     Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
                     // The next survey must not start while any worker still uses its surveyor.
                     team.gather(true);
@@ -111,12 +109,12 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
     deep = std::move(done.surveyed);
     batches = done.batches;
   }
-  auto survey = [batches, book, proposal, is_mixed, deep = std::move(deep), store = share.store,
+  auto survey = [batches, book, proposal, deep = std::move(deep), store = share.store,
                  changes = std::exchange(changes_, {}),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Surveyed surveyed =
         surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep),
-                         agree_on_terms(team, is_mixed, proposal));
+                         agree_on_terms(team, proposal));
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       surveyed.scope.oldest_bin = by_time.begin()->first;
     surveyed.scope.retained_seconds =
@@ -124,7 +122,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
     const bool has_suspects_left = surveyor->has_suspects_left();
     team.gather(true);
     try {
-      if (team.is_root()) record(attempt, std::move(surveyed), batches, is_mixed);
+      if (team.is_root()) record(attempt, std::move(surveyed), batches);
     } catch (const Error& error) {
       spdlog::warn("could not record the findings: {}", error.what());
       return true;

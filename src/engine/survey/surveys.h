@@ -14,9 +14,7 @@ class Surveys {
   void note_changes(const tensor::Cells& changes) { changes_.push(changes); }
 
   // These need the lock. Every worker starts the same surveys, each with its own share.
-  // `is_mixed` says that some may speak only protocol level 4.
-  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share,
-             bool is_mixed);
+  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share);
   SurveyState state() const;
 
   // Throws what a survey threw. Says whether one has ended and left work: suspects for which it had
