@@ -12,6 +12,14 @@ namespace tidecp::flows {
 constexpr Key ipv4(uint32_t address) { return {0, 0xffff00000000U | address}; }
 constexpr bool is_ipv4(Key key) { return key.high == 0 && key.low >> 32 == 0xffff; }
 
+// The keys of sites' hosts begin with these 32 bits (see sites.h), so no batch may hold such an
+// address. It would be multicast with a reserved flag and the reserved scope, which hosts must
+// drop.
+inline constexpr uint64_t kSiteMark = 0xfff0'71de;
+inline constexpr const char* kHasSiteMark =
+    "is in fff0:71de::/32, which is kept for the hosts of sites";
+constexpr bool is_sited(Key key) { return key.high >> 32 == kSiteMark; }
+
 std::optional<uint32_t> parse_ipv4(std::string_view text);
 std::optional<Key> parse_ipv6(std::string_view text);
 

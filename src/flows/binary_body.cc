@@ -108,7 +108,13 @@ void read_labels(bool addresses, uint8_t bytes, const char* column, std::vector<
     for (size_t i = 0; i < keys.size(); ++i)
       keys[i] = ipv4(network_order(load<uint32_t>(column, i)));
   } else {
-    for (size_t i = 0; i < keys.size(); ++i) keys[i] = network_order(load<Key>(column, i));
+    for (size_t i = 0; i < keys.size(); ++i) {
+      keys[i] = network_order(load<Key>(column, i));
+      if (is_sited(keys[i])) {
+        throw Error(Code::kInvalid, "entry {}: {} {}", i + 1, format_address(keys[i]),
+                    kHasSiteMark);
+      }
+    }
   }
 }
 

@@ -162,6 +162,9 @@ class CsvDecoder {
   }
 
   [[noreturn]] void refuse(int mode, const char* fault) const {
+    if (schema_.is_flows() && mode < kPort && field(mode).find('@') != std::string_view::npos) {
+      fault = "is not an address: give the batch's site as ?site=NAME";
+    }
     throw Error(Code::kInvalid, "{} {} {}", column_name(schema_, mode), excerpt(field(mode)),
                 fault);
   }

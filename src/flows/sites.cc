@@ -1,0 +1,175 @@
+#include "flows/sites.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidecp::flows {
+namespace {
+
+constexpr uint64_t kAllOnes = ~uint64_t{0};
+
+constexpr uint64_t upper_half(uint64_t site, uint64_t subnet) {
+  return kSiteMark << 32 | site << 16 | subnet;
+}
+
+std::vector<KeyRange> without_sited(KeyRange addresses) {
+  const Key before{upper_half(0, 0) - 1, kAllOnes};
+  const Key after{upper_half(0xffff, 0xffff) + 1, 0};
+  std::vector<KeyRange> ranges;
+  if (addresses.first <= before)
+    ranges.push_back({addresses.first, std::min(addresses.last, before)});
+  if (addresses.last >= after) ranges.push_back({std::max(addresses.first, after), addresses.last});
+  return ranges;
+}
+
+}  // namespace
+
+template <class T>
+void Sites::Numbered<T>::append(std::span<const T> more, auto key) {
+  const size_t known = values.size();
+  values.insert(values.end(), more.begin(), more.end());
+  ascending.resize(values.size());
+  const auto added = std::span(ascending).subspan(known);
+  std::iota(added.begin(), added.end(), known + 1);
+  const auto key_of = [&](uint16_t number) { return key((*this)[number]); };
+  std::ranges::sort(added, {}, key_of);
+  std::ranges::inplace_merge(ascending, ascending.begin() + known, {}, key_of);
+}
+
+template <class T>
+uint16_t Sites::Numbered<T>::find(const auto& wanted, auto key) const {
+  const auto key_of = [&](uint16_t number) { return key((*this)[number]); };
+  const auto found = std::ranges::lower_bound(ascending, wanted, {}, key_of);
+  return found != ascending.end() && key_of(*found) == wanted ? *found : 0;
+}
+
+uint16_t Sites::number_of(std::string_view site) const { return sites_->find(site, name_of); }
+
+std::optional<Key> Sites::numbered(uint16_t site, Key address) const {
+  if (site == 0) return std::nullopt;
+  if (address.high == 0) return Key{upper_half(site, 0), address.low};
+  const uint16_t subnet = (*sites_)[site]->subnets.find(address.high, std::identity());
+  return subnet == 0 ? std::nullopt : std::optional(Key{upper_half(site, subnet), address.low});
+}
+
+std::optional<Enrolment> Sites::lacking(const Enrolment& wanted) const {
+  const uint16_t site = number_of(wanted.site);
+  if (site == 0 && sites_->values.size() == kMostSites) return std::nullopt;
+  const size_t own = site == 0 ? 0 : (*sites_)[site]->subnets.values.size();
+  const size_t free_in_all = kMostSubnetsInAll - std::min(subnets_, kMostSubnetsInAll);
+  const size_t room = std::clamp(own + free_in_all, kSureSubnets, kMostSubnets) - own;
+  Enrolment lacks{wanted.site};
+  for (const uint64_t subnet : wanted.subnets) {
+    if (lacks.subnets.size() == room) break;
+    if (!numbered(site, {subnet, 0})) lacks.subnets.push_back(subnet);
+  }
+  return site != 0 && lacks.subnets.empty() ? std::nullopt : std::optional(std::move(lacks));
+}
+
+Sites Sites::with(const Enrolment& wanted) const {
+  const std::optional<Enrolment> lacks = lacking(wanted);
+  if (!lacks) return *this;
+  const uint16_t number = number_of(wanted.site);
+  Site site = number == 0 ? Site{wanted.site} : *(*sites_)[number];
+  site.subnets.append(lacks->subnets, std::identity());
+  const Shared<Site> made(std::move(site));
+  Numbered<Shared<Site>> all = *sites_;
+  if (number == 0) {
+    all.append({&made, 1}, name_of);
+  } else {
+    all.values[number - 1] = made;
+  }
+  Sites next;
+  next.sites_ = Shared(std::move(all));
+  next.subnets_ = subnets_ + lacks->subnets.size();
+  return next;
+}
+
+void Sites::place(std::string_view site, std::span<Key> addresses) const {
+  const uint16_t number = number_of(site);
+  check(number != 0, "the site is known");
+  for (Key& address : addresses) {
+    if (address.high == 0) {
+      address.high = is_private(address) ? upper_half(number, 0) : 0;
+    } else if (is_private(address)) {
+      address = numbered(number, address).value_or(address);
+    }
+  }
+}
+
+Key Sites::key_of(Key address, std::string_view site) const {
+  return numbered(number_of(site), address).value_or(Key{upper_half(0, 0), address.low});
+}
+
+std::vector<KeyRange> Sites::keys_of(const Network& network) const {
+  if (network.site.empty()) return without_sited(network.addresses);
+  const uint16_t site = number_of(network.site);
+  if (site == 0) return {};
+  const auto [first, last] = network.addresses;
+  const Numbered<uint64_t>& subnets = (*sites_)[site]->subnets;
+  std::vector<KeyRange> ranges;
+  for (size_t number = 0; number <= subnets.values.size(); ++number) {
+    const uint64_t subnet = number == 0 ? 0 : subnets[number];
+    if (subnet < first.high || subnet > last.high) continue;
+    const uint64_t high = upper_half(site, number);
+    ranges.push_back({{high, first.low}, {high, last.low}});
+  }
+  return ranges;
+}
+
+// A key that has the mark and no number is an address that release 0.5.0 or earlier stored.
+void Sites::append_host(std::string& out, Key key) const {
+  const uint64_t number = site_of(key);
+  const uint64_t subnet = key.high & 0xffff;
+  const Site* site = number == 0 || number > sites_->values.size() ? nullptr : &*(*sites_)[number];
+  if (site == nullptr || subnet > site->subnets.values.size()) return append_address(out, key);
+  append_address(out, {subnet == 0 ? 0 : site->subnets[subnet], key.low});
+  out.append("@").append(site->name);
+}
+
+void Sites::write(wire::Writer& writer) const {
+  writer.varint(sites_->values.size());
+  for (const Shared<Site>& site : sites_->values) {
+    writer.put(site->name);
+    writer.put(site->subnets.values);
+  }
+}
+
+Sites Sites::read(wire::Reader& reader) {
+  Sites sites;
+  std::vector<Shared<Site>> listed;
+  for (size_t left = reader.count(); left > 0; --left) {
+    Site site{reader.get<std::string>()};
+    const auto subnets = reader.get<std::vector<uint64_t>>();
+    if (subnets.size() > kMostSubnets || listed.size() == kMostSites) {
+      throw Error(Code::kCorrupt, "there are too many sites or subnets");
+    }
+    site.subnets.append(subnets, std::identity());
+    sites.subnets_ += subnets.size();
+    listed.emplace_back(std::move(site));
+  }
+  Numbered<Shared<Site>> all;
+  all.append(listed, name_of);
+  sites.sites_ = Shared(std::move(all));
+  return sites;
+}
+
+std::optional<Enrolment> enrolment_for(std::string_view site, std::span<const Key> sources,
+                                       std::span<const Key> destinations) {
+  bool has_private = false;
+  std::vector<uint64_t> subnets;
+  for (const std::span<const Key> addresses : {sources, destinations}) {
+    for (const Key address : addresses) {
+      if (address.high == 0 && has_private) continue;
+      if (!is_private(address)) continue;
+      has_private = true;
+      if (address.high != 0) subnets.push_back(address.high);
+    }
+  }
+  if (!has_private) return std::nullopt;
+  std::ranges::sort(subnets);
+  subnets.erase(std::ranges::unique(subnets).begin(), subnets.end());
+  return Enrolment{std::string(site), std::move(subnets)};
+}
+
+}  // namespace tidecp::flows

@@ -1,0 +1,100 @@
+#pragma once
+
+// A site is a network whose private addresses are its own, such as one customer's. A private host
+// of a site has a key in a part of the address space that no packet may use:
+//
+//   high: kSiteMark (32 bits), the site's number (16), the number of its subnet (16)
+//   low:  the lower half of the address
+//
+// A subnet is the upper half of an address. Number 0 is that of IPv4. journal/sites.md has the
+// reasons.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/shared.h"
+#include "flows/address.h"
+#include "flows/network.h"
+
+namespace tidecp::flows {
+
+// The number of the site that a host belongs to, or zero for none.
+constexpr uint64_t site_of(Key host) { return is_sited(host) ? host.high >> 16 & 0xffff : 0; }
+
+// What a batch needs to be known before its hosts can get their keys. Control records store it.
+struct Enrolment {
+  std::string site;
+  std::vector<uint64_t> subnets;  // Those of IPv6, ascending.
+
+  bool operator==(const Enrolment&) const = default;
+};
+
+// The sites and subnets that have a number. None is ever dropped or renumbered, so a key means the
+// same in every later value. An immutable value, and cheap to copy.
+class Sites {
+ public:
+  static constexpr size_t kMostSites = 0xffff;
+
+  // A site gets no more subnets once it has kMostSubnets, or once it has kSureSubnets and all
+  // together have kMostSubnetsInAll. Its hosts in further subnets then belong to no site.
+  static constexpr size_t kMostSubnets = 0xffff;
+  static constexpr size_t kSureSubnets = 16;
+  static constexpr size_t kMostSubnetsInAll = 1'000'000;
+
+  bool has(std::string_view site) const { return number_of(site) != 0; }
+
+  // The part of `wanted` that with() would add, if any.
+  std::optional<Enrolment> lacking(const Enrolment& wanted) const;
+  [[nodiscard]] Sites with(const Enrolment& wanted) const;
+
+  // Replaces each private address by the key of that host at a site that is known.
+  void place(std::string_view site, std::span<Key> addresses) const;
+
+  // The key of a private address at a site. If that has no number, no stored host has the key.
+  Key key_of(Key address, std::string_view site) const;
+
+  // The keys of a network's hosts. Without a site, they include no host of any site.
+  std::vector<KeyRange> keys_of(const Network& network) const;
+
+  void append_host(std::string& out, Key key) const;
+
+  void write(wire::Writer& writer) const;
+  static Sites read(wire::Reader& reader);
+  bool operator==(const Sites&) const = default;
+
+ private:
+  // Values that are numbered from 1 in the order of their arrival.
+  template <class T>
+  struct Numbered {
+    std::vector<T> values;
+    std::vector<uint16_t> ascending;  // The numbers, in the order of their values.
+
+    const T& operator[](size_t number) const { return values[number - 1]; }
+    void append(std::span<const T> more, auto key);
+    uint16_t find(const auto& wanted, auto key) const;  // Zero if it is absent.
+    bool operator==(const Numbered&) const = default;
+  };
+
+  struct Site {
+    std::string name;
+    Numbered<uint64_t> subnets;
+
+    bool operator==(const Site&) const = default;
+  };
+
+  static std::string_view name_of(const Shared<Site>& site) { return site->name; }
+  uint16_t number_of(std::string_view site) const;
+  std::optional<Key> numbered(uint16_t site, Key address) const;
+
+  Shared<Numbered<Shared<Site>>> sites_;
+  size_t subnets_ = 0;  // Of all sites.
+};
+
+// What a site needs to be known for these addresses, or nothing if none of them is private.
+std::optional<Enrolment> enrolment_for(std::string_view site, std::span<const Key> sources,
+                                       std::span<const Key> destinations);
+
+}  // namespace tidecp::flows
