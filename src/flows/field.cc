@@ -112,6 +112,7 @@ Reading<uint64_t> read_epoch(std::string_view text, Epoch epoch) {
 
 // Why a number that is read as a time in 1970 probably is not one, or null.
 const char* doubt_of_early(std::string_view text, uint64_t seconds, Epoch epoch) {
+  if (epoch == Epoch::kCertain) return nullptr;
   const bool whole = parse_whole(text).has_value();
   if (!whole && seconds >= kFirstDayNumber && seconds <= kLastDayNumber) {
     return "looks like a spreadsheet's day number, and not like epoch seconds";

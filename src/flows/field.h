@@ -44,6 +44,7 @@ Reading<double> read_count(std::string_view text, DecimalMark mark, const Schema
 enum class Epoch : uint8_t {
   kSeconds,  // It is in epoch seconds, as in a batch body.
   kAnyUnit,  // It counts from the epoch, in any unit from seconds to nanoseconds.
+  kCertain,  // So too, and a program wrote it, so no small one is a date in disguise.
   kUnsure,   // It may instead count from the start of a capture, so a small one is refused.
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 
 #include "base/error.h"
 #include "flows/schema.h"
+#include "tools/parsers/sighting.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::parsers {
@@ -50,6 +52,8 @@ class Header {
   size_t position(std::string_view name) const {
     return std::ranges::find(plains_, name) - plains_.begin();
   }
+
+  const std::string& operator[](size_t at) const { return plains_[at]; }
 
   // The one column that has just this spelling.
   std::optional<size_t> spelled(std::string_view name) const {
@@ -97,6 +101,124 @@ std::vector<std::string> names_for(Role role, const Header& header, const Export
   return names;
 }
 
+// The name that the source's port has if it is named like that of the destination.
+std::vector<std::string> mirror_of(const std::string& port, const Header& header) {
+  constexpr std::pair<const char*, const char*> kEnds[] = {
+      {"destination", "source"}, {"dest", "source"},   {"dest", "src"},  {"dst", "src"},
+      {"server", "client"},      {"target", "source"}, {"resp", "orig"}, {"to", "from"}};
+  for (const auto& [to, from] : kEnds) {
+    std::string name = absl::StrReplaceAll(port, {{to, from}});
+    if (name != port && header.has(name)) return {std::move(name)};
+  }
+  return {};
+}
+
+// Any name such as "l4_protocol", unless it is that of an application's protocol.
+std::vector<std::string> named_as_protocol(const Header& header) {
+  for (size_t at = 0; at < header.size(); ++at) {
+    const std::string& name = header[at];
+    if ((name.ends_with("proto") || name.ends_with("protocol")) && !contains(name, "app") &&
+        !contains(name, "l7")) {
+      return {name};
+    }
+  }
+  return {};
+}
+
+// The columns of a role, given those of the roles before it.
+std::vector<std::string> candidates(Role role, const Header& header, const Columns& columns,
+                                    const Mapping& mapping) {
+  if (const std::string mapped = plain(mapping[role]); !mapped.empty()) {
+    return header.has(mapped) ? std::vector{mapped} : std::vector<std::string>();
+  }
+  if (role == kFirstFlags && !mapping[kFlags].empty()) return {};
+  std::vector<std::string> names = names_for(role, header, *columns.exporter);
+  if (!names.empty()) return names;
+  if (role == kSrcPort && columns.index[kPort]) {
+    return mirror_of(header[*columns.index[kPort]], header);
+  }
+  return role == kProto ? named_as_protocol(header) : names;
+}
+
+Columns find_as_named(std::span<const std::string_view> names, const Mapping& mapping) {
+  const Header header(names);
+  Columns columns{.exporter = &header.exporter()};
+  columns.only_in_conn = !header.among(kOnlyInZeekConn).empty();
+  columns.foreign_to_conn = header.among(kAlsoInZeekConn).size() + header.count("") < header.size();
+
+  std::vector<std::string> faults;
+  for (size_t number = 0; number < kRoles; ++number) {
+    const auto role = Role(number);
+    const std::vector<std::string> found = candidates(role, header, columns, mapping);
+    if (found.empty()) {
+      if (!mapping[role].empty()) {
+        faults.push_back(fmt::format("no column {}", flows::excerpt(mapping[role])));
+      } else if (role < kRequiredRoles) {
+        faults.push_back(fmt::format("no column for {}", kRoleNames[role]));
+      }
+      continue;
+    }
+    const std::optional<size_t> exact =
+        mapping[role].empty() ? std::nullopt : header.spelled(mapping[role]);
+    columns.index[role] = exact.value_or(header.position(found[0]));
+    columns.used.emplace_back(role, *columns.index[role]);
+    for (const std::string& name : std::span(found).subspan(1)) {
+      columns.stand_ins.emplace_back(role, header.position(name));
+    }
+    if (role < kKind && !exact && header.count(found[0]) > 1) {
+      faults.push_back(fmt::format("two columns for {}", kRoleNames[role]));
+    }
+  }
+  if (columns.index[kTs]) {
+    const std::string& name = header[*columns.index[kTs]];
+    columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
+                          (name != "ts" || columns.exporter->unit != Unit::kUnknown);
+    if (name == "ts") {
+      columns.epoch = header.has("idorigh") ? flows::Epoch::kCertain : flows::Epoch::kAnyUnit;
+    }
+  }
+  if (columns.index[kPort]) {
+    const std::string& name = header[*columns.index[kPort]];
+    columns.protocol = contains(name, "tcp") ? kTcp : contains(name, "udp") ? kUdp : 0;
+  }
+  columns.fault = fmt::format("{}", fmt::join(faults, ", "));
+  return columns;
+}
+
+constexpr std::string_view kNestMarks = ".:";
+
+// The paths of the objects that hold an address, such as "_source.", from the outermost inwards.
+std::vector<std::string_view> nests_of(std::span<const std::string_view> names) {
+  constexpr size_t kMaxNests = 12;
+  std::vector<std::string_view> nests;
+  for (const std::string_view name : names) {
+    const std::string lower = lowered(name);
+    if (!contains(lower, "src") && !contains(lower, "source") && !contains(lower, "orig")) continue;
+    for (size_t mark = name.find_first_of(kNestMarks); mark != name.npos;
+         mark = name.find_first_of(kNestMarks, mark + 1)) {
+      const std::string_view nest = name.substr(0, mark + 1);
+      if (nests.size() < kMaxNests && std::ranges::count(nests, nest) == 0) nests.push_back(nest);
+    }
+  }
+  return nests;
+}
+
+// The names as they read from inside `nest`. Of two that become equal, the inner one stays.
+std::vector<std::string_view> seen_from(std::string_view nest,
+                                        std::span<const std::string_view> names) {
+  std::vector<std::string_view> inner(names.begin(), names.end());
+  absl::flat_hash_map<std::string, size_t> places;
+  for (size_t at = 0; at < names.size(); ++at) {
+    const size_t shared = std::ranges::mismatch(nest, names[at]).in1 - nest.begin();
+    inner[at].remove_prefix(nest.substr(0, shared).find_last_of(kNestMarks) + 1);
+    size_t& place = places.try_emplace(plain(inner[at]), at).first->second;
+    if (place == at) continue;
+    const bool is_deeper = names[at].size() > names[place].size();
+    inner[is_deeper ? std::exchange(place, at) : at] = {};
+  }
+  return inner;
+}
+
 }  // namespace
 
 Mapping parse_mapping(std::span<const std::string> settings) {
@@ -114,42 +236,14 @@ Mapping parse_mapping(std::span<const std::string> settings) {
 }
 
 Columns Columns::find(std::span<const std::string_view> names, const Mapping& mapping) {
-  const Header header(names);
-  Columns columns{.exporter = &header.exporter()};
-  columns.only_in_conn = !header.among(kOnlyInZeekConn).empty();
-  columns.foreign_to_conn = header.among(kAlsoInZeekConn).size() + header.count("") < header.size();
-
-  std::vector<std::string> faults;
-  for (size_t role = 0; role < kRoles; ++role) {
-    const std::string mapped = plain(mapping[role]);
-    std::vector<std::string> found;
-    if (role == kFirstFlags && !mapping[kFlags].empty()) continue;
-    if (mapped.empty()) {
-      found = names_for(Role(role), header, *columns.exporter);
-    } else if (header.has(mapped)) {
-      found = {mapped};
-    }
-    if (found.empty()) {
-      if (!mapped.empty()) {
-        faults.push_back(fmt::format("no column {}", flows::excerpt(mapping[role])));
-      } else if (role < kRequiredRoles) {
-        faults.push_back(fmt::format("no column for {}", kRoleNames[role]));
-      }
-      continue;
-    }
-    const std::optional<size_t> exact =
-        mapped.empty() ? std::nullopt : header.spelled(mapping[role]);
-    columns.index[role] = exact.value_or(header.position(found[0]));
-    for (const std::string& name : std::span(found).subspan(1)) {
-      columns.stand_ins[role].push_back(header.position(name));
-    }
-    if (role == kTs && found[0] == "ts") columns.epoch = flows::Epoch::kAnyUnit;
-    if (role < kKind && !exact && header.count(found[0]) > 1) {
-      faults.push_back(fmt::format("two columns for {}", kRoleNames[role]));
-    }
+  Columns best = find_as_named(names, mapping);
+  if (best.fault.empty() || best.exporter != &usual_names()) return best;
+  for (const std::string_view nest : nests_of(names)) {
+    Columns inner = find_as_named(seen_from(nest, names), mapping);
+    if (inner.fault.empty() || inner.exporter != &usual_names()) return inner;
+    if (inner.found() > best.found()) best = std::move(inner);
   }
-  columns.fault = fmt::format("{}", fmt::join(faults, ", "));
-  return columns;
+  return best;
 }
 
 size_t Columns::found() const {

@@ -20,16 +20,19 @@ Mapping parse_mapping(std::span<const std::string> settings);
 // Which of a row's fields plays each role.
 struct Columns {
   std::array<std::optional<size_t>, kRoles> index;
-  std::array<std::vector<size_t>, kRoles>
-      stand_ins;  // In turn, for rows in which `index` is unset.
+  std::vector<std::pair<Role, size_t>> used;       // The same, as a list.
+  std::vector<std::pair<Role, size_t>> stand_ins;  // In turn, for rows in which `index` is unset.
   const Exporter* exporter = &usual_names();
   flows::Epoch epoch = flows::Epoch::kUnsure;
-  bool only_in_conn = false;     // There is a column that only Zeek's conn log has.
+  uint8_t protocol = 0;       // The one that the name of the port's column gives, if any.
+  bool ts_is_start = false;   // The name of the time's column does not say that it is of logging.
+  bool only_in_conn = false;  // There is a column that only Zeek's conn log has.
   bool foreign_to_conn = false;  // There is one that it does not have.
   std::string fault;             // Why the names cannot be used, if so.
 
   // Names match whatever their case, spaces and punctuation. Of several that match a name in
-  // `mapping`, one that is spelled just so wins.
+  // `mapping`, one that is spelled just so wins. A record may be nested in another, as
+  // in "_source.src".
   static Columns find(std::span<const std::string_view> names, const Mapping& mapping);
 
   size_t found() const;

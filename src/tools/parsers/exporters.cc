@@ -3,26 +3,42 @@
 namespace tidecp::parsers {
 namespace {
 
-using Kinds = Exporter::Kinds;
-
 // A flow belongs to the time at which it began, so those names go before the time of logging.
 constexpr Exporter kUsual = {
     .src =
         "src id.orig_h sa src_ip src_addr source_ip source_address src_address saddr sip ip_src "
-        "ipv4_src_addr orig_h source",
+        "ipv4_src_addr orig_h source src_endpoint.ip",
     .dst =
         "dst id.resp_h da dst_ip dst_addr dest_ip destination_ip destination_address "
-        "dst_address daddr dip ip_dst ipv4_dst_addr resp_h dest destination",
+        "dst_address daddr dip ip_dst ipv4_dst_addr resp_h dest destination dst_endpoint.ip",
     .port =
         "id.resp_p dp dst_port dport dest_port destination_port port_dst l4_dst_port resp_p "
-        "port",
-    .ts = "ts flow.start event.start start_time first_seen stime start timestamp datetime time",
+        "port dpt dst_endpoint.port",
+    .ts =
+        "ts flow.start event.start start_time first_seen stime start timestamp datetime time rt "
+        "syslog.time",
     .count = "count",
-    .proto = "proto pr protocol pro network.transport ip_proto",
-    .src_port = "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p",
-    .flags = "flg tcp_flags flags",
-    .packets = "ipkt in_packets in_pkts packets",
-    .bytes = "ibyt in_bytes bytes"};
+    .proto =
+        "proto pr protocol pro network.transport ip_proto ip_protocol protocol_id "
+        "protocol_number protocol_num protocol_name transport network.iana_number "
+        "connection_info.protocol_num",
+    .src_port = "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p spt",
+    .flags = "flg tcp_flags flags connection_info.tcp_flags",
+    .date = "date",
+    .zone = "tz",
+    .fragment = "fragment_offset frag_offset ip.frag_offset ip_fragment_offset",
+    .duration = "td duration dur elapsed elapsed_time",
+    .packets = "ipkt in_packets in_pkts packets pkts",
+    .bytes = "ibyt in_bytes bytes network.bytes total_bytes bytes_sent sent_bytes",
+    .end = "te flow.end event.end end_time last_seen etime end last",
+    .end_reason = "flow_end_reason end_reason",
+    .event =
+        "event evt fw_event firewall_event event.action event_type event_name subtype action "
+        "act state status",
+    .id = "session_id connection_id conn_id connect_id flow_id",
+    .is_reply = "is_reply",
+    .sampled = "sampled",
+    .sampling_rate = "sampling_rate sampling_interval sample_rate"};
 
 constexpr Exporter kExporters[] = {
     // Zeek. Its other logs describe the same connections again. Some rows belong to none, and have
@@ -30,77 +46,120 @@ constexpr Exporter kExporters[] = {
     {.marks = {"uid id.orig_h", "_path id.orig_h", "_path ts uid", "ts note sig_id",
                "id.orig_h tunnel_type action", "id.orig_h name notice", "id.orig_h note msg",
                "id.orig_h seen.indicator", "id.orig_h analyzer_name", "id.orig_h fuid"},
+     .unit = Unit::kConnection,
      .kind = "_path",
-     .kinds = Kinds::kZeekPath},
+     .is_zeek = true},
+
+    // Some columns that were cut from Zeek's connections.
+    {.marks = {"id.orig_h"}, .unit = Unit::kConnection},
 
     // Suricata's EVE. A flow is logged when it ends, and is one event among many.
-    {.marks = {"event_type flow_id", "event_type alert.signature_id", "event_type anomaly.type",
-               "event_type drop.len", "event_type netflow.pkts",
-               "event_type in_iface src_ip dest_ip", "event_type pcap_cnt", "event_type pkt_src"},
+    {.marks = {"event_type alert.signature_id", "event_type anomaly.type", "event_type drop.len",
+               "event_type netflow.pkts", "event_type in_iface src_ip dest_ip",
+               "event_type pcap_cnt", "event_type pkt_src"},
+     .spelled = "event_type flow_id",  // Elastic's logs have event.type and flow.id.
+     .unit = Unit::kConnection,
      .ts = "flow.start timestamp",
      .kind = "event_type",
-     .kinds = Kinds::kSuricataEvent,
+     .flow_kinds = "flow",
      .only_ip_protocols = true},
 
     // AWS Transit Gateway flow logs. Nothing says that their ACK came with the SYN.
     {.marks = {"srcaddr resource-type", "srcaddr tgw-id", "srcaddr tgw-attachment-id",
                "srcaddr tgw-src-vpc-id", "srcaddr tgw-dst-vpc-id", "srcaddr packets-lost-no-route"},
+     .unit = Unit::kFlow,
      .ts = "start",
      .kind = "log-status",
-     .kinds = Kinds::kAwsStatus,
-     .one_way = true,
+     .observer = "tgw-attachment-id",
+     .empty_kinds = "NODATA SKIPDATA",
      .only_ip_protocols = true},
 
-    // AWS VPC flow logs. Of the TCP flags, they report an ACK only with a SYN.
+    // AWS VPC flow logs. Of the TCP flags, they report an ACK only with a SYN. `srcaddr` may be the
+    // address of a machine or a gateway that only passes the packets on.
     {.marks = {"srcaddr log-status", "srcaddr interface-id", "srcaddr dstaddr start end action",
                "srcaddr vpc-id start", "srcaddr instance-id start", "srcaddr account-id start",
-               "srcaddr flow-direction start", "pkt-srcaddr"},
+               "srcaddr flow-direction start", "pkt-srcaddr", "pkt-dstaddr"},
      .spelled = "srcaddr dstaddr srcport dstport start",
-     .src = "srcaddr pkt-srcaddr",
-     .dst = "dstaddr pkt-dstaddr",
+     .unit = Unit::kFlow,
+     .src = "pkt-srcaddr srcaddr",
+     .dst = "pkt-dstaddr dstaddr",
      .ts = "start",
      .kind = "log-status",
-     .kinds = Kinds::kAwsStatus,
-     .one_way = true,
+     .observer = "interface-id",
+     .empty_kinds = "NODATA SKIPDATA",
      .only_ip_protocols = true,
      .ack_marks_reply = true},
 
+    // Google Cloud's VPC flow logs. Both ends may report a flow.
+    {.marks = {"connection.src_ip start_time", "connection.src_ip reporter",
+               "jsonPayload.connection.src_ip jsonPayload.start_time"},
+     .unit = Unit::kFlow,
+     .src = "connection.src_ip jsonPayload.connection.src_ip",
+     .dst = "connection.dest_ip jsonPayload.connection.dest_ip",
+     .port = "connection.dest_port jsonPayload.connection.dest_port",
+     .ts = "start_time jsonPayload.start_time",
+     .proto = "connection.protocol jsonPayload.connection.protocol",
+     .end = "end_time jsonPayload.end_time",
+     .is_sampled = true,
+     .only_ip_protocols = true},
+
+    // Azure's flow logs. Each connection has one record that begins it or denies it.
+    {.marks = {"azure.state"},
+     .unit = Unit::kConnection,
+     .interim = "azure.state",
+     .interim_values = "C E"},
+
     // nfdump's CSV, before and from 1.7.5. Its column `count` is the number of the record.
     {.marks = {"sa sp", "firstSeen srcAddr"},
+     .unit = Unit::kFlow,
      .ts = "ts firstSeen tr received",
      .count = "!",
-     .one_way = true,
+     .id = "nfc connID",
+     .observer = "ra routerIP",
      .only_ip_protocols = true},
 
     // nfdump's JSON.
     {.marks = {"src4_addr", "src6_addr"},
+     .unit = Unit::kFlow,
      .src = "src4_addr src6_addr",
      .dst = "dst4_addr dst6_addr",
-     .ts = "first t_first received",
-     .one_way = true,
+     .ts = "first t_first t_event received",
+     .end = "last t_last",
+     .event = "event nat_event",
+     .observer = "ip4_router ip6_router",
      .only_ip_protocols = true},
 
     // goflow2, and Akvorado's table of flows, which keeps only the time of arrival.
     {.marks = {"time_received_ns", "time_flow_start_ns", "TimeFlowStart", "TimeReceived SrcAddr"},
+     .unit = Unit::kFlow,
      .ts = "time_flow_start_ns TimeFlowStart time_received_ns TimeReceived",
-     .one_way = true,
+     .end = "time_flow_end_ns TimeFlowEnd",
+     .observer = "sampler_address ExporterAddress",
+     .sampled = "type",
      .only_ip_protocols = true},
 
     // pmacct's print plugin, as CSV and as JSON.
     {.marks = {"SRC_IP TIMESTAMP_START", "SRC_IP TIMESTAMP_MIN", "SRC_IP TIMESTAMP_ARRIVAL",
                "ip_src port_dst"},
+     .unit = Unit::kFlow,
      .ts = "timestamp_start timestamp_min timestamp_arrival stamp_inserted",
-     .one_way = true,
+     .end = "timestamp_end timestamp_max",
+     .observer = "peer_ip_src PEER_SRC_IP",
      .only_ip_protocols = true},
 
-    // SiLK's rwcut, which cuts a title to the width of its column.
+    // SiLK's rwcut, which cuts a title to the width of its column. The attribute C marks a record
+    // that continues another.
     {.marks = {"sIP dIP sTime", "sIP dIP initialF", "sIP dIP initialFlags"},
+     .unit = Unit::kFlow,
+     .interim = "attributes attribut",
      .first_flags = "initialFlags initialF",
-     .one_way = true,
+     .observer = "sensor sen",
+     .interim_values = "C TC CF TCF CS TCS",
      .only_ip_protocols = true},
 
     // nProbe. Without --json-labels, its JSON names each element by its number in NetFlow 9.
     {.marks = {"IPV4_SRC_ADDR", "IPV6_SRC_ADDR", "8 12 11", "27 28 11"},
+     .unit = Unit::kFlow,
      .src = "IPV4_SRC_ADDR IPV6_SRC_ADDR 8 27",
      .dst = "IPV4_DST_ADDR IPV6_DST_ADDR 12 28",
      .port = "L4_DST_PORT 11",
@@ -110,7 +169,130 @@ constexpr Exporter kExporters[] = {
      .flags = "TCP_FLAGS 6",
      .packets = "IN_PKTS 2",
      .bytes = "IN_BYTES 1",
-     .one_way = true,
+     .end = "FLOW_END_MILLISECONDS FLOW_END_SEC LAST_SWITCHED 153 151 21",
+     .end_reason = "FLOW_END_REASON 136",
+     .event = "FIREWALL_EVENT FW_EVENT 233",
+     .observer = "EXPORTER_IPV4_ADDRESS 130",
+     .sampling_rate = "SAMPLING_INTERVAL 34",
+     .only_ip_protocols = true},
+
+    // Filebeat's NetFlow input. Its `flow.id` is the same for every connection between two ports.
+    {.marks = {"netflow.type source.ip", "netflow.exporter.address source.ip",
+               "netflow.protocol_identifier source.ip", "netflow.tcp_control_bits source.ip"},
+     .unit = Unit::kFlow,
+     .ts = "event.start netflow.flow_start_milliseconds timestamp",
+     .flags = "netflow.tcp_control_bits",
+     .fragment = "netflow.fragment_offset",
+     .packets = "source.packets network.packets",
+     .bytes = "source.bytes network.bytes",
+     .end = "event.end netflow.flow_end_milliseconds",
+     .end_reason = "netflow.flow_end_reason",
+     .event = "netflow.firewall_event netflow.fw_event",
+     .id = "netflow.flow_id",
+     .observer = "observer.ip",
+     .sampling_rate = "netflow.sampling_interval netflow.sampling_packet_interval",
+     .only_ip_protocols = true},
+
+    // Collectors that keep the names of IPFIX's elements. ipfixcol2 puts "iana:" before them.
+    {.marks = {"sourceIPv4Address", "sourceIPv6Address"},
+     .unit = Unit::kFlow,
+     .src = "sourceIPv4Address sourceIPv6Address",
+     .dst = "destinationIPv4Address destinationIPv6Address",
+     .port = "destinationTransportPort",
+     .ts = "flowStartMilliseconds flowStartSeconds flowStartMicroseconds flowStartNanoseconds",
+     .proto = "protocolIdentifier",
+     .flags = "tcpControlBits",
+     .first_flags = "initialTCPFlags",
+     .packets = "packetDeltaCount packetTotalCount",
+     .bytes = "octetDeltaCount octetTotalCount",
+     .end = "flowEndMilliseconds flowEndSeconds flowEndMicroseconds flowEndNanoseconds",
+     .sampling_rate = "samplingInterval samplingPacketInterval",
+     .only_ip_protocols = true},
+
+    // Packetbeat reports a flow every ten seconds, and once more when it has ended.
+    {.marks = {"flow.final"},
+     .unit = Unit::kSession,
+     .interim = "flow.final",
+     .id = "!",
+     .interim_values = "false"},
+
+    // Packetbeat's transactions, such as DNS queries, which belong to those flows.
+    {.marks = {"agent.type type status client.ip server.ip"},
+     .unit = Unit::kConnection,
+     .kind = "type",
+     .flow_kinds = "flow"},
+
+    // Argus reports a lasting connection at intervals.
+    {.marks = {"SrcAddr Sport Dir DstAddr Dport"},
+     .unit = Unit::kSession,
+     .flags = "!",
+     .packets = "TotPkts",
+     .end = "LastTime",
+     .event = "!"},
+
+    // Cilium's Hubble, which may report a packet at several points of its way.
+    {.marks = {"IP.source IP.destination"},
+     .unit = Unit::kPacket,
+     .src = "IP.source",
+     .dst = "IP.destination",
+     .port = "l4.TCP.destination_port l4.UDP.destination_port l4.SCTP.destination_port",
+     .syn_flag = "l4.TCP.flags.SYN",
+     .ack_flag = "l4.TCP.flags.ACK",
+     .is_reply = "is_reply reply",
+     .port_is_optional = true},
+
+    // Palo Alto's PAN-OS, exported as CSV or sent by syslog. Its flags are not TCP's.
+    {.marks = {"Receive_Time Source_address Session_ID", "Threat/Content_Type",
+               "receive_time type subtype"},
+     .unit = Unit::kSession,
+     .ts = "Start_Time start Generate_Time time_generated Receive_Time",
+     .count = "Repeat_Count repeatcnt",
+     .flags = "!",
+     .kind = "type",
+     .event = "Threat/Content_Type subtype",
+     .flow_kinds = "traffic"},
+
+    // FortiGate. It logs a session at its end, and with the id 20 every two minutes until then.
+    {.marks = {"logid type", "logid srcip"},
+     .unit = Unit::kSession,
+     .ts = "eventtime time",
+     .count = "!",
+     .kind = "type",
+     .interim = "logid",
+     .event = "action",
+     .flow_kinds = "traffic",
+     .interim_values = "0000000020 20",
+     .ts_is_end = true},
+
+    // Juniper's SRX, in its structured syslog.
+    {.marks = {"source-address session-id-32", "source-address source-zone-name"},
+     .unit = Unit::kSession,
+     .event = "syslog.tag",
+     .id = "session-id-32 session-id",
+     .ts_is_end = true},
+
+    // Cisco's ASA. Only the message that builds a connection says which end began it.
+    {.marks = {"asa.event"},
+     .unit = Unit::kSession,
+     .interim = "asa.event",
+     .event = "asa.event",
+     .interim_values = "Teardown"},
+
+    // The packet filter of pfSense and OPNsense, which logs only the first packet that it passes.
+    {.marks = {"pf.action"}, .unit = Unit::kPacket, .event = "pf.action", .begin_values = "pass"},
+
+    // Windows Firewall, which does the same.
+    {.marks = {"src-ip tcpflags tcpsyn"},
+     .unit = Unit::kPacket,
+     .kind = "action",
+     .event = "action",
+     .flow_kinds = "ALLOW DROP OPEN OPEN-INBOUND",
+     .begin_values = "ALLOW OPEN-INBOUND"},
+
+    // The LOG target of Linux's iptables and nftables, as in ufw.log.
+    {.marks = {"IN OUT SRC DST LEN"},
+     .unit = Unit::kPacket,
+     .fragment = "FRAG",
      .only_ip_protocols = true},
 };
 

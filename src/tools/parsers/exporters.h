@@ -18,39 +18,82 @@ enum Role : uint8_t {
   kProto,
   kSrcPort,
   kFlags,
-  kKind,        // The kind of a row, in a log that has rows other than flows.
-  kFirstFlags,  // Those of the first packet alone.
+  kKind,      // The kind of a row, in a log that has rows other than flows.
+  kDate,      // The day, where kTs has only the time of day.
+  kZone,      // The offset from UTC of that day and time.
+  kFragment,  // The offset of a packet in its datagram.
+  kInterim,   // It marks the records that never count, since another of their connection does.
+  kDuration,  // In seconds.
+
+  // The rest serve only to tie the records of one connection together.
+  kFirstFlags,  // The TCP flags of the first packet alone.
+  kSynFlag,
+  kAckFlag,
   kPackets,
   kBytes,  // With their IP headers.
+  kEnd,
+  kEndReason,
+  kEvent,  // What befell the connection, as in "start" or "flow_deleted".
+  kId,     // What the exporter calls the connection.
+  kIsReply,
+  kObserver,  // The router or interface that saw it.
+  kSampled,
+  kSamplingRate,
 };
 inline constexpr size_t kRequiredRoles = 4;
-inline constexpr size_t kRoles = 12;
+inline constexpr size_t kRoles = kSamplingRate + 1;
 
 // The roles that a user may give to a column.
 inline constexpr std::array<std::string_view, kKind> kRoleNames = {
     "src", "dst", "port", "ts", "count", "proto", "sport", "flags"};
 
-// Lists of names are separated by spaces. They match whatever their case and punctuation.
-struct Exporter {
-  enum class Kinds : uint8_t { kOnlyFlows, kZeekPath, kSuricataEvent, kAwsStatus };
+// What one record of a log stands for.
+enum class Unit : uint8_t {
+  kUnknown,     // Only the log's rows can show it.
+  kConnection,  // A whole connection, which has no other record.
+  kSession,     // Both directions of a connection, at one of its events or for a stretch of time.
+  kFlow,        // One direction of a connection, for a stretch of time.
+  kPacket,
+};
 
+// Lists are separated by spaces. Names match whatever their case and punctuation.
+struct Exporter {
   // A log is this exporter's if it has all the names of one of these lists.
   std::array<std::string_view, 10> marks;
   std::string_view spelled;  // Or if it has all of these, in just this spelling.
 
+  Unit unit = Unit::kUnknown;
+
   // Its names for each role, which go before the usual ones. If a log has several of them, each
   // stands in wherever those before it are unset. "!" means that no column has the role.
-  std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, first_flags, packets,
-      bytes;
+  std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, date, zone, fragment,
+      interim, duration, first_flags, syn_flag, ack_flag, packets, bytes, end, end_reason, event,
+      id, is_reply, observer, sampled, sampling_rate;
 
-  Kinds kinds = Kinds::kOnlyFlows;  // How to read the `kind` column.
-  bool one_way = false;             // A reply has a row of its own, and an unknown time is in 1970.
-  bool only_ip_protocols = false;   // `proto` never names an application, such as "dns".
-  bool ack_marks_reply = false;     // `flags` has both SYN and ACK only if one packet had.
+  // Values, which match whatever their case.
+  std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
+  std::string_view empty_kinds;     // Those of `kind` that mark a time with no flow.
+  std::string_view interim_values;  // Those of `interim` that mark a record.
+  std::string_view begin_values;    // Those of `event` that open a connection, besides the usual.
+
+  bool is_zeek = false;
+  bool is_sampled = false;
+  bool only_ip_protocols = false;  // `proto` never names an application, such as "dns".
+  bool ack_marks_reply = false;    // `flags` has both SYN and ACK only if one packet had.
+  bool ts_is_end = false;          // A connection began `duration` before `ts`.
+  bool port_is_optional = false;   // A record with no port is of a protocol that has none.
+
+  // Whether a reply has a row of its own.
+  bool is_one_way() const { return unit == Unit::kFlow || unit == Unit::kPacket; }
 
   std::string_view names(Role role) const {
-    return std::array{src,      dst,   port, ts,          count,   proto,
-                      src_port, flags, kind, first_flags, packets, bytes}[role];
+    return std::array<std::string_view, kRoles>{src,        dst,      port,         ts,
+                                                count,      proto,    src_port,     flags,
+                                                kind,       date,     zone,         fragment,
+                                                interim,    duration, first_flags,  syn_flag,
+                                                ack_flag,   packets,  bytes,        end,
+                                                end_reason, event,    id,           is_reply,
+                                                observer,   sampled,  sampling_rate}[role];
   }
 };
 
@@ -68,6 +111,30 @@ inline constexpr std::string_view kAlsoInZeekConn =
     "ts uid id.orig_h id.orig_p id.resp_h id.resp_p proto ip_proto service duration local_orig "
     "local_resp tunnel_parents community_id vlan inner_vlan orig_l2_addr resp_l2_addr _path "
     "_write_ts _system_name history";
+
+// The last word of an event's name tells where in its connection a record lies. The numbers are
+// those of IPFIX's firewallEvent.
+inline constexpr std::string_view kBeginWords =
+    "start started begin create created creation open opened new built add 1";
+inline constexpr std::string_view kInterimWords =
+    "update updated interim alive continue continuing heartbeat 4 5";
+inline constexpr std::string_view kEndWords =
+    "end ended stop close closed delete deleted deletion destroy destroyed teardown terminated "
+    "finished expiration timeout rst 2";
+
+// The names of times that say when a record was written, and not when its flow began.
+inline constexpr std::string_view kLoggingTimes = "timestamp datetime time rt syslog.time";
+
+// The fields of records that name none. "_" stands for one that is not used.
+inline constexpr std::string_view kPfIpv4Fields =
+    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ fragment_offset _ proto _ _ src dst sport port _ flags";
+inline constexpr std::string_view kPfIpv6Fields =
+    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ proto _ src dst sport port _ flags";
+inline constexpr std::string_view kPanOsFields =
+    "_ receive_time serial type subtype _ _ src dst natsrc _ _ _ _ _ _ _ _ _ _ _ _ sessionid "
+    "repeatcnt sport dport _ _ _ proto _ _ _ _ _ start elapsed";
+inline constexpr std::string_view kAzureNetworkFields = "ts src dst sport port proto _ azure.state";
+inline constexpr std::string_view kAzureGroupFields = "ts src dst sport port proto _ _ azure.state";
 
 // The default record of AWS, which has no header when it comes from CloudWatch.
 inline constexpr std::string_view kAwsDefaultHeader =

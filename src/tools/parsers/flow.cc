@@ -1,11 +1,9 @@
 #include "tools/parsers/flow.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/strings/numbers.h>
-#include <netdb.h>
-
 #include <algorithm>
+#include <filesystem>
 
+#include "base/bytes.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::parsers {
@@ -13,37 +11,9 @@ namespace {
 
 using flows::DecimalMark;
 using flows::Reading;
+using Kind = Row::Kind;
 
-constexpr uint8_t kTcp = 6;
-constexpr uint8_t kUdp = 17;
 constexpr uint8_t kUnnamed = 255;
-constexpr uint8_t kSyn = 2;
-constexpr uint8_t kPush = 8;
-constexpr uint8_t kAck = 16;
-
-// Argus and others print a port by its name in /etc/services.
-std::optional<uint16_t> port_named(std::string_view name) {
-  static const auto kPorts = [] {
-    absl::flat_hash_map<std::string, uint16_t> ports;
-    while (const servent* service = getservent()) {
-      ports.emplace(service->s_name, ntohs(service->s_port));
-      for (char** alias = service->s_aliases; *alias != nullptr; ++alias) {
-        ports.emplace(*alias, ntohs(service->s_port));
-      }
-    }
-    endservent();
-    return ports;
-  }();
-  const auto found = kPorts.find(lowered(name));
-  return found == kPorts.end() ? std::nullopt : std::optional(found->second);
-}
-
-Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
-  const Reading<uint16_t> port = flows::read_port(text, mark);
-  if (port) return port;
-  const auto named = port_named(text);
-  return named ? Reading<uint16_t>{*named} : port;
-}
 
 // The protocol's number if it has ports, and nothing if it is known to have none. Other names, such
 // as "dns", are taken to stand for something that has, unless the exporter names only IP protocols.
@@ -70,45 +40,8 @@ std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter&
                                             "rarp", "llc",  "ospf",  "pim", "vrrp",
                                             "ipip", "ipv6", "eigrp", "man", "unknown_transport"};
   if (contains(name, "icmp") || std::ranges::count(kPortless, name) > 0) return {};
-  return kUnnamed;
-}
-
-// From a number, from letters as in "...A..S.", or from words as in "SYN,ACK".
-uint8_t parse_flags(std::string_view text) {
-  uint32_t flags = 0;
-  if (text.empty() || absl::ascii_isdigit(text[0])) {
-    if (!text.starts_with("0x")) return flows::read_port(text, DecimalMark::kPoint).value;
-    return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
-  }
-  constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
-  bool only_letters = true;
-  for (const char letter : text) {
-    const auto is_initial = [&](std::string_view word) {
-      return word[0] == absl::ascii_toupper(letter);
-    };
-    const size_t bit = std::ranges::find_if(kWords, is_initial) - kWords;
-    flags |= 1 << bit;
-    only_letters &=
-        bit < std::size(kWords) || !absl::ascii_isalpha(letter) || contains("CEW", {&letter, 1});
-  }
-  if (only_letters) return flags;
-  flags = 0;
-  const std::string upper = absl::AsciiStrToUpper(to_absl(text));
-  for (size_t bit = 0; bit < std::size(kWords); ++bit) flags |= contains(upper, kWords[bit]) << bit;
-  return flags;
-}
-
-// From the digits after the decimal mark, or after the ten of an epoch time in finer units.
-uint32_t microseconds_of(std::string_view time) {
-  const auto mark = std::ranges::find_if(time, [](char c) { return c == '.' || c == ','; });
-  if (mark == time.end() && !std::ranges::all_of(time, absl::ascii_isdigit)) return 0;
-  auto digit = mark != time.end() ? mark + 1 : time.begin() + std::min<size_t>(10, time.size());
-  uint32_t microseconds = 0;
-  for (int place = 0; place < 6; ++place) {
-    const bool more = digit != time.end() && absl::ascii_isdigit(*digit);
-    microseconds = microseconds * 10 + (more ? *digit++ - '0' : 0);
-  }
-  return microseconds;
+  return is_unset(fields[kPort]) && name != "sctp" && name != "dccp" ? std::nullopt
+                                                                     : std::optional(kUnnamed);
 }
 
 // So that a damaged field is not taken for a protocol without ports.
@@ -117,78 +50,175 @@ bool may_name_protocol(std::string_view text) {
   return std::ranges::all_of(text, fits) && !text.ends_with('.');
 }
 
-// Whether no packet of a UDP flow holds more than its headers.
-bool has_no_payload(const Fields& fields, Key src) {
-  const auto packets = flows::read_index(fields[kPackets], DecimalMark::kPoint);
-  const auto bytes = flows::read_index(fields[kBytes], DecimalMark::kPoint);
-  const uint64_t header_bytes = flows::is_ipv4(src) ? 28 : 48;
-  return packets && bytes && packets.value > 0 && bytes.value == packets.value * header_bytes;
+// A later fragment has no ports, and neither has ICMP in a log that names no protocol. Exporters
+// that put fragments together again log a port of 0 only where a packet had it.
+bool lacks_ports(const Fields& fields, const Columns& columns) {
+  if (!is_unset(fields[kFragment]) &&
+      flows::read_port(fields[kFragment], DecimalMark::kPoint).value > 0) {
+    return true;
+  }
+  if (!columns.index[kPort]) return columns.exporter->port_is_optional;
+  return columns.index[kSrcPort] && columns.exporter->unit != Unit::kConnection &&
+         is_unset(fields[kPort]) && is_unset(fields[kSrcPort]);
 }
 
-Direction direction_of(const Fields& fields, const Exporter& exporter, Key src, uint16_t src_port,
-                       uint8_t protocol) {
-  Direction direction{
-      .src_port = src_port, .protocol = protocol, .microseconds = microseconds_of(fields[kTs])};
-  if (protocol == kUdp) {
-    // No service answers with empty datagrams, and scanners ask with them. They open, like a SYN.
-    direction.tcp_flags = has_no_payload(fields, src) ? kSyn : 0;
-  } else if (const uint8_t first = parse_flags(fields[kFirstFlags])) {
-    direction.tcp_flags = first;
-    direction.ack_marks_reply = true;
-  } else {
-    direction.tcp_flags = parse_flags(fields[kFlags]);
-    // An exporter that reports PSH has added up the flags of all packets.
-    direction.ack_marks_reply = exporter.ack_marks_reply && (direction.tcp_flags & kPush) == 0;
-  }
-  return direction;
+uint64_t whole_number(std::string_view text) {
+  return text.empty() ? 0 : flows::read_index(text, DecimalMark::kPoint).value;
 }
 
-// What the row is if its exporter marks it as no flow, and otherwise kEntry.
-Row::Kind kind_of(std::string_view kind, const Columns& columns, const Options& options) {
-  bool is_flow = true;
-  switch (columns.exporter->kinds) {
-    case Exporter::Kinds::kOnlyFlows:
-      break;
-    case Exporter::Kinds::kZeekPath:
-      is_flow = is_zeek_conn(kind, columns);
-      break;
-    case Exporter::Kinds::kSuricataEvent:
-      is_flow = kind == "flow";
-      break;
-    case Exporter::Kinds::kAwsStatus:
-      if (kind == "NODATA" || kind == "SKIPDATA") return Row::Kind::kZero;
+Phase phase_of(std::string_view event, const Exporter& exporter) {
+  if (event.empty()) return Phase::kNone;
+  if (is_among(event, exporter.begin_values)) return Phase::kBegin;
+  if (absl::ascii_isdigit(event[0]) && exporter.unit != Unit::kFlow) return Phase::kNone;
+  const std::string_view word = event.substr(event.find_last_of("_-. ") + 1);
+  return is_among(word, kBeginWords)     ? Phase::kBegin
+         : is_among(word, kEndWords)     ? Phase::kEnd
+         : is_among(word, kInterimWords) ? Phase::kInterim
+                                         : Phase::kNone;
+}
+
+// What the row is if its exporter marks it as no new connection, and otherwise kEntry.
+Kind kind_of(const Fields& fields, const Columns& columns, const Options& options) {
+  const Exporter& exporter = *columns.exporter;
+  if (is_among(fields[kKind], exporter.empty_kinds)) return Kind::kZero;
+  if (options.all_records) return Kind::kEntry;
+  if (exporter.is_zeek) return is_zeek_conn(fields[kKind], columns) ? Kind::kEntry : Kind::kOther;
+  if (!exporter.flow_kinds.empty() && columns.index[kKind] &&
+      !is_among(fields[kKind], exporter.flow_kinds)) {
+    return Kind::kOther;
   }
-  return is_flow || options.all_records ? Row::Kind::kEntry : Row::Kind::kOther;
+  return is_among(fields[kInterim], exporter.interim_values) ? Kind::kRepeat : Kind::kEntry;
 }
 
 Row broken(const Fields& fields, Role role, std::string_view fault, std::string_view advice = {}) {
   return Row::broken("{} {} {}{}", kRoleNames[role], flows::excerpt(fields[role]), fault, advice);
 }
 
+// Reads a time of the row, which may have its date in another column.
+Reading<uint64_t> read_time(const Fields& fields, Role role, DecimalMark mark,
+                            const Columns& columns, const Options& options) {
+  const std::string_view time = fields[role];
+  if (fields[kDate].empty() || !contains(time.substr(0, 3), ":")) {
+    return options.times.read(time, mark, columns.epoch);
+  }
+  const bool has_offset = fields[kZone].starts_with('+') || fields[kZone].starts_with('-');
+  return options.times.read(
+      fmt::format("{} {}{}", fields[kDate], time, has_offset ? fields[kZone] : ""), mark,
+      columns.epoch);
+}
+
+// Reads the flags, and sets what they tell of the record's direction.
+void read_flags(const Fields& fields, const Exporter& exporter, Key src, Sighting& record) {
+  if (record.protocol == kUdp) {
+    // No service answers with empty datagrams, and scanners ask with them.
+    const uint64_t header_bytes = flows::is_ipv4(src) ? 28 : 48;
+    if (record.packets > 0 && record.bytes == record.packets * header_bytes)
+      record.way = Way::kRequest;
+    return;
+  }
+  const uint8_t first = fields[kFirstFlags].empty() ? 0 : parse_flags(fields[kFirstFlags]);
+  record.flags = first | (fields[kFlags].empty() ? 0 : parse_flags(fields[kFlags])) |
+                 (fields[kSynFlag] == "true" ? kSyn : 0) | (fields[kAckFlag] == "true" ? kAck : 0);
+  const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
+  // An exporter that reports PSH has added up the flags of all packets.
+  const bool is_of_one_packet = first != 0 || exporter.unit == Unit::kPacket ||
+                                (exporter.ack_marks_reply && (record.flags & kPush) == 0);
+  if (handshake == kSyn) record.way = Way::kRequest;
+  if (handshake == (kSyn | kAck) && is_of_one_packet) record.way = Way::kReply;
+}
+
+Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, const Columns& columns,
+                     const Options& options, uint8_t protocol) {
+  const Exporter& exporter = *columns.exporter;
+  Sighting record{
+      .packets = whole_number(fields[kPackets]),
+      .bytes = whole_number(fields[kBytes]),
+      .protocol = protocol == kUnnamed && columns.protocol != 0 ? columns.protocol : protocol,
+      .unit = exporter.unit,
+      .phase = phase_of(fields[kEvent], exporter),
+      .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
+                    is_among(fields[kSampled], "1 true SFLOW_5"),
+      .has_start = columns.ts_is_start,
+      .has_count =
+          !options.mapping[kCount].empty() || (columns.index[kCount] && exporter.count.empty()),
+      .was_cut = is_among(fields[kEndReason], "2 active active_timeout ActiveTimeout") ||
+                 fields[kEndReason] == "active timeout"};
+  if (options.one_way == true && !exporter.is_one_way()) record.unit = Unit::kFlow;
+  if (options.one_way == false) record.unit = Unit::kSession;
+
+  record.start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]);
+  const int64_t duration = fields[kDuration].empty() ? 0 : parse_duration(fields[kDuration]);
+  record.end = record.start + duration;
+  if (duration == 0 && !is_unset(fields[kEnd])) {
+    const auto end = static_cast<int64_t>(read_time(fields, kEnd, mark, columns, options).value);
+    record.end = std::max(record.start, end * kSecond + microseconds_of(fields[kEnd]));
+  }
+  // Some programs name a flow by its addresses, which a later connection may have too.
+  if (!is_unset(fields[kId]) && fields[kId].find_first_of(".:") == std::string_view::npos) {
+    record.id = checksum(fields[kId]) | 1;
+  }
+  if (!fields[kObserver].empty()) record.observer = checksum(fields[kObserver]);
+
+  read_flags(fields, exporter, row.cell[flows::kSrc], record);
+  if (fields[kIsReply] == "true") record.way = Way::kReply;
+  // A firewall names first the end that began a connection.
+  const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
+  if (is_event || fields[kIsReply] == "false") record.way = Way::kRequest;
+  return record;
+}
+
+// Fills in the row's hosts and port, or gives a broken row instead.
+std::optional<Row> read_ends(const Fields& fields, DecimalMark mark, bool has_ports, Row& row) {
+  for (const Role role : {kSrc, kDst}) {
+    const Reading<Key> host = flows::read_address(fields[role]);
+    if (!host) return broken(fields, role, host.fault);
+    row.cell[role == kSrc ? flows::kSrc : flows::kDst] = host.value;
+  }
+  const auto port = has_ports ? read_port_or_name(fields[kPort], mark) : Reading<uint16_t>();
+  if (!port) return broken(fields, kPort, port.fault);
+  row.cell[flows::kPort].low = port.value;
+  return {};
+}
+
+// Fills in the row's time, or gives a broken row instead.
+std::optional<Row> read_start(const Fields& fields, DecimalMark mark, const Columns& columns,
+                              const Options& options, Row& row) {
+  if (columns.exporter->unit == Unit::kFlow && is_in_1970(fields[kTs]) &&
+      options.mapping[kTs].empty() && !options.times.guesses()) {
+    return broken(fields, kTs, "is what the exporter writes for a time that it does not know",
+                  "; --column ts=NAME takes a column as it is");
+  }
+  const Reading<uint64_t> time = read_time(fields, kTs, mark, columns, options);
+  if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
+  row.seconds = time.value;
+  if (columns.exporter->ts_is_end && options.mapping[kTs].empty()) {
+    row.seconds -= std::min<uint64_t>(row.seconds, parse_duration(fields[kDuration]) / kSecond);
+  }
+  row.cell[flows::kHour] = options.schema.bin_of(row.seconds);
+  return {};
+}
+
 }  // namespace
-
-bool is_in_1970(std::string_view time) {
-  return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
-         (time.starts_with("1970") ||
-          time.starts_with("1969"));  // The latter is west of Greenwich.
-}
-
-bool is_unset(std::string_view text) {
-  return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
-         is_in_1970(text) || text.starts_with("0000-");
-}
-
-bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
-
-bool names_two_hosts(std::string_view line) {
-  std::vector<std::string_view> fields;
-  split_into(fields, line, absl::ByAnyChar("\t,;| \""), absl::SkipEmpty());
-  return std::ranges::count_if(fields, is_address) >= 2;
-}
 
 bool repeats_connections(std::string_view name) {
   return contains(name, "conn_long") ||
          (contains(name, "open_conn") && !contains(name, "open_conne"));
+}
+
+bool is_named_as_other_zeek_log(std::string_view path) {
+  constexpr std::string_view kOthers =
+      " analyzer analyzer_debug broker capture_loss cluster config conn-summary dce_rpc dhcp "
+      "dnp3 dns dpd files ftp http intel irc kerberos known_certs known_hosts known_modbus "
+      "known_services ldap ldap_search loaded_scripts modbus modbus_register_change mysql "
+      "netcontrol netcontrol_catch_release netcontrol_drop netcontrol_shunt notice notice_alarm "
+      "ntlm ntp ocsp openflow packet_filter pe postgresql print prof quic radius rdp redis "
+      "reporter rfb signatures sip smb_cmd smb_files smb_mapping smtp snmp socks software ssh "
+      "ssl stats stderr stdout syslog telemetry traceroute tunnel unknown_protocols websocket "
+      "weird weird_stats x509 ";
+  const std::string name = std::filesystem::path(path).filename();
+  const std::string stem = name.substr(0, name.find('.'));
+  return (contains(name, ".log") || contains(name, ".json")) && !contains(stem, " ") &&
+         contains(kOthers, ' ' + stem + ' ');
 }
 
 // A site may write its connections under any path.
@@ -201,57 +231,61 @@ bool is_zeek_conn(std::string_view path, const Columns& columns) {
 
 Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                const Options& options) {
-  Row row{.kind = kind_of(fields[kKind], columns, options)};
-  if (row.kind != Row::Kind::kEntry) return row;
-  const auto protocol = protocol_with_ports(fields, *columns.exporter);
+  const Exporter& exporter = *columns.exporter;
+  Row row{.kind = kind_of(fields, columns, options)};
+  if (row.kind != Kind::kEntry) return row;
+  auto protocol = protocol_with_ports(fields, exporter);
   if (!protocol && !may_name_protocol(fields[kProto])) {
     return broken(fields, kProto, "is not a protocol");
   }
-  if (!protocol && !options.portless) return {.kind = Row::Kind::kPortless};
+  if (protocol && lacks_ports(fields, columns)) protocol.reset();
+  if (!protocol && !options.portless) return {.kind = Kind::kPortless};
 
-  for (const Role role : {kSrc, kDst}) {
-    const Reading<Key> host = flows::read_address(fields[role]);
-    if (!host) return broken(fields, role, host.fault);
-    row.cell[role == kSrc ? flows::kSrc : flows::kDst] = host.value;
+  if (auto fault = read_ends(fields, mark, protocol.has_value(), row)) return *fault;
+  if (exporter.unit == Unit::kFlow && !options.all_records && is_unset(fields[kSrc]) &&
+      is_unset(fields[kDst])) {
+    return Row::broken("the exporter gave it no addresses");
   }
-  const auto port = protocol ? read_port_or_name(fields[kPort], mark) : Reading<uint16_t>();
-  if (!port) return broken(fields, kPort, port.fault);
-  row.cell[flows::kPort].low = port.value;
-
-  if (columns.exporter->one_way && is_in_1970(fields[kTs]) && options.mapping[kTs].empty() &&
-      !options.times.guesses()) {
-    return broken(fields, kTs, "is what the exporter writes for a time that it does not know",
-                  "; --column ts=NAME takes a column as it is");
-  }
-  const Reading<uint64_t> time = options.times.read(fields[kTs], mark, columns.epoch);
-  if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
-  row.seconds = time.value;
-  row.cell[flows::kHour] = options.schema.bin_of(time.value);
+  if (auto fault = read_start(fields, mark, columns, options, row)) return *fault;
 
   // An empty `count` is one flow. But a column that the user named holds bytes or the like.
   if (columns.index[kCount] && !(fields[kCount].empty() && options.mapping[kCount].empty())) {
-    if (fields[kCount].empty() || fields[kCount] == "-") return {.kind = Row::Kind::kZero};
+    if (fields[kCount].empty() || fields[kCount] == "-") return {.kind = Kind::kZero};
     const auto count = flows::read_count(fields[kCount], mark, options.schema, options.values);
     if (!count) return broken(fields, kCount, count.fault);
-    if (count.value == 0) return {.kind = Row::Kind::kZero};
+    if (count.value == 0) return {.kind = Kind::kZero};
     row.count = count.value;
   }
 
-  if (protocol && options.one_way.value_or(columns.exporter->one_way)) {
-    const auto src_port = read_port_or_name(fields[kSrcPort], mark);
-    if (!src_port) {
-      return broken(fields, kSrcPort, src_port.fault,
-                    ", so this may be a reply; --two-way sends it anyway");
-    }
-    row.direction =
-        direction_of(fields, *columns.exporter, row.cell[flows::kSrc], src_port.value, *protocol);
-    // Release 0.4.0 took any SYN with an ACK in a log of AWS for a reply.
-    const uint8_t flags = row.direction->tcp_flags;
-    const bool is_aws = columns.exporter->kinds == Exporter::Kinds::kAwsStatus;
-    row.may_be_newly_sent =
-        *protocol == kUdp ? flags != 0 : is_aws && (flags & (kSyn | kAck)) == (kSyn | kAck);
+  row.may_be_newly_sent = fields[kProto] == "-" && exporter.only_ip_protocols;
+  const bool is_one_way = options.one_way.value_or(exporter.is_one_way());
+  const bool may_tie =
+      exporter.unit != Unit::kConnection && (columns.index[kSrcPort] || columns.index[kId]);
+  if (!is_one_way && !may_tie) return row;
+  if (!protocol && is_unset(fields[kId])) return row;
+  const auto src_port = protocol ? read_port_or_name(fields[kSrcPort], mark) : Reading<uint16_t>();
+  if (!src_port && is_one_way) {
+    return broken(fields, kSrcPort, src_port.fault,
+                  ", so this may be a reply; --two-way sends it anyway");
   }
-  row.may_be_newly_sent |= fields[kProto] == "-" && columns.exporter->only_ip_protocols;
+  Sighting& record =
+      row.sighting.emplace(sighting_of(row, fields, mark, columns, options, protocol.value_or(0)));
+  record.src_port = src_port.value;
+  // A firewall that sends updates also reports the connection's end, which may be in a later file.
+  if (record.phase == Phase::kInterim && exporter.unit == Unit::kFlow && !record.has_count &&
+      !options.all_records) {
+    return {.kind = Kind::kRepeat};
+  }
+  if (is_one_way && protocol) {
+    const uint8_t flags = record.way == Way::kRequest ? kSyn
+                          : record.way == Way::kReply ? kSyn | kAck
+                                                      : record.flags;
+    row.direction = {record.src_port, *protocol, flags, record.way == Way::kReply,
+                     microseconds_of(fields[kTs])};
+    row.may_be_newly_sent |= *protocol == kUdp ? flags != 0
+                                               : !exporter.empty_kinds.empty() &&
+                                                     (flags & (kSyn | kAck)) == (kSyn | kAck);
+  }
   return row;
 }
 

@@ -7,8 +7,12 @@
 #include "flows/schema.h"
 #include "tensor/values.h"
 #include "tools/parsers/columns.h"
+#include "tools/parsers/sighting.h"
 
 namespace tidecp::parsers {
+
+// As Options::year, the last year in which a date has come.
+inline constexpr std::string_view kRecentYear = "recent";
 
 // How to read logs: what the cluster holds, and what the user said.
 struct Options {
@@ -17,8 +21,9 @@ struct Options {
   Mapping mapping;
   std::vector<std::string> fields;  // The columns of a table that has no header.
   flows::TimeReader times;
+  std::string year;          // Of syslog's dates that name none: a number, kRecentYear or nothing.
   bool portless = false;     // Send ICMP and the like, with port 0.
-  bool all_records = false;  // Send the rows of Zeek's other logs and Suricata's other events too.
+  bool all_records = false;  // Send every record, also of other events and repeated ones.
   std::optional<bool> one_way;  // Whether to leave out replies. If unset, the columns tell.
 };
 
@@ -38,7 +43,9 @@ struct Row {
     kEntry,
     kPortless,
     kZero,
-    kOther,  // A record of something other than a flow, such as a DNS query or an alert.
+    kOther,   // A record of something other than a flow, such as a DNS query or an alert.
+    kRepeat,  // It is marked as a further record of a connection.
+    kSeveral,
     kBroken,
     kUnclosed,  // It ends inside quotes or braces, so the next line may go on with it.
   };
@@ -53,6 +60,9 @@ struct Row {
   double count = 1;
   uint64_t seconds = 0;  // A flow's time before it is binned.
   std::optional<Direction> direction;
+  std::optional<Sighting> sighting;  // If other rows may be of the same connection.
+  std::string_view text;             // Its part of the line, if it is one of several.
+  std::vector<Row> rows;             // Those of a line that has several.
   std::string fault;
   bool is_torn = false;            // It is too broken to tell what kind of record it was.
   bool may_be_newly_sent = false;  // Release 0.4.0 may have left it out, by a rule of its own.
@@ -60,6 +70,13 @@ struct Row {
   template <class... Args>
   static Row broken(fmt::format_string<Args...> format, Args&&... args) {
     return {.kind = Kind::kBroken, .fault = fmt::format(format, std::forward<Args>(args)...)};
+  }
+
+  template <class... Args>
+  static Row torn(fmt::format_string<Args...> format, Args&&... args) {
+    Row row = broken(format, std::forward<Args>(args)...);
+    row.is_torn = true;
+    return row;
   }
 };
 
@@ -86,6 +103,12 @@ std::unique_ptr<Format> make_table_format(const Options& options);
 
 // JSON objects, each on one line or between lines that hold only its braces.
 std::unique_ptr<Format> make_json_format(const Options& options);
+
+// The messages of firewalls, with or without the header of syslog.
+std::unique_ptr<Format> make_message_format(const Options& options);
+
+// Azure's flow logs, which pack their records into strings.
+std::unique_ptr<Format> make_azure_format(const Options& options);
 
 // FROSTT's .tns: a label for each mode and then a value.
 std::unique_ptr<Format> make_tns_format(const Options& options);

@@ -13,7 +13,7 @@ namespace {
 namespace json = simdjson::ondemand;
 
 constexpr size_t kMaxShapes = 1 << 15;
-constexpr int kMaxDepth = 3;
+constexpr int kMaxDepth = 32;  // An object below that is one value.
 
 // The names of a row's members, up to some point. A log's rows leave out the members that they do
 // not need, but only in a few ways. So the shapes form a small tree, in which a row finds its
@@ -52,10 +52,8 @@ class JsonFormat final : public Format {
     if (is_unclosed(line)) return {.kind = Row::Kind::kUnclosed, .fault = "a brace is not closed"};
     if (!read_members(line)) {
       const bool of_several = contains(line, "},") || !line.starts_with('{');
-      Row row = Row::broken("it is not one whole JSON object{}",
-                            of_several ? "; jq -c '.[]' puts each of an array on a line" : "");
-      row.is_torn = true;
-      return row;
+      return Row::torn("it is not one whole JSON object{}",
+                       of_several ? "; jq -c '.[]' puts each of an array on a line" : "");
     }
     const Columns& columns = columns_of_shape();
     Row row = parse_members(columns);
@@ -74,7 +72,8 @@ class JsonFormat final : public Format {
       return {.kind = Row::Kind::kZero};
     }
     // An ICMP flow may well have no port.
-    if (columns.fault.empty() || row.kind == Row::Kind::kPortless) return row;
+    if (columns.fault.empty() || row.kind == Row::Kind::kPortless || row.kind == Row::Kind::kRepeat)
+      return row;
     if (row.kind == Row::Kind::kEntry && !columns.index[kPort]) return row;
     if (row.kind == Row::Kind::kOther || is_other_event(columns))
       return {.kind = Row::Kind::kOther};
@@ -105,7 +104,7 @@ class JsonFormat final : public Format {
   // As Zeek writes it, a row of conn always has its protocol.
   Row::Zeek zeek_form(const Columns& columns) const {
     using enum Row::Zeek;
-    if (columns.exporter->kinds != Exporter::Kinds::kZeekPath || options_.all_records) {
+    if (!columns.exporter->is_zeek || options_.all_records) {
       return kNeither;
     }
     if (columns.index[kKind] || columns.index[kProto]) return kAsWritten;

@@ -23,7 +23,7 @@ class TableFormat final : public Format {
     if (is_other_zeek_log_) return {.kind = line.empty() ? Row::Kind::kNothing : Row::Kind::kOther};
     if (!columns_ && !is_filler(line)) assume_header(line);
 
-    Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
+    Row row = columns_ ? parse_data(line) : Row::torn("this is above the header");
     if (!unknown_header_.empty() && (row.kind == Row::Kind::kEntry || names_two_hosts(line))) {
       throw Error(Code::kInvalid, "{}; send that part as a file of its own", unknown_header_);
     }
@@ -42,7 +42,8 @@ class TableFormat final : public Format {
   std::string doubt() const override {
     if (columns_ || is_other_zeek_log_) return {};
     if (has_seen_json_)
-      return "it holds JSON, but no line starts with an object; take away what is before each {";
+      return "it holds JSON, but no line starts with an object or a time; take away what is before "
+             "each {";
     if (nearest_.found() == 0) {
       return "it is not JSON Lines, and no line names the columns of a flow log; name them with "
              "--column, or with --fields if there is no header";
@@ -103,7 +104,7 @@ class TableFormat final : public Format {
       return {.kind = Row::Kind::kUnclosed, .fault = "a quote is not closed"};
     }
     if (outcome == Csv::Outcome::kWrongWidth) {
-      return Row::broken("it has {} fields, and the header {}", csv_.fields().size(), csv_.width());
+      return Row::torn("it has {} fields, and the header {}", csv_.fields().size(), csv_.width());
     }
     if (contains(line, "\n") && csv_.ends_in_row(line)) return Row::broken("a quote is not closed");
     Fields fields = gather(*columns_, [&](size_t at) { return csv_.fields()[at]; });
@@ -120,6 +121,8 @@ class TableFormat final : public Format {
       zeek_path_ = trimmed(text.substr(0, text.find(',')));
     } else if (consume(text, "fields") && !text.empty()) {
       take_zeek_header(text[0], text.substr(1));
+    } else if (consume(text, "Fields:")) {  // The W3C's extended log format.
+      take_header(trimmed(text));
     } else if (!text.starts_with("types\t")) {
       // Among rows, a remark that lists the columns in another way is no header.
       if (!columns_ || (contains(text, std::string(1, csv_.separator())) && !contains(text, ":")))

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "tools/parsers/format.h"
 #include "tools/parsers/text.h"
+#include "tools/parsers/values.h"
 
 namespace tidecp::parsers {
 namespace {
@@ -28,11 +29,15 @@ class TnsFormat final : public Format {
       split_into(fields_, line, absl::ByAnyChar(" \t;\"\x1a,"), absl::SkipEmpty());
     }
     if (fields_.empty()) return {};
+    if (fields_.size() == 1 &&
+        is_among(fields_[0], "ktensor ttensor tensor matrix tenmat sptenmat")) {
+      throw Error(Code::kInvalid, "it is a saved {}, and only an sptensor lists cells", fields_[0]);
+    }
     if (std::exchange(sizes_follow_, false) && take_sizes()) return {};
     if (in_header_ && is_header()) return {};
     in_header_ = false;
     if (fields_.size() != modes + 1) {
-      return Row::broken(
+      return Row::torn(
           "it has {} fields, and a .tns file for this tensor has {} indices and a value",
           fields_.size(), modes);
     }

@@ -1,0 +1,205 @@
+#include "tools/parsers/connections.h"
+
+#include <algorithm>
+
+#include "tools/parsers/repeats.h"
+
+namespace tidecp::parsers {
+namespace {
+
+constexpr uint64_t kZeekSampleRows = 16;
+
+// How long a flow waits for its opposite: between like ports, and from an unknown exporter.
+constexpr uint64_t kRowsOfDoubt = 256;
+constexpr uint64_t kRowsOfUnknown = 1 << 15;
+constexpr uint64_t kSecondsOfUnknown = 120;
+
+constexpr int64_t kMaxAnswerTime = 30 * kSecond;
+// Exporters cut a lasting flow into records of up to half an hour.
+constexpr int64_t kMaxRecordTime = 1900 * kSecond;
+
+// Lower for ports that are more likely to be a service's: well known, registered, ephemeral.
+int tier(uint64_t port) { return (port >= 1024) + (port >= 32768); }
+
+}  // namespace
+
+// The two ends of a record, the same for both directions.
+struct Connections::Ends {
+  Ends(const Sighting& record, const Flow& flow) {
+    const uint64_t port = flow.cell[flows::kPort].low;
+    const uint64_t from = hash(flow.cell[flows::kSrc], record.src_port);
+    const uint64_t to = hash(flow.cell[flows::kDst], port);
+    key = hash(Key{std::min(from, to), std::max(from, to)}, record.protocol);
+    src_is_first = from <= to;
+    rise = tier(port) - tier(record.src_port);
+  }
+
+  uint64_t key;
+  bool src_is_first;
+  int rise;  // It is positive if the source's port is more like a service's.
+};
+
+void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
+  ++entries_;
+  last_seconds_ = flow.seconds;
+  std::optional<Doubt> doubt = Doubt::kNone;
+  if (row.zeek == Row::Zeek::kBare && entries_ < kZeekSampleRows) doubt = Doubt::kBare;
+  if (row.sighting) {
+    if (!past_) past_ = std::make_shared<Past>();
+    past_->next_row();
+    tally_.sampled += row.sighting->is_sampled;
+    doubt = judge(*row.sighting, flow);
+  }
+  if (doubt == Doubt::kNone && queue_.empty()) {
+    ++tally_.entries;
+    out.push_back(flow);
+    return;
+  }
+  if (doubt) {
+    ++tally_.left;
+    queue_.push_back({flow, *doubt, row.sighting ? Ends(*row.sighting, flow).key : 0,
+                      past_ ? past_->rows() : 0, entries_});
+  }
+  release(/*hurry=*/false, out);
+}
+
+void Connections::finish(std::vector<Flow>& out) { release(/*hurry=*/true, out); }
+
+void Connections::drop_bare(std::vector<Flow>& out) {
+  const size_t dropped =
+      std::erase_if(queue_, [](const Waiting& it) { return it.doubt == Doubt::kBare; });
+  tally_.left -= dropped;
+  tally_.others += dropped;
+  release(/*hurry=*/false, out);
+}
+
+// Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
+std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow) {
+  if (record.src_port == 0 && record.id == 0) return Doubt::kNone;
+  Ends ends(record, flow);
+  Connection* known = past_->find(ends.key);
+
+  // NTP and the like use the same ports for every call, so an old one says nothing of a new one.
+  if (known != nullptr && known->client_is_first != ends.src_is_first && ends.rise == 0 &&
+      record.protocol != kTcp &&
+      gap_between(*known, record) > (known->was_answered ? kMaxRecordTime : kMaxAnswerTime)) {
+    known = nullptr;
+  }
+  const bool is_opposite = known != nullptr && known->client_is_first != ends.src_is_first;
+  const Way way = way_of(record, ends, is_opposite ? known : nullptr);
+  if (is_opposite && record.unit != Unit::kSession && overturns(*known, record, ends, flow)) {
+    ++tally_.replies;
+    return {};
+  }
+  if (way == Way::kReply) {
+    if (is_opposite) known->was_answered = true;
+    if (!record.is_sampled || (is_opposite && !continues(*known, record) &&
+                               gap_between(*known, record) <= kMaxAnswerTime)) {
+      ++tally_.replies;
+      return {};
+    }
+    // Its request may not be among the samples.
+    std::swap(flow.cell[flows::kSrc], flow.cell[flows::kDst]);
+    record.src_port = std::exchange(flow.cell[flows::kPort].low, record.src_port);
+    ends = Ends(record, flow);
+  }
+
+  const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
+  if (is_same_way && (way == Way::kReply || !keeps_repeats_) && continues(*known, record)) {
+    extend(*known, record);
+    if (!known->is_doubted) known->row = past_->rows();
+    ++(way == Way::kReply ? tally_.replies : tally_.repeats);
+    return {};
+  }
+  const bool was_answered = is_same_way && known->was_answered;
+  const bool keeps_way = is_same_way && (record.protocol == kTcp ||
+                                         gap_between(*known, record) <=
+                                             (was_answered ? kMaxRecordTime : kMaxAnswerTime));
+  Connection& connection = begin(record, ends);
+  connection.was_answered = keeps_way && was_answered;
+  if (way != Way::kUnknown || ends.rise < 0) return Doubt::kNone;
+  if (ends.rise == 0 && (keeps_way || record.unit == Unit::kPacket)) return Doubt::kNone;
+  // The rows of most unknown logs are whole connections, and should not be held up.
+  if (ends.rise == 0 && record.unit == Unit::kUnknown && !past_->has_replies()) return Doubt::kNone;
+  connection.is_doubted = true;
+  return ends.rise == 0 ? Doubt::kLikePorts : Doubt::kExporter;
+}
+
+// `opposite` is a connection in the other direction that the record may belong to, or null.
+Way Connections::way_of(const Sighting& record, const Ends& ends,
+                        const Connection* opposite) const {
+  if (record.unit == Unit::kSession || record.src_port == 0) return Way::kRequest;
+  // A SYN with no ACK opens a connection whatever its ports, and scanners do send from low ones.
+  if (record.way != Way::kUnknown) return record.way;
+  const bool is_unknown = record.unit == Unit::kUnknown;
+  if (opposite != nullptr) {
+    if (is_unknown && ends.rise > 0) past_->note_replies();
+    // A doubted flow from a service's port does not make its opposite a reply.
+    return opposite->is_doubted && ends.rise < 0 ? Way::kRequest : Way::kReply;
+  }
+  if (is_unknown && !past_->has_replies()) return Way::kUnknown;
+  const bool is_refusal = (record.flags & (kSyn | kRst | kPush | kAck)) == (kRst | kAck);
+  return ends.rise > 0 || (ends.rise == 0 && is_refusal) ? Way::kReply : Way::kUnknown;
+}
+
+// Settles the doubt about the opposite flow. If that was the reply, `flow` takes its place.
+bool Connections::overturns(Connection& opposite, const Sighting& record, const Ends& ends,
+                            const Flow& flow) {
+  if (!opposite.is_doubted) return false;
+  opposite.is_doubted = false;
+  const bool is_request =
+      record.way != Way::kReply &&
+      (ends.rise < 0 || record.way == Way::kRequest || record.start < opposite.start);
+  if (ends.rise < 0) past_->note_replies();
+  const auto waiting = std::ranges::lower_bound(queue_, opposite.row, {}, &Waiting::row);
+  if (waiting == queue_.end() || waiting->row != opposite.row) {
+    // The opposite was given. Between like ports, it stands for the pair.
+    gave_reply_ |= ends.rise < 0;
+    return false;
+  }
+  waiting->doubt = Doubt::kNone;
+  if (!is_request) return false;
+  waiting->flow = {flow.cell, flow.count, flow.seconds, waiting->flow.record};
+  begin(record, ends).was_answered = true;
+  return true;
+}
+
+Connection& Connections::begin(const Sighting& record, const Ends& ends) {
+  Connection connection{.start = record.start,
+                        .observer = record.observer,
+                        .client_is_first = ends.src_is_first,
+                        .row = past_->rows()};
+  extend(connection, record);
+  return past_->put(ends.key, connection);
+}
+
+bool Connections::is_settled(const Waiting& waiting) const {
+  switch (waiting.doubt) {
+    case Doubt::kNone:
+      return true;
+    case Doubt::kBare:
+      return entries_ >= kZeekSampleRows;
+    case Doubt::kLikePorts:
+      return entries_ >= waiting.position + kRowsOfDoubt;
+    case Doubt::kExporter:
+      return entries_ >= waiting.position + kRowsOfUnknown ||
+             last_seconds_ > waiting.flow.seconds + kSecondsOfUnknown;
+  }
+  return true;
+}
+
+void Connections::release(bool hurry, std::vector<Flow>& out) {
+  for (; !queue_.empty() && (hurry || is_settled(queue_.front())); queue_.pop_front()) {
+    --tally_.left;
+    Waiting& waiting = queue_.front();
+    if (waiting.doubt == Doubt::kExporter && past_->has_replies()) {
+      ++tally_.replies;
+      past_->forget(waiting.ends);
+      continue;
+    }
+    ++tally_.entries;
+    out.push_back(waiting.flow);
+  }
+}
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "tools/parsers/format.h"
+#include "tools/parsers/past.h"
+#include "tools/parsers/tally.h"
+
+namespace tidecp::parsers {
+
+// A connection that is to be counted.
+struct Flow {
+  std::array<Key, kMaxModes> cell;
+  double count = 1;
+  uint64_t seconds = 0;  // Its time before it is binned.
+  uint64_t record = 0;   // The index of its first record in its log.
+};
+
+// Turns the records of one log into its connections. It leaves out replies, which would make a
+// server look like a scanner of its clients' ports, and a connection's further records, which would
+// look like a beacon.
+//
+// Mostly a row and those before it tell. Otherwise the row waits for its opposite, and later rows
+// wait behind it, so that flows keep the order of their first records. Borrows the tally.
+class Connections {
+ public:
+  // `past` may be null.
+  Connections(std::shared_ptr<Past> past, bool keeps_repeats, Tally& tally)
+      : past_(std::move(past)), keeps_repeats_(keeps_repeats), tally_(tally) {}
+
+  // Takes an entry and its flow, and appends the flows that are now certain.
+  void add(const Row& row, Flow flow, std::vector<Flow>& out);
+
+  // Appends the flows that still wait.
+  void finish(std::vector<Flow>& out);
+
+  // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
+  // another log. This counts those as other records.
+  void drop_bare(std::vector<Flow>& out);
+
+  // The first flow that waits, or null.
+  const Flow* first_waiting() const { return queue_.empty() ? nullptr : &queue_.front().flow; }
+
+  // Whether a request has come whose reply had been given as a flow.
+  bool gave_reply() const { return gave_reply_; }
+
+  // Null until a row has needed it.
+  const std::shared_ptr<Past>& past() const { return past_; }
+
+ private:
+  // Why a flow waits.
+  enum class Doubt : uint8_t {
+    kNone,
+    kBare,
+    kLikePorts,  // Neither port is more like a service's, so the flow that began first is the
+                 // request.
+    kExporter,   // It is a reply if its unknown exporter logs any.
+  };
+
+  struct Waiting {
+    Flow flow;
+    Doubt doubt = Doubt::kNone;
+    uint64_t ends = 0;      // Its key in the past, if it is doubted.
+    uint64_t row = 0;       // As the past numbers it, if it has a record.
+    uint64_t position = 0;  // Among this log's entries.
+  };
+
+  struct Ends;
+
+  std::optional<Doubt> judge(Sighting record, Flow& flow);
+  Way way_of(const Sighting& record, const Ends& ends, const Connection* opposite) const;
+  bool overturns(Connection& opposite, const Sighting& record, const Ends& ends, const Flow& flow);
+  Connection& begin(const Sighting& record, const Ends& ends);
+  bool is_settled(const Waiting& waiting) const;
+  void release(bool hurry, std::vector<Flow>& out);
+
+  std::shared_ptr<Past> past_;
+  const bool keeps_repeats_;
+  Tally& tally_;
+  std::deque<Waiting> queue_;
+  uint64_t entries_ = 0;
+  uint64_t last_seconds_ = 0;
+  bool gave_reply_ = false;
+};
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,73 @@
+#include "tools/parsers/detect.h"
+
+#include <algorithm>
+
+#include "flows/csv.h"
+#include "tools/parsers/text.h"
+#include "tools/parsers/values.h"
+
+namespace tidecp::parsers {
+
+std::string_view without_mark(std::string_view line) {
+  consume(line, "\xef\xbb\xbf");
+  return line;
+}
+
+bool starts_json(std::string_view line) {
+  line = trimmed(line);
+  consume(line, "[");
+  return trimmed(line).starts_with('{');
+}
+
+bool is_header(std::string_view line, const Options& options) {
+  if (!options.schema.is_flows() || !options.fields.empty() || starts_json(line)) return false;
+  const std::unique_ptr<Format> table = make_table_format(options);
+  return table->parse(without_mark(line)).kind == Row::Kind::kNothing && table->doubt().empty();
+}
+
+bool is_azure(std::string_view line) { return contains(line, "\"flowTuples\""); }
+
+bool is_message(std::string_view line, const Options& options) {
+  if (!options.schema.is_flows() || !options.fields.empty()) return false;
+  const Row row = make_message_format(options)->parse(line);
+  return row.kind != Row::Kind::kNothing && row.kind != Row::Kind::kOther && !row.is_torn;
+}
+
+bool is_row_under(std::string_view header, std::string_view line) {
+  consume(header, "#");
+  const auto is_name = [](std::string_view field) {
+    return (field.empty() || !absl::ascii_isdigit(field[0])) && !is_address(field);
+  };
+  return std::ranges::any_of(flows::kSeparators, [&](char separator) {
+    flows::Csv csv(separator);
+    if (csv.split(header) != flows::Csv::Outcome::kWhole) return false;
+    csv.take_as_header();
+    return csv.width() >= kRequiredRoles && std::ranges::all_of(csv.fields(), is_name) &&
+           csv.split(line) == flows::Csv::Outcome::kWhole &&
+           std::ranges::count_if(csv.fields(), is_address) >= 2;
+  });
+}
+
+bool starts_with_title(std::string_view text, const Options& options) {
+  std::vector<std::string_view> lines;
+  std::vector<std::string_view> fields;
+  split_into(lines, text, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  for (const std::string_view line : lines) {
+    if (is_header(line, options)) return true;
+    split_into(fields, line, absl::ByAnyChar("\t,;| \""), absl::SkipEmpty());
+    if (std::ranges::any_of(fields, is_address)) break;
+  }
+  return false;
+}
+
+std::unique_ptr<Format> format_for(std::string_view line, std::string_view header,
+                                   const Options& options) {
+  if (!options.schema.is_flows()) return make_tns_format(options);
+  if (starts_json(line)) return make_json_format(options);
+  if (header.empty() && is_message(line, options)) return make_message_format(options);
+  std::unique_ptr<Format> table = make_table_format(options);
+  if (!header.empty()) table->parse(header);
+  return table;
+}
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,87 @@
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "tools/parsers/flow.h"
+#include "tools/parsers/messages.h"
+#include "tools/parsers/syslog.h"
+#include "tools/parsers/text.h"
+
+namespace tidecp::parsers {
+namespace {
+
+constexpr size_t kMaxShapes = 1 << 12;
+
+class MessageFormat final : public Format {
+ public:
+  explicit MessageFormat(const Options& options)
+      : options_(options), json_(make_json_format(options)) {}
+
+  Row parse(std::string_view line) override {
+    line = trimmed(line);
+    if (line.empty() || line.starts_with('#')) return {};
+    const SyslogLine syslog = SyslogLine::split(line);
+    if (const size_t brace = syslog.rest.find_first_of("{\"=");
+        !syslog.time.empty() && brace != line.npos && syslog.rest[brace] == '{' &&
+        line.ends_with('}')) {
+      Row row = json_->parse(syslog.rest.substr(brace));
+      if (row.kind != Row::Kind::kBroken || names_two_hosts(line)) return row;
+    } else if (message_.split(syslog.rest)) {
+      if (!syslog.time.empty()) message_.add("syslog.time", syslog.time);
+      return parse_message();
+    }
+    // Other programs write to the same files.
+    if (!syslog.time.empty() && !names_two_hosts(line)) return {.kind = Row::Kind::kOther};
+    return Row::torn("it is not a message of a known form");
+  }
+
+  std::unique_ptr<Format> clone() const override {
+    return std::make_unique<MessageFormat>(options_);
+  }
+
+ private:
+  Row parse_message() {
+    const Columns& columns = columns_of_names();
+    const std::vector<std::string_view>& values = message_.values();
+    Fields fields = gather(columns, [&](size_t at) { return values[at]; });
+    bool lacks_year = false;
+    if (names_month(fields[kTs])) {
+      std::optional<std::string> time = spell_as_iso(fields[kTs], options_.year);
+      lacks_year = !time;
+      if (time) fields[kTs] = time_ = std::move(*time);
+    }
+    Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
+    if (row.kind != Row::Kind::kEntry && row.kind != Row::Kind::kBroken) return row;
+    if (!columns.fault.empty() && (row.kind == Row::Kind::kBroken || columns.index[kPort])) {
+      if (!columns.index[kSrc] && std::ranges::count_if(values, is_address) < 2) {
+        return {.kind = Row::Kind::kOther};
+      }
+      return Row::broken("it has {}; --column ROLE=NAME maps other names", columns.fault);
+    }
+    if (row.kind == Row::Kind::kEntry || !lacks_year) return row;
+    return Row::broken("its time {} has no year; give --year, or have syslog write RFC 5424",
+                       flows::excerpt(fields[kTs]));
+  }
+
+  const Columns& columns_of_names() {
+    if (shapes_.size() > kMaxShapes) shapes_.clear();
+    const auto [place, is_new] = shapes_.try_emplace(absl::HashOf(message_.names()));
+    if (is_new) place->second = Columns::find(message_.names(), options_.mapping);
+    return place->second;
+  }
+
+  const Options& options_;
+  const std::unique_ptr<Format> json_;
+  Message message_;
+  absl::flat_hash_map<size_t, Columns> shapes_;  // By the hash of the names.
+  std::string time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Format> make_message_format(const Options& options) {
+  return std::make_unique<MessageFormat>(options);
+}
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tools/parsers/sighting.h"
+
+namespace tidecp::parsers {
+
+// What is remembered of the last connection between two ports.
+struct Connection {
+  int64_t start = 0;  // This and the next seven are of the last record in the client's direction.
+  uint32_t milliseconds = 0;
+  uint32_t bytes = 0;
+  uint32_t id = 0;
+  uint16_t observer = 0;
+  uint8_t flags = 0;
+  Phase phase : 2 = Phase::kNone;
+  bool was_cut : 1 = false;  // The exporter says so, or the record was long and had many packets.
+
+  bool client_is_first : 1 = false;  // Of the two ends, in the order in which they are hashed.
+  bool had_syn : 1 = false;
+  bool had_flags : 1 = false;
+  bool was_answered : 1 = false;
+  bool is_doubted : 1 = false;  // Its only direction so far may be the server's.
+  uint64_t row = 0;             // The number of its last record, or if it is doubted, of its first.
+
+  int64_t end() const { return start + int64_t{milliseconds} * 1000; }
+  bool is_closed() const { return phase == Phase::kEnd || (flags & (kFin | kRst)) != 0; }
+};
+
+// The recent connections of a series of logs, in at most 45 MB. What it forgets follows from the
+// records alone, so two readings of the same bytes agree. One thread at a time.
+class Past {
+ public:
+  static constexpr size_t kMaxConnections = 750'000;
+
+  explicit Past(size_t max_connections = kMaxConnections) : max_connections_(max_connections) {}
+
+  // Numbers the rows, from 1 and across logs.
+  uint64_t next_row() { return ++rows_; }
+  uint64_t rows() const { return rows_; }
+
+  // Valid until the next put().
+  Connection* find(uint64_t ends);
+  Connection& put(uint64_t ends, const Connection& connection);
+  void forget(uint64_t ends) { connections_.erase(ends); }
+
+  size_t size() const { return connections_.size(); }
+
+  // Whether a log of an unknown exporter has shown that its replies have rows.
+  bool has_replies() const { return has_replies_; }
+  void note_replies() { has_replies_ = true; }
+
+ private:
+  void forget_oldest();
+
+  const size_t max_connections_;
+  absl::flat_hash_map<uint64_t, Connection> connections_;
+  uint64_t rows_ = 0;
+  bool has_replies_ = false;
+};
+
+}  // namespace tidecp::parsers

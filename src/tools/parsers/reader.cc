@@ -1,0 +1,229 @@
+#include "tools/parsers/reader.h"
+
+#include "tools/parsers/detect.h"
+#include "tools/parsers/flow.h"
+#include "tools/parsers/parsed_lines.h"
+#include "tools/parsers/text.h"
+
+namespace tidecp::parsers {
+namespace {
+
+using Kind = Row::Kind;
+
+// This many broken rows before any good one mean that the file is something else.
+constexpr size_t kMaxBrokenAtStart = 1000;
+
+constexpr size_t kMaxUnclosedBytes = 64 << 10;
+
+}  // namespace
+
+Reader::Reader(const Options& options, Setup setup)
+    : options_(options),
+      header_(std::move(setup.header)),
+      format_(format_for({}, header_, options)),
+      connections_(std::move(setup.past), options.all_records, tally_),
+      complaints_(std::move(setup.complain)),
+      bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
+
+void Reader::read(std::string_view text, Output& out) {
+  joined_.clear();
+  if (ending_ == 0) {
+    // Only old Mac files end their lines with a bare CR.
+    const size_t other = text.find_first_not_of('\r', text.find_first_of("\r\n"));
+    if (other != text.npos) ending_ = text[other] == '\n' ? '\n' : '\r';
+  }
+  const bool has_zeros = text.find('\0') != text.npos;
+  ParsedLines lines(text, ending_ == 0 ? '\n' : ending_);
+  while (const auto line = lines.next(has_format_ ? format_.get() : nullptr)) {
+    ++lines_;
+    if (has_zeros && line->find('\0') != line->npos) {
+      read_around_zeros(*line, out);
+    } else {
+      read_line(*line, lines.row(), out);
+    }
+  }
+}
+
+void Reader::finish(Output& out) {
+  connections_.finish(out.flows);
+  give_up_row();
+  // Rows that are left out do not show that the flows can be read. But in a log of other records,
+  // a torn line is most likely one of those.
+  const uint64_t unread =
+      tally_.broken - (tally_.others > 0 && format_->doubt().empty() ? torn_ : 0);
+  if (unread > 0 && tally_.entries + tally_.replies + tally_.repeats == 0) refuse();
+}
+
+uint64_t Reader::settled() const {
+  const Flow* const waiting = connections_.first_waiting();
+  return waiting != nullptr ? waiting->record : records_;
+}
+
+Row Reader::peek(std::string_view line) const {
+  const bool is_open = !has_format_ && !format_->doubt().empty();
+  return (is_open ? format_for(line, {}, options_) : format_->clone())->parse(line);
+}
+
+// A crash, or a writer that goes on after its file was truncated, leaves a run of zero bytes. It
+// may have replaced the end of the row before it, which only JSON would show.
+void Reader::read_around_zeros(std::string_view line, Output& out) {
+  for (size_t zero = line.find('\0'); zero != line.npos; zero = line.find('\0')) {
+    if (zero > 0 && starts_json(line)) {
+      read_line(line.substr(0, zero), nullptr, out);
+    } else if (zero > 0) {
+      ++torn_;
+      count_broken(lines_, "zero bytes cut it short");
+    }
+    line.remove_prefix(std::min(line.find_first_not_of('\0', zero), line.size()));
+  }
+  read_line(without_mark(line), nullptr, out);
+}
+
+// A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
+// line that is a row by itself is never taken for a continuation.
+void Reader::read_line(std::string_view line, Row* parsed, Output& out) {
+  if (!has_format_ && options_.schema.is_flows()) choose_format(line);
+  Row own;
+  if (parsed == nullptr) own = format_->parse(line);
+  Row& row = parsed != nullptr ? *parsed : own;
+  if (!has_format_ && row.kind == Kind::kBroken && !format_->doubt().empty() &&
+      make_message_format(options_)->parse(line).kind == Kind::kOther) {
+    row = {.kind = Kind::kOther};  // Other programs' messages may come before a firewall's.
+  }
+  if (unclosed_.lines > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
+      row.kind != Kind::kRepeat && unclosed_.text.size() < kMaxUnclosedBytes) {
+    return continue_row(line, out);
+  }
+  give_up_row();
+  if (row.kind == Kind::kUnclosed) {
+    unclosed_ = {std::string(line), lines_, 1};
+  } else {
+    take(row, line, out);
+  }
+}
+
+// A format may follow a comment, or the end of a line that rotation cut in two.
+void Reader::choose_format(std::string_view line) {
+  if (is_azure(line)) {
+    format_ = make_azure_format(options_);
+    unclosed_ = {};
+    has_format_ = true;
+  } else if (!format_->doubt().empty() && (starts_json(line) || is_message(line, options_))) {
+    format_ = format_for(line, {}, options_);
+  }
+}
+
+void Reader::continue_row(std::string_view line, Output& out) {
+  ++unclosed_.lines;
+  Row row = format_->parse(unclosed_.text.append("\n").append(line));
+  if (row.kind == Kind::kUnclosed) return;
+  // Lines between braces are one row for certain, while those between quotes may be several.
+  if (row.kind == Kind::kBroken && !starts_json(unclosed_.text)) {
+    return give_up_row(fmt::format("as part of the row that begins on line {}, {}",
+                                   unclosed_.first_line, row.fault));
+  }
+  take(row, joined_.emplace_front(std::exchange(unclosed_, {}).text), out);
+}
+
+void Reader::take(Row& row, std::string_view text, Output& out) {
+  if (row.kind == Kind::kNothing) return take_nothing(text);
+  if (row.kind == Kind::kSeveral) {
+    for (Row& part : row.rows) take(part, part.text, out);
+    return;
+  }
+  if (is_other_zeek_record(row, out)) row.kind = Kind::kOther;
+  const uint64_t index = records_;
+  if (!row.is_torn) {
+    out.records.push_back({text, lines_, row.seconds, std::exchange(follows_header_, false)});
+    ++records_;
+  }
+  if (row.kind == Kind::kBroken) {
+    notice_unread_part(text);
+    torn_ += row.is_torn;
+    return count_broken(lines_, row.fault);
+  }
+  unread_line_.clear();
+  complaints_.flush();
+  if (!has_format_) has_format_ = format_->doubt().empty() && row.kind != Kind::kOther;
+  if (row.kind != Kind::kEntry) {
+    ++(row.kind == Kind::kPortless ? tally_.portless
+       : row.kind == Kind::kOther  ? tally_.others
+       : row.kind == Kind::kRepeat ? tally_.repeats
+                                   : tally_.zeros);
+    return;
+  }
+  const bool gave_reply = connections_.gave_reply();
+  connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);
+  if (connections_.gave_reply() && !gave_reply) {
+    faults_.push_back(fmt::format(
+        "line {} shows that replies have rows of their own, and some above it were taken for "
+        "connections; give --one-way for this exporter's logs",
+        lines_));
+  }
+}
+
+void Reader::take_nothing(std::string_view line) {
+  if (line.empty()) return;
+  unread_line_.clear();
+  if (line == header_ || is_header(line, options_)) {
+    header_ = line;
+    follows_header_ = true;
+  } else if (line.starts_with('#')) {
+    unread_line_ = line;
+  }
+}
+
+// A log that is joined to one of another shape has only broken rows, although nothing is damaged.
+void Reader::notice_unread_part(std::string_view line) {
+  const bool begins_json = !header_.empty() && starts_json(line) && !starts_json(unread_line_) &&
+                           make_json_format(options_)->parse(line).kind == Kind::kEntry;
+  const bool begins_messages = has_format_ && is_message(line, options_) &&
+                               !is_message(unread_line_, options_) &&
+                               make_message_format(options_)->parse(line).kind == Kind::kEntry;
+  if (begins_json || begins_messages || is_row_under(unread_line_, line)) {
+    faults_.push_back(fmt::format(
+        "the rows from line {} on have other columns or another format than the rest; send that "
+        "part as a file of its own",
+        lines_));
+  }
+  unread_line_ = line;
+}
+
+// A bare row belongs to another log if the file is named as one, or if rows as Zeek writes them are
+// above it or among the first. Those at the start wait to see, however the log's lines arrive.
+bool Reader::is_other_zeek_record(const Row& row, Output& out) {
+  if (row.zeek == Row::Zeek::kAsWritten && !std::exchange(bare_rows_are_others_, true)) {
+    connections_.drop_bare(out.flows);
+  }
+  return row.zeek == Row::Zeek::kBare && bare_rows_are_others_;
+}
+
+void Reader::give_up_row() {
+  if (unclosed_.lines == 0) return;
+  give_up_row(fmt::format("the quote or brace on line {} is not closed", unclosed_.first_line));
+}
+
+void Reader::give_up_row(std::string_view fault) {
+  const Unclosed row = std::exchange(unclosed_, {});
+  for (uint64_t i = 0; i < row.lines; ++i) count_broken(row.first_line + i, fault);
+}
+
+void Reader::count_broken(uint64_t line, std::string_view fault) {
+  ++tally_.broken;
+  complaints_.add(line, fault);
+  // A time that comes twice is a sign of a log, whose later hours can be read.
+  if (tally_.broken < tally_.rows() || contains(fault, flows::kRepeatedTime)) {
+    complaints_.flush();
+  } else if (tally_.broken == kMaxBrokenAtStart) {
+    refuse();
+  }
+}
+
+void Reader::refuse() const {
+  const std::string doubt = format_->doubt();
+  if (!doubt.empty()) throw Error(Code::kInvalid, "{}", doubt);
+  const auto& [line, fault] = complaints_.last();
+  throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
+}
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,108 @@
+#include "tools/parsers/repeats.h"
+
+#include <algorithm>
+
+namespace tidecp::parsers {
+namespace {
+
+// Packets this close are one exchange. A SYN is sent again after 1, 2, 4, 8 and 16 s.
+constexpr int64_t kMaxPacketGap = 20 * kSecond;
+
+// Two observers may put one connection this far apart.
+constexpr int64_t kMaxSkew = 5 * kSecond;
+
+// No active timeout is shorter than this.
+constexpr int64_t kMinCutRecord = 5 * kSecond;
+
+// A flow that pauses for longer has met its exporter's idle timeout.
+constexpr int64_t kMaxCutGap = 120 * kSecond;
+
+// An open TCP connection may be silent for this long.
+constexpr int64_t kMaxSilence = 24 * 3600 * kSecond;
+
+// Whether the record may have been ended by an active timeout: it is long, and not for one or two
+// packets in a long window.
+bool seems_cut(const Sighting& record) {
+  return record.end - record.start >= kMinCutRecord && (record.packets == 0 || record.packets > 2);
+}
+
+// A flow that is cut goes on at once, while a beacon is silent for most of its period.
+bool follows_cut(const Connection& connection, const Sighting& record, int64_t gap) {
+  const bool is_later = record.start >= connection.start;
+  if (!(is_later ? connection.was_cut : seems_cut(record))) return false;
+  // Flows overlap by much only if an unknown exporter's durations are not in seconds.
+  if (record.unit == Unit::kUnknown && gap < -kMaxSkew) return false;
+  const int64_t lasted = is_later ? connection.end() - connection.start : record.end - record.start;
+  if (lasted < kMinCutRecord) return gap <= kMaxCutGap;  // The exporter said that it was cut.
+  return gap <= std::min(kMaxCutGap, record.protocol == kTcp ? lasted : lasted / 4 + kSecond);
+}
+
+// Every TCP connection has a SYN, and only at its start.
+bool continues_by_flags(const Connection& connection, const Sighting& record, int64_t gap) {
+  if ((record.flags & kSyn) == 0) {
+    return gap <= (connection.is_closed() ? kMaxPacketGap : kMaxSilence);
+  }
+  if (record.start < connection.start && !connection.had_syn) {
+    return (record.flags & (kFin | kRst)) == 0 && gap <= kMaxSilence;
+  }
+  // Some exporters keep the flags from one record to the next.
+  return !connection.is_closed() && (connection.flags & record.flags & kAck) != 0 &&
+         follows_cut(connection, record, gap) && gap <= kMaxPacketGap;
+}
+
+}  // namespace
+
+int64_t gap_between(const Connection& connection, const Sighting& record) {
+  return record.start >= connection.start ? record.start - connection.end()
+                                          : connection.start - record.end;
+}
+
+bool continues(const Connection& connection, const Sighting& record) {
+  const int64_t gap = gap_between(connection, record);
+  const bool starts_alike = std::abs(record.start - connection.start) <= kSecond;
+  if (record.id != 0 && connection.id != 0 && record.observer == connection.observer) {
+    return record.id == connection.id && (connection.phase != Phase::kEnd || starts_alike);
+  }
+  const bool is_begun = connection.phase == Phase::kBegin || connection.phase == Phase::kInterim;
+  if (record.unit != Unit::kPacket) {
+    if (record.phase == Phase::kBegin) return false;
+    if (record.phase != Phase::kNone && is_begun) return true;
+  }
+  // Each record's count is its own share. With no source port, a log adds up many connections.
+  if (record.has_count || record.src_port == 0) return false;
+
+  if (record.observer != connection.observer && gap <= kMaxSkew) return true;
+  if ((record.unit == Unit::kPacket || record.is_sampled) && gap <= kMaxPacketGap) {
+    return !connection.is_closed() || (record.flags & kSyn) == 0 || starts_alike;
+  }
+  if (record.start == connection.start) {
+    const bool has_grown = record.end >= connection.end() + 1000 ||
+                           (record.protocol != kUdp && record.bytes > connection.bytes);
+    if (has_grown && record.has_start && !connection.is_closed()) return true;
+    if (record.flags == connection.flags) return false;  // Equal rows are common, and each counts.
+  }
+  // An unknown exporter's flags are believed only once they have shown a SYN.
+  const bool has_flags = record.unit == Unit::kUnknown ? connection.had_syn
+                                                       : connection.had_flags || record.flags != 0;
+  return has_flags ? continues_by_flags(connection, record, gap)
+                   : connection.phase != Phase::kEnd && follows_cut(connection, record, gap);
+}
+
+void extend(Connection& connection, const Sighting& record) {
+  connection.had_syn |= (record.flags & kSyn) != 0;
+  connection.had_flags |= record.flags != 0;
+  if (record.phase != Phase::kNone) connection.phase = record.phase;
+  // A record that comes late or from a second observer says nothing of what comes next.
+  const bool is_copy =
+      record.observer != connection.observer && record.start <= connection.end() + kMaxSkew;
+  if (record.start < connection.start || is_copy) return;
+  connection.start = record.start;
+  connection.milliseconds = std::min<int64_t>((record.end - record.start) / 1000, UINT32_MAX);
+  connection.bytes = std::min<uint64_t>(record.bytes, UINT32_MAX);
+  connection.id = record.id;
+  connection.observer = record.observer;
+  connection.flags = record.flags | (connection.flags & (kFin | kRst));
+  connection.was_cut = record.was_cut || seems_cut(record);
+}
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "tools/parsers/exporters.h"
+
+namespace tidecp::parsers {
+
+inline constexpr int64_t kSecond = 1'000'000;  // In the microseconds of a record's times.
+
+inline constexpr uint8_t kTcp = 6;
+inline constexpr uint8_t kUdp = 17;
+
+inline constexpr uint8_t kFin = 1;
+inline constexpr uint8_t kSyn = 2;
+inline constexpr uint8_t kRst = 4;
+inline constexpr uint8_t kPush = 8;
+inline constexpr uint8_t kAck = 16;
+
+// The event of a connection that a record names.
+enum class Phase : uint8_t { kNone, kBegin, kInterim, kEnd };
+
+// The direction that a record shows by itself.
+enum class Way : uint8_t { kUnknown, kRequest, kReply };
+
+// What ties a row to the other rows of its connection. A value that the log lacks is zero.
+struct Sighting {
+  int64_t start = 0;
+  int64_t end = 0;  // At least `start`.
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+  uint32_t id = 0;        // A hash of what the exporter calls the connection.
+  uint16_t observer = 0;  // A hash of the router or interface.
+  uint16_t src_port = 0;
+  uint8_t protocol = 0;
+  uint8_t flags = 0;
+  Unit unit = Unit::kUnknown;
+  Phase phase = Phase::kNone;
+  Way way = Way::kUnknown;
+  bool is_sampled = false;
+  bool has_start = false;  // `start` is when the flow began, and not when it was logged.
+  bool has_count = false;  // The row has a count of its own, such as its bytes.
+  bool was_cut = false;    // The exporter says that its active timeout ended the record.
+};
+
+}  // namespace tidecp::parsers

@@ -1,0 +1,122 @@
+#include "tools/parsers/values.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+
+#include <algorithm>
+
+#include "flows/number.h"
+#include "tools/parsers/text.h"
+
+namespace tidecp::parsers {
+namespace {
+
+using flows::DecimalMark;
+using flows::Reading;
+
+std::optional<uint16_t> port_named(std::string_view name) {
+  static const auto kPorts = [] {
+    absl::flat_hash_map<std::string, uint16_t> ports;
+    while (const servent* service = getservent()) {
+      ports.emplace(service->s_name, ntohs(service->s_port));
+      for (char** alias = service->s_aliases; *alias != nullptr; ++alias) {
+        ports.emplace(*alias, ntohs(service->s_port));
+      }
+    }
+    endservent();
+    return ports;
+  }();
+  const auto found = kPorts.find(lowered(name));
+  return found == kPorts.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace
+
+bool is_in_1970(std::string_view time) {
+  return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
+         (time.starts_with("1970") ||
+          time.starts_with("1969"));  // The latter is west of Greenwich.
+}
+
+bool is_unset(std::string_view text) {
+  return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
+         is_in_1970(text) || text.starts_with("0000-") || text == "<unknown>.0";
+}
+
+bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
+
+bool names_two_hosts(std::string_view line) {
+  std::vector<std::string_view> fields;
+  split_into(fields, line, absl::ByAnyChar("\t,;| \""), absl::SkipEmpty());
+  return std::ranges::count_if(fields, is_address) >= 2;
+}
+
+bool is_among(std::string_view word, std::string_view list) {
+  if (word.empty()) return false;
+  for (size_t start = 0; start < list.size();) {
+    size_t end = start;
+    while (end < list.size() && list[end] != ' ') ++end;
+    if (end - start == word.size() &&
+        absl::EqualsIgnoreCase(to_absl(word), to_absl(list.substr(start, end - start)))) {
+      return true;
+    }
+    start = end + 1;
+  }
+  return false;
+}
+
+Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
+  const Reading<uint16_t> port = flows::read_port(text, mark);
+  if (port) return port;
+  const auto named = port_named(text);
+  return named ? Reading<uint16_t>{*named} : port;
+}
+
+uint8_t parse_flags(std::string_view text) {
+  uint32_t flags = 0;
+  if (text.empty() || absl::ascii_isdigit(text[0])) {
+    if (!text.starts_with("0x")) return flows::read_port(text, DecimalMark::kPoint).value;
+    return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
+  }
+  constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
+  bool only_letters = true;
+  for (const char letter : text) {
+    const auto is_initial = [&](std::string_view word) {
+      return word[0] == absl::ascii_toupper(letter);
+    };
+    const size_t bit = std::ranges::find_if(kWords, is_initial) - kWords;
+    flags |= 1 << bit;
+    only_letters &=
+        bit < std::size(kWords) || !absl::ascii_isalpha(letter) || contains("CEW", {&letter, 1});
+  }
+  if (only_letters) return flags & ((1 << std::size(kWords)) - 1);
+  flags = 0;
+  const std::string upper = absl::AsciiStrToUpper(to_absl(text));
+  for (size_t bit = 0; bit < std::size(kWords); ++bit) flags |= contains(upper, kWords[bit]) << bit;
+  return flags;
+}
+
+uint32_t microseconds_of(std::string_view time) {
+  const auto mark = std::ranges::find_if(time, [](char c) { return c == '.' || c == ','; });
+  if (mark == time.end() && !std::ranges::all_of(time, absl::ascii_isdigit)) return 0;
+  auto digit = mark != time.end() ? mark + 1 : time.begin() + std::min<size_t>(10, time.size());
+  uint32_t microseconds = 0;
+  for (int place = 0; place < 6; ++place) {
+    const bool more = digit != time.end() && absl::ascii_isdigit(*digit);
+    microseconds = microseconds * 10 + (more ? *digit++ - '0' : 0);
+  }
+  return microseconds;
+}
+
+int64_t parse_duration(std::string_view text) {
+  constexpr double kMaxSeconds = 1e8;
+  double seconds = 0;
+  for (const absl::string_view part : absl::StrSplit(to_absl(text), ':')) {
+    seconds = 60 * seconds + flows::parse_number<double>({part.data(), part.size()}).value_or(NAN);
+  }
+  return seconds > 0 && seconds < kMaxSeconds ? static_cast<int64_t>(seconds * 1e6) : 0;
+}
+
+}  // namespace tidecp::parsers
