@@ -134,7 +134,9 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   if (is_other_zeek_record(row, out)) row.kind = Kind::kOther;
   const uint64_t index = records_;
   if (!row.is_torn) {
-    out.records.push_back({text, lines_, row.seconds, std::exchange(follows_header_, false)});
+    out.records.push_back({text, lines_, row.seconds});
+    if (std::exchange(follows_header_, false))
+      out.records.back().header = joined_.emplace_front(header_);
     ++records_;
   }
   if (row.kind == Kind::kBroken) {

@@ -9,11 +9,11 @@ namespace tidecp::parsers {
 
 // A row of a log, whether or not it counts. Headers, comments and torn lines are none.
 struct Record {
-  std::string_view text;  // Without its line end. It lasts as long as the text that was read, and
-                          // until the next call.
-  uint64_t line = 0;      // The last of its lines.
-  uint64_t seconds = 0;   // Its time if it names a flow, and otherwise zero.
-  bool follows_header = false;
+  std::string_view text;    // Without its line end. It lasts as long as the text that was read, and
+                            // until the next call.
+  uint64_t line = 0;        // The last of its lines.
+  uint64_t seconds = 0;     // Its time if it names a flow, and otherwise zero.
+  std::string_view header;  // Only for the first record under a header. It lasts as `text` does.
 };
 
 struct Output {
@@ -95,7 +95,7 @@ class Reader {
   uint64_t records_ = 0;
   uint64_t torn_ = 0;  // Of the broken rows.
   Unclosed unclosed_;
-  std::forward_list<std::string> joined_;  // The text of this call's records of several lines.
+  std::forward_list<std::string> joined_;  // The text that this call's records need besides.
   std::string unread_line_;                // The line above, if it is broken or a comment.
   bool has_format_ = false;                // A row has shown that `format_` is right.
   bool follows_header_ = false;
