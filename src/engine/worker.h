@@ -1,7 +1,7 @@
 #pragma once
 
+#include "engine/attempt/progress.h"
 #include "engine/attempt/site.h"
-#include "engine/loop/progress.h"
 
 namespace tidecp::engine {
 

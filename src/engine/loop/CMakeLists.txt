@@ -1,1 +1,1 @@
-tidecp_folder(engine_loop USES engine_balance engine_model engine_save engine_survey engine_window)
+tidecp_folder(engine_loop USES engine_jobs)

@@ -10,7 +10,7 @@
 
 namespace tidecp::engine {
 
-// What all workers do next, in the order of these fields. The root decides, and broadcasts it.
+// What all workers do next. The root decides, and broadcasts it.
 struct Step {
   Version version = 0;       // The one being computed.
   bool open_window = false;  // Let the share have none. Such a step does nothing else.

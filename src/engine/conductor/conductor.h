@@ -3,8 +3,8 @@
 #include "cp/search/verify.h"
 #include "engine/attempt/job.h"
 #include "engine/balance/rebalance_schedule.h"
-#include "engine/loop/precedence.h"
-#include "engine/loop/step.h"
+#include "engine/conductor/precedence.h"
+#include "engine/conductor/step.h"
 #include "engine/model/flush_schedule.h"
 #include "engine/model/refresh_schedule.h"
 #include "engine/window/retention.h"
@@ -73,6 +73,7 @@ class Conductor {
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
   void note_load(const Share& share);
+  bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool is_log_too_long() const;
   bool is_idle() const;
   SurveyStart take_survey(const Situation& situation);

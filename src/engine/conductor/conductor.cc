@@ -1,4 +1,4 @@
-#include "engine/loop/conductor.h"
+#include "engine/conductor/conductor.h"
 
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
@@ -38,6 +38,16 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   return figures;
 }
 
+Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
+  using enum Precedence::Gate;
+  using enum Precedence::Cells;
+  const auto closed = refreshes_are_put_off ? kLoading : kClosed;
+  const auto open = now.unpublished ? kOpen : kPublished;
+  const auto whole = now.checkpointing ? kSaving : kWhole;
+  return {now.gate_closed() ? closed : open, now.share.arrears ? kInArrears : whole,
+          now.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
+}
+
 bool does_work(const Step& step, const Share& share) {
   return step.finish_arrears || step.start_arrears || step.start_checkpoint || step.start_verify ||
          step.start_survey.any() || step.show_findings || step.start_flush || step.finish_flush ||
@@ -62,28 +72,22 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
   refreshes_.note_admissions();
   note_load(now.share);
-  Precedence rules{.gate_closed = now.gate_closed(),
-                   .unpublished = now.unpublished,
-                   .behind = now.share.through < state.catalog.last(),
-                   .in_arrears = now.share.arrears.has_value(),
-                   .refreshing = now.refreshing,
-                   .backlog = refreshes_.yields_to_backlog(now.share.model.summary),
-                   .checkpointing = now.checkpointing};
-  rules.in_arrears ? plan_arrears(now, step) : plan_background(now, rules, step);
-  rules.checkpointing |= step.start_checkpoint;
-  rules.log_too_long = rules.checkpointing && is_log_too_long();
-  refreshes_.note_starved(!now.refreshing && !rules.is_held() && !rules.behind);
+  Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
+  rules.is_in_arrears() ? plan_arrears(now, step) : plan_background(now, rules, step);
+  if (step.start_checkpoint) rules.start_save();
+  if (rules.is_saving() && is_log_too_long()) rules.note_long_log();
+  refreshes_.note_starved(!now.refreshing && !rules.is_held() && !lacks_stripes(now.share));
   plan_flush(now, step);
   plan_refresh(now, rules, step);
   plan_check(now, step);
   plan_round(now, rules, step);
-  if (!rules.in_arrears) {
+  if (!rules.is_in_arrears()) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
     step.start_rebalance = rebalances_.take_start(tallies_);
   }
 
-  const bool checks = rules.gate_closed && step.check != cp::Check::kNone;
+  const bool checks = rules.is_closed() && step.check != cp::Check::kNone;
   return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
                                                                      : std::nullopt;
 }
@@ -94,6 +98,10 @@ bool Conductor::should_open_window(const Situation& now) const {
   return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
          !now.share.arrears && !now.expiring && !now.reading &&
          attempt_.env().now() >= next_opening_;
+}
+
+bool Conductor::lacks_stripes(const Share& share) const {
+  return share.through < attempt_.state().catalog.last();
 }
 
 bool Conductor::is_log_too_long() const {
@@ -134,29 +142,30 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
     // Early hosts are solved from all of their cells.
     const bool awaited = now.share.arrears ? cp::is_waiting(model) : cp::awaits_flush(model);
-    step.start_flush = flushes_.take(
-        attempt_.env().now(),
-        {awaited, urgency >= 1, now.share.through == attempt_.state().catalog.last()});
+    step.start_flush =
+        flushes_.take(attempt_.env().now(), {awaited, urgency >= 1, !lacks_stripes(now.share)});
   }
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
 
 void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
   const cp::Summary& summary = now.share.model.summary;
-  step.replay_refresh = now.refresh_has_model && !rules.gate_closed && refreshes_.take_replay();
-  rules.finishes_refresh = step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  if (rules.in_arrears) return;
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.gate_closed);
+  step.replay_refresh = now.refresh_has_model && !rules.is_closed() && refreshes_.take_replay();
+  step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (step.finish_refresh) rules.finish_refresh();
+  if (rules.is_in_arrears()) return;
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
   if (rules.may_check_window(refreshes_.is_due(summary)) &&
       !refreshes_.awaits_word_of_room(summary)) {
     step.window_check = window_.take_check();
   }
-  rules.starts_refresh = step.window_check.has_value();
+  if (step.window_check) rules.start_refresh();  // The check may start one.
   step.in_full = refreshes_.is_owed(summary);
-  if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
-  rules.starts_refresh |= step.start_refresh.has_value();
+  if (rules.may_refresh(lacks_stripes(now.share)))
+    step.start_refresh = refreshes_.take_start(summary);
+  if (step.start_refresh) rules.start_refresh();
 }
 
 // A check is cheaper than the refresh that it need not wait for.
@@ -180,7 +189,7 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
   step.through = take_round(now.share.through);
   const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
   const bool full = entries >= kNearlyFull * attempt_.version_entries();
-  if (rules.may_run_ahead(loading, full)) {
+  if (rules.may_run_ahead(loading && full && refreshes_.yields_to_backlog(summary))) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   } else if (full && rules.is_between_refreshes() &&

@@ -1,0 +1,1 @@
+tidecp_folder(engine_conductor USES engine_balance engine_model engine_save engine_survey engine_window)

@@ -1,0 +1,1 @@
+tidecp_folder(engine_jobs USES engine_conductor)

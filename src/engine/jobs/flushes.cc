@@ -1,0 +1,43 @@
+#include "engine/jobs/flushes.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::engine {
+
+void Flushes::describe(Situation& now) {
+  now.flushing = job_.has_value();
+  now.flush_done = job_ && job_->done();
+}
+
+bool Flushes::before_round(const Step& step) {
+  if (step.start_flush) start();
+  return step.finish_flush && finish();
+}
+
+void Flushes::start() {
+  // Young sources are solved from all of their cells, so not while some have yet to be read.
+  auto flush = [model = shop_.share.model, cells = shop_.share.store.cells(),
+                whole = !shop_.share.arrears,
+                placement = shop_.share.placement](const Attempt& attempt, Team& team) {
+    cp::Flushed flushed =
+        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
+    if (flushed.solved) send_ahead(attempt, team, flushed.after.rows);
+    return flushed;
+  };
+  shop_.start(job_, std::move(flush));
+}
+
+// Returns whether any rows have changed.
+bool Flushes::finish() {
+  auto [flushed, took] = shop_.finish(job_);
+  if (shop_.team.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
+  if (cp::awaits_flush(flushed.before))
+    shop_.env().locked([this, took = took] { shop_.conductor.note_flush(took); });
+  const bool solved = flushed.solved;
+  auto joined = cp::join(shop_.context(), std::move(flushed), shop_.share.model);
+  if (!joined) return false;
+  shop_.share.model = *std::move(joined);
+  return solved;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,145 @@
+#include "engine/jobs/refreshes.h"
+
+#include "base/parallel.h"
+#include "base/spare_time.h"
+#include "cp/gate.h"
+#include "engine/model/dead_labels.h"
+
+namespace tidecp::engine {
+
+void Refreshes::describe(Situation& now) {
+  now.refreshing = job_.has_value();
+  now.expiring = expiry_ != nullptr;
+  now.sweeping = job_ && *sweeping_;
+  now.refresh_done = job_ && job_->done();
+  now.refresh_has_model = job_ && job_->result() && job_->result()->model;
+  now.reading = std::exchange(*reading_, {});
+}
+
+bool Refreshes::before_round(const Step& step) {
+  if (step.reading) cp::correct(shop_.share.model.summary, *step.reading);
+  if (step.replay_refresh) replay(mix(step.through));
+  if (step.finish_refresh) finish();
+  if (step.start_refresh) start(*step.start_refresh, step.in_full);
+  return step.reading || step.finish_refresh;
+}
+
+void Refreshes::note_changes(const tensor::Cells& changes) {
+  Share& share = shop_.share;
+  share.recent.push(changes);
+  if (job_) {
+    missed_.push(changes);
+    unchecked_.push(changes);
+  } else if (cp::sweep_due(share.model.summary) || !share.model.summary.accounts.trusted()) {
+    share.recent = {};  // Only a probe reads them, and the next refresh will be a full one.
+  }
+}
+
+void Refreshes::expire(Key first_kept, uint64_t seed) {
+  expiry_ = std::make_shared<Expiry>(first_kept);
+  start(seed, /*in_full=*/true);
+}
+
+void Refreshes::start(uint64_t seed, bool in_full) {
+  if (cp::is_inherited(shop_.share.model.summary)) shed_dead_labels(shop_.share.store);
+  shop_.share.settling.append(std::exchange(shop_.share.recent, {}));
+  refreshed_ranges_ = ranges_of(*shop_.share.placement, shop_.attempt.self());
+  unchecked_ = shop_.share.settling;
+  sweeping_ = std::make_shared<bool>(in_full);
+  auto refresh = [frozen = shop_.share, expiry = expiry_, reading = reading_, sweeping = sweeping_,
+                  seed, in_full](const Attempt& attempt, Team& team) mutable {
+    const cp::Context context = attempt.context(team, *frozen.placement);
+    if (expiry) expiry->apply(frozen);
+    const auto report = [&](cp::Reading measured) {
+      attempt.env().locked([&] {
+        *reading = measured;
+        attempt.wake();
+      });
+    };
+    const auto before_sweep = [&] {
+      attempt.env().locked([&] {
+        *sweeping = true;
+        attempt.wake();
+      });
+    };
+    const cp::Refreshed refreshed =
+        expiry    ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
+                                             *frozen.window_start, seed)
+        : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
+                  : cp::refresh(context, frozen.model, frozen.store.cells(),
+                                frozen.settling.sum(attempt.settings), seed, report, before_sweep);
+    if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
+    return refreshed;
+  };
+  shop_.start(job_, std::move(refresh));
+}
+
+// Large rounds need the processors, unless the gate has stopped them. But a refresh that gives way
+// to them gives way to other programs too, which must not be so busy that they starve it.
+void Refreshes::set_priority(uint64_t round_entries) const {
+  constexpr uint64_t kLargeOneIn = 32;
+  constexpr double kLeastShareLeft = 0.8;
+  if (thread_count() == 1) return;  // There are no helpers.
+  hurry_background(processors_left() < kLeastShareLeft * thread_count() ||
+                   kLargeOneIn * round_entries < shop_.attempt.site.options.round_entries ||
+                   shop_.gate_closed());
+}
+
+bool Refreshes::check_gate(cp::Check kind, uint64_t seed) {
+  if (kind == cp::Check::kNone || !shop_.gate_closed()) return false;
+  shop_.share.model =
+      cp::check(shop_.context(), shop_.share.model, shop_.share.store.cells(),
+                std::exchange(unchecked_, {}).sum(shop_.attempt.settings), kind, seed);
+  return !shop_.gate_closed();
+}
+
+// It checks the new model too, or all that it missed would close the gate once it takes over.
+void Refreshes::replay(uint64_t seed) {
+  shop_.share.settling.append(std::exchange(shop_.share.recent, {}));
+  auto replay = [refreshed = take(), live = shop_.share, expiry = expiry_, seed,
+                 missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
+    const cp::Context context = attempt.context(team, *live.placement);
+    tensor::Cells changes = missed.sum(attempt.settings);
+    if (expiry) {
+      changes = expiry->kept(changes);
+      expiry->apply(live);
+    }
+    cp::Refreshed replayed = refreshed;
+    replayed.model = cp::catch_up(context, refreshed, live.model, changes);
+    replayed.model = cp::check(context, *replayed.model, live.store.cells(), changes,
+                               cp::Check::kProbeOrLook, seed);
+    replayed.watch = replayed.model->watch;
+    send_ahead(attempt, team, replayed.model->rows);
+    return replayed;
+  };
+  shop_.start(job_, std::move(replay));
+}
+
+void Refreshes::finish() {
+  const cp::Refreshed refreshed = take();
+  tensor::Cells missed = std::exchange(missed_, {}).sum(shop_.attempt.settings);
+  if (const auto expiry = std::exchange(expiry_, {})) {
+    expiry->apply(shop_.share);
+    missed = expiry->kept(missed);
+    const ChangeList recent = std::exchange(shop_.share.recent, {});
+    shop_.share.recent.push(expiry->kept(recent.sum(shop_.attempt.settings)));
+  }
+  shop_.share.model = cp::catch_up(shop_.context(), refreshed, shop_.share.model, missed);
+  if (refreshed.model) {
+    shop_.share.adopted = refreshed_ranges_;
+    shop_.adopt_new_tiles();
+  }
+  shop_.share.settling = unchecked_ = {};
+  shop_.env().locked([&] {
+    ++shop_.progress.refreshes;
+    shop_.progress.has_refreshed_in_full |= refreshed.model.has_value();
+  });
+}
+
+cp::Refreshed Refreshes::take() {
+  std::pair<cp::Refreshed, Duration> ended = shop_.finish(job_);
+  shop_.env().locked([&] { shop_.progress.refresh_time += ended.second; });
+  return std::move(ended.first);
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cp/search/refresh.h"
+#include "engine/jobs/job_kind.h"
+#include "engine/jobs/workshop.h"
+
+namespace tidecp::engine {
+
+// The refresh that runs beside the rounds, from its start until its model is taken over.
+class Refreshes : public JobKind {
+ public:
+  explicit Refreshes(Workshop& shop) : shop_(shop) {}
+
+  void describe(Situation& now) override;
+  bool before_round(const Step& step) override;
+  void note_changes(const tensor::Cells& changes) override;
+
+  bool is_running() const { return job_.has_value(); }
+
+  // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.
+  void expire(Key first_kept, uint64_t seed);
+
+  // Collective. Returns whether the gate was closed, and is now open.
+  bool check_gate(cp::Check kind, uint64_t seed);
+
+  void set_priority(uint64_t round_entries) const;
+
+ private:
+  void start(uint64_t seed, bool in_full);
+  void replay(uint64_t seed);
+  void finish();
+  cp::Refreshed take();
+
+  Workshop& shop_;
+  std::optional<Job<cp::Refreshed>> job_;
+  ChangeList missed_;               // Since the job was started.
+  ChangeList unchecked_;            // The changes that the live model's watch lacks meanwhile.
+  std::shared_ptr<bool> sweeping_;  // Whether the job has become a full refresh.
+  std::shared_ptr<Expiry> expiry_;  // Set if the job leaves out expired cells.
+  // What the job has measured, until a step takes it.
+  std::shared_ptr<std::optional<cp::Reading>> reading_ =
+      std::make_shared<std::optional<cp::Reading>>();
+  std::vector<Range> refreshed_ranges_;  // This worker's tiles when the job was started.
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,24 @@
+#include "engine/jobs/survey_jobs.h"
+
+namespace tidecp::engine {
+
+void SurveyJobs::collect() {
+  if (surveys_.collect(shop_.attempt)) shop_.conductor.note_unfinished_survey();
+}
+
+void SurveyJobs::describe(Situation& now) { now.surveys = surveys_.state(); }
+
+bool SurveyJobs::before_round(const Step& step) {
+  if (step.start_survey.any()) {
+    shop_.env().locked([&] {
+      surveys_.start(shop_.attempt, ++shop_.jobs_started, step.start_survey, shop_.share);
+    });
+  }
+  return step.show_findings;
+}
+
+void SurveyJobs::note_changes(const tensor::Cells& changes) {
+  if (shop_.attempt.settings.schema.is_flows()) surveys_.note_changes(changes);
+}
+
+}  // namespace tidecp::engine

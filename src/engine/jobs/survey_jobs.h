@@ -1,0 +1,24 @@
+#pragma once
+
+#include "engine/jobs/job_kind.h"
+#include "engine/jobs/workshop.h"
+#include "engine/survey/surveys.h"
+
+namespace tidecp::engine {
+
+// Looks for scans and beacons in the share as it was before the step.
+class SurveyJobs : public JobKind {
+ public:
+  explicit SurveyJobs(Workshop& shop) : shop_(shop) {}
+
+  void collect() override;
+  void describe(Situation& now) override;
+  bool before_round(const Step& step) override;
+  void note_changes(const tensor::Cells& changes) override;
+
+ private:
+  Workshop& shop_;
+  Surveys surveys_;
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "engine/jobs/job_kind.h"
+#include "engine/jobs/workshop.h"
+
+namespace tidecp::engine {
+
+// Refits the latest version's cells, for a request that waits at the root.
+class Verifications : public JobKind {
+ public:
+  explicit Verifications(Workshop& shop) : shop_(shop) {}
+
+  void collect() override;
+  void describe(Situation& now) override;
+  bool before_round(const Step& step) override;
+
+ private:
+  Workshop& shop_;
+  std::optional<Job<cp::Verification>> job_;
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "engine/jobs/job_kind.h"
+#include "engine/jobs/rebalances.h"
+#include "engine/jobs/refreshes.h"
+#include "engine/jobs/saves.h"
+#include "engine/jobs/workshop.h"
+
+namespace tidecp::engine {
+
+// The steps that change which times the share holds. They work through other kinds, which it
+// borrows.
+class WindowMoves : public JobKind {
+ public:
+  WindowMoves(Workshop& shop, Saves& saves, Refreshes& refreshes, Rebalances& rebalances)
+      : shop_(shop), saves_(saves), refreshes_(refreshes), rebalances_(rebalances) {}
+
+  bool before_round(const Step& step) override;
+
+ private:
+  bool move(const WindowCheck& check, Version version);
+  void drop_far_future(Key first, Version version);
+  bool open(Version latest);
+
+  Workshop& shop_;
+  Saves& saves_;
+  Refreshes& refreshes_;
+  Rebalances& rebalances_;
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "engine/attempt/job.h"
+#include "engine/attempt/progress.h"
+#include "engine/conductor/conductor.h"
+
+namespace tidecp::engine {
+
+// What the rounds and the jobs of one worker share during an attempt. It borrows the first three.
+// The progress and the conductor need the lock, and the methods take it themselves.
+struct Workshop {
+  const Attempt& attempt;
+  net::PeerTeam& team;
+  Progress& progress;
+  Share share;
+  Conductor conductor{attempt};  // Only the root's decides.
+  uint32_t jobs_started = 0;
+
+  Env& env() const { return attempt.env(); }
+  cp::Context context() const { return attempt.context(team, *share.placement); }
+  bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
+
+  template <class Result>
+  void start(std::optional<Job<Result>>& job, typename Job<Result>::Body body) {
+    env().locked([&] { job.emplace(attempt, ++jobs_started, std::move(body)); });
+  }
+
+  // Waits for the job, and returns its result and how long it ran.
+  template <class Result>
+  std::pair<Result, Duration> finish(std::optional<Job<Result>>& job) {
+    if (!job) throw Error(Code::kCorrupt, "the root would finish a job that was not started");
+    return locked(env(), [&] {
+      Result result = job->take(attempt);
+      return std::pair(std::move(result), std::exchange(job, {})->took());
+    });
+  }
+
+  // Collective. Tells the model of the cells that came from other workers or from the checkpoints.
+  // Otherwise every change to them would be urgent until a sweep.
+  void adopt_new_tiles();
+};
+
+// For a job that has changed most rows. Their backup gets them now, so that the version which takes
+// them up need not wait for that. Collective.
+void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows);
+
+}  // namespace tidecp::engine
