@@ -43,7 +43,9 @@ def test_a_cluster_is_upgraded_one_node_at_a_time_under_load(
 
     restart(first, TIDECP)
     eventually("the old build to give up", lambda: not first.is_running())
-    assert f"the cluster has moved on to protocol {old + 1}" in first.log.read_text()
+    # A release stops at the first record that it cannot read, if that comes before it has caught up.
+    causes = (f"the cluster has moved on to protocol {old + 1}", f"the newest that this release reads is {old}")
+    assert any(cause in first.log.read_text() for cause in causes)
     change(first, NEXT)
     assert level(cluster) == old + 1
     trial.finish(refits=0, only_planned_stops=True)

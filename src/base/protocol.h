@@ -16,9 +16,6 @@ struct Protocol {
   }
 };
 
-// What release 0.5.0 added is sent or written only once the whole cluster has reached this level.
-inline constexpr uint32_t kLevel5 = 5;
-
 // What release 0.6.0 added is sent or written only once the whole cluster has reached this level.
 inline constexpr uint32_t kLevel6 = 6;
 

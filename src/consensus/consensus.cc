@@ -56,8 +56,8 @@ void Consensus::start() { driver_->start(); }
 
 void Consensus::found() { mandates_->found(); }
 
-std::optional<Shortfall> Consensus::resume(BytesView old_record, bool only_copies) {
-  return mandates_->resume(pack_record(old_record), only_copies);
+std::optional<Shortfall> Consensus::resume(bool only_copies) {
+  return mandates_->resume(only_copies);
 }
 
 std::optional<Founders> Consensus::founders() const { return mandates_->founders(); }

@@ -32,9 +32,8 @@ class Consensus {
   // its StateMachine::resumption() first, then their addresses and a new id for the cluster. They
   // must be a majority. With `only_copies` they must be a lone voter, or all that can be called,
   // each damaged, with copies of most folders. Returns what was at risk, or nothing if there is a
-  // quorum and it did nothing. Throws as found() does. If a node of release 0.4.0 is present, the
-  // id stays, and `old_record` takes the place of that record.
-  std::optional<Shortfall> resume(BytesView old_record, bool only_copies);
+  // quorum and it did nothing. Throws as found() does.
+  std::optional<Shortfall> resume(bool only_copies);
 
   // What they told this node, if it has carried out found().
   std::optional<Founders> founders() const;

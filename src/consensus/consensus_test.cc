@@ -127,7 +127,7 @@ TEST(Consensus, AnyNodeProposesAndReadsAtAnySize) {
     if (size == 1) {
       EXPECT_EQ(cluster.read(0), std::nullopt);
       expected.emplace_back("resumed");
-      EXPECT_TRUE(cluster.on(0, [](Node& node) { node.consensus.resume("old", false); }));
+      EXPECT_TRUE(cluster.on(0, [](Node& node) { node.consensus.resume(false); }));
     }
     EXPECT_EQ(cluster.read(0), expected);
     EXPECT_TRUE(cluster.world().run_until([&] { return cluster[0].consensus.caught_up(); }, 1s));
@@ -293,7 +293,7 @@ TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
   Cluster cluster(1, 5);
   const auto resume = [&](NodeId id, bool only_copies) {
     std::optional<Shortfall> risk;
-    cluster.on(id, [&](Node& node) { risk = node.consensus.resume("old", only_copies); });
+    cluster.on(id, [&](Node& node) { risk = node.consensus.resume(only_copies); });
     return risk;
   };
   EXPECT_FALSE(resume(1, false));
@@ -327,7 +327,7 @@ TEST(Consensus, ResumesAtAllNodesAtOnceResumeItOnce) {
     for (NodeId id = 0; id < 4; ++id) {
       cluster[id].rpc.env().spawn([&node = cluster[id]] {
         try {
-          node.consensus.resume("old", false);
+          node.consensus.resume(false);
         } catch (const Error& error) {
           EXPECT_EQ(error.code(), Code::kUnavailable);
         }

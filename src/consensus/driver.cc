@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/protocol.h"
-
 namespace tidecp::consensus {
 namespace {
 
@@ -66,11 +64,10 @@ void Driver::weigh_disk(Write& stored) {
   // Trust in a reboot says that a disk is current, and not that it is no clone.
   const Soundness proven =
       storage_.has_witness() ? soundness : std::min(soundness, Soundness::kUnproven);
-  // Until protocol 5 a move is not logged, and only the member's last boot shows it.
   const Index commit = std::min(stored.update.commit, log.last().index);
   applier_.apply(log, commit);
-  const bool has_run_here = machine_.protocol() < kLevel5 && !options_.url.empty() &&
-                            machine_.url_of(rpc_.self()) == options_.url;
+  const bool has_run_here =
+      !options_.url.empty() && machine_.unlogged_url_of(rpc_.self()) == options_.url;
   addresses_.emplace(env_, rpc_.self(), options_, members, commit, proven, has_run_here);
   if (addresses_->is_copy()) {
     soundness = Soundness::kDamaged;
@@ -132,7 +129,6 @@ void Driver::run() {
 void Driver::step() {
   advance_clock();
   update_addresses();
-  raft_->set_may_readdress(machine_.protocol() >= kLevel5);
   std::vector<Envelope> out = raft_->step();
   update_addresses();
   update_identity();
@@ -216,7 +212,6 @@ void Driver::write_forever() {
     }
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||
                              (had_company_ && !raft_->caught_up());
-    heed_protocol();
     const Write write = raft_->take_write();
     while (!try_write(write, has_company)) {
       awaits_room_ = true;
@@ -225,16 +220,6 @@ void Driver::write_forever() {
     awaits_room_ = false;
     raft_->finish_write();
     hurry();
-  }
-}
-
-// A node may go back to release 0.4.0 for as long as the cluster speaks that one's protocol.
-void Driver::heed_protocol() {
-  const uint32_t protocol = machine_.protocol();
-  if (protocol >= kLevel5) {
-    if (storage_.shut_out_last_release()) raft_->rewrite();
-  } else if (protocol != 0) {
-    storage_.let_in_last_release();
   }
 }
 

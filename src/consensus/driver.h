@@ -57,7 +57,6 @@ class Driver {
   void update_identity();
   void announce();
   void write_forever();
-  void heed_protocol();
   void save_stranger();
   void scrub_forever();
   void mark_company(bool has_company);

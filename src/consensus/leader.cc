@@ -28,7 +28,7 @@ Leader::Leader(Replica& replica)
   if (mandate_ && mandate_->record) append(*mandate_->record);
   // This also puts the founders into the log, so that later nodes need no other source for them.
   if (mandate_ || seats_due_) grant_seats(mandate_.value_or(Mandate()));
-  if (replica_.log.cluster() == 0 || (mandate_ && mandate_->renames)) {
+  if (replica_.log.cluster() == 0 || (mandate_ && mandate_->record)) {
     append(Founding{replica_.random() | 1});
   }
   if (replica_.log.last().index < first_index_) append(Noop{});
@@ -225,7 +225,7 @@ bool Leader::needs_seat(NodeId id, const Peer& peer) const {
 
 bool Leader::has_moved(const Member& member) const {
   const std::string& told = peers_.at(member.id).address;
-  return replica_.may_readdress && !told.empty() && told != member.address;
+  return !told.empty() && told != member.address;
 }
 
 std::optional<Welcome> Leader::welcome_for(NodeId id, const Peer& peer) const {

@@ -66,8 +66,8 @@ struct Entry {
 // Whether every configuration among them is.
 bool is_well_formed(const std::vector<Entry>& entries);
 
-// The ids that the cluster had before its present one. With none it takes no bytes, so that release
-// 0.4.0 reads the snapshots of a cluster that no later release has resumed.
+// The ids that the cluster had before its present one. With none it takes no bytes, as in the
+// control files of formats 1 and 2.
 struct FormerIds {
   Lineage ids;
 

@@ -30,7 +30,7 @@ struct Mandates::Order {
   static constexpr Lane kLane = Lane::kControl;
   using Reply = std::optional<Shortfall>;
 
-  std::optional<Bytes> record;  // As in a Mandate that does not rename.
+  std::optional<Bytes> resumes;  // Unset for a founding. Its bytes are not read.
   bool only_copies = false;
 };
 
@@ -42,8 +42,8 @@ Mandates::Mandates(net::Rpc& rpc, Driver& driver, StateMachine& machine)
 
 void Mandates::found() { carry_out({}); }
 
-std::optional<Shortfall> Mandates::resume(Bytes packed_old_record, bool only_copies) {
-  return carry_out({std::move(packed_old_record), only_copies});
+std::optional<Shortfall> Mandates::resume(bool only_copies) {
+  return carry_out({Bytes(), only_copies});
 }
 
 // Those that are silent count as earliest, or a few fast clocks could be most of those that answer.
@@ -58,9 +58,7 @@ std::optional<int64_t> Mandates::middle_wall_seconds() {
   std::vector<int64_t> leads;
   const Time deadline = env.now() + Timing(members.size()).longest_election_timeout();
   while (const auto answer = calls.next(deadline)) {
-    if (answer->reply && answer->reply->background.value) {
-      leads.push_back(answer->reply->background.value->wall_seconds - env.wall_seconds());
-    }
+    if (answer->reply) leads.push_back(answer->reply->background.wall_seconds - env.wall_seconds());
   }
   leads.resize(count_voters(members), kSilent);
   const int64_t lead = middle_lead(std::move(leads));
@@ -74,9 +72,13 @@ Mandates::Account Mandates::own_account() const {
   for (const Member& member : raft.log().members()) {
     account.addresses = checksum(member.address, account.addresses);
   }
-  account.background.value = {driver_.address(), raft.badge().cluster,  raft.log().lineage(),
-                              raft.stranger(),   raft.stranger_calls(), rpc_.env().wall_seconds(),
-                              kProtocol.newest};
+  account.background = {.address = driver_.address(),
+                        .cluster = raft.badge().cluster,
+                        .lineage = raft.log().lineage(),
+                        .stranger = raft.stranger(),
+                        .stranger_calls = raft.stranger_calls(),
+                        .wall_seconds = rpc_.env().wall_seconds(),
+                        .protocol = kProtocol.newest};
   return account;
 }
 
@@ -98,10 +100,8 @@ Mandates::Accounts Mandates::survey(std::vector<int64_t>& clock_leads) {
       const auto answer = calls.next(resend_at);
       if (!answer) env.sleep(resend_at - env.now());
       if (!answer || !answer->reply) continue;
-      const bool is_new = accounts.insert_or_assign(answer->from, *answer->reply).second;
-      if (const std::optional<Background>& known = answer->reply->background.value;
-          known && is_new) {
-        clock_leads.push_back(known->wall_seconds - env.wall_seconds());
+      if (accounts.insert_or_assign(answer->from, *answer->reply).second) {
+        clock_leads.push_back(answer->reply->background.wall_seconds - env.wall_seconds());
       }
     }
   }
@@ -113,15 +113,14 @@ Mandates::Accounts Mandates::survey(std::vector<int64_t>& clock_leads) {
 void Mandates::drop_superseded(Accounts& accounts) {
   std::set<ClusterId> superseded;
   for (const auto& [id, account] : accounts) {
-    const std::optional<Background>& known = account.background.value;
-    if (!known) continue;
-    for (const ClusterId former : known->lineage) {
-      if (descends_from(known->lineage, known->cluster, former)) superseded.insert(former);
+    const Background& known = account.background;
+    for (const ClusterId former : known.lineage) {
+      if (descends_from(known.lineage, known.cluster, former)) superseded.insert(former);
     }
   }
   const auto is_superseded = [&](const Account& account) {
-    const std::optional<Background>& known = account.background.value;
-    return known && !known->lineage.empty() && superseded.contains(known->lineage.back());
+    const Background& known = account.background;
+    return !known.lineage.empty() && superseded.contains(known.lineage.back());
   };
   EntryId best;
   for (const auto& [id, account] : accounts) {
@@ -137,13 +136,13 @@ std::optional<Stranger> Mandates::find_stranger(const Accounts& accounts,
   const Raft& raft = driver_.raft();
   std::optional<Stranger> best;
   for (const auto& [id, account] : accounts) {
-    const Background known = account.background.value.value_or(Background());
+    const Background& known = account.background;
     const std::optional<Stranger>& stranger = known.stranger;
     if (!stranger || stranger->last <= raft.log().last() ||
         is_voter(raft.electorate().widest(), stranger->node)) {
       continue;
     }
-    if (!order.record) {
+    if (!order.resumes) {
       throw Error(Code::kConflict,
                   "the cluster exists already: its node {} has called node {}. To found another, "
                   "stop all of its nodes, and empty these founders' folders again",
@@ -163,8 +162,8 @@ std::map<NodeId, std::string> Mandates::gather_addresses(const Accounts& account
   std::map<NodeId, std::string> addresses;
   std::set<std::string> taken;
   for (const auto& [id, account] : accounts) {
-    const std::optional<Background>& known = account.background.value;
-    if (known && !known->address.empty()) taken.insert(addresses[id] = known->address);
+    const Background& known = account.background;
+    if (!known.address.empty()) taken.insert(addresses[id] = known.address);
   }
   for (const Member& member : driver_.locate(driver_.raft().log().members())) {
     const bool lost =
@@ -175,7 +174,7 @@ std::map<NodeId, std::string> Mandates::gather_addresses(const Accounts& account
 }
 
 std::optional<Shortfall> Mandates::carry_out(const Order& order) {
-  if (own_account().has_records && !order.record) {
+  if (own_account().has_records && !order.resumes) {
     throw Error(Code::kConflict, "the cluster exists already");
   }
   std::vector<int64_t> clock_leads;
@@ -203,15 +202,13 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   });
   // A node that is only catching up has heard of strangers too.
   const std::optional<NodeId> leader = driver_.raft().leader();
-  const auto stranger = leader && order.record ? std::nullopt : find_stranger(accounts, order);
-  Mandate mandate{sorted.absent, order.record};
+  const auto stranger = leader && order.resumes ? std::nullopt : find_stranger(accounts, order);
+  Mandate mandate{sorted.absent};
   for (const auto& [id, account] : accounts) mandate.boots[id] = account.voice.boot;
   const int64_t now = rpc_.env().wall_seconds() + middle_lead(std::move(clock_leads));
-  if (!order.record) {
+  if (!order.resumes) {
     check_founders(accounts, sorted);
-    const auto protocol = [](const Account& account) {
-      return account.background.value.value_or(Background()).protocol;
-    };
+    const auto protocol = [](const Account& account) { return account.background.protocol; };
     founders_ = {std::ranges::min(accounts | std::views::values | std::views::transform(protocol)),
                  now};
   } else if (is_quorum(electorate, sorted) && !stranger) {
@@ -222,11 +219,9 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     return pass_to(*leader);
   } else {
     mandate.addresses = gather_addresses(accounts);
-    mandate.renames = std::ranges::all_of(
-        accounts, [](const auto& one) { return one.second.background.value.has_value(); });
     if (stranger) mandate.overruled = stranger->last;
     check_resumable(accounts, sorted, mandate, order);
-    if (mandate.renames) mandate.record = pack(machine_.resumption(now));
+    mandate.record = pack(machine_.resumption(now));
   }
   stand(std::move(mandate));
   return sorted;
@@ -287,7 +282,6 @@ void Mandates::check_founders(const Accounts& accounts, const Shortfall& sorted)
 
 void Mandates::stand(Mandate mandate) {
   Raft& raft = driver_.raft();
-  if (mandate.record) unpack(*mandate.record);  // One that does not unpack would stop every node.
   const Timing timing(raft.log().members().size());
   const Time deadline = rpc_.env().now() + 2 * timing.longest_election_timeout() + timing.patience;
   raft.set_mandate(std::move(mandate));

@@ -15,7 +15,7 @@ class Mandates {
 
   // These are described in Consensus.
   void found();
-  std::optional<Shortfall> resume(Bytes packed_old_record, bool only_copies);
+  std::optional<Shortfall> resume(bool only_copies);
   std::optional<Founders> founders() const { return founders_; }
   std::optional<int64_t> middle_wall_seconds();
 
@@ -23,8 +23,8 @@ class Mandates {
   struct Inquiry;
   struct Order;
 
-  // What a node of release 0.4.0 does not tell.
   struct Background {
+    bool is_told = true;  // Protocol 5 sends a background as an optional value.
     std::string address;
     ClusterId cluster = 0;  // The committed one.
     Lineage lineage;
@@ -39,7 +39,7 @@ class Mandates {
     EntryId last;
     bool has_records = false;
     uint64_t addresses = 0;  // A checksum of those of its members.
-    wire::Added<std::optional<Background>> background;
+    Background background;
   };
   using Accounts = std::map<NodeId, Account>;
 

@@ -33,7 +33,8 @@ struct Voice {
 struct Mandate {
   std::vector<NodeId> absent;  // Ascending.
 
-  // Unset to found a cluster. To resume one, this record is committed before any other.
+  // Unset to found a cluster. To resume one, this record is committed before any other, and the
+  // cluster takes a new id.
   std::optional<Bytes> record;
 
   // Those that were found present. A later boot may have lost what this one would have objected to.
@@ -41,9 +42,6 @@ struct Mandate {
 
   // For a resume, the addresses to commit, by member.
   std::map<NodeId, std::string> addresses;
-
-  // Whether the resumed cluster takes a new id. A node of release 0.4.0 could not follow that.
-  bool renames = false;
 
   // The operator gives up the history of any Stranger whose log is no better than this.
   EntryId overruled;

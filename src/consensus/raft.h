@@ -22,7 +22,6 @@ class Raft {
 
   // These are described in Replica.
   void set_address(std::string address) { replica_.address = std::move(address); }
-  void set_may_readdress(bool may) { replica_.may_readdress = may; }
   void recall_stranger(const Stranger& stranger) { note_stranger(stranger); }
   std::optional<Stranger> stranger() const { return replica_.newer_stranger(); }
   bool stranger_calls() const { return replica_.now < replica_.stranger_calls_until; }

@@ -71,8 +71,7 @@ struct Replica {
   std::optional<Stranger> stranger;
   Time stranger_calls_until;  // It is taken to be running until then.
 
-  std::string address;         // Empty if it is not known.
-  bool may_readdress = false;  // Every member tells its address, so a leader may commit new ones.
+  std::string address;  // Empty if it is not known.
 
   std::optional<Mandate> mandate;      // For this node's campaigns.
   Term abdicated = 0;                  // The newest term whose leader is known to have given up.

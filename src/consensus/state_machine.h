@@ -21,7 +21,7 @@ struct Member {
 
 // What all the founders of a cluster said at its founding.
 struct Founders {
-  uint32_t protocol = 0;     // The newest that all speak, or 0 if one did not say.
+  uint32_t protocol = 0;     // The newest that all speak.
   int64_t wall_seconds = 0;  // On their middle clock.
 };
 
@@ -37,11 +37,9 @@ class StateMachine {
   // Each committed configuration, the first included, in order of id. It also follows restore().
   virtual void set_members(uint64_t index, const std::vector<Member>& members) = 0;
 
-  // The newest level of the protocol that every member is known to speak.
-  virtual uint32_t protocol() const { return kProtocol.newest; }
-
-  // Where that member last said that it serves clients, or empty.
-  virtual std::string url_of(NodeId /*member*/) const { return {}; }
+  // Releases up to 0.4.0 did not log a move. In a log of theirs, this is where that member last
+  // said that it serves clients. Otherwise it is empty.
+  virtual std::string unlogged_url_of(NodeId /*member*/) const { return {}; }
 
   // The first record of a resumed history, made on the node with the best log at the time that
   // most of those present tell. Throws kUnavailable if it is too early for one.

@@ -12,10 +12,8 @@
 namespace tidecp::consensus {
 namespace {
 
-// Format 3 only adds the cluster's former ids to a snapshot. A file with none is written in format
-// 2 while release 0.4.0 may return. That would take the ids for rot, but stops at a newer format.
+// Format 3 only adds the cluster's former ids to a snapshot.
 constexpr uint32_t kFormat = 3;
-constexpr uint32_t kFormatOfLastRelease = 2;
 constexpr std::array kNames = {"control-a", "control-b"};
 constexpr std::string_view kGenerationPrefix = "generation-";
 constexpr uint64_t kSpareBytes = 2 << 20;
@@ -50,24 +48,12 @@ struct Testimony {
   wire::Added<uint64_t> generation;
 };
 
-Bytes for_last_release(const Testimony& testimony) {
-  return wire::encode(std::pair(testimony.chain, testimony.soundness));
-}
-
 std::optional<Testimony> decode_testimony(const std::optional<Bytes>& bytes) {
   try {
     return bytes ? std::optional(wire::decode<Testimony>(*bytes)) : std::nullopt;
   } catch (const Error&) {
     return Testimony();
   }
-}
-
-// Release 0.4.0 cannot see this release's witness, and leaves one of its own even if it stops at
-// once. That says nothing new if it is empty, or while the log is as this release left it.
-std::optional<Testimony> testimony_of(Witness& witness) {
-  const std::optional<Testimony> found = decode_testimony(witness.read());
-  const std::optional<Testimony> own = decode_testimony(witness.read_unused());
-  return own && (!found || own->chain == found->chain) ? own : found;
 }
 
 Bytes mark_of(uint64_t salt) { return {reinterpret_cast<const char*>(&salt), sizeof salt}; }
@@ -136,7 +122,7 @@ void unless_full(absl::FunctionRef<void()> body) {
 }  // namespace
 
 Write Storage::load() {
-  const std::optional<Testimony> testimony = testimony_of(env_.witness());
+  const std::optional<Testimony> testimony = decode_testimony(env_.witness().read());
   Write stored;
   bool witnessed = false;
   uint64_t rotten_generation = 0;
@@ -193,19 +179,6 @@ void Storage::write(const Write& write) {
   });
 }
 
-bool Storage::shut_out_last_release() {
-  env_.witness().take_over();
-  return !std::exchange(shuts_out_last_release_, true);
-}
-
-void Storage::let_in_last_release() {
-  Witness& witness = env_.witness();
-  if (witness.is_borrowed()) return;
-  const std::optional<Testimony> own = decode_testimony(witness.read());
-  if (own) witness.write(for_last_release(*own));
-  witness.hand_back();
-}
-
 bool Storage::is_intact() {
   if (end_ == 0) return true;
   const uint64_t generation = generation_;
@@ -227,9 +200,7 @@ bool Storage::is_intact() {
 // nothing that counted: whatever a damaged disk helps to agree, a majority of others holds too.
 void Storage::testify(Soundness soundness) {
   if (soundness == Soundness::kDamaged) return;
-  Witness& witness = env_.witness();
-  const Testimony testimony{chain_, soundness, {generation_}};
-  witness.write(witness.is_borrowed() ? for_last_release(testimony) : wire::encode(testimony));
+  env_.witness().write(wire::encode(Testimony{chain_, soundness, {generation_}}));
 }
 
 void Storage::append(const Update& update) {
@@ -247,12 +218,10 @@ void Storage::append(const Update& update) {
 
 void Storage::start_file(const Write& write) {
   const Header header{generation_ + 1, env_.random()};
-  const bool is_for_last_release = !shuts_out_last_release_ && write.snapshot->former.ids.empty();
-  const uint32_t format = is_for_last_release ? kFormatOfLastRelease : kFormat;
   uint64_t chain = 1;
   const Bytes bytes = unlocked(env_, [&] {
     wire::Writer out;
-    put_frame(out, chain, wire::encode(std::pair(format, header)));
+    put_frame(out, chain, wire::encode(std::pair(kFormat, header)));
     put_frame(out, chain, wire::encode(*write.snapshot));
     put_frame(out, chain, wire::encode(write.update));
     return out.take();

@@ -32,13 +32,6 @@ class Storage {
   // Durable on return. The first write must have a snapshot. After kFull it may be tried again.
   void write(const Write& write);
 
-  // Release 0.4.0 must not run on this folder again. From the next snapshot on, it stops before it
-  // writes anything. Returns whether that is news.
-  bool shut_out_last_release();
-
-  // Release 0.4.0 may run on this folder again, so it gets the witness, in the form that it reads.
-  void let_in_last_release();
-
   // Whether a start would find all that was written. It reads from the device, and may run beside a
   // write. If not, a write with a snapshot mends the log.
   bool is_intact();
@@ -66,7 +59,6 @@ class Storage {
   uint64_t chain_ = 0;
   uint64_t reserved_ = 0;
   bool sealed_ = false;
-  bool shuts_out_last_release_ = false;
   bool has_witness_ = false;
 };
 

@@ -75,16 +75,6 @@ class Bench {
     });
   }
 
-  // The witness as release 0.4.0 would find it.
-  Bytes hand_back() {
-    Bytes witness;
-    world_.call(0, [&] {
-      storage_->let_in_last_release();
-      witness = env_->witness().read().value();
-    });
-    return witness;
-  }
-
   bool is_intact() {
     bool intact = false;
     world_.call(0, [&] { intact = storage_->is_intact(); });
@@ -285,7 +275,7 @@ TEST(Storage, AWitnessThatTheFolderHasOutlivedCountsAsNone) {
   EXPECT_EQ(bench.boot_from(bench.machine().drive().save(), false), Soundness::kUnproven);
 }
 
-TEST(Storage, OnlyAFileThatTheLastReleaseCannotReadHasANewerFormat) {
+TEST(Storage, ASnapshotKeepsTheFormerIds) {
   for (const Lineage& former : {Lineage(), Lineage{7}}) {
     sim::World world(1);
     world.machine(0).start([&](Env& env) {
@@ -296,10 +286,6 @@ TEST(Storage, OnlyAFileThatTheLastReleaseCannotReadHasANewerFormat) {
       return storage;
     });
     ASSERT_TRUE(world.run_until([&] { return world.machine(0).booted(); }, 1s));
-    const Bytes file = world.machine(0).drive().save().at("control-a");
-    wire::Reader header(file);
-    header.count();
-    EXPECT_EQ(header.get<uint32_t>(), former.empty() ? 2 : 3);
   }
 }
 
@@ -314,16 +300,6 @@ TEST(Storage, GoesOnWhenOthersHaveFilledTheDisk) {
   });
   bench.machine().lose_power();
   EXPECT_EQ(bench.boot(), 2001);
-}
-
-TEST(Storage, AWitnessThatIsHandedBackHasTheOldFormBeforeAnyWrite) {
-  Bench bench(1);
-  bench.write(3);
-  const auto [chain, soundness] = wire::decode<std::pair<uint64_t, Soundness>>(bench.hand_back());
-  EXPECT_EQ(soundness, Soundness::kSound);
-  bench.machine().crash();
-  bench.boot();
-  EXPECT_EQ(bench.soundness(), Soundness::kSound);
 }
 
 }  // namespace

@@ -28,20 +28,21 @@ class Witnesses : public testing::Test {
     return found;
   }
 
-  // As that release does, which takes the node for rebooted. With `wrote`, it saw another log.
-  void leave_former_witness(bool wrote) {
+  // In that release's form. If it `is_ahead`, it has seen another log.
+  void leave_former_witness(bool is_ahead) {
     os::RealEnv env(options_);
     const Bytes own = env.witness().read().value();
     const auto chain = wire::Reader(own).get<uint64_t>();
+    std::filesystem::remove_all(options_.witness_dir);
     os::WitnessFile(env, options_.witness_dir, options_.dir, "")
-        .write(wire::encode(std::pair(chain + (wrote ? 1 : 0), Soundness::kUnproven)));
+        .write(wire::encode(std::pair(chain + (is_ahead ? 1 : 0), Soundness::kSound)));
   }
 
   const os::ScratchFolder scratch_;
   const os::Options options_{.dir = scratch_ / "node", .witness_dir = scratch_ / "witnesses"};
 };
 
-TEST_F(Witnesses, AStartOfTheLastReleaseThatWroteNothingIsNoReboot) {
+TEST_F(Witnesses, AnUpgradeFromThatReleaseIsNoReboot) {
   run_node();
   leave_former_witness(false);
   EXPECT_EQ(run_node(), Soundness::kSound);
@@ -58,7 +59,7 @@ TEST_F(Witnesses, NorIsAStartThatRefusedTheFormatAndLeftAnEmptyWitness) {
   EXPECT_EQ(run_node(), Soundness::kSound);
 }
 
-TEST_F(Witnesses, ALogThatWentBackBehindTheLastReleasesIsDamaged) {
+TEST_F(Witnesses, ALogThatWentBackBehindThatReleasesIsDamaged) {
   run_node();
   leave_former_witness(true);
   EXPECT_EQ(run_node(), Soundness::kDamaged);

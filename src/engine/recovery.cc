@@ -144,7 +144,7 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
 
 // A resume may have undone components, whose ids must not be used again.
 cp::ComponentId least_new_id(const Attempt& attempt) {
-  return locked(attempt.env(), [&] { return attempt.state().least_version; });
+  return locked(attempt.env(), [&] { return attempt.state().versions.least; });
 }
 
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,

@@ -26,7 +26,7 @@ void Worker::start() {
 bool Worker::is_named() const {
   const ledger::State& state = site_.ledger.state();
   const ledger::Member* self = state.roster.find(site_.rpc.self());
-  return self != nullptr && self->boot == boot_ && self->booted_at < state.attempt &&
+  return self != nullptr && self->boot == boot_ && self->booted_at < state.work.attempt &&
          state.is_worker(site_.rpc.self());
 }
 
@@ -60,9 +60,13 @@ void Worker::work_forever() {
   recall_latest();
   site_.holder.set_recalling(false);
   for (ledger::AttemptNumber last = 0;;) {
-    site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
-    const Attempt attempt{site_,         state.attempt, *state.settings, state.later.atom,
-                          state.workers, state.heirs()};
+    site_.ledger.wait_until(kNever, [&] { return state.work.attempt != last && is_named(); });
+    const Attempt attempt{site_,
+                          state.work.attempt,
+                          *state.founding.settings,
+                          state.founding.atom,
+                          state.work.workers,
+                          state.work.heirs()};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     try {
@@ -119,22 +123,23 @@ void Worker::tidy_forever() {
   const ledger::State& state = site_.ledger.state();
   Env& env = site_.rpc.env();
   for (Time led_at = env.now();;) {
-    const ledger::AttemptNumber attempt = state.attempt;
+    const ledger::AttemptNumber attempt = state.work.attempt;
     site_.teams.drop_before(attempt);
     // Votes take detours too, and a helper may have gone while no team was there to notice.
     if (site_.ledger.consensus().leader()) led_at = env.now();
     if (env.now() > led_at + kLeaderlessDetours) site_.rpc.router().detours().reset();
     site_.holder.keep_only([&](Version version, uint64_t staged_in) {
       if (version > state.latest_version()) return staged_in >= attempt;
-      const auto retained = state.versions.find(version);
-      return retained != state.versions.end() && retained->second.published->attempt == staged_in;
+      const auto retained = state.versions.retained.find(version);
+      return retained != state.versions.retained.end() &&
+             retained->second.published->attempt == staged_in;
     });
     const auto share = published_share();
     if (!is_named() && !share) progress_.staged.clear();
     if (share && !share->arrears && !progress_.recovering && state.latest()->attempt == attempt) {
       failures_ = 0;
     }
-    site_.ledger.wait_until(env.now() + 500ms, [&] { return state.attempt != attempt; });
+    site_.ledger.wait_until(env.now() + 500ms, [&] { return state.work.attempt != attempt; });
   }
 }
 
@@ -144,7 +149,7 @@ void Worker::collect_garbage_forever() {
   const ledger::State& state = site_.ledger.state();
   const auto stage = [&] {
     const std::vector<fragments::Receipt>& newest = state.catalog.newest().receipts;
-    return std::tuple(state.oldest_era, state.catalog.checkpoints.size(),
+    return std::tuple(state.catalog.oldest_era, state.catalog.checkpoints.size(),
                       state.catalog.saved_through,
                       newest.empty() ? fragments::ObjectId() : newest[0].id);
   };
@@ -152,7 +157,7 @@ void Worker::collect_garbage_forever() {
     site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });
     std::vector<fragments::ObjectId> live;
     for (const fragments::Receipt& receipt : state.receipts()) live.push_back(receipt.id);
-    site_.log.keep_only(live, state.oldest_era);
+    site_.log.keep_only(live, state.catalog.oldest_era);
     const auto collected = stage();
     site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });
   }
@@ -160,10 +165,10 @@ void Worker::collect_garbage_forever() {
 
 Verifying Worker::verify(uint64_t seed) {
   if (progress_.verifying) throw Error(Code::kBusy, "a verification is already under way");
-  const ledger::AttemptNumber attempt = site_.ledger.state().attempt;
+  const ledger::AttemptNumber attempt = site_.ledger.state().work.attempt;
   const auto request = progress_.verifying = std::make_shared<Verifying>(Verifying{seed});
   site_.ledger.wait_until(
-      kNever, [&] { return request->result || site_.ledger.state().attempt != attempt; });
+      kNever, [&] { return request->result || site_.ledger.state().work.attempt != attempt; });
   progress_.verifying.reset();
   if (!request->result) throw Error(Code::kUnavailable, "a node failed during the verification");
   return *request;

@@ -182,17 +182,6 @@ class Witness {
 
   virtual std::optional<Bytes> read() = 0;  // Throws kIo.
   virtual void write(BytesView bytes) = 0;  // A failure never returns: it stops the node.
-
-  // Whether read() found the witness of release 0.4.0, to which the node may yet go back. Once it
-  // cannot, take_over() makes that witness this release's.
-  virtual bool is_borrowed() const { return false; }
-  virtual void take_over() {}
-
-  // The reverse, while it can. Nothing happens if that release's name is taken.
-  virtual void hand_back() {}
-
-  // This release's own witness, which lies unused while the other is borrowed.
-  virtual std::optional<Bytes> read_unused() { return std::nullopt; }
 };
 
 enum class Priority : uint8_t { kNormal, kBackground };

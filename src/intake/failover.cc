@@ -16,11 +16,11 @@ void note_failover(const ledger::State& state, MemorySample& sample) {
   const double voters = state.roster.voters().size();
   const double heirs = std::max(voters - state.spared_members(), fewest);
   sample.failover = sample.even_failover = heirs / fewest;
-  sample.least_room_bytes = state.later.sizing.least_room_bytes;
-  sample.its_share_bytes = state.later.sizing.its_share_bytes;
+  sample.least_room_bytes = state.work.sizing.least_room_bytes;
+  sample.its_share_bytes = state.work.sizing.its_share_bytes;
   if (state.latest() == nullptr) return;
   const double cells = state.latest()->figures.nonzeros;
-  sample.expected_bytes = state.later.sizing.tensor_bytes / heirs;
+  sample.expected_bytes = state.work.sizing.tensor_bytes / heirs;
   sample.expected_cells = cells / heirs;
   if (sample.cells == 0) return;
   sample.failover = std::clamp(cells / fewest / sample.cells, 1.0, sample.even_failover);

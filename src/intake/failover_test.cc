@@ -11,8 +11,8 @@ double failover(NodeId nodes, uint64_t cells, const fragments::NodeSet& spared =
   for (NodeId node = 0; node < nodes; ++node) members[node] = {node, "a"};
   ledger::State state;
   state.set_members(members);
-  state.later.spared = spared;
-  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 900}});
+  state.work.spared = spared;
+  state.versions.retained[1].published = Shared(ledger::Published{.figures = {.nonzeros = 900}});
   MemorySample sample{.cells = cells};
   note_failover(state, sample);
   return sample.failover;

@@ -37,8 +37,7 @@ void Headroom::note(const MemorySample& sample) {
   const double resident = sample.resident_bytes;
   if (!last_) fixed_ = resident;
   fixed_ = std::min(fixed_, resident);
-  is_upgraded_ |= sample.is_of_level4;
-  was_full_before_upgrade_ |= sample.cluster_is_full && sample.is_of_level4;
+  is_upgraded_ |= sample.is_upgraded;
 
   // A new record was set between two samples, and may be over already.
   const bool has_record = last_ && sample.peak_bytes > last_->peak_bytes;
@@ -131,7 +130,7 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
       sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
     rises_ = {Rise(), rises_[0]};
     settled_overhead_ = recalled_overhead_ = {};
-    if (!sample.is_of_level4) most_guess_bytes_ = 0;
+    most_guess_bytes_ = 0;
     epoch_began_ = sample.entries_applied;
   }
   const double share = sample.refreshed_bytes();
@@ -153,14 +152,11 @@ void Headroom::begin_guessing(const MemorySample& sample, double at_rest) {
   most_guess_bytes_ = std::max(usable_ - at_rest, 1.0);
 }
 
-// While nodes of 0.4.0 are left, no refresh can be asked for, and they know when to refuse.
 double Headroom::guessed_rise(const MemorySample& sample) const {
-  if (sample.is_of_level4 && !was_full_before_upgrade_) return 0;
   return std::min(kPolicy.guessed_row_copies * sample.unpacked_row_bytes, most_guess_bytes_);
 }
 
-// No limit bounds this. It counts while nodes of 0.4.0 are left too, or the batches that were taken
-// just before the last one went would call for that refresh.
+// Unlike the guess, this is not bounded by the limit.
 double Headroom::most_first_rise(const MemorySample& sample) const {
   const double live_share = 1 - sample.dead_labels / std::max<double>(sample.labels, 1);
   return live_share * (sample.is_alone ? kPolicy.share_if_alone : 1) *
@@ -169,7 +165,7 @@ double Headroom::most_first_rise(const MemorySample& sample) const {
 }
 
 bool Headroom::awaits_refresh() const {
-  return known_ && most_guess_bytes_ > 0 && !last_->is_of_level4 && !lacks_room_to_refresh();
+  return known_ && most_guess_bytes_ > 0 && !lacks_room_to_refresh();
 }
 
 // A full refresh of this share has been seen, so no rise need be scaled up to it any more. That of

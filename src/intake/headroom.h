@@ -20,10 +20,10 @@ struct MemorySample {
   Phase phase = Phase::kRounds;
   bool refreshes_to_recover = false;   // Its recovery has got as far as a refresh.
   bool cluster_is_full = false;        // It refuses batches for memory.
-  bool is_of_level4 = false;           // The latest version is of release 0.4.0.
+  bool is_upgraded = false;            // The latest version is of a release up to 0.4.0.
   bool is_inherited = false;           // Its model still awaits the first refresh since then.
   bool is_swept = false;               // No entry has come since a full refresh.
-  bool has_refreshed_in_full = false;  // Since it started, and with no worker of release 0.4.0.
+  bool has_refreshed_in_full = false;  // Since it started.
   bool is_alone = false;               // It has all tiles.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
@@ -175,7 +175,6 @@ class Headroom {
   bool full_ = false;
   bool started_full_ = false;  // And it has had no room since.
   bool is_upgraded_ = false;
-  bool was_full_before_upgrade_ = false;
 };
 
 }  // namespace tidecp::intake

@@ -268,18 +268,18 @@ TEST_F(HeadroomTest, ARestartThatSavesALittleEndsNoRefusal) {
 }
 
 TEST_F(HeadroomTest, ANodeThatWasFullBeforeItsUpgradeGuessesARiseThatAHigherLimitHolds) {
-  sample_.cluster_is_full = sample_.is_of_level4 = sample_.is_alone = true;
+  sample_.cluster_is_full = sample_.is_upgraded = sample_.is_alone = true;
   restart();
-  sample_.is_of_level4 = false;
+  sample_.is_upgraded = false;
   sample_.unpacked_row_bytes = 300 * kMb;
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1200);
   EXPECT_TRUE(headroom_.is_full());
 }
 
 TEST_F(HeadroomTest, AGuessThatFillsTheLimitIsKeptOverARestartAndNotPutToTheTest) {
-  sample_.cluster_is_full = sample_.is_of_level4 = sample_.is_alone = true;
+  sample_.cluster_is_full = sample_.is_upgraded = sample_.is_alone = true;
   restart();
-  sample_.is_of_level4 = false;
+  sample_.is_upgraded = false;
   sample_.unpacked_row_bytes = 300 * kMb;
   see(Phase::kRounds, 200, 100);
   restart();
@@ -288,9 +288,9 @@ TEST_F(HeadroomTest, AGuessThatFillsTheLimitIsKeptOverARestartAndNotPutToTheTest
 }
 
 TEST_F(HeadroomTest, AFullRefreshReplacesAGuess) {
-  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  sample_.cluster_is_full = sample_.is_upgraded = true;
   restart();
-  sample_.is_of_level4 = false;
+  sample_.is_upgraded = false;
   sample_.is_swept = true;
   sample_.failover = 2;
   sample_.unpacked_row_bytes = 100 * kMb;
@@ -304,22 +304,20 @@ TEST_F(HeadroomTest, AFullRefreshReplacesAGuess) {
 }
 
 TEST_F(HeadroomTest, ALoneNodeThatHadRoomBeforeItsUpgradeKeepsRoomForItsFirstRefresh) {
-  sample_.is_of_level4 = sample_.is_alone = true;
+  sample_.is_upgraded = sample_.is_alone = true;
   restart();
   sample_.unpacked_row_bytes = 100 * kMb;
-  EXPECT_EQ(see(Phase::kRounds, 200, 100), 500);
-  sample_.is_of_level4 = false;
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 700);
   EXPECT_FALSE(headroom_.is_full());
 }
 
 TEST_F(HeadroomTest, TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank) {
-  sample_.is_of_level4 = true;
+  sample_.is_upgraded = true;
   restart();
   sample_.labels = 1'000'000;
   sample_.unpacked_row_bytes = 32 * kMb;
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1600);
-  sample_.is_of_level4 = false;
+  sample_.is_upgraded = false;
   restart();
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1600);
   EXPECT_TRUE(headroom_.is_full() && headroom_.lacks_room_to_refresh());
@@ -330,7 +328,7 @@ TEST_F(HeadroomTest, TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank) {
 }
 
 TEST_F(HeadroomTest, DeadLabelsAddNothingToTheFirstRefreshAfterAnUpgrade) {
-  sample_.is_of_level4 = true;
+  sample_.is_upgraded = true;
   restart();
   sample_.labels = 1'000'000;
   sample_.dead_labels = 500'000;
@@ -339,26 +337,11 @@ TEST_F(HeadroomTest, DeadLabelsAddNothingToTheFirstRefreshAfterAnUpgrade) {
   EXPECT_FALSE(headroom_.lacks_room_to_refresh());
 }
 
-TEST_F(HeadroomTest, ARefreshBesideWorkersOfTheLastReleaseReplacesNoGuess) {
-  sample_.is_of_level4 = sample_.is_swept = true;
-  restart();
-  sample_.labels = 1'000'000;
-  see(Phase::kRounds, 200, 100);
-  see(Phase::kRefreshing, 400, 100);
-  see(Phase::kRounds, 200, 100);
-  sample_.is_of_level4 = false;
-  see(Phase::kRounds, 200, 100);
-  EXPECT_TRUE(headroom_.lacks_room_to_refresh());
-}
-
-TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesOnceItCanAskForARefresh) {
-  sample_.is_of_level4 = true;
+TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesAndAsksForARefresh) {
+  sample_.is_upgraded = true;
   sample_.failover = sample_.even_failover = 1.5;
   restart();
   sample_.unpacked_row_bytes = 120 * kMb;
-  EXPECT_EQ(see(Phase::kRounds, 200, 100), 920);
-  EXPECT_FALSE(headroom_.is_full());
-  sample_.is_of_level4 = false;
   see(Phase::kRounds, 200, 100);
   EXPECT_TRUE(headroom_.is_full() && headroom_.awaits_refresh());
 }

@@ -53,7 +53,6 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 
 Admission Intake::put(Batch batch) {
   if (const auto admission = outcome(batch.stub)) return *admission;
-  if (ledger_.state().roster.protocol() < kLevel5) batch.stub.rows.digest = 0;
   if (!writer_.find(batch.stub.id) && room_.never_fits(batch)) {
     return refuse(batch.stub, Error(Code::kTooLarge,
                                     "a batch of {} entries and about {} labels is too large for "
@@ -89,7 +88,7 @@ void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
 // Applied records are committed, so even a node that lags can answer for the batches that it knows.
 std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
   if (!is_admitted(stub)) return std::nullopt;
-  const ledger::BatchBook& book = ledger_.state().book;
+  const ledger::BatchBook& book = ledger_.state().batches;
   auto admission = book.find(stub.id);
   // A resume may have skipped the version that it awaited.
   if (admission && admission->version > ledger_.state().latest_version()) {
@@ -106,10 +105,12 @@ std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
               book.admitted.at(stub.id.producer).back().second + 1);
 }
 
-bool Intake::cluster_refuses_all() const { return ledger::refuses_all(ledger_.state().refusing); }
+bool Intake::cluster_refuses_all() const {
+  return ledger::refuses_all(ledger_.state().backlog.refusing);
+}
 
 bool Intake::has_room_in_queue(uint64_t entries) const {
-  const bool few_write = rpc_.topology().is_sparse(ledger_.state().workers->size());
+  const bool few_write = rpc_.topology().is_sparse(ledger_.state().work.workers->size());
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
                     (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
@@ -124,7 +125,7 @@ bool Intake::fits_in_memory(const Batch& batch) {
 
 // A large batch is reported only if that would make room for it, by moving the window.
 void Intake::note_lack_of_room(bool for_large_batch) {
-  if (room_.is_provisional() || (for_large_batch && ledger_.state().retained_bins == 0)) return;
+  if (room_.is_provisional() || (for_large_batch && ledger_.state().retention.bins == 0)) return;
   // A refusal that has another cause must end with that cause.
   if (room_.on_its_way() == 0 && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
@@ -133,13 +134,13 @@ void Intake::note_lack_of_room(bool for_large_batch) {
 }
 
 std::string Intake::refusing() const {
-  const std::string& cause = ledger_.state().refusing;
+  const std::string& cause = ledger_.state().backlog.refusing;
   return cause.empty() && !has_room_in_queue(1) ? kQueueIsFull : cause;
 }
 
 std::optional<Error> Intake::refusal(const Batch& batch) {
   const ledger::State& state = ledger_.state();
-  if (const std::string cause = state.book.objection(batch.stub.id); !cause.empty()) {
+  if (const std::string cause = state.batches.objection(batch.stub.id); !cause.empty()) {
     return Error(Code::kInvalid, "{}", cause);
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
@@ -153,7 +154,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   if (must_split && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     return only_smaller_batches(rpc_.self());
   }
-  if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.refusing);
+  if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
   if (room_.is_provisional()) {
     return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
@@ -163,7 +164,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
 }
 
 NodeId Intake::choose_writer(const Batch& batch) const {
-  const std::vector<NodeId>& workers = *ledger_.state().workers;
+  const std::vector<NodeId>& workers = *ledger_.state().work.workers;
   const size_t writers = rpc_.topology().writers(workers.size());
   const bool large = batch.entries.size() >= workers.size() * kLargeFragmentBytes;
   if (workers.size() <= writers || (large && !rpc_.topology().is_sparse(workers.size()))) {
@@ -204,7 +205,7 @@ Admission Intake::forward(Batch batch) {
 }
 
 bool Intake::is_admitted(const ledger::BatchStub& stub) const {
-  return covers(ledger_.state().book.admitted, stub.id);
+  return covers(ledger_.state().batches.admitted, stub.id);
 }
 
 void Intake::wait_for_queue(const Batch& batch) {
@@ -230,9 +231,8 @@ void Intake::wait_for_queue(const Batch& batch) {
 
 // What may be ahead of a new batch, if this node would take it but for the other writers.
 std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
-  const ledger::State& state = ledger_.state();
-  if (state.roster.protocol() < kLevel5 || cluster_refuses_all() || is_admitted(batch.stub) ||
-      writer_.find(batch.stub.id) || !has_room_in_queue(batch.stub.entries)) {
+  if (cluster_refuses_all() || is_admitted(batch.stub) || writer_.find(batch.stub.id) ||
+      !has_room_in_queue(batch.stub.entries)) {
     return std::nullopt;
   }
   return room_.most_ahead_of(batch);
@@ -240,7 +240,9 @@ std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
 
 Admission Intake::write_here(Batch batch) {
   const ledger::BatchStub stub = batch.stub;
-  const auto led = [&] { return ledger_.consensus().leader() && ledger_.state().attempt != 0; };
+  const auto led = [&] {
+    return ledger_.consensus().leader() && ledger_.state().work.attempt != 0;
+  };
   if (!ledger_.wait_until(rpc_.env().now() + kLeaderlessPatience, led)) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
@@ -272,7 +274,7 @@ Admission Intake::write_here(Batch batch) {
   }
   if (const auto admission = outcome(stub)) return *admission;
   if (!ticket->failure) {
-    const std::string& cause = ledger_.state().refusing;
+    const std::string& cause = ledger_.state().backlog.refusing;
     throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
                 cause);
   }

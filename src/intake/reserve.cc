@@ -6,7 +6,8 @@
 namespace tidecp::intake {
 
 bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
-  if (!state.window_end() || !(state.refusing.empty() || ledger::is_for_room(state.refusing))) {
+  if (!state.window_end() ||
+      !(state.backlog.refusing.empty() || ledger::is_for_room(state.backlog.refusing))) {
     return false;
   }
   taken_.erase(taken_.begin(), taken_.lower_bound(state.latest()->figures.window_start->low));
@@ -21,9 +22,9 @@ bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
 bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
   const auto bin = taken_.find(batch.time);
   if (bin == taken_.end()) {
-    return batch.time >= state.window_end() && taken_.size() <= state.retained_bins;
+    return batch.time >= state.window_end() && taken_.size() <= state.retention.bins;
   }
-  const uint64_t parts = state.retained_bins * std::max<size_t>(state.workers->size(), 1);
+  const uint64_t parts = state.retention.bins * std::max<size_t>(state.work.workers->size(), 1);
   return bin->second.entries < kPolicy.reserve_share * state.latest()->figures.nonzeros / parts;
 }
 
@@ -43,9 +44,9 @@ bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room
     bytes *= 2;
   }
   const double saved_each = static_cast<double>(state.catalog.checkpoint_bytes()) /
-                            std::max<size_t>(state.workers->size(), 1);
+                            std::max<size_t>(state.work.workers->size(), 1);
   const double most_bytes = kPolicy.reserve_bytes + kPolicy.reserve_share_of_saved * saved_each;
-  if (state.refusing.ends_with(ledger::kLacksDisk) && bytes > most_bytes) return false;
+  if (state.backlog.refusing.ends_with(ledger::kLacksDisk) && bytes > most_bytes) return false;
   return weight <= room.spare() || (is_further ? room.fits(batch) : room.fits_with_spare(batch));
 }
 

@@ -20,9 +20,9 @@ struct FullNode {
     ledger::Published latest;
     latest.figures.nonzeros = 10'000'000;
     latest.figures.window_start = Key();
-    state.versions[1].published = Shared(std::move(latest));
-    state.settings.emplace();
-    state.retained_bins = 3;
+    state.versions.retained[1].published = Shared(std::move(latest));
+    state.founding.settings.emplace();
+    state.retention.bins = 3;
   }
 
   bool take(uint64_t hour) {

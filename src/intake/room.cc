@@ -34,23 +34,23 @@ uint64_t Room::on_its_way() {
   for (; !heavy_.empty() && is_done(*heavy_.front()); heavy_.pop_front()) {
     excess_ -= excess_of(heavy_.front()->batch);
   }
-  return state_.pending_entries + writers() * (writer_.waiting_entries() + excess_);
+  return state_.backlog.pending_entries + writers() * (writer_.waiting_entries() + excess_);
 }
 
 size_t Room::writers() const {
-  const size_t all = std::max<size_t>(state_.workers->size(), 1);
+  const size_t all = std::max<size_t>(state_.work.workers->size(), 1);
   return topology_.is_sparse(all) ? topology_.writers(all) : all;
 }
 
 // Those that take tiles.
 size_t Room::workers() const {
-  return std::max<size_t>(state_.workers->size() - state_.later.spared.size(), 1);
+  return std::max<size_t>(state_.work.workers->size() - state_.work.spared.size(), 1);
 }
 
 // It decides a final answer, so the members that are away count too.
 double Room::share_of_empty_cluster(const Batch& batch) const {
-  const size_t members = std::max(state_.workers->size(), state_.roster.members.size());
-  return share_of(allowance_->if_empty, std::max<size_t>(members - state_.later.spared.size(), 1),
+  const size_t members = std::max(state_.work.workers->size(), state_.roster.members.size());
+  return share_of(allowance_->if_empty, std::max<size_t>(members - state_.work.spared.size(), 1),
                   batch);
 }
 
@@ -102,8 +102,8 @@ void Room::note(std::shared_ptr<const StripeWriter::Ticket> submitted) {
 
 bool Room::is_done(const StripeWriter::Ticket& ticket) const {
   const ledger::BatchId& id = ticket.batch.stub.id;
-  if (!covers(state_.book.admitted, id)) return ticket.failure.has_value();
-  const auto admission = state_.book.find(id);
+  if (!covers(state_.batches.admitted, id)) return ticket.failure.has_value();
+  const auto admission = state_.batches.find(id);
   return !admission || admission->version <= state_.latest_version();
 }
 

@@ -55,7 +55,7 @@ TEST(Room, AnAllowanceFromBeforeTheLatestVersionAdmitsNothing) {
       node->room.set_allowance({.usual = {10'000}});
     });
     EXPECT_TRUE(node->room.fits(batch));
-    node->state.versions[1];
+    node->state.versions.retained[1];
     EXPECT_FALSE(node->room.fits(batch));
     EXPECT_FALSE(node->room.fits(batch));
     EXPECT_EQ(renewals, 1);
@@ -68,7 +68,7 @@ TEST(Room, WritersThatEachHaveRoomForABatchDoNotAllTakeOne) {
   sim::World world(1);
   world.machine(0).start([](Env& env) {
     auto node = std::make_shared<EmptyNode>(env);
-    node->state.workers = Shared(std::vector<NodeId>{0, 1, 2, 3});
+    node->state.work.workers = Shared(std::vector<NodeId>{0, 1, 2, 3});
     node->room.set_allowance({.usual = {100'000}});
     EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 100'000}}), std::nullopt);
     EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 200'000}}), 200'000);
@@ -81,9 +81,9 @@ TEST(Room, WritersThatEachHaveRoomForABatchDoNotAllTakeOne) {
     EXPECT_FALSE(claim(2));
     EXPECT_TRUE(claim(1)) << "a resend is not ahead of itself";
     claim(1, 0);
-    node->state.pending_entries = 1;
+    node->state.backlog.pending_entries = 1;
     EXPECT_FALSE(claim(2));
-    node->state.pending_entries = 0;
+    node->state.backlog.pending_entries = 0;
     EXPECT_TRUE(claim(2));
     env.spawn([&env, node] {
       env.sleep(1min);

@@ -30,7 +30,7 @@ void StripeWriter::start() {
 
 std::shared_ptr<const StripeWriter::Ticket> StripeWriter::submit(Batch batch) {
   const auto ticket = std::make_shared<Ticket>(
-      Ticket{std::move(batch), ledger_.state().refusing.ends_with(ledger::kLacksDisk)});
+      Ticket{std::move(batch), ledger_.state().backlog.refusing.ends_with(ledger::kLacksDisk)});
   check(waiting_.emplace(ticket->batch.stub.id, ticket).second, "a batch waits only once");
   waiting_entries_ += ticket->batch.stub.entries;
   unpacked_.push_back(ticket);
@@ -112,7 +112,7 @@ void StripeWriter::carry(const Tickets& tickets) {
 
   const auto admitted = [&] {
     return std::ranges::all_of(request.offer.batches, [&](const ledger::BatchStub& batch) {
-      return covers(ledger_.state().book.admitted, batch.id);
+      return covers(ledger_.state().batches.admitted, batch.id);
     });
   };
   const auto may_use_headroom = [](const auto& ticket) { return ticket->may_use_headroom; };
@@ -156,7 +156,8 @@ fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience p
     wake_->notify();
   };
   const auto write_to = [&](const fragments::Targets& targets) {
-    return store_.write(targets, 1, [&](size_t) { return bytes; }, patience);
+    return store_.write(
+        targets, 1, [&](size_t) { return bytes; }, patience);
   };
   const Time began = env_.now();
   fragments::Targets wider;

@@ -77,7 +77,7 @@ class Backlog : public testing::Test {
     std::vector<uint64_t> refused;
     for (const auto& ticket : tickets) {
       const ledger::BatchId& id = ticket->batch.stub.id;
-      EXPECT_EQ(covers(node_->ledger.state().book.admitted, id), !ticket->failure) << id.seq;
+      EXPECT_EQ(covers(node_->ledger.state().batches.admitted, id), !ticket->failure) << id.seq;
       if (!ticket->failure) continue;
       EXPECT_EQ(ticket->failure->code(), Code::kBusy);
       refused.push_back(id.seq);

@@ -23,8 +23,8 @@ Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds)
 }
 
 bool Window::matters() const {
-  return retain_seconds_ != 0 || state_.retained_bins != 0 ||
-         !state_.later.opened_windows.empty() ||
+  return retain_seconds_ != 0 || state_.retention.bins != 0 ||
+         !state_.retention.opened_windows.empty() ||
          (state_.latest() != nullptr && state_.latest()->figures.window_start);
 }
 
@@ -43,8 +43,8 @@ std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
 
   // The members of a new cluster may be about to agree.
   ledger_.wait_until(env.now() + kPeerPatience,
-                     [&] { return state_.retained_bins != 0 || state_.latest() != nullptr; });
-  if (state_.retained_bins == 0) return std::nullopt;
+                     [&] { return state_.retention.bins != 0 || state_.latest() != nullptr; });
+  if (state_.retention.bins == 0) return std::nullopt;
   return horizon_at(latest_clock());
 }
 
@@ -75,8 +75,8 @@ uint64_t Window::entries_before(const TimeCounts& times, Version version) const 
 
 // The leader lengthens retention as soon as it has heard from this node.
 bool Window::is_about_to_grow() const {
-  return state_.roster.protocol() >= kLevel5 &&
-         ledger::keeps_more(state_.settings->bins_in(retain_seconds_), state_.retained_bins);
+  return ledger::keeps_more(state_.founding.settings->bins_in(retain_seconds_),
+                            state_.retention.bins);
 }
 
 // A row dated later would stay until its day came. The window counts too, so that real traffic is
@@ -89,10 +89,9 @@ uint64_t Window::horizon_at(int64_t wall_seconds) const {
 // Among this node's clock, and those of the first half to answer of a few workers.
 int64_t Window::latest_clock() {
   int64_t latest = rpc_.env().wall_seconds();
-  if (state_.roster.protocol() < kLevel5) return latest;
   net::Calls<AskClock> calls(rpc_);
   for (const auto& [node, member] : state_.roster.members) {
-    if (node == rpc_.self() || (state_.attempt != 0 && !state_.is_worker(node))) continue;
+    if (node == rpc_.self() || (state_.work.attempt != 0 && !state_.is_worker(node))) continue;
     if (calls.outstanding() < kMostClocksAsked) calls.add(node, {});
   }
   const Time deadline = rpc_.env().now() + kPeerPatience;

@@ -16,7 +16,7 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
                                          tensor::Entries entries, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&] {
     readiness_.await_arrival();
-    return std::pair(window_.matters(), ledger_.state().settings->schema);
+    return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
   // A sender may bin the times itself, in one form of a batch and not in the other.
   const uint32_t rows_digest =
@@ -41,7 +41,7 @@ std::vector<ledger::Account> BatchService::receipts(const std::string& producer)
   return locked(env_, [&] {
     readiness_.await_arrival();
     ledger_.confirm();
-    return ledger_.state().book.accounts(producer);
+    return ledger_.state().batches.accounts(producer);
   });
 }
 
@@ -49,7 +49,7 @@ std::vector<std::string> BatchService::producers(const std::string& prefix) {
   return locked(env_, [&] {
     readiness_.await_arrival();
     ledger_.confirm();
-    const ledger::Coverage& admitted = ledger_.state().book.admitted;
+    const ledger::Coverage& admitted = ledger_.state().batches.admitted;
     std::vector<std::string> names;
     for (auto it = admitted.lower_bound(prefix);
          it != admitted.end() && it->first.starts_with(prefix); ++it) {

@@ -71,7 +71,7 @@ void Bounds::load() {
 std::vector<ledger::StripeNumber> Bounds::wanted() const {
   const ledger::State& state = ledger_.state();
   std::vector<ledger::StripeNumber> stripes = {state.catalog.last()};
-  for (const auto& [version, retained] : state.versions | std::views::reverse) {
+  for (const auto& [version, retained] : state.versions.retained | std::views::reverse) {
     if (retained.published->through != stripes.back()) {
       stripes.push_back(retained.published->through);
     }
@@ -109,7 +109,8 @@ void Bounds::save_forever() {
 // Where nobody has a version's bound, nobody has that of an older one.
 void Bounds::borrow_forever() {
   const ledger::State& state = ledger_.state();
-  ledger_.wait_until(kNever, [&] { return ledger_.consensus().caught_up() && state.attempt != 0; });
+  ledger_.wait_until(kNever,
+                     [&] { return ledger_.consensus().caught_up() && state.work.attempt != 0; });
   for (;; env_.sleep(kBorrowPeriod + 100ms * state.roster.members.size())) {
     for (const ledger::StripeNumber through : wanted()) {
       if (!borrow(through, kPeerPatience, kPeersInBackground)) break;
@@ -121,7 +122,7 @@ void Bounds::borrow_forever() {
 // Most peers can tell, so it asks a few at first.
 bool Bounds::borrow(ledger::StripeNumber through, Duration patience, size_t most_peers) {
   if (ledger_.staleness(through)) return true;
-  const std::vector<NodeId> workers = *ledger_.state().workers;
+  const std::vector<NodeId> workers = *ledger_.state().work.workers;
   const size_t peers = std::min(most_peers, workers.size());
   for (size_t next = 0, end = kFirstPeers; next < peers; end *= 8) {
     const Time asked_at = env_.now();

@@ -32,17 +32,14 @@ struct Census::AskAll {
 
 Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
                const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
-               const Keeper& keeper, const Options& options, BootId boot)
+               const Options& options, BootId boot)
     : site_(site), worker_(worker), intake_(intake), memory_(memory), options_(options) {
-  site.rpc.serve<Ask>([this, boot, &copies, &bounds, &keeper](NodeId, const Ask& ask) {
+  site.rpc.serve<Ask>([this, boot, &copies, &bounds](NodeId, const Ask& ask) {
     site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
     fragments::NodeSet wanting = copies.creditors();
     const bool cannot_write = site_.log.fails_writes() || site_.ledger.consensus().awaits_room();
     if (!bounds.is_settled() || cannot_write) wanting.insert(site_.rpc.self());
-    if (keeper.owes_old_pins()) {  // Each voter is to hold a part of them.
-      for (const NodeId voter : site_.ledger.state().roster.voters().list()) wanting.insert(voter);
-    }
     return Ask::Reply{{boot, metrics()}, {wanting.list()}};
   });
   // One at a time, so that those that come during a poll get its answers.
@@ -99,7 +96,7 @@ void Census::poll() {
   for (const auto& [node, member] : state.roster.members) calls.add(node, {state.latest_version()});
   // Nodes that are known to be away get only a moment.
   const Time patient_until = env.now() + 1s + 3ms * nodes;
-  size_t workers_left = state.workers->size();
+  size_t workers_left = state.work.workers->size();
   std::map<NodeId, Answer> answers;
   std::set<NodeId> wanting;
   while (const auto answer = calls.next(workers_left > 0 ? patient_until : env.now() + 50ms)) {
@@ -116,9 +113,9 @@ void Census::poll() {
 bool Census::borrow_poll() {
   const ledger::State& state = site_.ledger.state();
   const size_t nodes = state.roster.members.size();
-  if (nodes <= kAlwaysPolledNodes || state.workers->empty()) return false;
+  if (nodes <= kAlwaysPolledNodes || state.work.workers->empty()) return false;
   try {
-    AskAll::Reply reply = site_.rpc.call(state.workers->back(), AskAll{}, 2s + 3ms * nodes);
+    AskAll::Reply reply = site_.rpc.call(state.work.workers->back(), AskAll{}, 2s + 3ms * nodes);
     answers_ = std::move(reply.answers);
     wanting_ = std::move(reply.wanting.value);
     return true;
@@ -132,7 +129,7 @@ bool Census::lacks_pinned_rows(NodeId node) const {
   const auto is_absent = [&](const ledger::Bundle& bundle) {
     return !bundle.receipt.holders.contains(node) || bundle.doubted.contains(node);
   };
-  return std::ranges::any_of(state.later.kept, [&](const auto& kept) {
+  return std::ranges::any_of(state.kept.versions, [&](const auto& kept) {
     return std::ranges::any_of(kept.second, is_absent) &&
            state.must_rewrite(kept.second, std::array{state.roster.voters()});
   });
@@ -145,7 +142,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool has
   if (member.leaving) return "leaving";
   if (state.is_stopping(node) && answer->second.boot == member.boot) return "stopping";
   if (answer->second.boot != member.boot || !member.audited || !member.voter ||
-      member.booted_at > state.attempt) {
+      member.booted_at > state.work.attempt) {
     return "joining";
   }
   if (!state.is_worker(node)) return "slow";
@@ -157,7 +154,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool has
 serve::ClusterStatus Census::cluster() {
   const ledger::State& state = site_.ledger.state();
   if (!borrow_poll()) poll();
-  serve::ClusterStatus status{.settings = state.settings.value_or(options_.settings),
+  serve::ClusterStatus status{.settings = state.founding.settings.value_or(options_.settings),
                               .leader = site_.ledger.consensus().leader(),
                               .version = state.latest_version(),
                               .refusing = intake_.refusing(),

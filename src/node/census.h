@@ -4,7 +4,6 @@
 #include "intake/intake.h"
 #include "node/bounds.h"
 #include "node/copies.h"
-#include "node/keeper.h"
 #include "node/memory_watch.h"
 #include "serve/cluster_service.h"
 
@@ -16,7 +15,7 @@ class Census {
  public:
   Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
          const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
-         const Keeper& keeper, const Options& options, BootId boot);
+         const Options& options, BootId boot);
 
   serve::NodeMetrics metrics() const;
   serve::ClusterStatus cluster();

@@ -34,8 +34,8 @@ ClusterService::ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness&
 
 serve::Settings ClusterService::settings() {
   return locked(env_, [this] {
-    if (!ledger_.state().settings) readiness_.await_arrival();
-    return *ledger_.state().settings;
+    if (!ledger_.state().founding.settings) readiness_.await_arrival();
+    return *ledger_.state().founding.settings;
   });
 }
 
@@ -64,13 +64,13 @@ bool ClusterService::is_ready() {
 serve::Verification ClusterService::verify(uint64_t seed) {
   return locked(env_, [&] {
     reads_.view({});
-    const ledger::AttemptNumber attempt = ledger_.state().attempt;
-    const NodeId root = ledger_.state().workers->front();
+    const ledger::AttemptNumber attempt = ledger_.state().work.attempt;
+    const NodeId root = ledger_.state().work.workers->front();
     // A node that is cut off hears of no new attempt.
     Time led_at = env_.now();
     return rpc_.call(root, AskVerify{seed}, 24h, [&] {
       if (ledger_.consensus().leader()) led_at = env_.now();
-      return ledger_.state().attempt != attempt || rpc_.is_unreachable(root) ||
+      return ledger_.state().work.attempt != attempt || rpc_.is_unreachable(root) ||
              env_.now() - led_at > leader::silence_limit(ledger_.state().roster.members.size());
     });
   });
@@ -81,7 +81,7 @@ void ClusterService::found() {
     ledger_.consensus().found();
     // With its first record in place, the cluster cannot be founded again.
     ledger_.wait_until(env_.now() + Readiness::kPatience,
-                       [this] { return ledger_.state().settings.has_value(); });
+                       [this] { return ledger_.state().founding.settings.has_value(); });
   });
 }
 

@@ -10,9 +10,8 @@ constexpr Duration kPeriod = 250ms;
 // Whether a member is too small for rows. Of one with no tiles, the attempt after its boot tells.
 bool may_lack_room(const ledger::State& state, NodeId node) {
   const ledger::Member* member = state.roster.find(node);
-  return member == nullptr || state.later.spared.contains(node) ||
-         (state.roster.protocol() >= kLevel5 && member->booted_at > state.attempt &&
-          state.tiles_of(node) == 0);
+  return member == nullptr || state.work.spared.contains(node) ||
+         (member->booted_at > state.work.attempt && state.tiles_of(node) == 0);
 }
 
 }  // namespace
@@ -28,14 +27,15 @@ std::vector<Copies::Debt> Copies::debts() const {
   const NodeId self = site_.rpc.self();
   std::vector<Debt> debts;
   for (const versions::Holding& share : site_.holder.shares()) {
-    const auto version = state.versions.find(share.version);
-    if (version == state.versions.end() || state.later.kept.contains(share.version)) continue;
+    const auto version = state.versions.retained.find(share.version);
+    if (version == state.versions.retained.end() || state.kept.versions.contains(share.version))
+      continue;
     const ledger::Published& published = *version->second.published;
     const NodeId other =
         share.owner == self ? published.location().backup_of(self).value_or(self) : share.owner;
     if (published.attempt != share.attempt || other == self || !state.is_staying(other)) continue;
     // It is never repaid, so only a version that is about to expire may be waited for.
-    if (state.later.spared.contains(other) && version->second.pins > 0) continue;
+    if (state.work.spared.contains(other) && version->second.pins > 0) continue;
     const ledger::Member& member = *state.roster.find(other);
     const auto repaid = repaid_.find(share);
     const bool has_it = member.booted_at < share.attempt ||

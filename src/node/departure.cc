@@ -66,7 +66,7 @@ void hand_over(const engine::Site& site, Presence& presence, const Copies& copie
     const std::vector<NodeId> staying = heirs(state, self);
     const Duration silence = leader::silence_limit(state.roster.members.size());
     const size_t takers = std::ranges::count_if(staying, [&](NodeId node) {
-      return !state.later.spared.contains(node) && !state.later.spared_away.contains(node);
+      return !state.work.spared.contains(node) && !state.work.spared_away.contains(node);
     });
     switch (next_move({.has_arrived = presence.has_arrived(),
                        .others_suffice = 2 * staying.size() > state.roster.voters().size() &&

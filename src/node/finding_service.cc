@@ -6,7 +6,7 @@ std::set<std::string> FindingService::known_good(const ledger::Trust& change) {
   return locked(env_, [&] {
     readiness_.await_arrival();
     change.add.empty() && change.remove.empty() ? ledger_.confirm() : void(ledger_.propose(change));
-    return ledger_.state().known_good;
+    return ledger_.state().findings.known_good;
   });
 }
 

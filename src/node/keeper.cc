@@ -27,7 +27,6 @@ constexpr Duration kLongestWait = 10min;
 constexpr Duration kAfterFailure = 3s;
 constexpr Duration kAfterLoss = 5min;
 constexpr Duration kHold = 30s;
-constexpr Duration kOldPinPatience = 30s;
 
 // Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
 constexpr size_t kMostFindingBytesInLedger = 64 << 10;
@@ -58,7 +57,7 @@ using Shares = std::map<NodeId, factors::Rows>;
 }  // namespace
 
 NodeId stand_in_writer(const ledger::State& state, NodeId self, size_t turn) {
-  if (state.latest() == nullptr || !state.later.once_spared.contains(self) ||
+  if (state.latest() == nullptr || !state.work.once_spared.contains(self) ||
       state.tiles_of(self) > 0)
     return self;
   const partition::Placement& placement = *state.latest()->placement;
@@ -82,16 +81,16 @@ Keeper::Keeper(const engine::Site& site, uint64_t memory_limit_bytes)
       memory_limit_bytes_(memory_limit_bytes == 0 ? UINT64_MAX : memory_limit_bytes),
       cache_bytes_(std::min(memory_limit_bytes_ / 50, kCachedFindingBytes)) {
   site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
-  site.holder.fall_back_on({.has =
-                                [this](const versions::Holding& share) {
-                                  return state_.later.kept.contains(share.version) &&
-                                         state_.versions.at(share.version).published->attempt ==
-                                             share.attempt;
-                                },
-                            .read = [this](const versions::Holding& share) { return read(share); },
-                            .is_away = [this](NodeId node) { return !state_.is_worker(node); },
-                            .fits = std::bind_front(&Keeper::fits, this),
-                            .scan = std::bind_front(&Keeper::scan, this)});
+  site.holder.fall_back_on(
+      {.has =
+           [this](const versions::Holding& share) {
+             return state_.kept.versions.contains(share.version) &&
+                    state_.versions.retained.at(share.version).published->attempt == share.attempt;
+           },
+       .read = [this](const versions::Holding& share) { return read(share); },
+       .is_away = [this](NodeId node) { return !state_.is_worker(node); },
+       .fits = std::bind_front(&Keeper::fits, this),
+       .scan = std::bind_front(&Keeper::scan, this)});
 }
 
 void Keeper::start() {
@@ -100,7 +99,7 @@ void Keeper::start() {
 }
 
 std::optional<Version> Keeper::kept_from(Version least) const {
-  const ledger::Kept& kept = state_.later.kept;
+  const ledger::Kept& kept = state_.kept.versions;
   if (kept.empty() || kept.rbegin()->first < least) return std::nullopt;
   const std::array voters = {state_.roster.voters()};
   const auto is_safe = [&](const ledger::Bundle& bundle) {
@@ -120,9 +119,9 @@ Version Keeper::keep(Version least) {
       throw Error(Code::kUnavailable, "the rows of version {} could not be stored in time", least);
     }
     if (const std::optional<Version> version = kept_from(least)) return *version;
-    const bool asks_another = failures > 0 || state_.workers->empty();
-    const NodeId writer =
-        asks_another ? stand_in_writer(state_, site_.rpc.self(), failures) : state_.heirs()->back();
+    const bool asks_another = failures > 0 || state_.work.workers->empty();
+    const NodeId writer = asks_another ? stand_in_writer(state_, site_.rpc.self(), failures)
+                                       : state_.work.heirs()->back();
     try {
       const uint64_t reported = site_.rpc.call(writer, Ask{least}, kAskPatience,
                                                [&] { return kept_from(least).has_value(); });
@@ -147,7 +146,7 @@ uint64_t Keeper::answer(const Ask& ask) {
 std::optional<Version> Keeper::next_task() {
   const Time now = env_.now();
   std::erase_if(put_off_, [&](const auto& version) { return version.second <= now; });
-  if (!site_.ledger.consensus().caught_up() || state_.roster.protocol() < kLevel5) return {};
+  if (!site_.ledger.consensus().caught_up()) return {};
   const Version latest = state_.latest_version();
   if (now < wanted_until_ && kept_from(wanted_)) wanted_until_ = {};
   const bool is_wanted = now < wanted_until_ && wanted_ <= latest;
@@ -157,45 +156,17 @@ std::optional<Version> Keeper::next_task() {
 }
 
 std::optional<Version> Keeper::next_repair() const {
-  if (state_.workers->empty() || state_.heirs()->back() != site_.rpc.self()) return {};
+  if (state_.work.workers->empty() || state_.work.heirs()->back() != site_.rpc.self()) return {};
   const std::vector<fragments::NodeSet> configurations = state_.roster.configurations();
-  for (const auto& [version, retained] : state_.versions | std::views::reverse) {
-    const auto kept = state_.later.kept.find(version);
-    // A pin from before the cluster spoke this protocol has no copy yet.
-    const bool is_due = kept == state_.later.kept.end()
+  for (const auto& [version, retained] : state_.versions.retained | std::views::reverse) {
+    const auto kept = state_.kept.versions.find(version);
+    // A pin has no copy if that was just freed, or if a release up to 0.4.0 made it.
+    const bool is_due = kept == state_.kept.versions.end()
                             ? retained.pins > 0
                             : state_.must_rewrite(kept->second, configurations);
     if (is_due && !put_off_.contains(version)) return version;
   }
   return {};
-}
-
-// Whether a version from before the cluster spoke this protocol is pinned, and has no copy yet.
-bool Keeper::is_old_pin(Version version) const {
-  const auto found = state_.versions.find(version);
-  return found != state_.versions.end() && found->second.pins > 0 &&
-         !state_.later.kept.contains(version) &&
-         version < state_.later.first_of_level5.value_or(version + 1);
-}
-
-bool Keeper::owes_old_pins() const {
-  if (state_.roster.protocol() < kLevel5 || state_.workers->empty() ||
-      state_.heirs()->back() != site_.rpc.self() || env_.now() > old_pins_overdue_at_) {
-    return false;
-  }
-  return std::ranges::any_of(state_.versions | std::views::keys, [this](Version version) {
-    return is_old_pin(version) && !lost_old_pins_.contains(version);
-  });
-}
-
-void Keeper::note_old_pin_failure(Version version, const Error& error) {
-  if (error.code() == Code::kGone) {
-    if (lost_old_pins_.insert(version).second)
-      spdlog::warn("pinned version {} cannot be stored: {}", version, error.what());
-  } else if (old_pins_overdue_at_ == kNever) {
-    spdlog::warn("pinned version {} cannot be stored now: {}", version, error.what());
-    old_pins_overdue_at_ = env_.now() + kOldPinPatience;
-  }
 }
 
 void Keeper::write_forever() {
@@ -205,16 +176,13 @@ void Keeper::write_forever() {
       asked_->wait(env_.now() + (wanted_until_ > env_.now() ? kTick / 10 : kTick));
       continue;
     }
-    const bool is_old = is_old_pin(*version);
     try {
       insist_on_room(*version);
       write_or_discard(*version);
-      if (is_old) old_pins_overdue_at_ = kNever;
     } catch (const Error& error) {
-      if (is_old) note_old_pin_failure(*version, error);
       spdlog::debug("could not keep version {}: {}", *version, error.what());
       put_off_[*version] = env_.now() + (error.code() == Code::kGone ? kAfterLoss : kAfterFailure);
-      if (error.code() == Code::kFull && !state_.later.kept.contains(*version) &&
+      if (error.code() == Code::kFull && !state_.kept.versions.contains(*version) &&
           *version >= wanted_) {
         refusal_ =
             Error(Code::kFull, "there is no room for another pinned version: {}", error.what());
@@ -228,23 +196,26 @@ void Keeper::write_forever() {
 
 // One version may use the room that batches leave free, so that a full cluster can be exported.
 void Keeper::insist_on_room(Version version) const {
-  const bool has_room = site_.log.has_room() && !state_.refusing.ends_with(ledger::kLacksDisk);
-  const auto is_pinned = [&](const auto& kept) { return state_.versions.at(kept.first).pins > 0; };
-  if (!has_room && !state_.later.kept.contains(version) &&
-      std::ranges::any_of(state_.later.kept, is_pinned)) {
+  const bool has_room =
+      site_.log.has_room() && !state_.backlog.refusing.ends_with(ledger::kLacksDisk);
+  const auto is_pinned = [&](const auto& kept) {
+    return state_.versions.retained.at(kept.first).pins > 0;
+  };
+  if (!has_room && !state_.kept.versions.contains(version) &&
+      std::ranges::any_of(state_.kept.versions, is_pinned)) {
     throw Error(Code::kFull, "a disk is nearly full");
   }
 }
 
 // Nothing else would free what was written, since full disks and idle clusters take no checkpoint.
 void Keeper::write_or_discard(Version version) {
-  std::erase_if(discarded_, [&](Version it) { return !state_.versions.contains(it); });
+  std::erase_if(discarded_, [&](Version it) { return !state_.versions.retained.contains(it); });
   unrecorded_era_.reset();
   std::optional<Error> failure;
   try {
     return write(version);
   } catch (const Error& error) {
-    const bool leaves_bundles = unrecorded_era_ && *unrecorded_era_ >= state_.oldest_era;
+    const bool leaves_bundles = unrecorded_era_ && *unrecorded_era_ >= state_.catalog.oldest_era;
     if (error.code() != Code::kFull && !leaves_bundles) throw;
     failure = error;
   }
@@ -263,16 +234,17 @@ void Keeper::insist_on_shares(const versions::Location& location) const {
 }
 
 void Keeper::write(Version version) {
-  if (!state_.versions.contains(version)) return;
-  versions::Location location = state_.versions.at(version).published->location();
+  if (!state_.versions.retained.contains(version)) return;
+  versions::Location location = state_.versions.retained.at(version).published->location();
   // New pins wait for this task, and a node that was removed will never answer.
   location.is_away = [this](NodeId node) { return state_.roster.find(node) == nullptr; };
   writing_ = version;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   if (discarded_.contains(version)) insist_on_shares(location);
   ledger::Keep record{version};
-  const Shared<findings::Book> book =
-      state_.lists_findings_of(version) ? excerpt(*state_.findings, version) : findings_of(version);
+  const Shared<findings::Book> book = state_.findings.lists(version)
+                                          ? excerpt(*state_.findings.book, version)
+                                          : findings_of(version);
   Shares shares;
   size_t bytes = 0;
   for (const NodeId owner : *location.workers) {
@@ -294,8 +266,8 @@ void Keeper::write(Version version) {
   }
   unrecorded_era_.reset();
   site_.ledger.propose(record);
-  const auto kept = state_.later.kept.find(version);
-  if (kept == state_.later.kept.end() ||
+  const auto kept = state_.kept.versions.find(version);
+  if (kept == state_.kept.versions.end() ||
       state_.must_rewrite(kept->second, state_.roster.configurations())) {
     throw Error(Code::kUnavailable, "the cluster changed while the rows were written");
   }
@@ -318,7 +290,7 @@ void Keeper::note_progress() {
   ++progress_;
   if (env_.now() < hold_at_) return;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
-  if (state_.later.kept.contains(writing_)) return;
+  if (state_.kept.versions.contains(writing_)) return;
   site_.ledger.propose(ledger::PinVersion{writing_, {kHold, fmt::format("writing {}", writing_)}});
 }
 
@@ -383,9 +355,9 @@ Shared<findings::Book> Keeper::findings_of(Version version) const {
 }
 
 fragments::Receipt Keeper::find_bundle(Version version, NodeId owner) const {
-  if (!state_.later.kept.contains(version))
+  if (!state_.kept.versions.contains(version))
     throw Error(Code::kGone, "version {} has expired", version);
-  const std::vector<ledger::Bundle>& bundles = state_.later.kept.at(version);
+  const std::vector<ledger::Bundle>& bundles = state_.kept.versions.at(version);
   const auto found = std::ranges::lower_bound(bundles, owner, {}, &ledger::Bundle::last_owner);
   if (found == bundles.end() || (found->has_findings() && owner != found->last_owner)) {
     throw Error(Code::kGone, "node {} had no rows", owner);
@@ -412,8 +384,8 @@ Bytes Keeper::read_segment(Version version, const fragments::Receipt& receipt,
     return site_.log.read(receipt, segment);
   } catch (const Error& error) {
     // The copy may have been replaced meanwhile, or its holders may be starting.
-    const auto kept = state_.later.kept.find(version);
-    if (kept == state_.later.kept.end()) throw;
+    const auto kept = state_.kept.versions.find(version);
+    if (kept == state_.kept.versions.end()) throw;
     const auto is_same_and_lost = [&](const ledger::Bundle& bundle) {
       return bundle.receipt.id == receipt.id && bundle.receipt.holders.size() < receipt.k;
     };
@@ -427,12 +399,12 @@ Bytes Keeper::read_segment(Version version, const fragments::Receipt& receipt,
 void Keeper::free_forever() {
   std::vector<fragments::ObjectId> freed;
   for (std::set<fragments::ObjectId> before;; env_.sleep(1s)) {
-    if (freed != state_.later.freed) {
-      freed = state_.later.freed;
+    if (freed != state_.kept.freed) {
+      freed = state_.kept.freed;
       before.insert(freed.begin(), freed.end());
     }
     std::set<fragments::ObjectId> now;
-    for (const auto& [version, bundles] : state_.later.kept) {
+    for (const auto& [version, bundles] : state_.kept.versions) {
       for (const ledger::Bundle& bundle : bundles) now.insert(bundle.receipt.id);
     }
     std::vector<fragments::ObjectId> gone;
@@ -446,10 +418,10 @@ void Keeper::free_forever() {
 // A copy of the latest version goes with its last pin, so one that got no pin is given one.
 void Keeper::free_unclaimed() {
   const Version latest = state_.latest_version();
-  const bool is_in_the_way = state_.refusing.ends_with(ledger::kLacksDisk) &&
-                             state_.later.kept.contains(latest) &&
-                             state_.versions.at(latest).pins == 0 && !state_.workers->empty() &&
-                             state_.heirs()->back() == site_.rpc.self();
+  const bool is_in_the_way =
+      state_.backlog.refusing.ends_with(ledger::kLacksDisk) &&
+      state_.kept.versions.contains(latest) && state_.versions.retained.at(latest).pins == 0 &&
+      !state_.work.workers->empty() && state_.work.heirs()->back() == site_.rpc.self();
   if (!is_in_the_way) claimed_at_ = env_.now();
   if (env_.now() - claimed_at_ < kAfterFailure) return;
   claimed_at_ = env_.now();

@@ -25,10 +25,6 @@ class Keeper {
   // no room for it, and kUnavailable if the writing makes no progress.
   Version keep(Version least);
 
-  // Whether this node has yet to store pins from before protocol 5. Those whose rows are lost do
-  // not count, and none does once such writes have only failed for a while.
-  bool owes_old_pins() const;
-
   // Of a version that has stored findings. It may wait, and throws as a read of rows does.
   Shared<findings::Book> findings_of(Version version) const;
 
@@ -44,8 +40,6 @@ class Keeper {
   std::optional<Version> kept_from(Version least) const;
   std::optional<Version> next_task();
   std::optional<Version> next_repair() const;
-  bool is_old_pin(Version version) const;
-  void note_old_pin_failure(Version version, const Error& error);
   void write_forever();
   void insist_on_room(Version version) const;
   void write_or_discard(Version version);
@@ -75,9 +69,6 @@ class Keeper {
   std::optional<Error> refusal_;     // Why the last that was asked for found no room.
   Time refused_at_;
   Time claimed_at_ = env_.now();  // When no copy without a pin was last in the way of batches.
-
-  std::set<Version> lost_old_pins_;
-  Time old_pins_overdue_at_ = kNever;  // Set by a write that fails, until one succeeds.
 
   Version writing_ = 0;
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.

@@ -16,7 +16,7 @@ TEST(Keeper, ANodeThatIsTooSmallForTilesLeavesAPinToTheOwners) {
   apply(ledger::Attempt{all});
   const auto edits =
       partition::Placement().edits_to(partition::Placement::even(std::span(all).first(2), 2));
-  apply(ledger::Advance{{{state.attempt, state.next_version(), 0, edits}}});
+  apply(ledger::Advance{{{state.work.attempt, state.next_version(), 0, edits}}});
   EXPECT_EQ(stand_in_writer(state, 2, 1), 2);
 
   apply(ledger::SparingAttempt{{all}, {2}});

@@ -51,7 +51,7 @@ leader::Memory MemoryWatch::look() {
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);
   note_footprint(recovering);
-  const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
+  const uint32_t rank = site_.ledger.state().founding.settings.value_or(options_.settings).rank;
   intake_.set_allowance(
       {.usual = {headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
                  headroom_.bare_entries()},
@@ -73,8 +73,8 @@ uint64_t MemoryWatch::stored_entries() const {
   const ledger::Catalog& catalog = state.catalog;
   const auto least = std::max(catalog.saved_through, state.published_through());
   const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());
-  return (state.pending_entries - catalog.entries(through, catalog.last())) /
-         std::max<size_t>(state.heirs()->size(), 1);
+  return (state.backlog.pending_entries - catalog.entries(through, catalog.last())) /
+         std::max<size_t>(state.work.heirs()->size(), 1);
 }
 
 // A node with a small share cannot tell, since most of what it holds would not grow.
@@ -86,7 +86,7 @@ void MemoryWatch::note_fewest_workers(bool recovering) {
   if (!share || share->store.nonzeros() == 0) return;
   const double parts =
       static_cast<double>(state.latest()->figures.nonzeros) / share->store.nonzeros();
-  if (parts > 2.0 * state.heirs()->size()) return;
+  if (parts > 2.0 * state.work.heirs()->size()) return;
   fewest_workers_ =
       std::min<double>(std::ceil(parts / headroom_.most_growth()), recovering ? before : kMaxNodes);
 }
@@ -136,9 +136,9 @@ intake::MemorySample MemoryWatch::sample() const {
   intake::MemorySample sample{
       .at = site_.rpc.env().now(),
       .phase = progress.refreshing_since ? Phase::kRefreshing : Phase::kRounds,
-      .cluster_is_full = state.refusing.ends_with(ledger::kLacksMemory),
-      .is_of_level4 = state.latest() != nullptr &&
-                      state.latest_version() < state.later.first_of_level5.value_or(~Version{0}),
+      .cluster_is_full = state.backlog.refusing.ends_with(ledger::kLacksMemory),
+      .is_upgraded = state.latest() != nullptr &&
+                     state.latest_version() < state.versions.jumps_noted_from.value_or(~Version{0}),
       .resident_bytes = site_.rpc.env().memory_bytes(),
       .peak_bytes = options_.usage().peak_memory_bytes,
       .entries_applied = progress.entries_applied};
@@ -148,19 +148,19 @@ intake::MemorySample MemoryWatch::sample() const {
     sample.share_bytes = sample.published_share_bytes;
     sample.cells = share->store.nonzeros();
   }
-  if (!state.later.spared.contains(options_.self)) intake::note_failover(state, sample);
+  if (!state.work.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
-  if (!share || share->arrears || state.latest()->attempt != state.attempt) {
+  if (!share || share->arrears || state.latest()->attempt != state.work.attempt) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
     sample.phase = Phase::kRecovering;
     return sample;
   }
   sample.filled =
-      (sample.cells + 1.0) * state.heirs()->size() / (state.latest()->figures.nonzeros + 1);
-  sample.is_swept = state.latest()->figures.fit_is_exact && state.pending_entries == 0;
+      (sample.cells + 1.0) * state.work.heirs()->size() / (state.latest()->figures.nonzeros + 1);
+  sample.is_swept = state.latest()->figures.fit_is_exact && state.backlog.pending_entries == 0;
   sample.is_inherited = cp::is_inherited(share->model.summary);
   sample.has_refreshed_in_full = progress.has_refreshed_in_full;
-  sample.is_alone = state.heirs()->size() == 1;
+  sample.is_alone = state.work.heirs()->size() == 1;
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
   sample.labels = progress.stored_labels;
@@ -169,7 +169,7 @@ intake::MemorySample MemoryWatch::sample() const {
   if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =
       progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
-  const size_t row_bytes = state.settings->rank * sizeof(float);
+  const size_t row_bytes = state.founding.settings->rank * sizeof(float);
   sample.owed_row_bytes = new_labels * row_bytes;
   sample.unpacked_row_bytes = (progress.stored_labels - new_labels) * row_bytes;
   return sample;

@@ -40,8 +40,7 @@ Node::Node(Env& env, Options options)
       memory_(site_, worker_, intake_, options_),
       presence_(site_, worker_, memory_, options_, boot_),
       reads_(site_, worker_, intake_, bounds_, options_.memory_limit_bytes),
-      census_(site_, worker_, intake_, memory_, copies_, bounds_, reads_.keeper(), options_,
-              boot_) {
+      census_(site_, worker_, intake_, memory_, copies_, bounds_, options_, boot_) {
   env.spawn([this] { start(); });
 }
 

@@ -52,7 +52,7 @@ health::Company Presence::company() const {
   const ledger::State& state = site_.ledger.state();
   const consensus::Consensus& consensus = site_.ledger.consensus();
   health::Company company{.voters = state.roster.voters().list(),
-                          .workers = *state.workers,
+                          .workers = *state.work.workers,
                           .silence = leader::silence_limit(state.roster.members.size())};
   for (const auto& [node, member] : state.roster.members) {
     company.members.push_back(node);
@@ -66,12 +66,13 @@ health::Company Presence::company() const {
 void Presence::register_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
   for (;; env_.sleep(period())) {
-    // A leader with a slow disk may lead long before it has caught up, and all wait for its Found.
+    // A leader with a slow disk may lead long before it has caught up, and all wait for its
+    // Charter.
     site_.ledger.wait_until(kNever, [&] {
       return consensus.is_leader() || (consensus.caught_up() && consensus.leader());
     });
     try {
-      if (!site_.ledger.state().settings && consensus.is_leader()) {
+      if (!site_.ledger.state().founding.settings && consensus.is_leader()) {
         site_.ledger.record_founding(options_.settings);
       }
       if (!consensus.caught_up()) continue;
@@ -86,10 +87,11 @@ void Presence::register_forever() {
 void Presence::register_once() {
   ledger::Ledger& ledger = site_.ledger;
   const ledger::State& state = ledger.state();
-  if (state.settings && options_.insist_on_settings && *state.settings != options_.settings) {
+  if (state.founding.settings && options_.insist_on_settings &&
+      *state.founding.settings != options_.settings) {
     env_.die(fmt::format(
         "the cluster was founded with other settings (rank {}): repeat them, or give none",
-        state.settings->rank));
+        state.founding.settings->rank));
   }
 
   if (state.roster.protocol() > kProtocol.newest) {
@@ -104,6 +106,7 @@ void Presence::register_once() {
     mark_boot(env_, boot_, self->boot);
     ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
   }
+  if (has_arrived() && state.roster.can_be_raised()) ledger.propose(ledger::Raise{});
   ledger.record_birth();
   if (has_arrived()) audit_disk();
 }
@@ -147,7 +150,7 @@ void Presence::report_forever() {
 // An accusation cannot tell a cut link from a busy peer. Probes can, in time.
 void Presence::look_into_failure() {
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
-  if (stuck.attempt != site_.ledger.state().attempt || !stuck.suspect) return;
+  if (stuck.attempt != site_.ledger.state().work.attempt || !stuck.suspect) return;
   if (std::exchange(looked_into_, stuck.attempt) == stuck.attempt) return;
   if (stuck.suspect != options_.self) prober_.accuse(*stuck.suspect);
 }
@@ -166,7 +169,8 @@ leader::Report Presence::compose_report() {
     refreshing_until_ = env_.now() + kAfterRefresh;
   }
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
-  const ledger::Settings settings = site_.ledger.state().settings.value_or(options_.settings);
+  const ledger::Settings settings =
+      site_.ledger.state().founding.settings.value_or(options_.settings);
   return {.boot = boot_,
           .applied_index = site_.ledger.consensus().applied_index(),
           .stuck_in = stuck.attempt,

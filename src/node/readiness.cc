@@ -3,8 +3,10 @@
 namespace tidecp::node {
 
 void Readiness::await_arrival() {
-  if (ledger_.state().settings) ledger_.refuse_if_removed();
-  const auto arrived = [this] { return presence_.has_arrived() && ledger_.state().settings; };
+  if (ledger_.state().founding.settings) ledger_.refuse_if_removed();
+  const auto arrived = [this] {
+    return presence_.has_arrived() && ledger_.state().founding.settings;
+  };
   if (!ledger_.wait_until(env_.now() + kPatience, arrived)) {
     throw ledger_.consensus().unavailable("this node has not caught up with the cluster");
   }
@@ -37,7 +39,7 @@ void Readiness::await_intake() {
 // A batch waits a little for the others, and fails if they do not come.
 bool Readiness::is_ready() const {
   return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
-         ledger_.is_in_touch() && ledger_.state().attempt != 0;
+         ledger_.is_in_touch() && ledger_.state().work.attempt != 0;
 }
 
 }  // namespace tidecp::node

@@ -60,7 +60,8 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   const consensus::Consensus& consensus = site_.ledger.consensus();
   site_.ledger.wait_until(site_.rpc.env().now() + kStartPatience,
                           [&] { return consensus.caught_up() || !consensus.obstacle().empty(); });
-  if (!consensus.caught_up() && (!query.allow_stale || site_.ledger.state().versions.empty())) {
+  if (!consensus.caught_up() &&
+      (!query.allow_stale || site_.ledger.state().versions.retained.empty())) {
     throw consensus.unavailable("this node has not caught up with the cluster");
   }
   if (!query.allow_stale) {
@@ -96,7 +97,7 @@ bool Reads::try_to_confirm(Duration patience) const {
 void Reads::await_first_after_resume() const {
   const ledger::State& state = site_.ledger.state();
   const auto is_out = [&] {
-    return state.versions.empty() || state.latest_version() >= state.least_version;
+    return state.versions.retained.empty() || state.latest_version() >= state.versions.least;
   };
   if (!site_.ledger.wait_until(site_.rpc.env().now() + kStartPatience, is_out)) {
     throw Error(Code::kUnavailable,
@@ -106,7 +107,8 @@ void Reads::await_first_after_resume() const {
 }
 
 void Reads::insist_on_room(Version version, const std::string& name) const {
-  if (!site_.ledger.state().has_room_for_pin(version, name)) {
+  const ledger::State& state = site_.ledger.state();
+  if (!state.versions.has_room_for_pin(state, version, name)) {
     throw Error(Code::kBusy,
                 "the cluster has its limit of {} pins, of {} pinned versions, or of {} MiB for "
                 "their components and placements",
@@ -121,28 +123,24 @@ std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::stri
   const ledger::State& state = site_.ledger.state();
   const Version least = state.latest_version();
   insist_on_room(least, name);
-  ledger::Record record = ledger::Pin{duration, name};
-  if (state.roster.protocol() >= kLevel5) {
-    const Version version = keeper_.keep(least);
-    insist_on_room(version, name);
-    record = ledger::PinVersion{version, {duration, name}};
-  }
+  const Version version = keeper_.keep(least);
+  insist_on_room(version, name);
   const Time asked_at = site_.rpc.env().now();
-  const uint64_t index = site_.ledger.propose(record);
+  const uint64_t index = site_.ledger.propose(ledger::PinVersion{version, {duration, name}});
   if (site_.rpc.env().now() - asked_at > std::max(duration, ledger::kUnpinnedLife) * 9 / 10) {
     throw Error(Code::kUnavailable, "the pin ran out before this node learnt of it");
   }
   // The end of another pin may just have freed the rows, which are then written again.
   const auto is_stored = [&] {
-    const auto made = state.pins.find(name);
-    return made == state.pins.end() || state.later.kept.contains(made->second.version);
+    const auto made = state.versions.pins.find(name);
+    return made == state.versions.pins.end() || state.kept.versions.contains(made->second.version);
   };
-  if (std::holds_alternative<ledger::PinVersion>(record) &&
-      !site_.ledger.wait_until(site_.rpc.env().now() + ledger::kUnpinnedLife / 2, is_stored)) {
+  if (!site_.ledger.wait_until(site_.rpc.env().now() + ledger::kUnpinnedLife / 2, is_stored)) {
     throw Error(Code::kUnavailable, "the rows of the version could not be stored in time");
   }
-  const auto pin = state.pins.find(name);
-  if (pin == state.pins.end() || pin->second.index < index || pin->second.version < least) {
+  const auto pin = state.versions.pins.find(name);
+  if (pin == state.versions.pins.end() || pin->second.index < index ||
+      pin->second.version < least) {
     throw Error(Code::kUnavailable,
                 "the pin has ended already, or another took its name or the last room");
   }
@@ -150,14 +148,14 @@ std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::stri
 }
 
 const ledger::Retained& Reads::retained(Version version) const {
-  const ledger::Versions& versions = site_.ledger.state().versions;
+  const ledger::Versions& versions = site_.ledger.state().versions.retained;
   const auto found = versions.find(version);
   if (found == versions.end()) throw Error(Code::kGone, "version {} has expired", version);
   return found->second;
 }
 
 ledger::Coverage Reads::coverage(Version version, Version known) const {
-  return site_.ledger.state().book.coverage(retained(version).published->version, known);
+  return site_.ledger.state().batches.coverage(retained(version).published->version, known);
 }
 
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
@@ -181,7 +179,7 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
   const bool recovering = worker_.progress().recovering || (share && share->arrears);
   // When every machine has rebooted since, no clock gives a bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
-  const uint64_t behind = site_.ledger.state().book.count - version.batches;
+  const uint64_t behind = site_.ledger.state().batches.count - version.batches;
   return {.seconds = bound ? 1.001 * to_seconds(*bound) : serve::Staleness::kUnknown,
           .batches_behind = confirmed ? std::optional(behind) : std::nullopt,
           .age_seconds = to_seconds(env.now() - learnt_at),

@@ -27,7 +27,7 @@ VersionView::VersionView(const Reads& reads, Shared<ledger::Published> published
       confirmed_(confirmed),
       location_(published_->location()) {
   const ledger::State& state = reads.site().ledger.state();
-  if (state.lists_findings_of(published_->version)) findings_ = state.findings;
+  if (state.findings.lists(published_->version)) findings_ = state.findings.book;
   location_.is_away = [&ledger = reads.site().ledger](NodeId node) {
     return !ledger.state().is_worker(node);
   };
@@ -48,7 +48,8 @@ serve::Coverage VersionView::coverage(Version known) const {
 }
 
 bool VersionView::may_be_skipped(Version version) const {
-  return locked(env_, [&] { return reads_.site().ledger.state().may_be_skipped(version); });
+  return locked(env_,
+                [&] { return reads_.site().ledger.state().versions.may_be_skipped(version); });
 }
 
 serve::Staleness VersionView::staleness() const {
@@ -98,7 +99,7 @@ class VersionView::Pages final : public serve::FactorPages {
 std::unique_ptr<serve::FactorPages> VersionView::open_factor(int mode) const {
   auto factor = locked(env_, [&] {
     const bool is_time =
-        mode == flows::kHour && reads_.site().ledger.state().settings->schema.is_flows();
+        mode == flows::kHour && reads_.site().ledger.state().founding.settings->schema.is_flows();
     return reader_.factor(location_, mode,
                           is_time ? versions::Length::kShort : versions::Length::kLong);
   });

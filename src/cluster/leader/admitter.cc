@@ -105,8 +105,8 @@ ledger::Advance Admitter::compose() {
 // An admission makes the version under way stale, so it normally waits for that to be published.
 bool Admitter::may_admit(bool publishing) const {
   const ledger::State& state = ledger_.state();
-  if (state.attempt == 0) return false;
-  if (!publishing && more_.attempt == state.attempt && more_.after == state.catalog.last() &&
+  if (state.work.attempt == 0) return false;
+  if (!publishing && more_.attempt == state.work.attempt && more_.after == state.catalog.last() &&
       more_.after > state.published_through()) {
     return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries();
   }
@@ -114,10 +114,10 @@ bool Admitter::may_admit(bool publishing) const {
     return false;
   }
   if (publishing || state.catalog.last() == state.published_through()) return true;
-  const auto root = reports_.find(state.workers->front());
-  const bool published = state.latest() != nullptr && state.latest()->attempt == state.attempt;
+  const auto root = reports_.find(state.work.workers->front());
+  const bool published = state.latest() != nullptr && state.latest()->attempt == state.work.attempt;
   return !published && root != reports_.end() && root->second.recovering &&
-         state.pending_entries < kBacklogVersions * version_entries();
+         state.backlog.pending_entries < kBacklogVersions * version_entries();
 }
 
 }  // namespace tidecp::leader

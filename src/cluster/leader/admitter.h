@@ -23,9 +23,9 @@ class Admitter {
   void advance_forever();
   ledger::Advance compose();
   bool may_admit(bool publishing) const;
-  uint64_t version_entries() const { return round_entries_ * ledger_.state().workers->size(); }
+  uint64_t version_entries() const { return round_entries_ * ledger_.state().work.workers->size(); }
   Duration freshness() const {
-    return freshness_.value_or(Pace::usual_freshness(ledger_.state().workers->size()));
+    return freshness_.value_or(Pace::usual_freshness(ledger_.state().work.workers->size()));
   }
 
   Env& env_;

@@ -47,8 +47,8 @@ bool is_held_back(const fragments::NodeSet& owners, const ledger::State& state,
     const auto report = reports.find(node);
     return report != reports.end() && report->second.memory == Memory::kFull;
   };
-  return owners.count_in(state.later.once_spared) > 0 &&
-         std::ranges::any_of(*state.heirs(), is_full);
+  return owners.count_in(state.work.once_spared) > 0 &&
+         std::ranges::any_of(*state.work.heirs(), is_full);
 }
 
 // Holding the tensor now comes first, then holding it after a failure, and then using more nodes.
@@ -59,7 +59,7 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   std::vector<NodeId> by_room(workers.begin(), workers.end());
   std::ranges::stable_sort(by_room, {}, [&](NodeId node) { return room_of(node, reports); });
   // The first measurement comes a moment after the first version, which may be of any size.
-  const ledger::Sizing& sizing = state.later.sizing;
+  const ledger::Sizing& sizing = state.work.sizing;
   const auto has_limit = [&](NodeId node) {
     return sizing.least_room_bytes > 0 || room_of(node, reports) != HUGE_VAL;
   };
@@ -80,7 +80,7 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
       best = {spared, capacity, room};
       best_merit = merit;
     }
-    const bool may_give_back = wants_room && state.later.once_spared.contains(smallest);
+    const bool may_give_back = wants_room && state.work.once_spared.contains(smallest);
     if (owners.contains(smallest) && !may_give_back) break;
     spared.insert(smallest);
   }
@@ -93,11 +93,11 @@ bool differs(double recorded, double measured) {
 
 // A cluster that filled up under release 0.4.0 had kept room for the loss of one node.
 uint64_t planned_before(const ledger::State& state, size_t owners, uint64_t least_room) {
-  const uint64_t recorded = state.later.sizing.planned_bytes;
+  const uint64_t recorded = state.work.sizing.planned_bytes;
   return recorded > 0 ? recorded : least_room * (owners > 2 ? owners - 1 : owners);
 }
 
-// The rule until the tensor has been measured, by which workers of release 0.4.0 keep their room.
+// The rule until the tensor has been measured.
 bool suffice_by_reports(std::span<const NodeId> workers, size_t voters, const Reports& reports) {
   return workers.size() + 1 >= voters || std::ranges::all_of(workers, [&](NodeId node) {
            return reports.at(node).fewest_workers <= workers.size();
@@ -126,7 +126,7 @@ std::optional<ledger::Sizing> measure_tensor(const ledger::State& state, const R
 
 // Of the smallest node that takes tiles, if all of those have reported.
 std::optional<Footprint> smallest_footprint(const ledger::State& state, const Reports& reports) {
-  const auto heirs = state.heirs();
+  const auto heirs = state.work.heirs();
   const auto has_reported = [&](NodeId node) { return reports.contains(node); };
   if (heirs->empty() || !std::ranges::all_of(*heirs, has_reported)) return std::nullopt;
   const auto room = [&](NodeId node) { return room_of(node, reports); };
@@ -153,8 +153,7 @@ double room_after_failure(size_t nodes, size_t spared, double room_each,
 }  // namespace
 
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports) {
-  if (state.roster.protocol() < kLevel5) return std::nullopt;
-  const ledger::Sizing& recorded = state.later.sizing;
+  const ledger::Sizing& recorded = state.work.sizing;
   ledger::Sizing next = recorded;
   if (const auto measured = measure_tensor(state, reports)) {
     next.tensor_bytes = measured->tensor_bytes;
@@ -172,17 +171,16 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
 
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
-  if (state.roster.protocol() < kLevel5) return {};
   Deal deal = best_deal(workers, state, reports);
   // The workers must not count on a heir that leaves, if it would be spared once they had filled.
   const fragments::NodeSet staying(workers);
   size_t spared = deal.spared.size();
-  for (const NodeId away : state.later.spared_away.list()) spared += !staying.contains(away);
-  uint64_t unclaimed_room = state.later.sizing.least_room_bytes;
+  for (const NodeId away : state.work.spared_away.list()) spared += !staying.contains(away);
+  uint64_t unclaimed_room = state.work.sizing.least_room_bytes;
   // One that left earlier may then have been no smaller than a node that leaves now.
-  std::vector<NodeId> heirs = *state.heirs();
+  std::vector<NodeId> heirs = *state.work.heirs();
   for (const NodeId voter : state.roster.voters().list()) {
-    const bool counts = !state.is_worker(voter) && !state.later.spared_away.contains(voter);
+    const bool counts = !state.is_worker(voter) && !state.work.spared_away.contains(voter);
     if (counts && reports.contains(voter)) heirs.push_back(voter);
   }
   const size_t members = voters_and(workers, state).size();
@@ -200,16 +198,16 @@ fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::
 
 bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
                           const Reports& reports) {
-  if (state.later.once_spared.size() == 0) return false;
+  if (state.work.once_spared.size() == 0) return false;
   const auto works_on_tiles = [&](NodeId node) {
-    return !state.later.spared.contains(node) && state.tiles_of(node) > 0;
+    return !state.work.spared.contains(node) && state.tiles_of(node) > 0;
   };
   return std::ranges::any_of(best_deal(workers, state, reports).spared.list(), works_on_tiles);
 }
 
 bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
                    const Reports& reports) {
-  const ledger::Sizing& sizing = state.later.sizing;
+  const ledger::Sizing& sizing = state.work.sizing;
   if (sizing.tensor_bytes == 0) {
     return suffice_by_reports(workers, state.roster.voters().size(), reports);
   }
@@ -219,22 +217,22 @@ bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
 }
 
 bool can_inherit(size_t heirs, const ledger::State& state) {
-  const ledger::Sizing& sizing = state.later.sizing;
+  const ledger::Sizing& sizing = state.work.sizing;
   return heirs > 0 &&
          (sizing.least_room_bytes == 0 || sizing.least_room_bytes * heirs >= needed_bytes(sizing));
 }
 
 bool can_hold(NodeId without, std::span<const NodeId> workers, const ledger::State& state,
               const Reports& reports) {
-  const ledger::Sizing& sizing = state.later.sizing;
+  const ledger::Sizing& sizing = state.work.sizing;
   const Deal deal = best_deal(workers, state, reports);
   size_t members = 0;
   std::vector<double> smaller_rooms;
-  for (const NodeId node : voters_and(*state.workers, state).list()) {
+  for (const NodeId node : voters_and(*state.work.workers, state).list()) {
     const ledger::Member* member = state.roster.find(node);
     if (node == without || member == nullptr || member->leaving) continue;
     ++members;
-    if (state.is_worker(node) || state.later.spared_away.contains(node)) continue;
+    if (state.is_worker(node) || state.work.spared_away.contains(node)) continue;
     const double room = room_of(node, reports);
     if (room < kAlike * deal.room_each) smaller_rooms.push_back(room);
   }

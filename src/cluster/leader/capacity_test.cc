@@ -15,13 +15,13 @@ constexpr uint64_t kMb = 1'000'000;
 class CapacityTest : public testing::Test {
  protected:
   // All work, and the first so many own the tiles.
-  void found(const std::vector<uint64_t>& rooms_mb, size_t owners, uint32_t protocol = kLevel5) {
+  void found(const std::vector<uint64_t>& rooms_mb, size_t owners) {
     std::vector<consensus::Member> members(rooms_mb.size());
     for (NodeId node = 0; node < rooms_mb.size(); ++node) members[node] = {node, "a"};
     state_.set_members(members);
     apply(ledger::Found{});
     for (NodeId node = 0; node < rooms_mb.size(); ++node) {
-      apply(ledger::Boot{node, 100 + node, {}, protocol});
+      apply(ledger::Boot{node, 100 + node});
       reports_[node].footprint = {{.room_bytes = rooms_mb[node] * kMb}};
       all_.push_back(node);
     }
@@ -33,7 +33,7 @@ class CapacityTest : public testing::Test {
   void publish(std::span<const NodeId> owners) {
     const auto before = state_.latest() ? *state_.latest()->placement : partition::Placement();
     const auto edits = before.edits_to(partition::Placement::even(owners, 2));
-    apply(ledger::Advance{{{state_.attempt, state_.next_version(), 0, edits}}});
+    apply(ledger::Advance{{{state_.work.attempt, state_.next_version(), 0, edits}}});
   }
 
   // Each owner reports this. One that is full plans nothing.
@@ -73,12 +73,6 @@ TEST_F(CapacityTest, ASmallJoinerTakesTilesOnlyIfItHasRoomForThem) {
   EXPECT_EQ(spared(), NodeSet());
   measure(400, 2000);
   EXPECT_EQ(spared(), NodeSet{2});
-}
-
-// Release 0.4.0 cannot read the record that would say so.
-TEST_F(CapacityTest, NobodyIsSparedUntilAllAreUpgraded) {
-  found({1000, 1000, 100}, 2, kLevel5 - 1);
-  EXPECT_EQ(spared(), NodeSet());
 }
 
 // After a failure it has half of the tensor, which it plans for with a quarter more.
@@ -208,9 +202,9 @@ TEST_F(CapacityTest, AStopHandsOverOnlyWhatACrashWould) {
 TEST_F(CapacityTest, TheSmallestOwnerIsRecordedBeforeAnyShareIsMeasured) {
   found({4000, 300, 500}, 3);
   measure(0, 0);
-  EXPECT_EQ(state_.later.sizing.least_room_bytes, 300 * kMb);
+  EXPECT_EQ(state_.work.sizing.least_room_bytes, 300 * kMb);
   measure(100, 600);
-  EXPECT_EQ(state_.later.sizing.its_share_bytes, 100 * kMb);
+  EXPECT_EQ(state_.work.sizing.its_share_bytes, 100 * kMb);
 }
 
 TEST_F(CapacityTest, ASparedNodeThatIsFullStopsNoIngest) {
@@ -262,7 +256,7 @@ TEST_F(CapacityTest, DISABLED_AMidSizedOwnerBoundsTheRoomWhileItIsAway) {
   owners_ = 2;
   measure(15, 1200);
   const size_t heirs = ledger::fewest_heirs(3, state_.spared_members());
-  EXPECT_LE(heirs * state_.later.sizing.least_room_bytes, 630 * kMb);
+  EXPECT_LE(heirs * state_.work.sizing.least_room_bytes, 630 * kMb);
 }
 
 TEST_F(CapacityTest, ARemovalCountsOnNoMoreThanTheRoomOfAnAbsentNode) {
@@ -303,7 +297,7 @@ TEST_F(CapacityTest, ASmallChangeOrAMissingShareIsNotRecorded) {
   measure(500, 2000);
   measure(510, 2000);
   measure(0, 0);
-  EXPECT_EQ(state_.later.sizing.tensor_bytes, 1000 * kMb);
+  EXPECT_EQ(state_.work.sizing.tensor_bytes, 1000 * kMb);
 }
 
 TEST_F(CapacityTest, SmallNodesThatStoodInForALargeOneGiveItsTilesBackOnceTheyAreFull) {
@@ -320,7 +314,7 @@ TEST_F(CapacityTest, SmallNodesThatStoodInForALargeOneGiveItsTilesBackOnceTheyAr
   reports_[1].memory = Memory::kFull;
   EXPECT_TRUE(must_take_tiles_back(all_, state_, reports_));
   apply(ledger::SparingAttempt{{all_}, spared()});
-  EXPECT_EQ(*state_.heirs(), Nodes{0});
+  EXPECT_EQ(*state_.work.heirs(), Nodes{0});
   EXPECT_FALSE(must_take_tiles_back(all_, state_, reports_));
 }
 
@@ -338,7 +332,7 @@ TEST_F(CapacityTest, ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared) {
   EXPECT_EQ(*state_.latest()->workers, (Nodes{0, 1}));
   EXPECT_EQ(state_.latest()->location().backup_of(1), 0);
   apply(ledger::Attempt{all_});
-  EXPECT_EQ(*state_.heirs(), all_);
+  EXPECT_EQ(*state_.work.heirs(), all_);
 }
 
 }  // namespace

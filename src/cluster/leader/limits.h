@@ -21,7 +21,4 @@ std::string refusal(const ledger::State& state, const Reports& reports);
 // member can make it keep more.
 uint64_t retention(const ledger::State& state, const Reports& reports);
 
-// What the log says when that becomes 0.
-std::string_view why_nothing_expires(const ledger::State& state, const Reports& reports);
-
 }  // namespace tidecp::leader

@@ -28,7 +28,7 @@ class LimitsTest : public testing::Test {
   // Every worker stores a whole copy.
   void write(uint64_t bytes) {
     const ledger::StripeNumber before = state_.catalog.last();
-    const fragments::NodeSet holders(*state_.workers);
+    const fragments::NodeSet holders(*state_.work.workers);
     ledger::Offer offer{
         {.id = {index_}, .era = index_, .k = 1, .bytes = bytes, .holders = holders}};
     offer.batches.push_back({{"p", index_}, index_, 1});
@@ -108,8 +108,8 @@ TEST_F(LimitsTest, AWorkerThatCannotComputeStopsIngest) {
 }
 
 TEST_F(LimitsTest, ANodeIsRemovedOnlyIfTheOthersHaveRoomForItsTiles) {
-  const auto even = partition::Placement::even(*state_.workers, 2);
-  apply(ledger::Advance{{{state_.attempt, 1, 0, partition::Placement().edits_to(even)}}});
+  const auto even = partition::Placement::even(*state_.work.workers, 2);
+  apply(ledger::Advance{{{state_.work.attempt, 1, 0, partition::Placement().edits_to(even)}}});
   reports_[0].fewest_workers = 4;
   EXPECT_TRUE(have_room_without(4, state_, reports_));
   apply(ledger::Leave{4});
@@ -164,29 +164,6 @@ TEST_F(RetentionTest, AllMustAgreeToShortenItAndOneCanLengthenIt) {
   EXPECT_EQ(kept(), 24);
   wish({8, 0, 24});
   EXPECT_EQ(kept(), 0);
-}
-
-TEST_F(RetentionTest, TheLogSaysWhyNothingExpires) {
-  wish({48, 2, 2, 2, 2});
-  EXPECT_TRUE(why_nothing_expires(state_, reports_).starts_with("expiry rests"));
-  wish({48, 2, 0, 2, 2});
-  EXPECT_TRUE(why_nothing_expires(state_, reports_).ends_with("without --retain-hours"));
-}
-
-TEST_F(RetentionTest, WhenItIsLengthenedDuringAnUpgradeTheWindowOpensAfterIt) {
-  state_.roster.members[4].protocol = kLevel5 - 1;
-  apply(ledger::Retain{2});
-  apply(ledger::Advance{{{state_.attempt, 1, 0, {}, {.window_start = Key{0, 7200}}}}});
-  wish({2, 2, 2, 2, 2});
-  EXPECT_EQ(kept(), 2);
-  for (const uint64_t last : {2, 48}) {
-    wish({48, 48, 48, 48, last});
-    apply(ledger::Retain{kept()});
-  }
-  state_.roster.members[4].protocol = kLevel5;
-  apply(ledger::Retain{kept()});
-  EXPECT_EQ(state_.retained_bins, 48);
-  EXPECT_TRUE(state_.must_open_window());
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ bool is_feasible(const ledger::State& state, NodeId node) {
   const ledger::Member& member = *state.roster.find(node);
   if (!member.voter && (member.leaving || !state.is_worker(node))) return false;
   const fragments::NodeSet next = state.roster.voters_after(node);
-  return 2 * next.count_in(fragments::NodeSet(*state.workers)) > next.size();
+  return 2 * next.count_in(fragments::NodeSet(*state.work.workers)) > next.size();
 }
 
 }  // namespace

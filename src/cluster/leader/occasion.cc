@@ -17,8 +17,8 @@ constexpr int kBusyRebuildings = 5;
 Cause find_cause(const Roll& roll, const Choice& choice) {
   const ledger::State& state = roll.state;
   if (choice.workers.empty()) return Cause::kNone;
-  if (state.attempt == 0) return Cause::kFounding;
-  if (std::ranges::any_of(*state.workers, [&](NodeId node) { return roll.is_lost(node); })) {
+  if (state.work.attempt == 0) return Cause::kFounding;
+  if (std::ranges::any_of(*state.work.workers, [&](NodeId node) { return roll.is_lost(node); })) {
     return Cause::kLoss;
   }
   if (roll.has_stuck_worker()) return Cause::kStuck;

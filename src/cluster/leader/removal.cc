@@ -44,13 +44,12 @@ bool have_disk_without(NodeId node, const ledger::State& state, const Reports& r
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
   if (!is_staying(node, state)) return true;
   // The room for a later failure counts on a voter that has no tiles now, unless it would get none.
-  const bool is_spared =
-      state.later.spared.contains(node) || state.later.spared_away.contains(node);
+  const bool is_spared = state.work.spared.contains(node) || state.work.spared_away.contains(node);
   const bool is_awaited = state.is_drained(node) && state.roster.find(node)->voter && !is_spared;
   if (state.is_drained(node) && !is_awaited) return true;
   std::vector<NodeId> staying;
   uint32_t fewest = 0;
-  for (const NodeId worker : *state.heirs()) {
+  for (const NodeId worker : *state.work.heirs()) {
     if (worker == node || !is_staying(worker, state)) continue;
     staying.push_back(worker);
     if (const auto report = reports.find(worker); report != reports.end()) {
@@ -58,7 +57,7 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
     }
   }
   return (is_awaited || staying.size() >= fewest) &&
-         (staying.empty() ? state.later.spared.size() == 0
+         (staying.empty() ? state.work.spared.size() == 0
                           : can_hold(node, staying, state, reports));
 }
 
@@ -106,8 +105,8 @@ bool has_last_copy(NodeId node, const ledger::State& state) {
   const auto is_there = [&](NodeId id) {
     return state.is_worker(id) && state.roster.find(id) != nullptr;
   };
-  for (const auto& [version, retained] : state.versions) {
-    if (state.later.kept.contains(version)) continue;
+  for (const auto& [version, retained] : state.versions.retained) {
+    if (state.kept.versions.contains(version)) continue;
     const versions::Location location = retained.published->location();
     for (const NodeId owner : *location.workers) {
       const NodeId backup = location.backup_of(owner).value_or(owner);
@@ -126,12 +125,12 @@ fragments::NodeSet left_with_last_copies(const ledger::State& state) {
   // With no such node, or too few members to bear a failure, there is nothing to wait for.
   const auto has_heir_beside = [&](NodeId holder) {
     return state.roster.members.size() > 2 && is_member(holder) &&
-           std::ranges::any_of(*state.workers, [&](NodeId id) {
-             return id != holder && !state.later.spared.contains(id);
+           std::ranges::any_of(*state.work.workers, [&](NodeId id) {
+             return id != holder && !state.work.spared.contains(id);
            });
   };
-  for (const auto& [version, retained] : state.versions) {
-    if (retained.pins > 0 || state.later.kept.contains(version)) continue;
+  for (const auto& [version, retained] : state.versions.retained) {
+    if (retained.pins > 0 || state.kept.versions.contains(version)) continue;
     const versions::Location location = retained.published->location();
     if (location.workers->size() == 1 && has_heir_beside(location.workers->front()))
       nodes.insert(location.workers->front());
@@ -151,7 +150,7 @@ RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports&
     const auto has_reported = [&](NodeId node) { return reports.contains(node); };
     // A new leader hears from all that run within a moment.
     ledger_.wait_until(rpc_.env().now() + silence_limit(0),
-                       [&] { return std::ranges::all_of(*state.workers, has_reported); });
+                       [&] { return std::ranges::all_of(*state.work.workers, has_reported); });
     if (!have_disk_without(ask.without, state, reports) ||
         !can_recode_without(ask.without, state, reports)) {
       throw Error(Code::kConflict,
@@ -164,8 +163,6 @@ RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports&
 }
 
 void RemovalCheck::insist_on_room_without(NodeId node) {
-  const ledger::State& state = ledger_.state();
-  if (state.roster.protocol() < kLevel5) return;
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) throw ledger_.consensus().unavailable("the cluster has no leader");
   if (!rpc_.call(*leader, AskRoom{node}, kPatience)) {

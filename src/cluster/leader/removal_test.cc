@@ -18,7 +18,7 @@ class RemovalTest : public testing::Test {
       workers.push_back(node);
     }
     state_.set_members(members);
-    state_.workers = Shared(workers);
+    state_.work.workers = Shared(workers);
     state_.catalog.append(
         {{.k = k, .bytes = k * each_bytes, .holders = fragments::NodeSet(workers)}});
   }
@@ -54,7 +54,7 @@ TEST_F(RemovalTest, OthersMustHaveRoomToWriteAroundAFullDisk) {
 
 TEST_F(RemovalTest, ANodeThatIsDownTakesNoFragments) {
   hold(4, 3, 100 * kMiB);
-  state_.workers = Shared(std::vector<NodeId>{1, 2, 3});
+  state_.work.workers = Shared(std::vector<NodeId>{1, 2, 3});
   EXPECT_FALSE(last_can_go({1000, 200, 200, 200}));
   EXPECT_TRUE(last_can_go({0, 300, 300, 300}));
 }
@@ -66,22 +66,22 @@ TEST_F(RemovalTest, WhatStaysSafeNeedsNoRoom) {
 
 TEST_F(RemovalTest, APinnedVersionNeedsItsLastCopyUntilItIsStored) {
   hold(3, 2, kMiB);
-  state_.versions[1] = {
+  state_.versions.retained[1] = {
       Shared(ledger::Published{.version = 1, .workers = Shared(std::vector<NodeId>{2})}), 1};
   EXPECT_TRUE(has_last_copy(2, state_));
-  state_.later.kept[1] = {ledger::Bundle()};
+  state_.kept.versions[1] = {ledger::Bundle()};
   EXPECT_FALSE(has_last_copy(2, state_));
 }
 
 TEST_F(RemovalTest, TheOnlyHolderOfAVersionIsExposedOnceAnotherCanHoldRows) {
   hold(3, 2, kMiB);
-  state_.versions[1] = {
+  state_.versions.retained[1] = {
       Shared(ledger::Published{.version = 1, .workers = Shared(std::vector<NodeId>{1})})};
-  state_.later.spared = {0, 2};
+  state_.work.spared = {0, 2};
   EXPECT_EQ(left_with_last_copies(state_).size(), 0);
-  state_.later.spared = {2};
+  state_.work.spared = {2};
   EXPECT_EQ(left_with_last_copies(state_), fragments::NodeSet{1});
-  state_.workers = Shared(std::vector<NodeId>{0, 2});  // It is stopping.
+  state_.work.workers = Shared(std::vector<NodeId>{0, 2});  // It is stopping.
   EXPECT_EQ(left_with_last_copies(state_), fragments::NodeSet{1});
 }
 

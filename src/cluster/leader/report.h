@@ -67,7 +67,8 @@ using Reports = std::map<NodeId, Report>;
 // A new attempt starts a refresh again. So a node that joins or leaves waits for it, up to a limit.
 inline constexpr Duration kRefreshPatience = 60s;
 inline bool is_refreshing(const ledger::State& state, const Reports& reports) {
-  const auto root = state.workers->empty() ? reports.end() : reports.find(state.workers->front());
+  const auto root =
+      state.work.workers->empty() ? reports.end() : reports.find(state.work.workers->front());
   return root != reports.end() && root->second.refreshing;
 }
 
@@ -79,7 +80,8 @@ inline Duration silence_limit(size_t nodes) { return 2s + nodes * 8ms; }
 // A new attempt does again all that is not published. So the more that is, the longer the workers
 // are borne with: a second for each million entries that each would repeat.
 inline Duration forbearance(const ledger::State& state) {
-  const uint64_t each = state.pending_entries / std::max<size_t>(state.workers->size(), 1);
+  const uint64_t each =
+      state.backlog.pending_entries / std::max<size_t>(state.work.workers->size(), 1);
   return std::min<Duration>(each * 1us, 30s);
 }
 

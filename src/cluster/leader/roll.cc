@@ -16,7 +16,7 @@ bool Roll::is_stalled(NodeId node) const {
 
 bool Roll::is_lost(NodeId worker) const {
   const ledger::Member* member = state.roster.find(worker);
-  if (member == nullptr || member->booted_at > state.attempt) return true;
+  if (member == nullptr || member->booted_at > state.work.attempt) return true;
   const auto report = reports.find(worker);
   return (report != reports.end() && report->second.boot != member->boot) ||
          !is_heard(*this, worker, silence_limit(size()) + forbearance(state));
@@ -38,7 +38,7 @@ bool Roll::may_go(NodeId node) const { return state.is_stopping(node) && state.i
 
 bool Roll::has_stuck_worker() const {
   return std::ranges::any_of(
-      reports, [this](const auto& report) { return report.second.stuck_in == state.attempt; });
+      reports, [this](const auto& report) { return report.second.stuck_in == state.work.attempt; });
 }
 
 bool Roll::any_member(absl::FunctionRef<bool(NodeId)> holds) const {

@@ -67,7 +67,7 @@ void Setbacks::note_fruitless_attempt(int earlier, bool barred_any, Time now) {
 
 // Returns whether any worker is lost. More than a minority at once is the fault of none.
 bool Setbacks::bar_repeated_losses(Time now) {
-  std::vector<NodeId> lost = *roll_.state.workers;
+  std::vector<NodeId> lost = *roll_.state.work.workers;
   std::erase_if(lost, [this](NodeId node) { return !roll_.is_lost(node); });
   if (lost.size() > largest_minority(roll_.size())) return true;
   for (const NodeId node : lost) {
@@ -82,7 +82,7 @@ bool Setbacks::bar_repeated_losses(Time now) {
 
 // The last resort. If versions came after the last turn and that node is back, it goes first.
 void Setbacks::bar_next_in_turn(Time now) {
-  const std::vector<NodeId>& workers = *roll_.state.workers;
+  const std::vector<NodeId>& workers = *roll_.state.work.workers;
   const bool is_back = roll_.state.is_worker(turn_) && suspicion_.barred_until(turn_) < now;
   if (!is_back) {
     const auto next = std::ranges::upper_bound(workers, turn_);

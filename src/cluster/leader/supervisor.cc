@@ -25,7 +25,7 @@ constexpr Duration kLeastInterregnum = 900ms;
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
   return state.catalog.last() == 0 ||
-         (state.latest() != nullptr && state.latest()->attempt == state.attempt);
+         (state.latest() != nullptr && state.latest()->attempt == state.work.attempt);
 }
 
 bool is_up_to_date(const ledger::State& state) {
@@ -80,7 +80,7 @@ Duration Supervisor::silence(NodeId node) const {
   const Duration unheard = env_.now() - heard_at;
   const Duration silence = ledger_.consensus().silence(node);
   const Duration led_for = env_.now() - elected_at_;
-  if (state_.attempt != 0 && silence >= led_for &&
+  if (state_.work.attempt != 0 && silence >= led_for &&
       has_heard_all(roll_.size(), led_for, newest_arrival_ - elected_at_)) {
     return silence + silence_limit(roll_.size());
   }
@@ -95,7 +95,7 @@ Duration Supervisor::silence(NodeId node) const {
 }
 
 std::optional<ledger::Record> Supervisor::decide() {
-  if (!state_.settings) return std::nullopt;
+  if (!state_.founding.settings || state_.roster.is_of_first_releases()) return std::nullopt;
   watch_workers();
   choose();
   if (!lossy_.contains(roll_.self) && !setbacks_.keeps_out(roll_.self) &&
@@ -116,22 +116,22 @@ std::optional<ledger::Record> Supervisor::decide() {
 
 void Supervisor::watch_workers() {
   const Time now = env_.now();
-  std::vector<NodeId> in_touch = *state_.workers;
+  std::vector<NodeId> in_touch = *state_.work.workers;
   std::erase_if(in_touch, [this](NodeId node) { return roll_.is_stalled(node); });
   suspicion_.watch_pace(reports_, in_touch, ledger_.consensus().applied_index(), now);
-  const std::pair awaited(state_.attempt, state_.next_version());
+  const std::pair awaited(state_.work.attempt, state_.next_version());
   if (awaited.second != awaited_.second || is_up_to_date(state_)) flowed_at_ = now;
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(
-      reports_, *state_.workers, [this] { return count_tiles(state_); },
+      reports_, *state_.work.workers, [this] { return count_tiles(state_); },
       unchanged && !is_up_to_date(state_), now);
   setbacks_.watch(now - std::max(flowed_at_, elected_at_), now);
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with
   // for as long as versions flow, and then for as long as its tiles would take to rebuild.
-  starved_ = find_starved(reports_, state_.roster.voters(), *state_.workers);
+  starved_ = find_starved(reports_, state_.roster.voters(), *state_.work.workers);
   if (now - flowed_at_ < silence_limit(roll_.size())) return;
-  for (const NodeId node : *state_.workers) {
+  for (const NodeId node : *state_.work.workers) {
     if (starved_.contains(node) && !is_barred(node) &&
         now - flowed_at_ > rebuilding_time(state_, node)) {
       suspicion_.bar(node, "is starved of the processor", now);
@@ -188,10 +188,11 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),
       .is_busy = !is_fruitful(state_) || is_refreshing(state_, reports_),
       .misses_node_after_restart =
-          choice_.workers.size() < state_.workers->size() &&
-          std::ranges::all_of(*state_.workers, [this](NodeId node) { return roll_.is_lost(node); }),
+          choice_.workers.size() < state_.work.workers->size() &&
+          std::ranges::all_of(*state_.work.workers,
+                              [this](NodeId node) { return roll_.is_lost(node); }),
       .rebuilding_time =
-          state_.workers->empty() ? 0s : rebuilding_time(state_, state_.workers->front()),
+          state_.work.workers->empty() ? 0s : rebuilding_time(state_, state_.work.workers->front()),
       .fruitless_attempts = fruitless_attempts_};
   if (!is_due(occasion)) return std::nullopt;
   const absl::Cleanup chosen = [this] { shrinks_ = false; };
@@ -228,7 +229,7 @@ void Supervisor::weigh_failure() {
   for (const auto& [node, report] : reports_) {
     // Any link may lose a message now and then, which is borne with while attempts publish.
     const auto suspect = report.suspect || !fruitless ? report.suspect : report.lost_from.value;
-    if (report.stuck_in == state_.attempt && suspect && !roll_.is_lost(*suspect) &&
+    if (report.stuck_in == state_.work.attempt && suspect && !roll_.is_lost(*suspect) &&
         !roll_.is_lost(node)) {
       accusations.emplace_back(node, *suspect);
     }
@@ -239,7 +240,7 @@ void Supervisor::weigh_failure() {
 
 // Without a bar, a link that comes and goes would end an attempt each time.
 void Supervisor::bar_badly_linked_workers() {
-  for (const NodeId node : *state_.workers) {
+  for (const NodeId node : *state_.work.workers) {
     if (roll_.is_lost(node) || is_barred(node)) continue;
     if (lossy_.contains(node)) {
       suspicion_.bar(node, "loses packets", env_.now());
@@ -251,7 +252,7 @@ void Supervisor::bar_badly_linked_workers() {
 
 void Supervisor::explain_departures() const {
   std::map<std::string_view, std::vector<NodeId>> by_cause;
-  for (const NodeId node : *state_.workers) {
+  for (const NodeId node : *state_.work.workers) {
     if (std::ranges::binary_search(choice_.workers, node) || is_barred(node)) continue;
     by_cause[roll_.is_lost(node)     ? "silent or restarted"
              : roll_.may_go(node)    ? "stopping"
@@ -272,7 +273,7 @@ void Supervisor::step_down() {
 
 std::optional<ledger::Relieve> Supervisor::next_relief() const {
   using enum ledger::Relief;
-  for (const NodeId node : *state_.workers) {
+  for (const NodeId node : *state_.work.workers) {
     const ledger::Member* member = state_.roster.find(node);
     const ledger::Relief relief = suspicion_.should_shed(node) ? kSlow : kNone;
     if (member == nullptr || state_.is_stopping(node) || state_.relief_of(node) == relief) continue;
@@ -285,20 +286,20 @@ std::optional<ledger::Relieve> Supervisor::next_relief() const {
 
 std::optional<ledger::Retain> Supervisor::next_retention() const {
   const uint64_t bins = retention(state_, reports_);
-  if (bins == state_.retained_bins) return std::nullopt;
-  bins == 0 ? spdlog::warn("{}", why_nothing_expires(state_, reports_))
+  if (bins == state_.retention.bins) return std::nullopt;
+  bins == 0 ? spdlog::warn("retention ends, since a member runs without --retain-hours")
             : spdlog::info("retention keeps {} bins from now on", bins);
   return ledger::Retain{bins};
 }
 
 std::optional<ledger::Refuse> Supervisor::next_refusal() const {
-  const std::vector<NodeId>& workers = *state_.workers;
+  const std::vector<NodeId>& workers = *state_.work.workers;
   const auto reported = [this](NodeId worker) { return reports_.contains(worker); };
   const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
   if (!all_reported && !choice_.lacks_memory) return std::nullopt;
   const std::string cause =
       choice_.lacks_memory ? std::string(kTooFewForTensor) : refusal(state_, reports_);
-  if (cause != state_.refusing) {
+  if (cause != state_.backlog.refusing) {
     cause.empty() ? spdlog::info("taking batches again")
                   : spdlog::warn("refusing batches: {}", cause);
     return ledger::Refuse{cause};

@@ -1,3 +1,5 @@
 tidecp_folder(ledger USES consensus fragments partition versions findings)
+file(GLOB formats CONFIGURE_DEPENDS formats/*.cc)
+target_sources(ledger PRIVATE ${formats})
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 target_link_libraries(ledger_bench PRIVATE PkgConfig::jemalloc)

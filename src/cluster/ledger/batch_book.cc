@@ -140,23 +140,14 @@ bool BatchBook::admit(const BatchStub& batch, Version version, Version oldest,
   ranges -= seqs.size();
   insert(seqs, batch.id.seq);
   ranges += seqs.size();
-  remember(batch.id.producer, {batch.id.seq, version, batch.digest, batch.entries, batch.rows},
-           policy);
+  append(producers[batch.id.producer].pages, count++ / period_length(policy),
+         {batch.id.seq, version, batch.digest, batch.entries, batch.rows});
   note_sender(version, batch.id.producer);
+  counts.inexact |= batch.counts.inexact;
+  counts.unknown |= batch.counts.unknown;
+  counts.negative_squares += batch.counts.negative_squares;
   if (count % period_length(policy) == 0) forget_old(oldest, policy);
   return true;
-}
-
-void BatchBook::remember(const std::string& producer, const Admission& batch,
-                         const Policy& policy) {
-  const uint64_t period = count++ / period_length(policy);
-  std::vector<BatchPage>& pages = producers[producer].pages;
-  if (pages.empty() || pages.back().period != period ||
-      pages.back().size == BatchPage::kMostBatches) {
-    if (!pages.empty()) pages.back().encoded.shrink_to_fit();
-    pages.push_back({.period = period});
-  }
-  pages.back().append(batch);
 }
 
 void BatchBook::renumber(Version last, Version next) {
@@ -195,6 +186,11 @@ void BatchBook::forget_old(Version oldest, const Policy& policy) {
     if (*batches > share) forget_oldest(producer, *batches - share);
     ++batches;
   }
+}
+
+Flaw BatchBook::flaw(const State& /*state*/) const {
+  if (producers.size() != admitted.size()) return "each producer has both ids and receipts";
+  return admitted.size() <= ranges && ranges <= count ? "" : "each range of seq has a batch";
 }
 
 }  // namespace tidecp::ledger

@@ -4,10 +4,26 @@
 #include <optional>
 
 #include "cluster/ledger/batch_page.h"
+#include "cluster/ledger/book.h"
+#include "cluster/ledger/coverage.h"
 #include "cluster/ledger/policy.h"
-#include "cluster/ledger/records.h"
 
 namespace tidecp::ledger {
+
+// How far the sums of some counts can depend on the order in which they are added.
+struct CountKinds {
+  bool inexact = false;         // Some are fractions, or so large that their sums may be rounded.
+  double negative_squares = 0;  // The sum of the squares of those that could cancel others.
+  bool unknown = false;         // Some were admitted by a release that noted neither.
+};
+
+struct BatchStub {
+  BatchId id;
+  uint64_t digest = 0;  // This and `entries` are of the batch as it was sent.
+  uint64_t entries = 0;
+  SentRows rows;
+  CountKinds counts;
+};
 
 // What consecutive batches of one producer held, so that it can tell how far it has got.
 struct Account {
@@ -22,6 +38,8 @@ struct Account {
 // Every batch that was ever admitted. Its id is kept for ever. Its digest and its version are
 // remembered for as long as the policy allows, and are then summed into an account.
 struct BatchBook {
+  static constexpr Section kSection{"batches"};
+
   struct Producer {
     std::vector<Account> forgotten;  // Ascending.
     std::vector<BatchPage> pages;    // Oldest first.
@@ -34,6 +52,7 @@ struct BatchBook {
   // Who sent into each version after `senders_after`, so that coverage can be brought up to date.
   std::deque<std::pair<Version, std::string>> senders;
   Version senders_after = 0;
+  CountKinds counts;  // Of all admitted batches.
 
   // Nothing for a batch that was never admitted, or whose content is forgotten.
   std::optional<Admission> find(const BatchId& id) const;
@@ -56,8 +75,7 @@ struct BatchBook {
   // Gives the batches that came after the version `last` to the version `next`.
   void renumber(Version last, Version next);
 
-  // Counts a batch whose id is in `admitted` already. Versions must not descend.
-  void remember(const std::string& producer, const Admission& batch, const Policy& policy);
+  Flaw flaw(const State& state) const;
 
  private:
   SeqRanges ranges_in(Version version, const std::string& producer) const;

@@ -38,4 +38,13 @@ std::vector<Admission> BatchPage::batches() const {
   return all;
 }
 
+void append(std::vector<BatchPage>& pages, uint64_t period, const Admission& batch) {
+  if (pages.empty() || pages.back().period != period ||
+      pages.back().size == BatchPage::kMostBatches) {
+    if (!pages.empty()) pages.back().encoded.shrink_to_fit();
+    pages.push_back({.period = period});
+  }
+  pages.back().append(batch);
+}
+
 }  // namespace tidecp::ledger

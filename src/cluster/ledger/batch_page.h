@@ -38,4 +38,7 @@ struct BatchPage {
   bool has_gaps() const { return greatest_seq - least_seq + 1 != size; }
 };
 
+// Adds a batch that was admitted in that period to the last page, or to a new one.
+void append(std::vector<BatchPage>& pages, uint64_t period, const Admission& batch);
+
 }  // namespace tidecp::ledger

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/ledger/state.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -34,6 +36,28 @@ bool is_safe(const fragments::Receipt& receipt,
   return std::ranges::all_of(configurations, [&](const fragments::NodeSet& voters) {
     return fragments::is_safe(receipt, voters);
   });
+}
+
+bool Catalog::save(const State& state, const Checkpoint& checkpoint) {
+  const auto accepted = [&](const fragments::Receipt& receipt) { return state.accepts(receipt); };
+  if (checkpoint.attempt != state.work.attempt || checkpoint.through < newest().through ||
+      checkpoint.through > last() ||
+      (checkpoint.receipts.empty() && !(checkpoint.overlay && checkpoint.overlay->empty())) ||
+      checkpoint.receipts.size() != checkpoint.writers.size() ||
+      !std::ranges::all_of(checkpoint.receipts, accepted)) {
+    return false;
+  }
+  Checkpoint vetted = checkpoint;
+  for (fragments::Receipt& receipt : vetted.receipts) receipt = state.roster.vetted(receipt);
+  // Just far enough to free what was dropped. Stripes that wait to be admitted are mostly newer.
+  fragments::Era era = add(std::move(vetted), state.is_degraded() && !checkpoint.writers.empty());
+  if (!checkpoint.cells) {
+    // The record of an earlier release must void the very receipts that it voided then.
+    const auto& oldest = checkpoints.front().checkpoint.receipts;
+    era = oldest.empty() ? 0 : std::ranges::min(oldest, {}, &fragments::Receipt::era).era;
+  }
+  oldest_era = std::max(oldest_era, era);
+  return true;
 }
 
 size_t Catalog::model_place() const {
@@ -135,6 +159,12 @@ void Catalog::remove_holder(NodeId node) {
     for (fragments::Receipt& receipt : saved.checkpoint.receipts) receipt.holders.erase(node);
   }
   for (Stripe& stripe : stripes) stripe.receipt.holders.erase(node);
+}
+
+Flaw Catalog::flaw(const State& state) const {
+  if (checkpoints.empty()) return "the catalog has a checkpoint";
+  if (newest().through > last()) return "a checkpoint holds only admitted stripes";
+  return state.published_through() <= last() ? "" : "a version covers only admitted stripes";
 }
 
 }  // namespace tidecp::ledger

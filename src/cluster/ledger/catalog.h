@@ -3,10 +3,61 @@
 #include <deque>
 #include <span>
 
-#include "cluster/ledger/records.h"
+#include "cluster/ledger/book.h"
 #include "cluster/ledger/regions.h"
+#include "fragments/receipt.h"
 
 namespace tidecp::ledger {
+
+// A part of one version. It is one of these:
+// - All the cells of some times in some tiles. For those it replaces all older checkpoints, and the
+//   stripes up to `through`.
+// - An overlay: every cell that has changed since it was saved in that way. It replaces the overlay
+//   before it, and the stripes up to `through`. If no cell has changed it has no writers.
+// - The model. Releases up to 0.3.0 saved it together with cells.
+struct Checkpoint {
+  struct Tile {
+    Range range;
+    NodeId writer = 0;
+    bool has_cells = true;
+  };
+
+  struct Changes {
+    tensor::Times times;
+    StripeNumber since = 0;
+  };
+
+  AttemptNumber attempt = 0;
+  StripeNumber through = 0;
+  std::optional<Key> window_start;
+  std::vector<Tile> tiles = {Tile()};  // Ascending. With the model, all are listed, for their rows.
+  bool has_model = true;
+  std::vector<NodeId> writers;
+  std::vector<fragments::Receipt> receipts;  // One for each writer.
+  tensor::Times times;
+  // The nonzeros of those times in all tiles. Unset if a release up to 0.3.0 wrote the checkpoint.
+  std::optional<uint64_t> cells = 0;
+  std::optional<std::vector<Changes>> overlay;  // What an overlay holds.
+  Version version = 0;                          // Zero if it is not known.
+  uint32_t tiles_sharing_keys = 0;  // So many of a writer's tiles have one list, or each its own.
+
+  uint64_t bytes() const {
+    uint64_t sum = 0;
+    for (const fragments::Receipt& receipt : receipts) sum += receipt.bytes;
+    return sum;
+  }
+};
+
+// Frees the fragments of a checkpoint that failed, by voiding every receipt not yet admitted.
+struct Discard {};
+
+// A node has compared its disk with the catalog.
+struct Audit {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::vector<fragments::ObjectId> missing;
+  bool emptied = false;  // All from earlier boots are missing, and no others. Spares a long list.
+};
 
 struct Stripe {
   fragments::Receipt receipt;
@@ -25,9 +76,11 @@ struct Saved {
   uint32_t overlays = 0;  // Recorded after it.
 };
 
-// Where everything irreplaceable is: the checkpoints, and the stripes after them. Together they
-// hold every admitted batch.
+// The book of where everything irreplaceable is: the checkpoints, and the stripes after them.
+// Together they hold every admitted batch.
 struct Catalog {
+  static constexpr Section kSection{"catalog"};
+
   // Oldest first. Each cell that has not expired is current in just one of them, and perhaps in the
   // overlay too. At first that is one with no writers.
   std::vector<Saved> checkpoints = {Saved()};
@@ -37,6 +90,13 @@ struct Catalog {
   std::deque<Stripe> stripes;
   uint64_t stripe_bytes = 0;
   uint64_t degraded_bytes_per_node = 0;
+  fragments::Era oldest_era = 0;  // Older receipts are refused, so their fragments can go.
+  bool needs_repair = false;      // It is damaged, or unsafe under the next membership.
+
+  void apply(const Entry& entry, const Discard& /*discard*/) { oldest_era = entry.index; }
+
+  // Returns false, and changes nothing, if the checkpoint is stale or not stored safely.
+  bool save(const State& state, const Checkpoint& checkpoint);
 
   const Checkpoint& newest() const { return checkpoints.back().checkpoint; }
   size_t model_place() const;  // Of the newest checkpoint that has the model.
@@ -59,6 +119,8 @@ struct Catalog {
   // Returns whether `node` was a holder of any of them.
   bool mark_lost(NodeId node, std::span<const fragments::ObjectId> objects);
   void remove_holder(NodeId node);
+
+  Flaw flaw(const State& state) const;
 };
 
 bool is_safe(const fragments::Receipt& receipt, std::span<const fragments::NodeSet> configurations);

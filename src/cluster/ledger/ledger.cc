@@ -2,27 +2,13 @@
 
 #include <algorithm>
 
-#include "cluster/ledger/skip.h"
-#include "cluster/ledger/upgrade.h"
+#include "cluster/ledger/formats/formats.h"
 
 namespace tidecp::ledger {
 namespace {
 
 // Covers the time between two nodes applying one record, and clocks that run at different rates.
 constexpr Duration kExpirySlack = 2s;
-
-template <class T>
-Bytes encode(uint32_t format, const T& value, size_t expected_bytes) {
-  wire::Writer writer;
-  writer.reserve(expected_bytes);
-  writer.put(format);
-  writer.put(value);
-  return writer.take();
-}
-
-Bytes encode(const Record& record) {
-  return encode(record.index() < kKindsOfLevel4 ? kFormatOfLevel4 : kFormat, record, 0);
-}
 
 // It is dated a day early, so that clocks which were all set to a wrong time zone do no harm.
 Birth birth_at(int64_t wall_seconds) {
@@ -36,21 +22,20 @@ Ledger::Ledger(net::Rpc& rpc, consensus::Options options)
 
 Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.members.size(); }
 
-// A node of release 0.4.0 could never start again with a later kind of record in its log.
-void Ledger::require_readable(const Record& record) const {
-  if (record.index() >= kKindsOfLevel4 && state_.roster.protocol() < kLevel5 &&
-      !std::holds_alternative<Charter>(record)) {
-    throw Error(Code::kUnavailable, "not every node has been upgraded");
+// A record that sets the cluster's level is written for that level.
+Bytes Ledger::encode(const Record& record) const {
+  if (const auto* charter = std::get_if<Charter>(&record)) {
+    return encode_record(record, charter->protocol);
   }
+  const bool raises = std::holds_alternative<Raise>(record);
+  return encode_record(record, raises ? kLevel6 : state_.roster.protocol());
 }
 
 uint64_t Ledger::propose(const Record& record) {
-  require_readable(record);
   return consensus_.propose(encode(record), deadline());
 }
 
 uint64_t Ledger::propose_as_leader(uint64_t term, const Record& record) {
-  require_readable(record);
   return consensus_.propose_as_leader(term, encode(record), deadline());
 }
 
@@ -71,37 +56,34 @@ void Ledger::confirm_by(Time deadline) {
 }
 
 std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
-  const Skip skip = skip_at(env_.wall_seconds(), env_.random());
-  auto shortfall = consensus_.resume(encode(Record(skip)), only_copies);
+  auto shortfall = consensus_.resume(only_copies);
   if (shortfall)
     env_.sleep(1s);  // The next resumption must read a later time, however soon it comes.
   return shortfall;
 }
 
 Bytes Ledger::resumption(int64_t now) {
-  const int64_t born = state_.later.born;
+  const int64_t born = state_.founding.born;
   if (const int64_t seconds = seconds_too_early(now, born, state_.next_version()); seconds > 0) {
     throw Error(Code::kUnavailable,
                 "the last resume was so recent that version numbers cannot jump again yet: try "
                 "again in {} s",
                 seconds);
   }
-  return encode(Record(renumber_at(now, born, state_.next_version(), env_.random())));
+  return encode(renumber_at(now, born, state_.next_version(), env_.random()));
 }
 
 void Ledger::record_founding(const Settings& settings) {
-  const std::optional<consensus::Founders> founders = consensus_.founders();
-  if (founders && founders->protocol >= kLevel5) {
-    propose(Charter{settings, founders->protocol, birth_at(founders->wall_seconds)});
-  } else {
-    propose(Found{settings});
-  }
+  // A leader that did not carry out the founding takes the founders to be of its own release.
+  const consensus::Founders founders =
+      consensus_.founders().value_or(consensus::Founders{kProtocol.newest});
+  propose(Charter{settings, founders.protocol, birth_at(founders.wall_seconds)});
 }
 
 void Ledger::record_birth() {
-  if (!state_.awaits_birth() || !consensus_.is_leader()) return;
+  if (!state_.founding.awaits_birth(state_) || !consensus_.is_leader()) return;
   const Birth birth = birth_at(consensus_.middle_wall_seconds().value_or(0));
-  if (state_.awaits_birth() && birth.wall_seconds != 0) propose(birth);
+  if (state_.founding.awaits_birth(state_) && birth.wall_seconds != 0) propose(birth);
 }
 
 void Ledger::refuse_if_removed() const {
@@ -115,7 +97,7 @@ fragments::Targets Ledger::targets() const {
                              .era = consensus_.applied_index()};
   for (const auto& [id, member] : state_.roster.members) {
     // A node that is not a worker was away when the attempt began, unless it has booted since.
-    const bool up = state_.is_worker(id) || member.booted_at > state_.attempt;
+    const bool up = state_.is_worker(id) || member.booted_at > state_.work.attempt;
     if (member.booted_at != 0) targets.nodes.push_back({id, member.boot, up});
   }
   return targets;
@@ -125,7 +107,8 @@ std::vector<Version> Ledger::expired_versions() const {
   std::vector<Version> expired;
   const Time now = env_.now();
   for (const auto& [version, times] : times_) {
-    const bool wanted = version == state_.latest_version() || state_.versions.at(version).pins > 0;
+    const bool wanted =
+        version == state_.latest_version() || state_.versions.retained.at(version).pins > 0;
     if (times.keep_until < now && !wanted) expired.push_back(version);
   }
   return expired;
@@ -134,7 +117,7 @@ std::vector<Version> Ledger::expired_versions() const {
 std::vector<uint64_t> Ledger::expired_pins() const {
   std::vector<uint64_t> expired;
   const Time now = env_.now();
-  for (const auto& [name, pin] : state_.pins) {
+  for (const auto& [name, pin] : state_.versions.pins) {
     if (pinned_until_.at(name) < now) expired.push_back(pin.index);
   }
   std::ranges::sort(expired);
@@ -142,8 +125,8 @@ std::vector<uint64_t> Ledger::expired_pins() const {
 }
 
 bool Ledger::is_only_pinned(Version version) const {
-  const auto found = state_.versions.find(version);
-  return found != state_.versions.end() && found->second.pins > 0 &&
+  const auto found = state_.versions.retained.find(version);
+  return found != state_.versions.retained.end() && found->second.pins > 0 &&
          version != state_.latest_version() && times_.at(version).keep_until < env_.now();
 }
 
@@ -158,8 +141,9 @@ std::optional<Duration> Ledger::staleness(StripeNumber through) const {
 void Ledger::note_complete(StripeNumber through, Time at) {
   const auto [known, added] = complete_at_.emplace(through, at);
   known->second = std::max(known->second, at);
-  if (state_.versions.empty()) return;
-  const auto after = complete_at_.upper_bound(state_.versions.begin()->second.published->through);
+  if (state_.versions.retained.empty()) return;
+  const auto after =
+      complete_at_.upper_bound(state_.versions.retained.begin()->second.published->through);
   // The first stays, as a loose bound for a version that expires while it is being read.
   if (std::distance(complete_at_.begin(), after) > 2) {
     complete_at_.erase(std::next(complete_at_.begin()), std::prev(after));
@@ -167,42 +151,42 @@ void Ledger::note_complete(StripeNumber through, Time at) {
 }
 
 template <class T>
-T Ledger::decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView)) {
+T Ledger::decode_or_die(T (*decode)(BytesView), BytesView bytes) {
   try {
-    wire::Reader reader(bytes);
-    const uint32_t format = reader.format("a record", 2, kFormat);
-    return format >= kFormatOfLevel4 ? wire::decode<T>(reader.rest())
-                                     : upgrade(format, reader.rest());
+    return decode(bytes);
   } catch (const Error& error) {
     env_.die(fmt::format("cannot read the control log: {}", error.what()));
   }
 }
 
 void Ledger::apply(uint64_t index, BytesView bytes) {
-  const auto record = decode<Record>(bytes, upgrade_record);
+  const auto record = decode_or_die(decode_record, bytes);
   const Version before = state_.latest_version();
   state_.apply(index, record);
+  const Flaw flaw = state_.flaw();
+  check(flaw.empty(), flaw);
   if (const auto* boot = std::get_if<Boot>(&record)) show_last_boot(boot->node);
 
   const Version latest = state_.latest_version();
   if (latest != before) {
     times_[latest].learnt_at = env_.now();
-    if (state_.versions.contains(before)) times_[before].keep_until = promised_until(kUnpinnedLife);
+    if (state_.versions.retained.contains(before))
+      times_[before].keep_until = promised_until(kUnpinnedLife);
   }
   const auto* chosen = std::get_if<PinVersion>(&record);
   const Pin* pin = chosen != nullptr ? &chosen->pin : std::get_if<Pin>(&record);
-  if (pin != nullptr && state_.pins.contains(pin->name)) {
-    if (state_.pins.at(pin->name).index == index)
+  if (pin != nullptr && state_.versions.pins.contains(pin->name)) {
+    if (state_.versions.pins.at(pin->name).index == index)
       pinned_until_[pin->name] = promised_until(pin->duration);
   }
   if (const auto* unpin = std::get_if<Unpin>(&record)) pinned_until_.erase(unpin->name);
   if (const auto* advance = std::get_if<Advance>(&record)) {
     for (const Version version : advance->expire) {
-      if (!state_.versions.contains(version)) times_.erase(version);
+      if (!state_.versions.retained.contains(version)) times_.erase(version);
     }
     if (!advance->run_out.empty()) {
       std::erase_if(pinned_until_,
-                    [&](const auto& pin) { return !state_.pins.contains(pin.first); });
+                    [&](const auto& pin) { return !state_.versions.pins.contains(pin.first); });
     }
   }
 }
@@ -216,33 +200,29 @@ void Ledger::show_last_boot(NodeId member) {
   if (found != nullptr) env_.network().set_last_boot(member, found->boot);
 }
 
-std::string Ledger::url_of(NodeId member) const {
+std::string Ledger::unlogged_url_of(NodeId member) const {
   const Member* found = state_.roster.find(member);
-  return found != nullptr ? found->url : "";
+  return found != nullptr && state_.roster.is_of_first_releases() ? found->url : "";
 }
 
 // The node's lock is held meanwhile, and growing the buffer would take most of the time.
 Bytes Ledger::snapshot() {
-  const bool upgraded = state_.roster.protocol() >= kLevel5;
-  Bytes bytes = encode(upgraded ? kFormat : kFormatOfLevel4, state_, 2 * snapshot_bytes_);
-  if (!upgraded) bytes.resize(bytes.size() - wire::encode(state_.later).size());
+  Bytes bytes = encode_snapshot(state_, 2 * snapshot_bytes_);
   snapshot_bytes_ = bytes.size();
   return bytes;
 }
 
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
-  state_ = decode<State>(snapshot, upgrade_snapshot);
-  findings::Book book = *state_.findings;
-  book.attach(*state_.later.finding_details);
-  state_.findings = Shared(std::move(book));
+  state_ = decode_or_die(decode_snapshot, snapshot);
   snapshot_bytes_ = snapshot.size();
   for (const NodeId member : std::views::keys(state_.roster.members)) show_last_boot(member);
   times_.clear();
-  for (const Version version : std::views::keys(state_.versions)) {
+  for (const Version version : std::views::keys(state_.versions.retained)) {
     times_[version] = {env_.now(), promised_until(kUnpinnedLife)};
   }
   pinned_until_.clear();
-  for (const auto& [name, pin] : state_.pins) pinned_until_[name] = promised_until(pin.duration);
+  for (const auto& [name, pin] : state_.versions.pins)
+    pinned_until_[name] = promised_until(pin.duration);
 }
 
 Time Ledger::promised_until(Duration duration) const {

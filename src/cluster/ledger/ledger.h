@@ -76,18 +76,17 @@ class Ledger : private consensus::StateMachine {
 
   void apply(uint64_t index, BytesView record) override;
   void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
-  uint32_t protocol() const override { return state_.roster.protocol(); }
-  std::string url_of(NodeId member) const override;
+  std::string unlogged_url_of(NodeId member) const override;
   Bytes resumption(int64_t now) override;
   Bytes snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
   void show_last_boot(NodeId member);
 
   template <class T>
-  T decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView));
+  T decode_or_die(T (*decode)(BytesView), BytesView bytes);
+  Bytes encode(const Record& record) const;
   Time promised_until(Duration duration) const;
   Time deadline() const;
-  void require_readable(const Record& record) const;
 
   net::Rpc& rpc_;
   Env& env_;

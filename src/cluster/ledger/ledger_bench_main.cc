@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/key.h"
 #include "cluster/ledger/batch_book.h"
 
 namespace tidecp::ledger {

@@ -1,6 +1,49 @@
 #include "cluster/ledger/roster.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace tidecp::ledger {
+
+void Roster::apply(const Entry& entry, const Boot& boot) {
+  const auto found = members.find(boot.node);
+  if (found == members.end() || found->second.boot == boot.boot) return;
+  if (boot.protocol < protocol()) return;
+  Member& member = found->second;
+  member.url = boot.url;
+  member.protocol = boot.protocol;
+  member.boot = boot.boot;
+  member.booted_at = entry.index;
+  member.audited = false;
+  relieved.erase(boot.node);
+}
+
+void Roster::apply(const Entry& /*entry*/, const Leave& leave) {
+  const auto stays = [&](const auto& member) {
+    return member.first != leave.node && member.second.voter && !member.second.leaving;
+  };
+  if (members.contains(leave.node) && std::ranges::any_of(members, stays)) {
+    members[leave.node].leaving = true;
+  }
+}
+
+void Roster::apply(const Entry& /*entry*/, const Relieve& relieve) {
+  const Member* member = find(relieve.node);
+  if (member == nullptr || member->boot != relieve.boot) return;
+  if (Relief& relief = relieved[relieve.node]; relief != Relief::kStopping) relief = relieve.relief;
+}
+
+void Roster::apply(const Entry& /*entry*/, const Raise& /*raise*/) {
+  if (!can_be_raised()) return;
+  for (Member& member : std::views::values(members)) {
+    member.protocol = std::max(member.protocol, kLevel6);
+  }
+}
+
+bool Roster::can_be_raised() const {
+  return is_of_first_releases() &&
+         std::ranges::count(std::views::values(members), kLevel6 - 1, &Member::protocol) == 0;
+}
 
 const Member* Roster::find(NodeId node) const {
   const auto member = members.find(node);
@@ -65,6 +108,10 @@ std::vector<NodeId> Roster::update(const std::vector<consensus::Member>& configu
   gone.reserve(before.size());
   for (const auto& [id, member] : before) gone.push_back(id);
   return gone;
+}
+
+Flaw Roster::flaw(const State& /*state*/) const {
+  return changing && find(*changing) == nullptr ? "only a member gains or loses a vote" : "";
 }
 
 }  // namespace tidecp::ledger

@@ -2,10 +2,44 @@
 
 #include <map>
 
+#include "base/protocol.h"
+#include "cluster/ledger/book.h"
 #include "consensus/state_machine.h"
 #include "fragments/receipt.h"
 
 namespace tidecp::ledger {
+
+// A node has started. Its receipts from earlier boots are void unless already admitted.
+struct Boot {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::string url;
+  uint32_t protocol = kProtocol.newest;
+};
+
+// An operator wants this node removed.
+struct Leave {
+  NodeId node = 0;
+};
+
+// This node is about to gain or lose its vote, so the log must be safe both before and after.
+struct Prepare {
+  std::optional<NodeId> node;  // Unset to cancel.
+};
+
+// Why a node's tiles are moved to the others.
+enum class Relief : uint8_t { kNone, kSlow, kStopping };
+
+// Lasts for that boot at most. A node that is stopping stays so.
+struct Relieve {
+  NodeId node = 0;
+  BootId boot = 0;
+  Relief relief = Relief::kNone;
+};
+
+// Brings the folders of a release up to 0.4.0 to level 6, although a member may never boot again.
+// It has no effect while a member last ran release 0.5.0, which could not read it.
+struct Raise {};
 
 struct Member {
   std::string address;
@@ -19,10 +53,18 @@ struct Member {
   uint32_t protocol = 0;  // The newest that its latest boot speaks, or 0 if that is not known.
 };
 
-// Who belongs to the cluster.
+// The book of who belongs to the cluster.
 struct Roster {
+  static constexpr Section kSection{"roster"};
+
   std::map<NodeId, Member> members;
   std::optional<NodeId> changing;  // About to gain or lose its vote.
+  std::map<NodeId, Relief> relieved;
+
+  void apply(const Entry& entry, const Boot& boot);
+  void apply(const Entry& entry, const Leave& leave);
+  void apply(const Entry& entry, const Relieve& relieve);
+  void apply(const Entry& entry, const Raise& raise);
 
   const Member* find(NodeId node) const;
   fragments::NodeSet voters() const;
@@ -31,6 +73,11 @@ struct Roster {
   // The newest protocol that every member speaks, or 0 while that of any is not known. It never
   // falls: a new member starts at it, and a boot that does not speak it has no effect.
   uint32_t protocol() const;
+
+  // Whether the log is still as a release up to 0.4.0 left it. Its records must have the effect
+  // that they had then, and nothing is computed until a Raise or the members' boots end that.
+  bool is_of_first_releases() const { return protocol() < 5; }
+  bool can_be_raised() const;
 
   // The voters, then the voters after the change if one is being prepared.
   std::vector<fragments::NodeSet> configurations() const;
@@ -42,6 +89,8 @@ struct Roster {
 
   // Returns the nodes that are no longer members.
   std::vector<NodeId> update(const std::vector<consensus::Member>& configuration);
+
+  Flaw flaw(const State& state) const;
 };
 
 }  // namespace tidecp::ledger

@@ -5,7 +5,7 @@
 namespace tidecp::ledger {
 
 // What is known of a batch's rows, beyond the cells that they add up to. It is stored as one
-// number, which release 0.4.0 reads as `ahead_of_clock`. So there is no digest below kLevel5.
+// number. Releases up to 0.4.0 stored `ahead_of_clock` there, so their batches have no digest.
 struct SentRows {
   static constexpr int kCountBits = 21;
   static constexpr int kDigestBits = 28;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "factors/kind.h"
 #include "flows/schema.h"
 #include "tensor/values.h"
 
@@ -10,6 +11,7 @@ struct Settings {
   flows::Schema schema;
   tensor::Values values = tensor::Values::kLog1p;
   uint32_t rank = 32;
+  factors::Kind factors = factors::Kind::kSigned;  // Formats before 6 hold no other kind.
 
   // How many time bins it takes to hold so many seconds, or 0 for a tensor that has none.
   uint64_t bins_in(uint64_t seconds) const {

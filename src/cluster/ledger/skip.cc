@@ -71,10 +71,6 @@ Renumber renumber_at(int64_t wall_seconds, int64_t born, Version next, uint64_t 
           .least = has_earned_a_jump(wall_seconds, born, next) ? number_at(wall_seconds, born) : 0};
 }
 
-Skip skip_at(int64_t wall_seconds, uint64_t random) {
-  return {random_gap(random), is_plausible(wall_seconds) ? number_at(wall_seconds, 0) : 0};
-}
-
 // With a `least`, the clock was well ahead of the numbers that its maker had applied. If they have
 // reached it since, a resume of the same moment came first, and the two share one jump.
 Version number_after(const Renumber& renumber, Version next) {

@@ -8,9 +8,22 @@
 //
 // `born` is the wall time of the cluster's founding, or 0 if that is not known.
 
-#include "cluster/ledger/records.h"
+#include "base/types.h"
 
 namespace tidecp::ledger {
+
+// The cluster was resumed, and a history that is now lost may have used the next version numbers.
+// The next version is `least` if that lies ahead at all, and otherwise `gap` further on.
+struct Renumber {
+  uint64_t gap = 0;
+  Version least = 0;
+};
+
+// What earlier releases wrote for that. The next version is `gap` further on, and at least `least`.
+struct Skip {
+  uint64_t gap = 0;
+  Version least = 0;
+};
 
 constexpr uint64_t kLeastGap = 1'000'000'000;
 
@@ -26,9 +39,6 @@ int64_t seconds_too_early(int64_t wall_seconds, int64_t born, Version next);
 
 // For a resume that is not too early, at a wall time that may be wrong.
 Renumber renumber_at(int64_t wall_seconds, int64_t born, Version next, uint64_t random);
-
-// The same if a node of release 0.4.0 takes part. It always adds the gap, so that is kept small.
-Skip skip_at(int64_t wall_seconds, uint64_t random);
 
 // The number that takes the place of `next`.
 Version number_after(const Renumber& renumber, Version next);

@@ -62,7 +62,7 @@ TEST(Skip, OnlyAClusterThatHasHadNoBatchLearnsItsBirth) {
     if (has_run) state.apply(3, Advance{.admit = {offer}});
     state.apply(4, Birth{kNow});
     state.apply(5, Birth{kNow + 1});
-    EXPECT_EQ(state.later.born, has_run ? 0 : kNow);
+    EXPECT_EQ(state.founding.born, has_run ? 0 : kNow);
   }
 }
 
@@ -79,19 +79,12 @@ TEST(Skip, AnAbsentMemberOfAnOlderReleaseHoldsNoNumberBack) {
   State state;
   state.set_members({{0, "a"}, {1, "b"}});
   state.apply(1, Boot{0, 100});
-  ASSERT_LT(state.roster.protocol(), kLevel5);
+  ASSERT_TRUE(state.roster.is_of_first_releases());
   for (const int64_t second : {kNow, kNow + 10}) {
     state.apply(2, renumber_at(second, 0, state.next_version(), 0));
     EXPECT_EQ(state.next_version(), number_at(second, 0));
-    EXPECT_EQ(state.findings->next_id, state.next_version());
+    EXPECT_EQ(state.findings.book->next_id, state.next_version());
   }
-}
-
-TEST(Skip, BesideAnOlderReleaseTheNumbersStayNearTheClock) {
-  const Version first = number_after(skip_at(kNow, 0), 5);
-  const Version second = number_after(skip_at(kNow, ~uint64_t{0}), first);
-  EXPECT_GE(second, first + 1'000'000'000);
-  EXPECT_LT(second, resumed(5, kNow + 2000));
 }
 
 TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
@@ -105,7 +98,7 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
     state.apply(++index, Advance{.admit = {offer}});
   };
   const auto publish = [&] {
-    const Publication publication{state.attempt, state.next_version(), state.catalog.last()};
+    const Publication publication{state.work.attempt, state.next_version(), state.catalog.last()};
     state.apply(++index, Advance{publication});
   };
   admit(0);
@@ -113,17 +106,17 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   admit(1);
   const findings::Finding finding{
       .src = {Key()}, .dst = {Key()}, .port = {Key()}, .hours = {Key()}};
-  state.apply(++index, Survey{state.attempt, {.put = {finding}}});
+  state.apply(++index, Survey{state.work.attempt, {.put = {finding}}});
   state.apply(++index, Skip{100, 5000});
   admit(2);
   state.apply(++index, Renumber{100, 9000});
   publish();
-  EXPECT_EQ(state.book.find({"p", 0})->version, 1);
-  EXPECT_EQ(state.book.find({"p", 1})->version, 9000);
-  EXPECT_EQ(state.book.find({"p", 2})->version, 9000);
-  EXPECT_EQ(state.findings->revisions.at(0).finding->born, 9000);
-  EXPECT_EQ(state.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state.book.coverage(9000, 1), (Coverage{{"p", {{0, 2}}}}));
+  EXPECT_EQ(state.batches.find({"p", 0})->version, 1);
+  EXPECT_EQ(state.batches.find({"p", 1})->version, 9000);
+  EXPECT_EQ(state.batches.find({"p", 2})->version, 9000);
+  EXPECT_EQ(state.findings.book->revisions.at(0).finding->born, 9000);
+  EXPECT_EQ(state.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state.batches.coverage(9000, 1), (Coverage{{"p", {{0, 2}}}}));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/ledger/formats/formats.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -15,7 +17,10 @@ class StateTest : public testing::Test {
     apply(Attempt{{0, 1, 2}});
   }
 
-  void apply(const Record& record) { state_.apply(++index_, record); }
+  void apply(const Record& record) {
+    state_.apply(++index_, record);
+    EXPECT_EQ(state_.flaw(), "");
+  }
 
   fragments::Receipt receipt(fragments::NodeSet holders = {0, 1, 2}, uint32_t k = 1) {
     return {.id = {++objects_}, .era = index_, .k = k, .bytes = 10, .holders = holders};
@@ -26,14 +31,14 @@ class StateTest : public testing::Test {
     return made;
   }
   void admit(const Offer& offered) { apply(Advance{.admit = {offered}}); }
-  bool is_admitted(uint64_t seq) const { return covers(state_.book.admitted, {"p", seq}); }
+  bool is_admitted(uint64_t seq) const { return covers(state_.batches.admitted, {"p", seq}); }
 
   Publication publication() const {
-    return {state_.attempt, state_.latest_version() + 1, state_.catalog.last()};
+    return {state_.work.attempt, state_.latest_version() + 1, state_.catalog.last()};
   }
   void publish() { apply(Advance{publication()}); }
   Checkpoint checkpoint(fragments::NodeSet holders = {0, 1, 2}) {
-    return {.attempt = state_.attempt,
+    return {.attempt = state_.work.attempt,
             .through = state_.published_through(),
             .writers = {0},
             .receipts = {receipt(holders)}};
@@ -47,51 +52,52 @@ class StateTest : public testing::Test {
 TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
   admit(offer({0}));
   apply(Advance{publication(), {offer({1})}});
-  EXPECT_EQ(state_.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state_.book.find({"p", 1})->version, 2);
-  EXPECT_EQ(state_.pending_entries, 1);
+  EXPECT_EQ(state_.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.batches.find({"p", 1})->version, 2);
+  EXPECT_EQ(state_.backlog.pending_entries, 1);
 }
 
 TEST_F(StateTest, AVersionThatAResumeSkippedUnderTheOldProtocolIsNotVouchedFor) {
-  state_.roster.members.at(2).protocol = kLevel5 - 1;
+  state_.roster.members.at(2).protocol = 4;
   const auto publish_next = [&] {
-    apply(Advance{Publication{state_.attempt, state_.next_version(), 0, {}, {.columns = {{7}}}}});
+    apply(Advance{
+        Publication{state_.work.attempt, state_.next_version(), 0, {}, {.columns = {{7}}}}});
     return state_.latest_version();
   };
   for (int turn = 0; turn < 3; ++turn) publish_next();
-  EXPECT_FALSE(state_.may_be_skipped(2));
+  EXPECT_FALSE(state_.versions.may_be_skipped(2));
   apply(Skip{2'000'000'000});
   const Version after = publish_next();
   apply(Advance{.expire = {1, 2}});
-  EXPECT_FALSE(state_.may_be_skipped(2));
-  EXPECT_TRUE(state_.may_be_skipped(4));
+  EXPECT_FALSE(state_.versions.may_be_skipped(2));
+  EXPECT_TRUE(state_.versions.may_be_skipped(4));
 
   publish_next();
   apply(Boot{2, 202});
   publish_next();
   apply(Advance{.expire = {3, after, after + 1}});
   for (const Version kept : {Version{0}, Version{1}, after, after + 1, after + 2})
-    EXPECT_FALSE(state_.may_be_skipped(kept)) << kept;
+    EXPECT_FALSE(state_.versions.may_be_skipped(kept)) << kept;
   apply(Skip{2'000'000'000});
   publish_next();
   for (const Version undone : {Version{4}, after - 1, after + 3})
-    EXPECT_TRUE(state_.may_be_skipped(undone)) << undone;
+    EXPECT_TRUE(state_.versions.may_be_skipped(undone)) << undone;
 }
 
 TEST_F(StateTest, OnlyAGenericTensorThatHasHadNoBatchIsCutInsideFibres) {
-  EXPECT_EQ(state_.later.atom, Atom::kFibre);
-  state_.settings->schema = flows::Schema::tensor(3);
+  EXPECT_EQ(state_.founding.atom, Atom::kFibre);
+  state_.founding.settings->schema = flows::Schema::tensor(3);
   State empty = state_;
   admit(offer({0}));
   apply(Attempt{{0, 1, 2}});
-  EXPECT_EQ(state_.later.atom, Atom::kFibre);
+  EXPECT_EQ(state_.founding.atom, Atom::kFibre);
 
   State mixed = empty;
-  mixed.roster.members.at(2).protocol = kLevel5 - 1;
+  mixed.roster.members.at(2).protocol = 4;
   mixed.apply(index_, Attempt{{0, 1}});
-  EXPECT_EQ(mixed.later.atom, Atom::kFibre);
+  EXPECT_EQ(mixed.founding.atom, Atom::kFibre);
   empty.apply(index_, Attempt{{0, 1, 2}});
-  EXPECT_EQ(empty.later.atom, Atom::kSegment);
+  EXPECT_EQ(empty.founding.atom, Atom::kSegment);
 }
 
 TEST_F(StateTest, ALateAdmissionMakesAPublicationStale) {
@@ -133,18 +139,18 @@ TEST_F(StateTest, ABatchInTwoStripesCountsInTheFirst) {
   admit(offer({2}));
   EXPECT_EQ(state_.catalog.last(), 2);
   EXPECT_EQ(state_.catalog.stripe(2).repeats, std::vector<uint32_t>{1});
-  EXPECT_EQ(state_.pending_entries, 3);
+  EXPECT_EQ(state_.backlog.pending_entries, 3);
 }
 
 TEST_F(StateTest, APreparedVoteRaisesTheBarUntilItIsCancelled) {
   state_.set_members({{0, "a"}, {1, "b"}, {2, "c"}, {3, "d"}, {4, "e", false}});
   admit(offer({0}, {0, 1}));
   apply(Prepare{4});
-  EXPECT_TRUE(state_.needs_repair);
+  EXPECT_TRUE(state_.catalog.needs_repair);
   admit(offer({1}, {0, 1}));
   EXPECT_FALSE(is_admitted(1));
   apply(Prepare{});
-  EXPECT_FALSE(state_.needs_repair);
+  EXPECT_FALSE(state_.catalog.needs_repair);
 }
 
 TEST_F(StateTest, ALostFragmentNeedsRepairUntilACheckpointReplacesIt) {
@@ -152,12 +158,12 @@ TEST_F(StateTest, ALostFragmentNeedsRepairUntilACheckpointReplacesIt) {
   admit(stripe);
   publish();
   apply(Audit{1, 7, {stripe.receipt.id}});
-  EXPECT_FALSE(state_.needs_repair) << "that audit was of another boot";
+  EXPECT_FALSE(state_.catalog.needs_repair) << "that audit was of another boot";
   apply(Audit{1, 101, {stripe.receipt.id}});
   apply(checkpoint({0}));
-  EXPECT_TRUE(state_.needs_repair && state_.roster.find(1)->repairing);
+  EXPECT_TRUE(state_.catalog.needs_repair && state_.roster.find(1)->repairing);
   apply(checkpoint());
-  EXPECT_FALSE(state_.needs_repair || state_.roster.find(1)->repairing);
+  EXPECT_FALSE(state_.catalog.needs_repair || state_.roster.find(1)->repairing);
   EXPECT_TRUE(state_.catalog.stripes.empty());
   EXPECT_EQ(state_.catalog.last(), 1);
 }
@@ -204,7 +210,7 @@ TEST_F(StateTest, AnOverlayFreesTheLogAndWhatHasExpiredButNoStripeThatWaits) {
   const fragments::Receipt expiring = catalog.checkpoints[1].checkpoint.receipts[0];
   EXPECT_EQ(catalog.stripes.size(), 1);
 
-  Checkpoint overlay{state_.attempt, 1, std::nullopt, {}, false};
+  Checkpoint overlay{state_.work.attempt, 1, std::nullopt, {}, false};
   overlay.overlay.emplace();
   apply(overlay);
   EXPECT_TRUE(catalog.stripes.empty());
@@ -213,7 +219,7 @@ TEST_F(StateTest, AnOverlayFreesTheLogAndWhatHasExpiredButNoStripeThatWaits) {
   overlay.window_start = Key{0, 10};
   apply(overlay);
   EXPECT_EQ(catalog.receipts().size(), 1);
-  EXPECT_LT(expiring.era, state_.oldest_era);
+  EXPECT_LT(expiring.era, state_.catalog.oldest_era);
 }
 
 TEST_F(StateTest, AnEmptiedNodeLosesOnlyWhatItHeldBeforeItsBoot) {
@@ -231,9 +237,9 @@ TEST_F(StateTest, ExpiryLeavesTheCoverageOfOtherVersionsAndTheLatest) {
     publish();
   }
   apply(Advance{.expire = {2, 3}});
-  EXPECT_EQ(state_.versions.size(), 2);
-  EXPECT_EQ(state_.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state_.book.coverage(3), (Coverage{{"p", {{0, 2}}}}));
+  EXPECT_EQ(state_.versions.retained.size(), 2);
+  EXPECT_EQ(state_.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.batches.coverage(3), (Coverage{{"p", {{0, 2}}}}));
 }
 
 TEST_F(StateTest, OnlySoManyVersionsArePinned) {
@@ -241,8 +247,8 @@ TEST_F(StateTest, OnlySoManyVersionsArePinned) {
     publish();
     apply(Pin{1min, std::to_string(i)});
   }
-  EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions).pins, 1);
-  EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions + 1).pins, 0);
+  EXPECT_EQ(state_.versions.retained.at(kPolicy.most_pinned_versions).pins, 1);
+  EXPECT_EQ(state_.versions.retained.at(kPolicy.most_pinned_versions + 1).pins, 0);
 }
 
 TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
@@ -250,30 +256,30 @@ TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   const size_t labels = kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5;
   findings::Finding finding{.src = one, .dst = std::vector<Key>(labels), .port = one, .hours = one};
   for (const char* name : {"a", "b", "c", "d"}) {
-    apply(Survey{state_.attempt, {.put = {finding}}});
-    finding.id = state_.findings->revisions.front().finding->id;
-    EXPECT_LE(state_.findings->revisions.size(), 3);
-    EXPECT_EQ(state_.lists_findings_of(1), *name != 'd');
+    apply(Survey{state_.work.attempt, {.put = {finding}}});
+    finding.id = state_.findings.book->revisions.front().finding->id;
+    EXPECT_LE(state_.findings.book->revisions.size(), 3);
+    EXPECT_EQ(state_.findings.lists(1), *name != 'd');
     publish();
     apply(Keep{state_.latest_version(), {{2, receipt()}, {Bundle::kFindings, receipt()}}});
     apply(Pin{1min, name});
-    EXPECT_TRUE(state_.pins.contains(name));
+    EXPECT_TRUE(state_.versions.pins.contains(name));
   }
 }
 
 TEST_F(StateTest, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
   const std::vector<Key> one(1);
   findings::Finding finding{.src = one, .dst = one, .port = one, .hours = one};
-  apply(Survey{state_.attempt, {.put = {finding}}});
+  apply(Survey{state_.work.attempt, {.put = {finding}}});
   publish();
   apply(Keep{1, {{2, receipt()}, {Bundle::kFindings, receipt()}}});
   apply(Pin{1min, "small"});
-  finding.id = state_.findings->revisions.front().finding->id;
+  finding.id = state_.findings.book->revisions.front().finding->id;
   finding.dst.resize(kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5);
   for (int survey = 0; survey < 5; ++survey) {
-    apply(Survey{state_.attempt, {.put = {finding}}});
+    apply(Survey{state_.work.attempt, {.put = {finding}}});
     publish();
-    EXPECT_TRUE(state_.lists_findings_of(1));
+    EXPECT_TRUE(state_.findings.lists(1));
   }
 }
 
@@ -287,9 +293,9 @@ TEST_F(StateTest, PinsKeepOnlySoManyBytesOfComponents) {
     publish_large();
     apply(Pin{1min, name});
   }
-  EXPECT_FALSE(state_.pins.contains("c"));
+  EXPECT_FALSE(state_.versions.pins.contains("c"));
   apply(Pin{1min, "a"});  // That frees the first version.
-  EXPECT_EQ(state_.pins.at("a").version, 3);
+  EXPECT_EQ(state_.versions.pins.at("a").version, 3);
 }
 
 TEST_F(StateTest, ALongerRetentionVoidsAVersionThatAShorterOneHasBegun) {
@@ -302,21 +308,21 @@ TEST_F(StateTest, ALongerRetentionVoidsAVersionThatAShorterOneHasBegun) {
   EXPECT_FALSE(state_.has_window());
 }
 
-TEST_F(StateTest, OnlyVersionsThatNoOlderNodeServesAreOfLevel5) {
-  state_.roster.members[2].protocol = kLevel5 - 1;
+TEST_F(StateTest, JumpsAreNotedFromTheFirstVersionAfterTheFirstReleases) {
+  state_.roster.members[2].protocol = 4;
   publish();
   apply(Boot{2, 999});
-  EXPECT_EQ(state_.later.first_of_level5, std::nullopt);
+  EXPECT_EQ(state_.versions.jumps_noted_from, std::nullopt);
   publish();
   publish();
-  EXPECT_EQ(state_.later.first_of_level5, 2);
+  EXPECT_EQ(state_.versions.jumps_noted_from, 2);
 }
 
 TEST_F(StateTest, OnlySoManyPinsAreHeld) {
   publish();
   for (size_t i = 0; i <= kPolicy.most_pins; ++i) apply(Pin{1min, std::to_string(i)});
-  EXPECT_EQ(state_.pins.size(), kPolicy.most_pins);
-  EXPECT_TRUE(state_.has_room_for_pin(state_.latest_version(), "0"));
+  EXPECT_EQ(state_.versions.pins.size(), kPolicy.most_pins);
+  EXPECT_TRUE(state_.versions.has_room_for_pin(state_, state_.latest_version(), "0"));
 }
 
 TEST_F(StateTest, AVersionStaysUntilItsLastPinEnds) {
@@ -327,10 +333,10 @@ TEST_F(StateTest, AVersionStaysUntilItsLastPinEnds) {
   apply(Unpin{"released"});
   apply(Pin{1min, "moved"});
   apply(Advance{.expire = {1}});
-  EXPECT_TRUE(state_.versions.contains(1));
+  EXPECT_TRUE(state_.versions.retained.contains(1));
   apply(Advance{.expire = {1}, .run_out = indexes});
-  EXPECT_FALSE(state_.versions.contains(1));
-  EXPECT_EQ(state_.pins.at("moved").version, 2);
+  EXPECT_FALSE(state_.versions.retained.contains(1));
+  EXPECT_EQ(state_.versions.pins.at("moved").version, 2);
 }
 
 TEST_F(StateTest, ADelayedRequestDoesNotMoveAPinToAnOlderVersion) {
@@ -340,15 +346,16 @@ TEST_F(StateTest, ADelayedRequestDoesNotMoveAPinToAnOlderVersion) {
   apply(PinVersion{1, {1s, "desk"}});
   publish();
   apply(Advance{.expire = {1, 2}});
-  EXPECT_EQ(state_.pins.at("desk").version, 2);
-  EXPECT_EQ(state_.pins.at("desk").duration, 1h);
-  EXPECT_FALSE(state_.versions.contains(1));
-  EXPECT_TRUE(state_.versions.contains(2));
+  EXPECT_EQ(state_.versions.pins.at("desk").version, 2);
+  EXPECT_EQ(state_.versions.pins.at("desk").duration, 1h);
+  EXPECT_FALSE(state_.versions.retained.contains(1));
+  EXPECT_TRUE(state_.versions.retained.contains(2));
 }
 
 TEST_F(StateTest, ASnapshotHoldsWhatVersionsShareOnce) {
   Publication first = publication();
-  first.edits = partition::Placement().edits_to(partition::Placement::even(*state_.workers, 1000));
+  first.edits =
+      partition::Placement().edits_to(partition::Placement::even(*state_.work.workers, 1000));
   apply(Advance{first});
   const size_t one = wire::encode(state_).size();
   for (int i = 0; i < 100; ++i) publish();
@@ -379,12 +386,30 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
   apply(checkpoint());
   apply(Pin{1min, "a"});
   admit(offer({0, 1}));
-  auto restored = wire::decode<State>(wire::encode(state_));
+  auto restored = decode_snapshot(encode_snapshot(state_));
   const Advance next{publication(), {offer({1, 2})}};
   apply(next);
   restored.apply(index_, next);
   EXPECT_EQ(wire::encode(restored), wire::encode(state_));
-  EXPECT_EQ(restored.book.coverage(2), (Coverage{{"p", {{0, 1}}}}));
+  EXPECT_EQ(restored.batches.coverage(2), (Coverage{{"p", {{0, 1}}}}));
+}
+
+TEST_F(StateTest, BelowLevel6RecordsAndSnapshotsAreOfFormat5) {
+  admit(offer({0}));
+  publish();
+  apply(checkpoint());
+  apply(Keep{1, {{2, receipt()}}});
+  apply(Pin{1min, "a"});
+  EXPECT_EQ(encode_snapshot(state_).front(), 6);
+  state_.roster.members.at(2).protocol = 5;
+  const Bytes snapshot = encode_snapshot(state_);
+  EXPECT_EQ(snapshot.front(), 5);
+  EXPECT_EQ(wire::encode(decode_snapshot(snapshot)), wire::encode(state_));
+
+  const Record advance = Advance{publication(), {offer({1})}};
+  EXPECT_EQ(encode_record(advance, 5).front(), 5);
+  EXPECT_EQ(wire::encode(decode_record(encode_record(advance, 5))), wire::encode(advance));
+  EXPECT_THROW(encode_record(Raise{}, 5), Error);
 }
 
 TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
@@ -403,6 +428,17 @@ TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
   state.apply(5, Boot{2, 1, "", 4});
   EXPECT_EQ(state.roster.find(2)->boot, 0);
   EXPECT_EQ(state.roster.protocol(), 5);
+}
+
+TEST(Roster, AnOldFolderIsRaisedWithoutItsAbsentMembersUnlessOneRunsTheLastRelease) {
+  State state;
+  state.set_members({{0, "a:1"}, {1, "b:1"}, {2, "c:1"}});
+  for (NodeId node = 0; node < 3; ++node) state.apply(1 + node, Boot{node, 1, "", 4U + node});
+  state.apply(4, Raise{});
+  EXPECT_EQ(state.roster.protocol(), 4);
+  state.apply(5, Boot{1, 2, "", 6});
+  state.apply(6, Raise{});
+  EXPECT_EQ(state.roster.protocol(), 6);
 }
 
 TEST(Skip, VoidsTheAttemptAndTheNextVersionNumbers) {

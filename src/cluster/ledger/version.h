@@ -2,11 +2,32 @@
 
 #include <memory>
 
+#include "base/key.h"
 #include "base/shared.h"
-#include "cluster/ledger/records.h"
+#include "cluster/ledger/book.h"
+#include "partition/placement.h"
 #include "versions/location.h"
 
 namespace tidecp::ledger {
+
+struct Column {
+  uint32_t place = 0;  // In the stored rows, where some columns may be unused.
+  uint64_t id = 0;
+  double weight = 0;
+  std::vector<float> scales;  // By mode: what gives the stored column a norm of 1.
+};
+
+// What a version says about its model.
+struct Figures {
+  std::vector<Column> columns;
+  uint64_t next_component_id = 1;
+  uint64_t nonzeros = 0;
+  uint64_t cell_digest = 0;
+  double fit = 0;
+  bool fit_is_exact = false;
+  std::optional<Key> window_start;
+  double energy = 0;  // The sum of the squares of the cells' values.
+};
 
 struct Retired {
   uint64_t id = 0;

@@ -22,7 +22,7 @@ struct Verdict {
 };
 
 ledger::CountKinds counts_of(const Attempt& attempt) {
-  return locked(attempt.env(), [&] { return attempt.state().counts; });
+  return locked(attempt.env(), [&] { return attempt.state().batches.counts; });
 }
 
 // The times that a batch names. Neighbouring entries mostly have the same.

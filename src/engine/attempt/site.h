@@ -56,7 +56,7 @@ struct Attempt {
 
   // The rest need the lock.
   const ledger::State& state() const { return site.ledger.state(); }
-  bool abandoned() const { return state().attempt != number; }
+  bool abandoned() const { return state().work.attempt != number; }
   void insist_on_current() const {
     if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
   }

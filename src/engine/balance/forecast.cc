@@ -59,7 +59,7 @@ void serve_forecasts(const Site& site) {
     for (const fragments::ObjectId id : ask.stripes) {
       if (auto bytes = site.writer.cached(id)) stripes.push_back(std::move(bytes));
     }
-    const Atom atom = state.later.atom;
+    const Atom atom = state.founding.atom;
     return unlocked(env, [&] { return count(ask, stripes, placement.get(), atom); });
   });
 }

@@ -130,7 +130,7 @@ void Conductor::plan_background(const Situation& now, const Precedence& rules, S
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
   step.start_verify = now.verify_seed;
-  step.show_findings = state.findings->awaits_version(state.latest_version());
+  step.show_findings = state.findings.book->awaits_version(state.latest_version());
 }
 
 void Conductor::plan_flush(const Situation& now, Step& step) {
@@ -220,7 +220,7 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
 
 // The root's own time bins stand for those of all workers.
 void Conductor::note_load(const Share& share) {
-  const uint64_t retained = attempt_.state().retained_bins;
+  const uint64_t retained = attempt_.state().retention.bins;
   std::map<Key, int64_t> bins;
   if (retained > 0 && refreshes_.is_backlogged()) bins = share.store.nonzeros_by_time();
   refreshes_.note_outgrew_window(bins.size() > retained);
@@ -237,19 +237,20 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
        .surveys = situation.surveys,
        .nonzeros = figures.nonzeros,
        .workers = attempt_.workers->size(),
-       .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
+       .quiet = state.backlog.pending_entries == 0 ? now - last_round_at_ : 0s,
        .loading =
            refreshes_.is_loading() ||
            (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
        .stamp = hash(figures.window_start.value_or(Key()),
-                     state.latest()->batches + state.known_good_changes) ^
+                     state.latest()->batches + state.findings.known_good_changes) ^
                 hash({figures.next_component_id, figures.fit_is_exact})});
 }
 
 // A feed with short pauses must not keep a large tensor saving.
 bool Conductor::is_idle() const {
   const Time rested_at = std::max(last_round_at_, saved_at_) + kIdleForSaves * save_took_;
-  return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
+  return attempt_.workers->size() <= kMostIdleSavers &&
+         attempt_.state().backlog.pending_entries == 0 &&
          attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at);
 }
 

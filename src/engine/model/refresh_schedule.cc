@@ -67,15 +67,15 @@ bool RefreshSchedule::awaits_word_of_room(const cp::Summary& summary) const {
 }
 
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
-  if (!published_at_ || attempt_.state().refusing.ends_with(ledger::kLacksRoomToRefresh))
+  if (!published_at_ || attempt_.state().backlog.refusing.ends_with(ledger::kLacksRoomToRefresh))
     return false;
   const double pause = pause_seconds(summary);
   const Time now = attempt_.env().now();
-  const bool stopped = attempt_.state().pending_entries == 0 &&
+  const bool stopped = attempt_.state().backlog.pending_entries == 0 &&
                        to_seconds(now - std::max(last_round_at_, *published_at_)) > pause;
   const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
                                                kLongestWaitInPauses * pause;
-  const bool awaited = attempt_.state().refusing.ends_with(ledger::kAwaitsRefresh) &&
+  const bool awaited = attempt_.state().backlog.refusing.ends_with(ledger::kAwaitsRefresh) &&
                        finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
   // This needs no pause in the stream, only the time in which a lack of room is reported.
   const bool inherited =

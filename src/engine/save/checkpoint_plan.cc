@@ -11,8 +11,8 @@ using partition::Placement;
 
 // An overlay holds the counts of the cells that exist, so it cannot say that one has vanished.
 bool cells_may_vanish(const ledger::State& state) {
-  return state.counts.negative_squares > 0 ||
-         (state.counts.unknown && !state.settings->schema.is_flows());
+  return state.batches.counts.negative_squares > 0 ||
+         (state.batches.counts.unknown && !state.founding.settings->schema.is_flows());
 }
 
 uint64_t nonzeros_in(const Inventory& inventory, tensor::Times times) {

@@ -20,9 +20,9 @@ constexpr size_t kWhole = 1'000'000;  // More checkpoints than any save has.
 class Disks {
  public:
   explicit Disks(uint64_t least_bytes) : least_bytes_(least_bytes) {
-    state.settings = settings_;
+    state.founding.settings = settings_;
     for (const NodeId node : kNodes) state.roster.members[node].voter = true;
-    state.workers = Shared(std::vector(kNodes.begin(), kNodes.end()));
+    state.work.workers = Shared(std::vector(kNodes.begin(), kNodes.end()));
     retile(2);
   }
 
@@ -33,7 +33,7 @@ class Disks {
                      amount);
     }
     if (entries.empty()) return;
-    if (amount < 0) state.counts.negative_squares += 1;
+    if (amount < 0) state.batches.counts.negative_squares += 1;
     state.catalog.append({.receipt = {.holders = {0, 1, 2}}});
     share.store.compact(10 * share.store.apply(entries, ++share.through).pieces());
     log_.push_back(std::move(entries));

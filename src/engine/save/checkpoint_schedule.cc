@@ -14,7 +14,7 @@ constexpr const CheckpointPolicy& kPolicy = kCheckpointPolicy;
 uint64_t log_bytes(const ledger::State& state) {
   return state.catalog.stripe_bytes +
          state.catalog.stripes.size() *
-             (kPolicy.stripe_overhead_bytes + 64 * state.workers->size());
+             (kPolicy.stripe_overhead_bytes + 64 * state.work.workers->size());
 }
 
 double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {}) {
@@ -43,7 +43,7 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
 bool is_too_wasteful_to_save(const Attempt& attempt) {
   const ledger::State& state = attempt.state();
   if (!state.is_degraded()) return false;
-  const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
+  const size_t k = state.work.workers->size() - largest_minority(state.roster.voters().size());
   const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
   return bytes / std::max<size_t>(k, 1) > attempt.site.options.most_degraded_bytes_per_node;
 }
@@ -71,7 +71,7 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
-  if (state.needs_repair) return true;
+  if (state.catalog.needs_repair) return true;
   if (is_too_wasteful_to_save(attempt)) return false;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
@@ -79,7 +79,7 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
     return true;
   if (occasion.through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return ledger::refuses_all(state.refusing) ||
+  return ledger::refuses_all(state.backlog.refusing) ||
          log_bytes(state) > most_log_bytes(attempt, occasion);
 }
 
@@ -106,9 +106,10 @@ bool model_is_due(const Attempt& attempt, bool idle) {
 double await_checkpoint_wave(const Attempt& attempt) {
   const ledger::State& state = attempt.state();
   const auto can_wait = [&] {
-    const bool streaming =
-        state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
-    return streaming && !state.needs_repair && !ledger::refuses_all(state.refusing) &&
+    const bool streaming = state.backlog.pending_entries > 0 &&
+                           8 * state.backlog.pending_entries < attempt.version_entries();
+    return streaming && !state.catalog.needs_repair &&
+           !ledger::refuses_all(state.backlog.refusing) &&
            log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt);
   };
   const ledger::StripeNumber last = state.catalog.last();
@@ -117,19 +118,20 @@ double await_checkpoint_wave(const Attempt& attempt) {
   attempt.wait_until(attempt.env().now() + kPolicy.longest_wave_gap,
                      [&] { return !can_wait() || state.catalog.last() > last; });
   if (!can_wait()) return std::numeric_limits<double>::infinity();
-  return std::max(kPolicy.least_wave_bytes,
-                  kPolicy.wave_bytes_per_entry * state.pending_entries / attempt.workers->size());
+  return std::max(
+      kPolicy.least_wave_bytes,
+      kPolicy.wave_bytes_per_entry * state.backlog.pending_entries / attempt.workers->size());
 }
 
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
                              uint64_t version_entries) {
-  if (state.latest() == nullptr || state.workers->size() < kPolicy.least_bounded_workers ||
-      2 * state.pending_entries < version_entries) {
+  if (state.latest() == nullptr || state.work.workers->size() < kPolicy.least_bounded_workers ||
+      2 * state.backlog.pending_entries < version_entries) {
     return false;
   }
   const ledger::Catalog& catalog = state.catalog;
   // After a failure versions come first.
-  if (state.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
+  if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
   double saved = 0;
   for (const ledger::Saved& one : catalog.checkpoints) {
     for (const fragments::Receipt& receipt : one.checkpoint.receipts)
@@ -140,7 +142,7 @@ bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
   const double to_come = kPolicy.admissions_to_come * version_entries * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
   return logged > kPolicy.log_share * saved &&
-         logged > kPolicy.least_bounded_log_per_worker * state.workers->size() &&
+         logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() &&
          saved + logged + to_come > kPolicy.most_bytes_per_nonzero * nonzeros;
 }
 

@@ -16,7 +16,7 @@ ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
     workers.push_back(node);
     state.roster.members[node].voter = true;
   }
-  state.workers = Shared(workers);
+  state.work.workers = Shared(workers);
   const auto coded = [&](uint64_t bytes) {
     return fragments::Receipt{
         .k = nodes, .bytes = bytes * unit, .holders = fragments::NodeSet(workers)};
@@ -24,8 +24,9 @@ ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
   state.catalog.add({.receipts = {coded(7'000)}}, false);
   while (stripes-- > 0)
     state.catalog.append({.receipt = coded(360), .entries = static_cast<uint32_t>(10 * unit)});
-  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 1000 * unit}});
-  state.pending_entries = 10 * unit;
+  state.versions.retained[1].published =
+      Shared(ledger::Published{.figures = {.nonzeros = 1000 * unit}});
+  state.backlog.pending_entries = 10 * unit;
   return state;
 }
 
@@ -69,7 +70,7 @@ TEST(CheckpointSchedule, AStreamASmallClusterAndARepairNeverYield) {
   EXPECT_FALSE(outruns(loaded(9, 100), 50 * kMillion));
   EXPECT_FALSE(outruns(loaded(3, 100), 10 * kMillion));
   ledger::State damaged = loaded(9, 100);
-  damaged.needs_repair = true;
+  damaged.catalog.needs_repair = true;
   EXPECT_FALSE(outruns(damaged, 10 * kMillion));
 }
 

@@ -26,7 +26,7 @@ std::vector<findings::Component> read_components(const Attempt& attempt) {
 }
 
 std::vector<std::string> known_good(const Attempt& attempt) {
-  const std::set<std::string>& hosts = attempt.state().known_good;
+  const std::set<std::string>& hosts = attempt.state().findings.known_good;
   return {hosts.begin(), hosts.end()};
 }
 
@@ -48,7 +48,7 @@ findings::Terms agree_on_terms(Team& team, const Proposal& own) {
 void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches) {
   Env& env = attempt.env();
   const auto [book, good] =
-      locked(env, [&] { return std::pair(attempt.state().findings, known_good(attempt)); });
+      locked(env, [&] { return std::pair(attempt.state().findings.book, known_good(attempt)); });
   // The list may have grown during the survey.
   surveyed.scope.known_good = findings::Networks(good);
   std::vector<findings::Finding> found;
@@ -83,8 +83,8 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
                     const Share& share) {
   // Only the root uses these. The share may hold more batches, which the next version will cover.
   uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
-  const Shared<findings::Book> book = attempt.state().findings;
-  const Proposal proposal{known_good(attempt), attempt.state().retained_bins};
+  const Shared<findings::Book> book = attempt.state().findings.book;
+  const Proposal proposal{known_good(attempt), attempt.state().retention.bins};
   if (start.deep) {
     if (!deeply_)
       deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());

@@ -122,7 +122,7 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
 
 bool WindowSchedule::watch_room(Time now) {
   const ledger::State& state = attempt_.state();
-  if (!ledger::is_for_room(state.refusing)) {
+  if (!ledger::is_for_room(state.backlog.refusing)) {
     if (std::exchange(last_batch_, state.catalog.last()) != state.catalog.last()) refused_for_ = {};
     refused_at_.reset();
     return false;
@@ -136,15 +136,15 @@ std::optional<WindowCheck> WindowSchedule::take_check() {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
   const bool full = watch_room(now);
-  if (state.retained_bins == 0 || state.must_open_window()) {
+  if (state.retention.bins == 0 || state.must_open_window()) {
     last_ = {};  // So that a check follows as soon as there may be a window again.
     return std::nullopt;
   }
   if (state.latest() == nullptr || now < next_) return std::nullopt;
   // Expiry takes a full refresh.
-  if (state.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
+  if (state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
 
-  WindowCheck check{.bins = state.retained_bins, .full = full};
+  WindowCheck check{.bins = state.retention.bins, .full = full};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());
   if (!check.full) {
     overdue_at_.reset();

@@ -55,7 +55,7 @@ TEST_F(RealEnvTest, AWitnessBelongsToOneFolderAndOneBoot) {
   EXPECT_EQ(env_.emplace(options).witness().read(), std::nullopt);
 }
 
-TEST_F(RealEnvTest, TheWitnessOfTheLastReleaseKeepsItsNameUntilItIsTakenOver) {
+TEST_F(RealEnvTest, TheWitnessOfAnEarlyReleaseIsTakenOver) {
   const Options options{.dir = scratch_ / "one", .witness_dir = scratch_ / "witnesses"};
   env_.emplace(options).witness().write("old");
   const std::filesystem::path own = *std::filesystem::directory_iterator(options.witness_dir);
@@ -66,8 +66,6 @@ TEST_F(RealEnvTest, TheWitnessOfTheLastReleaseKeepsItsNameUntilItIsTakenOver) {
 
   EXPECT_EQ(env_.emplace(options).witness().read(), "old");
   env_->witness().write("newer");
-  EXPECT_TRUE(std::filesystem::exists(former));
-  env_->witness().take_over();
   EXPECT_FALSE(std::filesystem::exists(former));
   EXPECT_EQ(env_.emplace(options).witness().read(), "newer");
 }

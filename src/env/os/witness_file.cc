@@ -31,7 +31,7 @@ Bytes read_small(int descriptor, std::string_view name) {
 // Anyone may make a folder in /dev/shm, and could then forge what is in it.
 void make_own_folder(const fs::path& folder) {
   if (mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) checked(-1, "make", folder.native());
-  struct stat status{};
+  struct stat status {};
   checked(lstat(folder.c_str(), &status), "look at", folder.native());
   if (status.st_uid != geteuid() && status.st_uid != 0) {
     throw Error(Code::kIo, "{} belongs to another user: see --witness-dir", folder.native());
@@ -51,25 +51,20 @@ bool WitnessFile::try_open(const fs::path& path, int flags) {
   return file_.has_value();
 }
 
-void WitnessFile::take_over() {
-  if (!std::exchange(is_borrowed_, false)) return;
-  if (rename(former_path_.c_str(), path_.c_str()) != 0 && errno != ENOENT) {
-    checked(-1, "rename", former_path_.native());
-  }
-}
-
-void WitnessFile::hand_back() {
-  if (is_borrowed_) return;
-  is_borrowed_ =
-      renameat2(AT_FDCWD, path_.c_str(), AT_FDCWD, former_path_.c_str(), RENAME_NOREPLACE) == 0;
+// One that says anything, and that no running node has, is newer than this release's own.
+void WitnessFile::adopt_former() {
+  if (former_path_ == path_ || !fs::exists(former_path_) || !try_open(former_path_, 0)) return;
+  const bool says_anything = read_from(file_->get()).has_value();
+  file_.reset();
+  if (says_anything) checked(rename(former_path_.c_str(), path_.c_str()), "rename", path_.native());
 }
 
 int WitnessFile::descriptor() {
   if (!file_) {
     boot_id_ = read_small(Descriptor(open(kBootId, O_RDONLY | O_CLOEXEC), kBootId).get(), kBootId);
     make_own_folder(path_.parent_path());
-    is_borrowed_ = former_path_ != path_ && fs::exists(former_path_) && try_open(former_path_, 0);
-    if (!is_borrowed_ && !try_open(path_, O_CREAT)) {
+    adopt_former();
+    if (!try_open(path_, O_CREAT)) {
       throw Error(Code::kConflict,
                   "a node of another cluster is using the witness {}: give each cluster its own "
                   "--cluster name or --witness-dir",
@@ -80,12 +75,6 @@ int WitnessFile::descriptor() {
 }
 
 std::optional<Bytes> WitnessFile::read() { return read_from(descriptor()); }
-
-std::optional<Bytes> WitnessFile::read_unused() {
-  if (!is_borrowed_ || !fs::exists(path_)) return std::nullopt;
-  const Descriptor own(open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), path_.native());
-  return read_from(own.get());
-}
 
 std::optional<Bytes> WitnessFile::read_from(int file) const {
   const Bytes bytes = read_small(file, path_.native());

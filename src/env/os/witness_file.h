@@ -19,21 +19,17 @@ class WitnessFile final : public Witness {
 
   std::optional<Bytes> read() override;
   void write(BytesView bytes) override;
-  bool is_borrowed() const override { return is_borrowed_; }
-  void take_over() override;
-  void hand_back() override;
-  std::optional<Bytes> read_unused() override;
 
  private:
   bool try_open(const std::filesystem::path& path, int flags);
+  void adopt_former();
   int descriptor();
   std::optional<Bytes> read_from(int file) const;
 
   Env& env_;
   const std::filesystem::path path_;
-  const std::filesystem::path former_path_;  // Where release 0.4.0 keeps it.
+  const std::filesystem::path former_path_;  // Where releases up to 0.4.0 left it.
   std::optional<Descriptor> file_;
-  bool is_borrowed_ = false;
   std::string boot_id_;
 };
 

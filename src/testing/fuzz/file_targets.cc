@@ -2,8 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
-#include "cluster/ledger/upgrade.h"
-#include "cluster/ledger/upgrade_samples.h"
+#include "cluster/ledger/formats/formats.h"
+#include "cluster/ledger/formats/samples.h"
 #include "consensus/applier.h"
 #include "consensus/messages.h"
 #include "consensus/storage.h"
@@ -91,8 +91,9 @@ std::vector<Bytes> sample_segments() {
 
 void apply_record(BytesView bytes) {
   ledger::State state = recording().state;
-  state.apply(1'000'000, wire::decode<ledger::Record>(bytes));
-  wire::decode<ledger::State>(wire::encode(state));
+  state.apply(1'000'000, ledger::decode_record(bytes));
+  check(state.flaw().empty(), state.flaw());
+  ledger::decode_snapshot(ledger::encode_snapshot(state));
 }
 
 std::vector<Bytes> recorded_records() {
@@ -104,27 +105,21 @@ std::vector<Bytes> recorded_records() {
     const auto append = reader.get<consensus::Append>();
     for (const consensus::Entry& entry : *append.entries) {
       if (const auto* record = std::get_if<Bytes>(&entry.payload)) {
-        records.push_back(consensus::unpack(*record).substr(wire::encode(ledger::kFormat).size()));
+        records.push_back(consensus::unpack(*record));
       }
     }
   }
+  records.push_back("\2" + absl::HexStringToBytes(ledger::kRecordOfFormat2));
   return records;
 }
 
-// What earlier releases wrote: a format's number, and then a record or the ledger's state.
-void upgrade(BytesView bytes) {
-  wire::Reader reader(bytes);
-  const uint32_t format = reader.format("a record", 2, ledger::kFormatOfLevel4 - 1);
-  if (reader.get<bool>()) {
-    ledger::upgrade_snapshot(format, reader.rest());
-  } else {
-    apply_record(wire::encode(ledger::upgrade_record(format, reader.rest())));
-  }
-}
+void read_snapshot(BytesView bytes) { ledger::encode_snapshot(ledger::decode_snapshot(bytes)); }
 
-std::vector<Bytes> old_samples() {
-  return {wire::encode(std::pair(2U, false)) + absl::HexStringToBytes(ledger::kRecordOfFormat2),
-          wire::encode(std::pair(2U, true)) + absl::HexStringToBytes(ledger::kSnapshotOfFormat2)};
+std::vector<Bytes> sample_snapshots() {
+  ledger::State held = recording().state;
+  held.roster.members.begin()->second.protocol = kLevel6 - 1;
+  return {ledger::encode_snapshot(recording().state), ledger::encode_snapshot(held),
+          "\2" + absl::HexStringToBytes(ledger::kSnapshotOfFormat2)};
 }
 
 }  // namespace
@@ -135,9 +130,7 @@ Targets file_targets() {
       {"fragment_file", read_fragments, [] { return recorded_files("log-"); }},
       {"segment", decode_segment, sample_segments},
       {"record", apply_record, recorded_records},
-      {"old_ledger", upgrade, old_samples},
-      {"snapshot", [](BytesView bytes) { wire::encode(wire::decode<ledger::State>(bytes)); },
-       [] { return std::vector{wire::encode(recording().state)}; }},
+      {"snapshot", read_snapshot, sample_snapshots},
   };
 }
 

@@ -25,14 +25,14 @@ class Backlog : public Scenario {
     plan.options.engine.least_log_bytes = 100'000;
     plan.compute = 2ms;
     found(plan);
-    const ledger::AttemptNumber attempt = state().attempt;
+    const ledger::AttemptNumber attempt = state().work.attempt;
     std::pair<Version, uint64_t> seen;
     ASSERT_TRUE(press_until([&] {
       const auto [version, pending] =
-          std::exchange(seen, {state().latest_version(), state().pending_entries});
+          std::exchange(seen, {state().latest_version(), state().backlog.pending_entries});
       return seen.first == version && pending > 0 && seen.second > pending;
     }));
-    ASSERT_EQ(state().attempt, attempt) << "a recovery also admits more";
+    ASSERT_EQ(state().work.attempt, attempt) << "a recovery also admits more";
   }
 };
 
@@ -45,12 +45,12 @@ TEST_F(Backlog, VersionsStillComeWhileItLasts) {
 TEST_F(Backlog, ItsEndIsPublishedWithNoFurtherBatch) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   ASSERT_TRUE(clients().finish(120s));
-  EXPECT_TRUE(world().run_until([&] { return state().pending_entries == 0; }, 30s));
+  EXPECT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 30s));
 }
 
 TEST_F(Backlog, LosingTheRootMeanwhileLosesNothing) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
-  const NodeId root = state().workers->front();
+  const NodeId root = state().work.workers->front();
   const ledger::StripeNumber admitted = state().catalog.last();
   cluster().stop(root);
   drive(root).wipe();
@@ -62,7 +62,7 @@ TEST_F(Backlog, FreesItsLogWithoutAVersionAndSurvivesALossThen) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   ASSERT_TRUE(
       press_until([&] { return state().catalog.saved_through > state().published_through(); }));
-  const NodeId last = state().workers->back();
+  const NodeId last = state().work.workers->back();
   const ledger::StripeNumber admitted = state().catalog.last();
   cluster().stop(last);
   drive(last).wipe();

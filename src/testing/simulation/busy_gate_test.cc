@@ -11,7 +11,7 @@ TEST_F(BusyGate, HoldsUpNeitherANodeThatStopsNorItsReturn) {
   Plan plan = calm_plan(3);
   plan.options.freshness = 50ms;
   trial_.emplace(plan, false);
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
   for (const NodeId node : cluster().members()) cluster().machine(node).conditions().compute = 1ms;
   uint64_t sent = 0;
   bool feeds = true;
@@ -36,7 +36,7 @@ TEST_F(BusyGate, HoldsUpNeitherANodeThatStopsNorItsReturn) {
     cluster().stop(2);
     world().run_for(3s);
     cluster().start(2);
-    EXPECT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 4s, 10ms));
+    EXPECT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 4s, 10ms));
   }
   feeds = false;
   ASSERT_TRUE(world().run_until([&] { return feeding == 0; }, 60s, 10ms));

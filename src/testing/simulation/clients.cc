@@ -11,9 +11,9 @@ constexpr uint64_t kScanCells = 600;
 constexpr int kReaders = 2;
 
 std::optional<Version> jump_to(Version version, const ledger::State& state) {
-  const auto jump = state.later.jumps.find(version);
-  if (jump != state.later.jumps.end()) return jump->second;
-  const bool is_next = version == state.least_version && version == state.next_version();
+  const auto jump = state.versions.jumps.find(version);
+  if (jump != state.versions.jumps.end()) return jump->second;
+  const bool is_next = version == state.versions.least && version == state.next_version();
   return is_next ? std::optional(state.latest_version()) : std::nullopt;
 }
 

@@ -12,7 +12,7 @@ Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
   world_.spawn([this] {
     for (NodeId id = 0;; id = (id + 1) % plan_.nodes) {
       world_.run_for(50ms);
-      if (newest_state().settings) return;
+      if (newest_state().founding.settings) return;
       ask(id, [](node::Node& node) { node.cluster().found(); });
     }
   });

@@ -32,7 +32,7 @@ TEST_F(Disks, ReadErrorsInARecoveryLoseNothing) {
   trial_->nemesis.note_rot(0);
   drive(0).conditions().failing_reads = 1000;
   cluster().start(1);
-  ASSERT_TRUE(world().run_until([&] { return state().needs_repair; }, 30s));
+  ASSERT_TRUE(world().run_until([&] { return state().catalog.needs_repair; }, 30s));
   drive(0).conditions().failing_reads = 0;
   restart_all();
   demand_progress(cluster(), clients(), {0, 1});
@@ -96,7 +96,7 @@ class Resumes : public Scenario {
 
 TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
   found(5);
-  const int64_t born = state().later.born;
+  const int64_t born = state().founding.born;
   for (const NodeId wrong : {0, 1, 2}) {
     for (const NodeId node : cluster().members()) {
       cluster().stop(node, true);
@@ -108,8 +108,8 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
       return !cluster().ask(wrong, [](node::Node& node) { node.cluster().resume(false); });
     };
     ASSERT_TRUE(world().run_until(resumed, 20s, 500ms));
-    EXPECT_GE(state().least_version, least);
-    EXPECT_LT(state().least_version, least + 30'000'000'000);
+    EXPECT_GE(state().versions.least, least);
+    EXPECT_LT(state().versions.least, least + 30'000'000'000);
     for (const NodeId node : {3, 4}) cluster().start(node);
     demand_convergence(cluster(), clients());
   }
@@ -123,7 +123,7 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheBirth) {
     }
     demand_convergence(cluster(), clients());
     const int64_t now = cluster().machine((wrong + 1) % 3).wall_seconds();
-    EXPECT_NEAR(state().later.born, now - 86'400, 100);
+    EXPECT_NEAR(state().founding.born, now - 86'400, 100);
   }
 }
 
@@ -131,7 +131,7 @@ TEST_F(Resumes, FastClocksOnTheFirstNodesDoNotSetTheBirth) {
   trial_.emplace(calm_plan(7));
   put_three_clocks_ahead();
   demand_convergence(cluster(), clients());
-  EXPECT_NEAR(state().later.born, cluster().machine(6).wall_seconds() - 86'400, 100);
+  EXPECT_NEAR(state().founding.born, cluster().machine(6).wall_seconds() - 86'400, 100);
 }
 
 TEST_F(Resumes, TheMiddleClockIsNotOneOfAFewThatAreFastWhileOthersAreSilent) {

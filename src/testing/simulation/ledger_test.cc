@@ -12,7 +12,7 @@ TEST_F(Ledger, AnIdWhoseContentIsForgottenIsNeverAcknowledged) {
   ASSERT_FALSE(clients().put(0, id, 0).error);
   demand_convergence(cluster(), clients());
 
-  auto& pages = const_cast<ledger::State&>(state()).book.producers.at("p").pages;
+  auto& pages = const_cast<ledger::State&>(state()).batches.producers.at("p").pages;
   const auto remembered = std::exchange(pages, {});
   for (const tensor::Entries& entries :
        {clients().history().batches.at(id).contents[0], tensor::Entries(4)}) {

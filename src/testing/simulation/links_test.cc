@@ -163,7 +163,7 @@ TEST_P(Links, ALossyLeaderOfAWideClusterThatLacksLinksGivesWay) {
     for (const NodeId other : machines[1]) world().fabric().cut(other, node);
   }
   world().run_for(large_limit());
-  const std::vector<NodeId> workers = *state().workers;
+  const std::vector<NodeId> workers = *state().work.workers;
   const NodeId successor = cluster().leader().value();
   EXPECT_LT(worst_wait(healthy, 20s), 5s);
   EXPECT_TRUE(healthy.contains(successor));

@@ -33,7 +33,7 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
       catalog.stripes.size() > options.least_log_bytes / 4096) {
     return fmt::format("the log still has {} stripes", catalog.stripes.size());
   }
-  if (state.versions.size() > 1) return "old versions are still kept";
+  if (state.versions.retained.size() > 1) return "old versions are still kept";
   return {};
 }
 
@@ -44,7 +44,7 @@ std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t m
     const auto is_here = [&](const fragments::Receipt& receipt) {
       return bytes.find(wire::encode(receipt.id)) != Bytes::npos;
     };
-    if (name.starts_with("log-") && std::stoull(name.substr(4)) < state.oldest_era &&
+    if (name.starts_with("log-") && std::stoull(name.substr(4)) < state.catalog.oldest_era &&
         std::ranges::none_of(live, is_here)) {
       return name;
     }

@@ -19,7 +19,7 @@ TEST_F(Members, NoReplacementIsTakenWhileANodeWithNoTilesFollowsTheLeader) {
   const std::set<NodeId> followers = all_but({*cluster().leader()});
   world().fabric().cut(*followers.begin(), *followers.rbegin());
   world().fabric().cut(*followers.rbegin(), *followers.begin());
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 2; }, 60s, 100ms));
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 2; }, 60s, 100ms));
   for (const NodeId node : followers) {
     const std::optional<Error> refusal = ask_to_replace(node);
     ASSERT_TRUE(refusal);
@@ -44,7 +44,7 @@ TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   world().run_for(30s);
   fill(plan.options.memory_limit_bytes);
   world().run_for(40s);
-  const ledger::Sizing sizing{state().later.sizing.tensor_bytes, uint64_t{4} << 30};
+  const ledger::Sizing sizing{state().work.sizing.tensor_bytes, uint64_t{4} << 30};
   ASSERT_FALSE(cluster().ask(*cluster().leader(),
                              [&](node::Node& leader) { leader.ledger().propose(sizing); }));
   for (const NodeId node : {dead, other}) cluster().stop(node);
@@ -68,9 +68,9 @@ class SmallReplacement : public Members {
     for (const NodeId node : cluster().members())
       cluster().machine(node).conditions().memory_bytes = 2 * kSmallBytes;
     world().run_for(40s);
-    ASSERT_GT(state().later.sizing.tensor_bytes, 3 * kSmallBytes);
+    ASSERT_GT(state().work.sizing.tensor_bytes, 3 * kSmallBytes);
     ASSERT_GT(state().tiles_of(2), 0);
-    old_attempt_ = state().attempt;
+    old_attempt_ = state().work.attempt;
   }
 
   void enrol() {
@@ -93,7 +93,8 @@ class SmallReplacement : public Members {
   bool has_worked() {
     const ledger::Member& member = *state().roster.find(2);
     return state().is_worker(2) && member.booted_at > old_attempt_ &&
-           member.booted_at < state().attempt && state().latest()->attempt == state().attempt;
+           member.booted_at < state().work.attempt &&
+           state().latest()->attempt == state().work.attempt;
   }
 
   // Looks until the new machine has worked on a version.
@@ -116,7 +117,7 @@ TEST_F(SmallReplacement, GetsNoRowsAndNoTilesAfterAVersionWithoutTheOldMachine) 
   ASSERT_TRUE(world().run_until([&] { return state().tiles_of(2) == 0; }, 1min));
   install();
   EXPECT_FALSE(gets_old_rows());
-  EXPECT_TRUE(state().later.spared.contains(2));
+  EXPECT_TRUE(state().work.spared.contains(2));
 }
 
 TEST_F(SmallReplacement, DISABLED_GetsNoRowsWhileTheOthersRecover) {

@@ -83,7 +83,7 @@ TEST_F(Pins, OutlastTheLossOfEveryDiskInTurn) {
 
 TEST_F(Pins, AreWrittenAgainWhenHoldersReturnWithOtherDamage) {
   pin_on(3);
-  const auto copy = [&] { return state().later.kept.at(pinned_).front().receipt.id; };
+  const auto copy = [&] { return state().kept.versions.at(pinned_).front().receipt.id; };
   const fragments::ObjectId before = copy();
   for (const NodeId id : {1, 2}) {
     cluster().stop(id);
@@ -110,11 +110,11 @@ TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
   cluster().ask(0, [](node::Node& node) {
     const ledger::State& known = node.ledger().state();
     for (const std::string name : {"a", "a", "b"}) node.versions().pin(1h, name);
-    ASSERT_EQ(known.versions.at(known.latest_version()).pins, 2);
+    ASSERT_EQ(known.versions.retained.at(known.latest_version()).pins, 2);
     node.versions().unpin("a");
-    EXPECT_TRUE(known.later.kept.contains(known.latest_version()));
+    EXPECT_TRUE(known.kept.versions.contains(known.latest_version()));
     node.versions().unpin("b");
-    EXPECT_TRUE(known.later.kept.empty());
+    EXPECT_TRUE(known.kept.versions.empty());
   });
   world().run_for(3s);
   EXPECT_LE(logs(), before);

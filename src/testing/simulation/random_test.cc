@@ -11,7 +11,8 @@ namespace {
 using Sabotage = std::function<void(Trial&)>;
 
 // The violation, or nothing. The seed's marks are added to `marks`.
-std::string play(uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Trial&) {}) {
+std::string play(
+    uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Trial&) {}) {
   Trial trial{Plan(seed)};
   sabotage(trial);
   try {
@@ -117,7 +118,7 @@ TEST(Planted, AnAcknowledgementBeforeAdmissionIsCaught) {
     trial.cluster.put = [](node::Node& node, Env& env, const ledger::BatchId& id,
                            const tensor::Entries& entries) {
       const ledger::State& state = node.ledger().state();
-      if (!node.cluster().is_ready() || id.producer != "sensor-0" || state.book.find(id)) {
+      if (!node.cluster().is_ready() || id.producer != "sensor-0" || state.batches.find(id)) {
         return node.batches().put(id.producer, id.seq, entries).version;
       }
       env.spawn([&node, id, entries] {

@@ -185,7 +185,7 @@ TEST_F(Founding, AFounderThatCrashesBeforeItsFirstBootHoldsBackNoProtocol) {
   demand_progress(cluster(), clients(), all_but({away}));
   ASSERT_EQ(state().roster.find(away)->booted_at, 0);
   EXPECT_EQ(state().roster.protocol(), kProtocol.newest);
-  EXPECT_NE(state().later.born, 0);
+  EXPECT_NE(state().founding.born, 0);
   cluster().start(away);
 }
 

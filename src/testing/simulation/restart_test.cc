@@ -95,7 +95,7 @@ TEST_F(Restarts, ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork) {
   plan.options.engine.first_tiles_per_node = 16;
   found(plan);
   clients().start();
-  const ledger::AttemptNumber attempt = state().attempt;
+  const ledger::AttemptNumber attempt = state().work.attempt;
   const NodeId slow = (cluster().leader().value() + 1) % 5;
   const size_t tiles = state().tiles_of(slow);
   cluster().machine(slow).set_slowness(300);
@@ -103,7 +103,7 @@ TEST_F(Restarts, ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork) {
   ASSERT_TRUE(world().run_until(is_relieved, 30s));
   cluster().machine(slow).set_slowness(1);
   ASSERT_TRUE(world().run_until([&] { return !is_relieved(); }, 15s));
-  EXPECT_EQ(state().attempt, attempt);
+  EXPECT_EQ(state().work.attempt, attempt);
   EXPECT_GT(state().tiles_of(slow), tiles / 2);
 }
 

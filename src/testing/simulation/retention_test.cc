@@ -32,10 +32,11 @@ TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
   for (const NodeId node : cluster().members()) {
     cluster().machine(node).conditions().wall_skew_seconds = node == 0 ? -240 * kHour : 0;
   }
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == GetParam(); }, 60s, 10ms));
+  ASSERT_TRUE(
+      world().run_until([&] { return state().work.workers->size() == GetParam(); }, 60s, 10ms));
   for (const uint64_t age : {9, 8, 1, 0}) EXPECT_EQ(send(0, age).outside_window, 0);
   const auto has_expired = [&] {
-    return state().pending_entries == 0 && state().latest()->figures.nonzeros == 40;
+    return state().backlog.pending_entries == 0 && state().latest()->figures.nonzeros == 40;
   };
   EXPECT_TRUE(world().run_until(has_expired, 60s, 10ms));
   trial_.reset();  // The clients' record lacks those batches.
@@ -54,7 +55,7 @@ TEST_P(Lengthening, StoresJustTheOldRowsThatNoAcknowledgementLeftOut) {
   for (const NodeId node : cluster().members()) {
     cluster().machine(node).conditions().wall_skew_seconds = 0;
   }
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
   const uint64_t now = cluster().machine(0).wall_seconds() / kHour * kHour;
   uint64_t sent = 0;
   uint64_t stored = 0;
@@ -86,7 +87,7 @@ TEST_P(Lengthening, StoresJustTheOldRowsThatNoAcknowledgementLeftOut) {
   cluster().options().retain_seconds = 48 * kHour;
   cluster().stop(2);
   cluster().start(2);
-  const auto is_over = [&] { return feeding == 0 && state().pending_entries == 0; };
+  const auto is_over = [&] { return feeding == 0 && state().backlog.pending_entries == 0; };
   ASSERT_TRUE(world().run_until(is_over, 120s, 10ms));
   EXPECT_GT(stored, 20);
   EXPECT_EQ(state().latest()->figures.nonzeros, stored);
@@ -105,7 +106,7 @@ TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
   for (const NodeId node : cluster().members()) {
     cluster().machine(node).conditions().wall_skew_seconds = 0;
   }
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
   const uint64_t now = cluster().machine(0).wall_seconds() / kHour * kHour;
   const auto send = [&](uint64_t seq, uint64_t time) {
     tensor::Entries entries(flows::kFlowModes);
@@ -122,7 +123,7 @@ TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
   cluster().options().retain_seconds = 48 * kHour;
   cluster().stop(1);
   cluster().start(1);
-  ASSERT_TRUE(world().run_until([&] { return state().retained_bins == 48; }, 60s, 10ms));
+  ASSERT_TRUE(world().run_until([&] { return state().retention.bins == 48; }, 60s, 10ms));
   EXPECT_EQ(send(1, now - 10 * kHour), std::nullopt);
   EXPECT_TRUE(
       world().run_until([&] { return state().latest()->figures.nonzeros == 40; }, 60s, 10ms));
@@ -137,7 +138,7 @@ class StrayBin : public Scenario {
     plan.options.retain_seconds = 3 * kHour;
     plan.options.memory_limit_bytes = 1 << 30;
     trial_.emplace(plan, false);
-    ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+    ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
     for (const uint64_t age : {102, 101, 100}) store(age, 2000);
     store(10, 10);
     world().run_for(30s);
@@ -168,7 +169,7 @@ class StrayBin : public Scenario {
     resident = 400 << 20;
     EXPECT_NE(cluster().ask(0, announce), std::nullopt);
     resident = 0;
-    ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 10ms));
+    ASSERT_TRUE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 30s, 10ms));
   }
 
   void refuse_for(Duration length) {
@@ -176,12 +177,12 @@ class StrayBin : public Scenario {
       drive(node).conditions().capacity_bytes =
           drive(node).used_bytes() + cluster().options().log.reserve_bytes * 7 / 4;
     }
-    ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 10ms));
+    ASSERT_TRUE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 30s, 10ms));
     world().run_for(length);
     for (const NodeId node : cluster().members()) {
       drive(node).conditions().capacity_bytes = uint64_t{1} << 40;
     }
-    ASSERT_TRUE(world().run_until([&] { return state().refusing.empty(); }, 30s, 10ms));
+    ASSERT_TRUE(world().run_until([&] { return state().backlog.refusing.empty(); }, 30s, 10ms));
     world().run_for(20s);
   }
 
@@ -233,7 +234,7 @@ TEST_F(Pair, NeverComputesOnOneNode) {
     cluster().stop(follower);
     world().run_for(away);
     cluster().start(follower);
-    EXPECT_FALSE(world().run_until([&] { return state().workers->size() < 2; }, 3s, 1ms));
+    EXPECT_FALSE(world().run_until([&] { return state().work.workers->size() < 2; }, 3s, 1ms));
     demand_progress(cluster(), clients(), all_but({}));
   }
 }

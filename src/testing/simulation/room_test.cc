@@ -48,7 +48,7 @@ class Room : public Scenario {
       cluster().ask(1, [&](node::Node& node) {
         node.ledger().propose(ledger::PinVersion{lost, {1h, "old"}});
       });
-      return state().pins.contains("old");
+      return state().versions.pins.contains("old");
     };
     EXPECT_TRUE(world().run_until(is_pinned, 10s, 100ms));
     return lost;
@@ -88,7 +88,7 @@ TEST_F(Room, ARemovalGoesOnWhileDisksOnlyLackTheRoomForBatches) {
     drive(node).conditions().capacity_bytes =
         drive(node).used_bytes() + cluster().options().log.reserve_bytes * 7 / 4;
   }
-  ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 100ms));
+  ASSERT_TRUE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 30s, 100ms));
   ask_to_remove(3);
   await_removal(3);
   for (const NodeId node : {0, 1}) enlarge(node);
@@ -129,7 +129,7 @@ TEST_P(AfterARemoval, TheStopOfAnotherNodeLeavesEveryVersionReadable) {
     cluster().terminate(3);
     ASSERT_TRUE(world().run_until([&] { return !cluster().machine(3).up(); }, 1min));
   }
-  const ledger::Versions readable = state().versions;
+  const ledger::Versions readable = state().versions.retained;
   for (const auto& [version, retained] : readable | std::views::reverse) {
     const std::vector<NodeId>& holders = *retained.published->workers;
     EXPECT_EQ(std::ranges::count(holders, 4), 0) << "version " << version;
@@ -148,7 +148,7 @@ TEST_F(Room, AVersionOutlastsTwoRemovalsInARow) {
     ask_to_remove(node);
     await_removal(node);
   }
-  if (state().versions.contains(version)) EXPECT_TRUE(clients().read_factors(0, version));
+  if (state().versions.retained.contains(version)) EXPECT_TRUE(clients().read_factors(0, version));
 }
 
 // Release 0.4.0 leaves such pins, since it stores no rows.
@@ -164,7 +164,7 @@ TEST_F(Room, APinWhoseRowsWentWithARemovedNodeHoldsUpNoOther) {
     EXPECT_FALSE(cluster().ask(1, [](node::Node& node) { node.versions().pin(1s, "new"); }));
     EXPECT_LT(world().now() - began, 5s);
   }
-  EXPECT_FALSE(state().later.kept.contains(lost));
+  EXPECT_FALSE(state().kept.versions.contains(lost));
   cluster().ask(1, [](node::Node& node) { node.versions().unpin("old"); });
 }
 
@@ -176,11 +176,11 @@ TEST_F(Room, APinWhoseLastShareIsLostLeavesNoFragmentsAndStopsDiscarding) {
   const Version lost = pin_a_lost_version();
   world().run_for(3min);
   const size_t before = fragment_bytes(1);
-  const fragments::Era era = state().oldest_era;
+  const fragments::Era era = state().catalog.oldest_era;
   world().run_for(3min);
-  EXPECT_FALSE(state().later.kept.contains(lost));
+  EXPECT_FALSE(state().kept.versions.contains(lost));
   EXPECT_LE(fragment_bytes(1), before);
-  EXPECT_EQ(state().oldest_era, era);
+  EXPECT_EQ(state().catalog.oldest_era, era);
   cluster().ask(1, [](node::Node& node) { node.versions().unpin("old"); });
 }
 
@@ -203,14 +203,14 @@ TEST_F(Room, ACopyThatGotNoPinIsFreedOnceADiskIsFull) {
   cluster().ask(0, [](node::Node& node) {
     const ledger::State& known = node.ledger().state();
     node.versions().pin(1h, "a");
-    const ledger::Keep keep{known.latest_version(), known.later.kept.begin()->second};
+    const ledger::Keep keep{known.latest_version(), known.kept.versions.begin()->second};
     node.versions().unpin("a");
     node.ledger().propose(keep);
   });
   world().run_for(30s);
-  ASSERT_FALSE(state().later.kept.empty());
+  ASSERT_FALSE(state().kept.versions.empty());
   fill(0);
-  EXPECT_TRUE(world().run_until([&] { return state().later.kept.empty(); }, 30s));
+  EXPECT_TRUE(world().run_until([&] { return state().kept.versions.empty(); }, 30s));
   enlarge(0);
 }
 
@@ -219,9 +219,9 @@ TEST_F(Room, SteadyPinsLeaveTimeToRepairAnOlderOne) {
   clients().flood(50);
   world().run_for(10s);
   const Version old = clients().pin(0, 1h).value().version;
-  const auto copy = [&] { return state().later.kept.at(old).front().receipt.id; };
+  const auto copy = [&] { return state().kept.versions.at(old).front().receipt.id; };
   const fragments::ObjectId before = copy();
-  ASSERT_EQ(state().later.kept.at(old).front().receipt.k, 2);
+  ASSERT_EQ(state().kept.versions.at(old).front().receipt.k, 2);
   // A version then comes out during every write of a pin.
   drive(1).conditions().sync_latency = 300ms;
   const auto goes_on = std::make_shared<bool>(true);

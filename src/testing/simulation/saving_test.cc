@@ -56,13 +56,13 @@ TEST_P(Saving, OneDiskAfterAnotherIsLostAndRepaired) {
       return std::ranges::count(held, receipt.id, &fragments::Receipt::id) > 0;
     };
     const auto is_settled = [&] {
-      if (state().needs_repair) return true;
+      if (state().catalog.needs_repair) return true;
       const ledger::Member& member = state().roster.members.at(node);
       return member.audited && member.boot != old_boot &&
              std::ranges::none_of(state().catalog.receipts(), is_lost);
     };
     ASSERT_TRUE(world().run_until(is_settled, 120s, 200us));
-    repairs += state().needs_repair;
+    repairs += state().catalog.needs_repair;
     demand_convergence(cluster(), clients());
   }
   EXPECT_GE(repairs, cluster().members().size() - 1);
@@ -76,7 +76,7 @@ TEST_P(Saving, AnIdleClusterComesBackWithTheSameModel) {
   for (const NodeId node : cluster().members()) cluster().stop(node);
   for (const NodeId node : cluster().members()) cluster().start(node);
   ASSERT_TRUE(world().run_until([&] { return state().latest_version() > before.version; }, 60s));
-  const ledger::Published& after = *state().versions.at(before.version + 1).published;
+  const ledger::Published& after = *state().versions.retained.at(before.version + 1).published;
   EXPECT_EQ(wire::encode(after.figures.columns), wire::encode(before.figures.columns));
   EXPECT_EQ(wire::encode(after.placement), wire::encode(before.placement));
 }
@@ -91,7 +91,7 @@ TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
   for (const NodeId node : lost) {
     cluster().stop(node);
     const auto has_resumed = [&] {
-      return !state().is_worker(node) && state().latest()->attempt == state().attempt;
+      return !state().is_worker(node) && state().latest()->attempt == state().work.attempt;
     };
     ASSERT_TRUE(world().run_until(has_resumed, 10s, 100us));
     EXPECT_EQ(cluster().marks()["all bins of the lost tiles are back"], 0);
@@ -111,7 +111,7 @@ TEST_P(Saving, TheLatestVersionOutlivesARestartOfAllUnderLoad) {
            state().published_through() == catalog.last();
   };
   ASSERT_TRUE(world().run_until(is_unsaved, 60s));
-  const ledger::AttemptNumber attempt = state().attempt;
+  const ledger::AttemptNumber attempt = state().work.attempt;
   Version version = state().latest_version();
   ASSERT_TRUE(clients().read_factors(0, version));
   for (const NodeId node : cluster().members()) cluster().stop(node);
@@ -119,7 +119,7 @@ TEST_P(Saving, TheLatestVersionOutlivesARestartOfAllUnderLoad) {
   ASSERT_TRUE(world().run_until(
       [&] { return state().latest() != nullptr && state().latest()->attempt > attempt; }, 60s));
   // One more may have been in the control log already.
-  if (state().versions.at(version + 1).published->attempt == attempt) ++version;
+  if (state().versions.retained.at(version + 1).published->attempt == attempt) ++version;
   EXPECT_TRUE(clients().read_factors(1, version));
 }
 
@@ -142,7 +142,7 @@ TEST_F(SparseSaving, AnAbandonedSaveDoesNotBypassItsRelays) {
     wire::Reader reader(message);
     if (reader.get<net::MessageKind>() != Put::kKind) return true;
     const auto [call, put] = reader.get<std::pair<uint64_t, Put>>();
-    late_puts += put.records.at(0).era < cluster().ledger(from)->state().attempt;
+    late_puts += put.records.at(0).era < cluster().ledger(from)->state().work.attempt;
     return true;
   });
   const auto saves = [this] { return cluster().marks()["saving the tensor, after MB of log"]; };
@@ -182,8 +182,9 @@ TEST_P(FarFuture, RowsThatWereDroppedStayAwayThroughACrash) {
   cluster().machine(2).conditions().wall_skew_seconds = kCentury;
   tensor::Entries entries(flows::kFlowModes);
   entries.append({source, {0, 1}, {0, 1}, {0, kCentury}}, 1);
-  cluster().ask(
-      2, [&](node::Node& node) { cluster().put(node, cluster().machine(2), {"x", 0}, entries); });
+  cluster().ask(2, [&](node::Node& node) {
+    cluster().put(node, cluster().machine(2), {"x", 0}, entries);
+  });
   ASSERT_EQ(cells_of_source(), 1);
 
   cluster().machine(2).conditions().wall_skew_seconds = 0;

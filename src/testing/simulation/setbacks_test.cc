@@ -79,7 +79,7 @@ TEST_F(HalfBroken, ANodeBehindASlowLinkIsLeftOut) {
     world().run_for(10s);
     expect_versions({far}, 60s, 5s);
     world().fabric().heal();
-    ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 5; }, 60s));
+    ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 5; }, 60s));
   }
 }
 
@@ -133,11 +133,11 @@ TEST_F(HalfBroken, ANodeThatIsCutOffGivesUpAVerification) {
 
 TEST_F(HalfBroken, ABusyClusterWithSlowLinksAndDisksBarsNobody) {
   found_under_load(7, 20ms);
-  const ledger::AttemptNumber attempt = state().attempt;
+  const ledger::AttemptNumber attempt = state().work.attempt;
   world().fabric().conditions().latency = 80ms;
   for (const NodeId node : cluster().members()) drive(node).conditions().sync_latency = 100ms;
   world().run_for(180s);
-  EXPECT_EQ(state().attempt, attempt);
+  EXPECT_EQ(state().work.attempt, attempt);
   world().fabric().conditions() = {};
 }
 

@@ -64,10 +64,10 @@ TEST_F(Traps, ARoundThatWasThoughtDeadDoesNotPublishWithoutLaterBatches) {
 
   // The next attempt is kept from publishing while it admits a batch, and the old request arrives.
   const Version before = state().latest_version();
-  const ledger::AttemptNumber attempt = state().attempt;
+  const ledger::AttemptNumber attempt = state().work.attempt;
   for (const NodeId node : {1, 2, 3, 4}) cluster().machine(node).conditions().compute = 50ms;
   cluster().machine(root).pause();
-  ASSERT_TRUE(world().run_until([&] { return state().attempt != attempt; }, 10s));
+  ASSERT_TRUE(world().run_until([&] { return state().work.attempt != attempt; }, 10s));
   world().fabric().set_filter(nullptr);
   ASSERT_FALSE(clients().put(2, clients().new_batch("p")).error);
   ASSERT_EQ(state().latest_version(), before);
@@ -106,7 +106,7 @@ TEST_F(Traps, AReceiptFromAnEarlierBootIsVoid) {
   EXPECT_FALSE(state().accepts(first->receipt));
 
   world().fabric().set_filter(nullptr);
-  ASSERT_TRUE(world().run_until([&] { return state().book.find({"p", 0}).has_value(); }, 10s));
+  ASSERT_TRUE(world().run_until([&] { return state().batches.find({"p", 0}).has_value(); }, 10s));
   EXPECT_NE(state().catalog.stripes.back().receipt.id, first->receipt.id);
 }
 
@@ -266,7 +266,7 @@ TEST_F(Traps, ManyCutLinksDoNotStallALinkedMajority) {
     }
     demand_progress(cluster(), clients(), all_but(bad), 20s);
     world().fabric().heal();
-    ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 9; }, 10min));
+    ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 9; }, 10min));
   }
 }
 
@@ -290,7 +290,7 @@ TEST_F(Traps, ASlowDiskAmongABareMajorityOfWorkersDoesNotStopIngest) {
   const NodeId slow = (leader + 2) % 5;
   const std::vector<NodeId> idle = {(leader + 3) % 5, (leader + 4) % 5};
   world().fabric().partition(idle);
-  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 10s));
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 10s));
   world().fabric().heal();
   for (const NodeId node : idle) world().fabric().cut(node, cut);
   drive(slow).conditions().sync_latency = 60s;
@@ -331,7 +331,7 @@ TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   clients().flood(400);
   uint64_t backlog = 0;
   for (const Time end = world().now() + 10s; world().now() < end; world().run_for(1ms)) {
-    backlog = std::max(backlog, state().pending_entries);
+    backlog = std::max(backlog, state().backlog.pending_entries);
   }
   EXPECT_GT(cluster().marks()["a batch was refused"], 200);
   EXPECT_LE(backlog, 3 * plan.options.engine.round_entries + plan.options.queue_entries);
@@ -363,10 +363,10 @@ TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
 
   world().fabric().cut(leader, lagging);
   cluster().machine(leader).conditions().memory_bytes = 0;
-  ASSERT_TRUE(world().run_until([&] { return state().refusing.empty(); }, 400ms));
+  ASSERT_TRUE(world().run_until([&] { return state().backlog.refusing.empty(); }, 400ms));
   const ledger::BatchId id = clients().new_batch("p");
   ASSERT_FALSE(clients().put(leader, id).error);
-  ASSERT_NE(cluster().ledger(lagging)->state().refusing, "") << "it has no cause to refuse";
+  ASSERT_NE(cluster().ledger(lagging)->state().backlog.refusing, "") << "it has no cause to refuse";
   EXPECT_EQ(clients().put(lagging, id).error, Code::kUnavailable);
   world().fabric().heal();
 }

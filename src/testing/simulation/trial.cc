@@ -53,7 +53,7 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     if (checkpoint.writers.empty() || checkpoint.has_model) continue;
     mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
     mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
-    mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.attempt,
+    mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.work.attempt,
             "a save was cut short");
     const auto leaves_gap = [](const auto& tile, const auto& next) {
       return tile.range.last + 1 != next.range.first;
@@ -63,12 +63,13 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   }
   mark_if(catalog.has_degraded_checkpoint(), "a checkpoint was written while degraded");
   mark_if(catalog.is_damaged(), "the log was damaged");
-  mark_if(state.needs_repair && state.roster.changing, "a new membership waited for a checkpoint");
+  mark_if(state.catalog.needs_repair && state.roster.changing,
+          "a new membership waited for a checkpoint");
   mark_if(!catalog.stripes.empty() && !catalog.stripes.back().repeats.empty(),
           "a stripe held a batch that was already admitted");
   if (state.latest() == nullptr) return;
   const ledger::Published& latest = *state.latest();
-  const ledger::Published& oldest = *state.versions.begin()->second.published;
+  const ledger::Published& oldest = *state.versions.retained.begin()->second.published;
   mark_if(latest.figures.window_start.has_value(), "a window was set");
   if (oldest.attempt != latest.attempt) return;
   mark_if(latest.placement->size() > oldest.placement->size(), "tiles were split");

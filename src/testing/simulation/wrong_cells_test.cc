@@ -53,7 +53,7 @@ TEST_F(WrongCells, AreFoundBeforeTheFirstVersionAfterAFailure) {
   plant([](ledger::State& state) {
     ledger::Published latest = *state.latest();
     ++latest.figures.cell_digest;
-    state.versions.rbegin()->second.published = Shared(latest);
+    state.versions.retained.rbegin()->second.published = Shared(latest);
   });
   cluster().stop(2);
   EXPECT_EQ(versions_until("recovered cells differ"), 0);

@@ -61,7 +61,7 @@ bool has_history(const Join& join, NodeId id) {
 struct Description {
   std::string contact;
   std::map<NodeId, std::string> addresses;
-  Lineage lineage;  // Release 0.4.0 does not tell it.
+  Lineage lineage;
 };
 
 Description question(const Join& join, const std::string& contact) {

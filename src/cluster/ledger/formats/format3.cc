@@ -1,12 +1,13 @@
-#include "cluster/ledger/upgrade.h"
+#include "cluster/ledger/formats/format3.h"
 
 #include <algorithm>
 
-namespace tidecp::ledger {
+namespace tidecp::ledger::format5 {
 namespace {
 
-// The layouts that have changed since. Any other type here is today's, so whoever changes one of
-// those must first copy it to this place.
+constexpr uint64_t kBatchesInPeriod = 250'000;
+
+// The layouts that differ from those of format 5.
 namespace old {
 
 // In format 2, a checkpoint was always whole.
@@ -41,7 +42,7 @@ struct Checkpoint {
   AttemptNumber attempt = 0;
   StripeNumber through = 0;
   std::optional<Key> window_start;
-  std::vector<ledger::Checkpoint::Tile> tiles;
+  std::vector<format5::Checkpoint::Tile> tiles;
   bool has_model = true;
   std::vector<NodeId> writers;
   std::vector<fragments::Receipt> receipts;
@@ -189,13 +190,15 @@ BatchBook upgrade(const old::BatchBook& before) {
     }
   }
   std::ranges::stable_sort(batches, {}, [](const auto& batch) { return batch.second.version; });
-  for (const auto& [producer, batch] : batches) book.remember(*producer, batch, kPolicy);
+  for (const auto& [producer, batch] : batches) {
+    append(book.producers[*producer].pages, book.count++ / kBatchesInPeriod, batch);
+  }
   if (!batches.empty()) book.senders_after = batches.back().second.version;
   return book;
 }
 
 Catalog read_catalog(uint32_t format, wire::Reader& reader) {
-  Catalog catalog{.checkpoints = {}};
+  Catalog catalog;
   if (format == 2) {
     catalog.checkpoints.push_back({upgrade(reader.get<old::WholeCheckpoint>()),
                                    {Region()},
@@ -220,8 +223,8 @@ Catalog read_catalog(uint32_t format, wire::Reader& reader) {
 }
 
 // The coverage of a version from before `forgotten_through` could no longer be worked out.
-Versions read_versions(wire::Reader& reader, Version forgotten_through) {
-  Versions versions;
+VersionsOf<Published> read_versions(wire::Reader& reader, Version forgotten_through) {
+  VersionsOf<Published> versions;
   for (const auto& [version, it] : reader.get<std::map<Version, old::Retained>>()) {
     if (!versions.empty() && versions.begin()->first < forgotten_through) versions.clear();
     versions[version].published =
@@ -233,16 +236,16 @@ Versions read_versions(wire::Reader& reader, Version forgotten_through) {
 
 }  // namespace
 
-Record upgrade_record(uint32_t format, BytesView bytes) {
+Record read_earlier_record(uint32_t format, BytesView bytes) {
   const auto current = [](const auto& record) { return Record(upgrade(record)); };
   return format == 2 ? std::visit(current, wire::decode<old::Record<old::WholeCheckpoint>>(bytes))
                      : std::visit(current, wire::decode<old::Record<old::Checkpoint>>(bytes));
 }
 
-State upgrade_snapshot(uint32_t format, BytesView bytes) {
+Snapshot read_earlier_snapshot(uint32_t format, BytesView bytes) {
   wire::Reader reader(bytes);
   const auto take = [&]<class Field>(Field& field) { field = reader.get<Field>(); };
-  State state;
+  Snapshot state;
   take(state.settings);
   for (const auto& [id, it] : reader.get<std::map<NodeId, old::Member>>()) {
     state.roster.members[id] = {it.address,   it.voter,   it.url,       it.boot,
@@ -265,4 +268,4 @@ State upgrade_snapshot(uint32_t format, BytesView bytes) {
   return state;
 }
 
-}  // namespace tidecp::ledger
+}  // namespace tidecp::ledger::format5

@@ -1,9 +1,9 @@
-#include "cluster/ledger/upgrade.h"
+#include "cluster/ledger/formats/formats.h"
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
-#include "cluster/ledger/upgrade_samples.h"
+#include "cluster/ledger/formats/samples.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -19,21 +19,22 @@ void expect_whole(const Checkpoint& checkpoint) {
 }
 
 TEST(Upgrade, ARecordOfACheckpointSavesEveryTile) {
-  expect_whole(std::get<Checkpoint>(upgrade_record(2, absl::HexStringToBytes(kRecordOfFormat2))));
-  EXPECT_EQ(std::get<Retain>(upgrade_record(2, wire::encode(Record(Retain{7})))).bins, 7);
+  expect_whole(
+      std::get<Checkpoint>(decode_record("\2" + absl::HexStringToBytes(kRecordOfFormat2))));
+  EXPECT_EQ(std::get<Retain>(decode_record("\2" + wire::encode(Record(Retain{7})))).bins, 7);
 }
 
 TEST(Upgrade, ASnapshotKeepsWhatIsAroundItsCheckpoint) {
-  const auto state = upgrade_snapshot(2, absl::HexStringToBytes(kSnapshotOfFormat2));
-  EXPECT_EQ(state.book.count, 2);
-  EXPECT_EQ(state.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state.book.find({"p", 1})->version, 2);
+  const auto state = decode_snapshot("\2" + absl::HexStringToBytes(kSnapshotOfFormat2));
+  EXPECT_EQ(state.batches.count, 2);
+  EXPECT_EQ(state.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state.batches.find({"p", 1})->version, 2);
   ASSERT_EQ(state.catalog.checkpoints.size(), 1);
   expect_whole(state.catalog.newest());
   EXPECT_EQ(state.catalog.checkpoints[0].current, std::vector{Region()});
   EXPECT_TRUE(state.catalog.is_damaged());
   EXPECT_EQ(state.catalog.stripe(2).receipt.id.value, 2);
-  EXPECT_EQ(state.retained_bins, 7);
+  EXPECT_EQ(state.retention.bins, 7);
 }
 
 }  // namespace

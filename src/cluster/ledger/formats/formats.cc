@@ -1,0 +1,108 @@
+#include "cluster/ledger/formats/formats.h"
+
+#include "cluster/ledger/formats/format3.h"
+#include "cluster/ledger/formats/format5.h"
+
+namespace tidecp::ledger {
+namespace {
+
+constexpr uint32_t kOldestFormat = 2;
+constexpr uint32_t kFormat = 6;
+
+// A section is the book's name and version, the size of its encoding in eight bytes, and that.
+Bytes write_sections(const State& state, wire::Writer writer) {
+  std::vector<std::pair<size_t, uint64_t>>
+      sizes;  // Each goes before the section that starts there.
+  boost::pfr::for_each_field(state, [&]<Book T>(const T& book) {
+    writer.put(std::string(T::kSection.name));
+    writer.put(T::kSection.version);
+    const uint64_t unknown = 0;
+    writer.raw(&unknown, sizeof unknown);
+    const size_t start = writer.size();
+    writer.put(book);
+    sizes.emplace_back(start, writer.size() - start);
+  });
+  Bytes bytes = writer.take();
+  for (const auto& [start, size] : sizes) {
+    std::memcpy(&bytes[start - sizeof size], &size, sizeof size);
+  }
+  return bytes;
+}
+
+template <Book T>
+T read_book(wire::Reader& reader) {
+  const uint32_t version = reader.format(T::kSection.name, 1, T::kSection.version);
+  uint64_t size = 0;
+  reader.raw(sizeof size).copy(reinterpret_cast<char*>(&size), sizeof size);
+  const BytesView bytes = reader.raw(size);
+  if constexpr (T::kSection.version > 1) {
+    if (version < T::kSection.version) return T::read_older(version, bytes);
+  }
+  return wire::decode<T>(bytes);
+}
+
+// A book that is newer than the snapshot stays empty.
+State read_sections(wire::Reader& reader) {
+  State state;
+  while (!reader.rest().empty()) {
+    const auto name = reader.get<std::string>();
+    bool is_known = false;
+    boost::pfr::for_each_field(state, [&]<Book T>(T& book) {
+      if (name != T::kSection.name) return;
+      book = read_book<T>(reader);
+      is_known = true;
+    });
+    if (!is_known) throw Error(Code::kCorrupt, "this release has no book called {:.40}", name);
+  }
+  return state;
+}
+
+}  // namespace
+
+Bytes encode_record(const Record& record, uint32_t level) {
+  wire::Writer writer;
+  if (level >= kLevel6) {
+    writer.put(kFormat);
+    writer.put(record);
+    return writer.take();
+  }
+  const std::optional<format5::Record> old = to_format5(record);
+  if (!old) throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
+  writer.put(5U);
+  writer.put(*old);
+  return writer.take();
+}
+
+Bytes encode_snapshot(const State& state, size_t expected_bytes) {
+  wire::Writer writer;
+  writer.reserve(expected_bytes);
+  if (state.roster.protocol() >= kLevel6) {
+    writer.put(kFormat);
+    return write_sections(state, std::move(writer));
+  }
+  writer.put(5U);
+  writer.put(to_format5(state));
+  return writer.take();
+}
+
+Record decode_record(BytesView bytes) {
+  wire::Reader reader(bytes);
+  const uint32_t format = reader.format("a record", kOldestFormat, kFormat);
+  if (format == kFormat) return wire::decode<Record>(reader.rest());
+  return from_format5(format > 3 ? wire::decode<format5::Record>(reader.rest())
+                                 : format5::read_earlier_record(format, reader.rest()));
+}
+
+State decode_snapshot(BytesView bytes) {
+  wire::Reader reader(bytes);
+  const uint32_t format = reader.format("a snapshot", kOldestFormat, kFormat);
+  State state = format == kFormat ? read_sections(reader)
+                : format > 3      ? from_format5(wire::decode<format5::Snapshot>(reader.rest()))
+                             : from_format5(format5::read_earlier_snapshot(format, reader.rest()));
+  if (const Flaw flaw = state.flaw(); !flaw.empty()) {
+    throw Error(Code::kCorrupt, "a snapshot breaks the rule that {}", flaw);
+  }
+  return state;
+}
+
+}  // namespace tidecp::ledger
