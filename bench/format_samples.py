@@ -44,6 +44,14 @@ def as_suricata(row: Connection) -> dict[str, object]:
     return {"timestamp": time, "flow_id": 1, "event_type": "flow", **ends, "proto": row["proto"], "flow": flow}
 
 
+def as_fortigate(row: Connection) -> str:
+    ends = "srcip={} srcport={} dstip={} dstport={}".format(
+        *(row[f"id.{name}"] for name in ("orig_h", "orig_p", "resp_h", "resp_p"))
+    )
+    start = f'{time_of(row, "date=%F time=%T")} devname="fw" logid="0000000013" type="traffic" subtype="forward"'
+    return f'{start} eventtime={float(row["ts"]) * 1e9:.0f} {ends} proto={row["proto"]} action="close" duration=0'
+
+
 def main(logs: Path, out: Path) -> None:
     lines = [
         line for log in sorted(logs.rglob("*.gz")) for line in gzip.decompress(log.read_bytes()).decode().splitlines()
@@ -60,6 +68,7 @@ def main(logs: Path, out: Path) -> None:
         "stream.csv": stream,
         "zeek.log": lines,
         "nfdump.csv": ["firstSeen,proto,srcAddr,srcPort,dstAddr,dstPort,flags,packets", *map(as_nfdump, rows)],
+        "fortigate.log": list(map(as_fortigate, rows)),
         "zeek.json": list(map(compact, rows)),
         "suricata.json": [compact(as_suricata(row)) for row in rows],
     }

@@ -62,7 +62,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         ["--strict", "--column", "count=bytes"],
     ),
     "values that begin with # in a field which is not used": (
-        text("note,src,dst,port,ts", *(f"{note},{A},{B},443,{T}" for note in ("N/A", "#N/A", "#####", "#100200300"))),
+        text("note,src,dst,port,ts", *(f"{note},{A},{B},443,{T}" for note in ("#ops", "#N/A", "#####", "#100200300"))),
         [entry()] * 4,
         ["--strict"],
     ),
@@ -324,12 +324,6 @@ def test_a_row_that_may_be_commented_out_is_counted_and_named(tmp_path: Path) ->
     done = run("ingest", "--dry-run", "--strict", save(tmp_path, text("note,src,dst,port,ts", *rows)))
     assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [entry()])
     assert all(f"line {line}: it may be commented out" in done.stderr for line in (3, 4, 5))
-
-
-@pytest.mark.xfail(strict=True, reason="other writers begin a value with #")
-def test_a_row_that_is_commented_out_at_a_word(tmp_path: Path) -> None:
-    content = text("note,src,dst,port,ts", f"#eth0,{A},{B},443,{T}")
-    assert run("ingest", "--dry-run", save(tmp_path, content)).stdout.splitlines()[1:] == []
 
 
 def test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out(tmp_path: Path) -> None:

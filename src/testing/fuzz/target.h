@@ -27,6 +27,7 @@ Targets parcel_targets();
 Targets file_targets();
 Targets value_targets();
 Targets text_targets();
+Targets parser_targets();
 Targets all_targets();
 
 }  // namespace tidecp::fuzz

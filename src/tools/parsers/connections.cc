@@ -29,7 +29,9 @@ struct Connections::Ends {
     const uint64_t port = flow.cell[flows::kPort].low;
     const uint64_t from = hash(flow.cell[flows::kSrc], record.src_port);
     const uint64_t to = hash(flow.cell[flows::kDst], port);
-    key = hash(Key{std::min(from, to), std::max(from, to)}, record.protocol);
+    // With no source port, only its id tells a connection from the others between its hosts.
+    const uint64_t id = record.src_port == 0 ? record.id : 0;
+    key = hash(Key{std::min(from, to), std::max(from, to)}, id << 8 | record.protocol);
     src_is_first = from <= to;
     rise = tier(port) - tier(record.src_port);
   }
@@ -75,7 +77,7 @@ void Connections::drop_bare(std::vector<Flow>& out) {
 
 // Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
 std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow) {
-  if (record.src_port == 0 && record.id == 0) return Doubt::kNone;
+  if (record.src_port == 0 && record.id == 0 && record.phase == Phase::kNone) return Doubt::kNone;
   Ends ends(record, flow);
   Connection* known = past_->find(ends.key);
 
@@ -93,8 +95,9 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow
   }
   if (way == Way::kReply) {
     if (is_opposite) known->was_answered = true;
-    if (!record.is_sampled || (is_opposite && !continues(*known, record) &&
-                               gap_between(*known, record) <= kMaxAnswerTime)) {
+    const bool is_counted =
+        is_opposite && !continues(*known, record) && gap_between(*known, record) <= kMaxAnswerTime;
+    if (!record.is_sampled || is_counted) {
       ++tally_.replies;
       return {};
     }
@@ -106,6 +109,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow
 
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   if (is_same_way && (way == Way::kReply || !keeps_repeats_) && continues(*known, record)) {
+    known->was_reported_again = record.start == known->start;
     extend(*known, record);
     if (!known->is_doubted) known->row = past_->rows();
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
@@ -119,8 +123,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow
   connection.was_answered = keeps_way && was_answered;
   if (way != Way::kUnknown || ends.rise < 0) return Doubt::kNone;
   if (ends.rise == 0 && (keeps_way || record.unit == Unit::kPacket)) return Doubt::kNone;
-  // The rows of most unknown logs are whole connections, and should not be held up.
-  if (ends.rise == 0 && record.unit == Unit::kUnknown && !past_->has_replies()) return Doubt::kNone;
+
   connection.is_doubted = true;
   return ends.rise == 0 ? Doubt::kLikePorts : Doubt::kExporter;
 }
@@ -133,11 +136,11 @@ Way Connections::way_of(const Sighting& record, const Ends& ends,
   if (record.way != Way::kUnknown) return record.way;
   const bool is_unknown = record.unit == Unit::kUnknown;
   if (opposite != nullptr) {
-    if (is_unknown && ends.rise > 0) past_->note_replies();
+    if (is_unknown && ends.rise > 0) past_->count_paired();
     // A doubted flow from a service's port does not make its opposite a reply.
     return opposite->is_doubted && ends.rise < 0 ? Way::kRequest : Way::kReply;
   }
-  if (is_unknown && !past_->has_replies()) return Way::kUnknown;
+  if (is_unknown && (ends.rise > 0 || !past_->has_replies())) return Way::kUnknown;
   const bool is_refusal = (record.flags & (kSyn | kRst | kPush | kAck)) == (kRst | kAck);
   return ends.rise > 0 || (ends.rise == 0 && is_refusal) ? Way::kReply : Way::kUnknown;
 }
@@ -150,11 +153,14 @@ bool Connections::overturns(Connection& opposite, const Sighting& record, const 
   const bool is_request =
       record.way != Way::kReply &&
       (ends.rise < 0 || record.way == Way::kRequest || record.start < opposite.start);
-  if (ends.rise < 0) past_->note_replies();
+  if (ends.rise < 0) past_->count_paired();
   const auto waiting = std::ranges::lower_bound(queue_, opposite.row, {}, &Waiting::row);
   if (waiting == queue_.end() || waiting->row != opposite.row) {
     // The opposite was given. Between like ports, it stands for the pair.
-    gave_reply_ |= ends.rise < 0;
+    if (ends.rise < 0) {
+      past_->count_unpaired(-1);
+      gave_reply_ |= past_->has_replies();
+    }
     return false;
   }
   waiting->doubt = Doubt::kNone;
@@ -192,9 +198,12 @@ void Connections::release(bool hurry, std::vector<Flow>& out) {
   for (; !queue_.empty() && (hurry || is_settled(queue_.front())); queue_.pop_front()) {
     --tally_.left;
     Waiting& waiting = queue_.front();
-    if (waiting.doubt == Doubt::kExporter && past_->has_replies()) {
+    const bool is_reply = waiting.doubt == Doubt::kExporter && past_->has_replies();
+    if (waiting.doubt == Doubt::kExporter) past_->count_unpaired(1);
+    if (is_reply) {
       ++tally_.replies;
-      past_->forget(waiting.ends);
+      const Connection* const known = past_->find(waiting.ends);
+      if (known != nullptr && known->row == waiting.row) past_->forget(waiting.ends);
       continue;
     }
     ++tally_.entries;

@@ -20,7 +20,7 @@ constexpr Exporter kUsual = {
     .count = "count",
     .proto =
         "proto pr protocol pro network.transport ip_proto ip_protocol protocol_id "
-        "protocol_number protocol_num protocol_name transport network.iana_number "
+        "protocol_number protocol_num protocol_name prot transport network.iana_number "
         "connection_info.protocol_num",
     .src_port = "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p spt",
     .flags = "flg tcp_flags flags connection_info.tcp_flags",
@@ -33,9 +33,10 @@ constexpr Exporter kUsual = {
     .end = "te flow.end event.end end_time last_seen etime end last",
     .end_reason = "flow_end_reason end_reason",
     .event =
-        "event evt fw_event firewall_event event.action event_type event_name subtype action "
+        "event evt conn_event con_event fw_event firewall_event event.action event_type event_name "
+        "subtype action "
         "act state status",
-    .id = "session_id connection_id conn_id connect_id flow_id",
+    .id = "session_id connection_id conn_id con_id connect_id flow_id",
     .is_reply = "is_reply",
     .sampled = "sampled",
     .sampling_rate = "sampling_rate sampling_interval sample_rate"};
@@ -61,6 +62,9 @@ constexpr Exporter kExporters[] = {
      .unit = Unit::kConnection,
      .ts = "flow.start timestamp",
      .kind = "event_type",
+     .end = "!",
+     .event = "!",
+     .id = "!",
      .flow_kinds = "flow",
      .only_ip_protocols = true},
 
@@ -90,6 +94,19 @@ constexpr Exporter kExporters[] = {
      .only_ip_protocols = true,
      .ack_marks_reply = true},
 
+    // AWS Network Firewall, which logs Suricata's one-way flows.
+    {.marks = {"firewall_name event.event_type"},
+     .unit = Unit::kFlow,
+     .src = "event.src_ip",
+     .dst = "event.dest_ip",
+     .port = "event.dest_port",
+     .ts = "event.netflow.start event.timestamp",
+     .proto = "event.proto",
+     .kind = "event.event_type",
+     .end = "event.netflow.end",
+     .flow_kinds = "netflow",
+     .only_ip_protocols = true},
+
     // Google Cloud's VPC flow logs. Both ends may report a flow.
     {.marks = {"connection.src_ip start_time", "connection.src_ip reporter",
                "jsonPayload.connection.src_ip jsonPayload.start_time"},
@@ -101,7 +118,8 @@ constexpr Exporter kExporters[] = {
      .proto = "connection.protocol jsonPayload.connection.protocol",
      .end = "end_time jsonPayload.end_time",
      .is_sampled = true,
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .port_is_optional = true},
 
     // Azure's flow logs. Each connection has one record that begins it or denies it.
     {.marks = {"azure.state"},
@@ -191,7 +209,8 @@ constexpr Exporter kExporters[] = {
      .id = "netflow.flow_id",
      .observer = "observer.ip",
      .sampling_rate = "netflow.sampling_interval netflow.sampling_packet_interval",
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .port_is_optional = true},
 
     // Collectors that keep the names of IPFIX's elements. ipfixcol2 puts "iana:" before them.
     {.marks = {"sourceIPv4Address", "sourceIPv6Address"},
@@ -210,11 +229,12 @@ constexpr Exporter kExporters[] = {
      .only_ip_protocols = true},
 
     // Packetbeat reports a flow every ten seconds, and once more when it has ended.
-    {.marks = {"flow.final"},
+    {.marks = {"flow.final", "final flow_id"},
      .unit = Unit::kSession,
-     .interim = "flow.final",
+     .interim = "flow.final final",
      .id = "!",
-     .interim_values = "false"},
+     .interim_values = "false",
+     .port_is_optional = true},
 
     // Packetbeat's transactions, such as DNS queries, which belong to those flows.
     {.marks = {"agent.type type status client.ip server.ip"},
@@ -231,7 +251,7 @@ constexpr Exporter kExporters[] = {
      .event = "!"},
 
     // Cilium's Hubble, which may report a packet at several points of its way.
-    {.marks = {"IP.source IP.destination"},
+    {.marks = {"verdict IP.source IP.destination", "node_name IP.source", "IP.source IP.ipVersion"},
      .unit = Unit::kPacket,
      .src = "IP.source",
      .dst = "IP.destination",
@@ -253,7 +273,8 @@ constexpr Exporter kExporters[] = {
      .flow_kinds = "traffic"},
 
     // FortiGate. It logs a session at its end, and with the id 20 every two minutes until then.
-    {.marks = {"logid type", "logid srcip"},
+    {.marks = {"logid devname", "logid devid", "logid eventtime", "logid type subtype vd"},
+     .spelled = "logid srcip",
      .unit = Unit::kSession,
      .ts = "eventtime time",
      .count = "!",
@@ -273,7 +294,7 @@ constexpr Exporter kExporters[] = {
 
     // Cisco's ASA. Only the message that builds a connection says which end began it.
     {.marks = {"asa.event"},
-     .unit = Unit::kSession,
+     .unit = Unit::kPacket,
      .interim = "asa.event",
      .event = "asa.event",
      .interim_values = "Teardown"},
@@ -288,6 +309,15 @@ constexpr Exporter kExporters[] = {
      .event = "action",
      .flow_kinds = "ALLOW DROP OPEN OPEN-INBOUND",
      .begin_values = "ALLOW OPEN-INBOUND"},
+
+    // tshark's fields, under their header.
+    {.marks = {"frame.time_epoch"},
+     .unit = Unit::kPacket,
+     .src = "ip.src ipv6.src",
+     .dst = "ip.dst ipv6.dst",
+     .port = "tcp.dstport udp.dstport",
+     .ts = "frame.time_epoch",
+     .src_port = "tcp.srcport udp.srcport"},
 
     // The LOG target of Linux's iptables and nftables, as in ufw.log.
     {.marks = {"IN OUT SRC DST LEN"},

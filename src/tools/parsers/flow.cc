@@ -44,8 +44,8 @@ std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter&
                                                                      : std::optional(kUnnamed);
 }
 
-// So that a damaged field is not taken for a protocol without ports.
-bool may_name_protocol(std::string_view text) {
+// So that a damaged field is not taken for a protocol without ports, or for another kind of record.
+bool is_word(std::string_view text) {
   const auto fits = [](char c) { return absl::ascii_isalnum(c) || contains("-_/+. ", {&c, 1}); };
   return std::ranges::all_of(text, fits) && !text.ends_with('.');
 }
@@ -120,9 +120,10 @@ void read_flags(const Fields& fields, const Exporter& exporter, Key src, Sightin
   record.flags = first | (fields[kFlags].empty() ? 0 : parse_flags(fields[kFlags])) |
                  (fields[kSynFlag] == "true" ? kSyn : 0) | (fields[kAckFlag] == "true" ? kAck : 0);
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
-  // An exporter that reports PSH has added up the flags of all packets.
-  const bool is_of_one_packet = first != 0 || exporter.unit == Unit::kPacket ||
-                                (exporter.ack_marks_reply && (record.flags & kPush) == 0);
+  // An exporter that reports PSH beside SYN has added up the flags of all packets.
+  const bool is_of_one_packet =
+      first != 0 || exporter.unit == Unit::kPacket ||
+      ((exporter.ack_marks_reply || record.packets == 1) && (record.flags & kPush) == 0);
   if (handshake == kSyn) record.way = Way::kRequest;
   if (handshake == (kSyn | kAck) && is_of_one_packet) record.way = Way::kReply;
 }
@@ -233,9 +234,12 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                const Options& options) {
   const Exporter& exporter = *columns.exporter;
   Row row{.kind = kind_of(fields, columns, options)};
+  if (row.kind == Kind::kOther && !exporter.is_zeek && !is_word(fields[kKind])) {
+    return Row::broken("{} is not a kind of record", flows::excerpt(fields[kKind]));
+  }
   if (row.kind != Kind::kEntry) return row;
   auto protocol = protocol_with_ports(fields, exporter);
-  if (!protocol && !may_name_protocol(fields[kProto])) {
+  if (!protocol && !is_word(fields[kProto])) {
     return broken(fields, kProto, "is not a protocol");
   }
   if (protocol && lacks_ports(fields, columns)) protocol.reset();
@@ -259,8 +263,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
 
   row.may_be_newly_sent = fields[kProto] == "-" && exporter.only_ip_protocols;
   const bool is_one_way = options.one_way.value_or(exporter.is_one_way());
-  const bool may_tie =
-      exporter.unit != Unit::kConnection && (columns.index[kSrcPort] || columns.index[kId]);
+  const bool may_tie = exporter.unit != Unit::kConnection &&
+                       (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent]);
   if (!is_one_way && !may_tie) return row;
   if (!protocol && is_unset(fields[kId])) return row;
   const auto src_port = protocol ? read_port_or_name(fields[kSrcPort], mark) : Reading<uint16_t>();

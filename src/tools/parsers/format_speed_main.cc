@@ -1,12 +1,14 @@
-// Times the parsers on one core, on files that it first reads into memory. A name that ends in
-// ".body" is read as a batch body, one in ".json" as JSON, and any other as a table.
+// Times the parsers on files that it first reads into memory, in the processor's time. A name that
+// ends in ".body" is read as a batch body. Any other file is a log: its lines are first only
+// parsed, and then read as connections.
 
 #include <ctime>
 #include <fstream>
 #include <sstream>
 
 #include "flows/batch.h"
-#include "tools/parsers/format.h"
+#include "tools/parsers/detect.h"
+#include "tools/parsers/reader.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::parsers {
@@ -14,32 +16,52 @@ namespace {
 
 constexpr int kRuns = 15;
 
-size_t count_entries(std::string_view path, std::string_view text,
-                     std::span<const std::string_view> lines) {
-  if (path.ends_with(".body")) return flows::decode_csv({}, {}, text).size();
+size_t count_entries(std::span<const std::string_view> lines) {
   const Options options;
-  const auto format =
-      path.ends_with(".json") ? make_json_format(options) : make_table_format(options);
+  const auto format = format_for(lines.front(), {}, options);
   size_t entries = 0;
   for (const std::string_view line : lines)
     entries += format->parse(line).kind == Row::Kind::kEntry;
   return entries;
 }
 
+// It gives the reader few lines at a time, so that it starts no thread.
+size_t count_connections(std::span<const std::string_view> lines) {
+  constexpr size_t kStep = 64;
+  const Options options;
+  Reader reader(options, {});
+  Output out;
+  for (size_t at = 0; at < lines.size(); at += kStep) {
+    reader.read({lines[at].begin(), lines[std::min(at + kStep, lines.size()) - 1].end()}, out);
+    out.records.clear();
+    out.flows.clear();
+  }
+  reader.finish(out);
+  return reader.tally().entries;
+}
+
 void time_file(const std::string& path) {
   const std::string text = (std::stringstream() << std::ifstream(path).rdbuf()).str();
   std::vector<std::string_view> lines;
   split_into(lines, text, '\n', absl::SkipEmpty());
-  double seconds = INFINITY;
-  size_t entries = 0;
-  for (int run = 0; run < kRuns; ++run) {
-    const std::clock_t start = std::clock();
-    entries = count_entries(path, text, lines);
-    seconds = std::min(seconds, static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+  if (lines.empty()) return;
+  const auto time = [&](std::string_view unit, auto count) {
+    double seconds = INFINITY;
+    size_t found = 0;
+    for (int run = 0; run < kRuns; ++run) {
+      const std::clock_t start = std::clock();
+      found = count();
+      seconds = std::min(seconds, static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+    }
+    fmt::print("{:<16} {:6.0f} ns a row {:6.2f}M rows/s {:5.2f} GB/s {:8} {}\n", path,
+               1e9 * seconds / lines.size(), 1e-6 * lines.size() / seconds,
+               1e-9 * text.size() / seconds, found, unit);
+  };
+  if (path.ends_with(".body")) {
+    return time("entries", [&] { return flows::decode_csv({}, {}, text).size(); });
   }
-  fmt::print("{:<16} {:6.0f} ns a row {:6.2f}M rows/s {:5.2f} GB/s {:8} entries\n", path,
-             1e9 * seconds / lines.size(), 1e-6 * lines.size() / seconds,
-             1e-9 * text.size() / seconds, entries);
+  time("entries", [&] { return count_entries(lines); });
+  time("connections", [&] { return count_connections(lines); });
 }
 
 }  // namespace

@@ -9,6 +9,25 @@
 namespace tidecp::parsers {
 namespace {
 
+// The messages of Cisco's ASA that name a connection, or the first packet of one.
+struct AsaMessage {
+  std::string_view ids;
+  std::string_view event;
+  int words_before_protocol = 0;
+  std::string_view first, second;  // What precedes each end. If nothing, it follows the protocol.
+  std::string_view required;
+};
+
+constexpr AsaMessage kAsaMessages[] = {
+    {"302013 302015 302020", "Built", 2, " for ", " to "},
+    {"302014 302016 302021", "Teardown", 1, " for ", " to "},
+    {"106023", "Deny", 1, " src ", " dst "},
+    {"106001", "Deny", 1, " from ", " to "},
+    {"106006 106007", "Deny", 2, " from ", " to "},
+    {"710003", "Deny", 0, " from ", " to "},
+    {"106100", "Deny", 3, "", "-> ", " denied "},
+};
+
 bool is_in_name(char c) { return absl::ascii_isalnum(c) || c == '_' || c == '-' || c == '.'; }
 bool is_separator(char c) { return c == ' ' || c == '\t' || c == '|' || c == ',' || c == ';'; }
 
@@ -55,10 +74,12 @@ void Message::add(std::string_view name, std::string_view value) {
 
 // Gives these names to the fields that were split last, as far as there are any.
 void Message::add_fields(std::string_view names) {
-  for (const std::string_view field : csv_.fields()) {
+  for (const std::string_view& field : csv_.fields()) {
     const std::string_view name = take_word(names);
     if (name.empty()) break;
-    if (name != "_") add(name, field);
+    // More fields follow the port in a whole line, so a line that ends there may end inside it.
+    const bool is_cut = name.ends_with("port") && &field == &csv_.fields().back();
+    if (name != "_" && !is_cut) add(name, field);
   }
 }
 
@@ -70,10 +91,7 @@ bool Message::split_pf(std::string_view text) {
   const std::string_view version = csv_.fields()[kVersion];
   if (version != "4" && version != "6") return false;
   add_fields(version == "4" ? kPfIpv4Fields : kPfIpv6Fields);
-  // The length of the data follows the ports, so a line that lacks it may end inside them.
-  const size_t fields_with_length = version == "4" ? 23 : 20;
-  if (csv_.fields().size() < fields_with_length && names_.back() == "port")
-    values_.back() = "cut short";
+
   return true;
 }
 
@@ -88,37 +106,38 @@ bool Message::split_pan_os(std::string_view text) {
   return true;
 }
 
-// From "inside:192.0.2.1/443", where a user's name may follow in brackets.
-void Message::add_asa_end(std::string_view word, bool is_source) {
-  word = after(word.substr(0, word.find('(')), ":");
-  add(is_source ? "src" : "dst", word.substr(0, word.find('/')));
-  add(is_source ? "sport" : "port", after(word, "/"));
+// From the start of `text`, as in "inside:192.0.2.1/443", "192.0.2.1/443" or
+// "inside/192.0.2.1(443)".
+void Message::add_asa_end(std::string_view text, bool is_source) {
+  consume(text, "NP Identity ");
+  std::string_view host = take_word(text);
+  std::string_view port = after(host, "/");
+  host = host.substr(0, host.find('/'));
+  if (const std::string_view inner = port.substr(0, port.find('(')); is_address(inner)) {
+    host = inner;
+    port = after(port, "(");
+  }
+  add(is_source ? "src" : "dst", is_address(host) ? host : after(host, ":"));
+  add(is_source ? "sport" : "port", port.substr(0, port.find_first_of("()")));
 }
 
-// As in "Built inbound TCP connection 8 for outside:A/1 (A/1) to inside:B/2 (B/2)", where
-// "outbound" means that B began it, and in "Deny tcp src outside:A/1 dst inside:B/2 by ...".
 bool Message::split_asa(std::string_view text) {
-  text = contains(text, "%ASA-") ? after(text, "%ASA-") : after(text, "%FTD-");
-  take_word(text);
-  const std::string_view event = take_word(text);
-  const auto end_after = [&](std::string_view word) {
-    const std::string_view rest = after(text, word);
-    return rest.substr(0, rest.find(' ', rest.find(':')));
-  };
-  if (event == "Deny" && contains(text, " src ") && contains(text, " dst ")) {
-    const std::string_view first = take_word(text);
-    add("proto", first == "inbound" || first == "protocol" ? take_word(text) : first);
-    add_asa_end(end_after("src "), /*is_source=*/true);
-    add_asa_end(end_after(" dst "), /*is_source=*/false);
-  } else if ((event == "Built" || event == "Teardown") && contains(text, " connection ")) {
-    const bool is_outbound = event == "Built" && take_word(text) == "outbound";
-    add("proto", take_word(text));
-    add_asa_end(end_after(" for "), !is_outbound);
-    add_asa_end(end_after(" to "), is_outbound);
-  } else {
-    return false;
-  }
-  add("asa.event", event);
+  text = after(text, contains(text, "%ASA-") ? "%ASA-" : "%FTD-");
+  const std::string_view code = take_word(text);
+  const auto* const form = std::ranges::find_if(kAsaMessages, [&](const AsaMessage& it) {
+    return code.size() > 7 && is_among(code.substr(code.size() - 7, 6), it.ids);
+  });
+  if (form == std::end(kAsaMessages) || !contains(text, form->required)) return false;
+  std::string_view words = text;
+  for (int i = 0; i < form->words_before_protocol; ++i) take_word(words);
+  const std::string_view protocol = take_word(words);
+  add("proto", protocol == "protocol" ? take_word(words) : protocol);
+  const bool is_turned = text.starts_with("Built outbound");
+  add_asa_end(form->first.empty() ? words : after(text, form->first), !is_turned);
+  add_asa_end(after(text, form->second), is_turned);
+  add("asa.event", form->event);
+  if (std::string_view id = after(text, "P connection "); form->event == "Built")
+    add("conn_id", take_word(id));
   return true;
 }
 

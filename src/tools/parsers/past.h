@@ -21,15 +21,18 @@ struct Connection {
   bool had_syn : 1 = false;
   bool had_flags : 1 = false;
   bool was_answered : 1 = false;
-  bool is_doubted : 1 = false;  // Its only direction so far may be the server's.
-  uint64_t row = 0;             // The number of its last record, or if it is doubted, of its first.
+  bool is_doubted : 1 = false;          // Its only direction so far may be the server's.
+  bool was_reported_again : 1 = false;  // Its last two records have the same start.
+  uint32_t age = 0;  // The seconds from the start of its earliest record to `start`.
+  uint64_t row = 0;  // The number of its last record, or if it is doubted, of its first.
 
+  int64_t earliest() const { return start - age * kSecond; }
   int64_t end() const { return start + int64_t{milliseconds} * 1000; }
   bool is_closed() const { return phase == Phase::kEnd || (flags & (kFin | kRst)) != 0; }
 };
 
-// The recent connections of a series of logs, in at most 45 MB. What it forgets follows from the
-// records alone, so two readings of the same bytes agree. One thread at a time.
+// The recent connections of a series of logs, in about 50 MB at most. What it forgets follows from
+// the records alone, so two readings of the same bytes agree. One thread at a time.
 class Past {
  public:
   static constexpr size_t kMaxConnections = 750'000;
@@ -47,9 +50,11 @@ class Past {
 
   size_t size() const { return connections_.size(); }
 
-  // Whether a log of an unknown exporter has shown that its replies have rows.
-  bool has_replies() const { return has_replies_; }
-  void note_replies() { has_replies_ = true; }
+  // An unknown exporter logs replies if most flows from a service's port have an opposite. A few
+  // pairs show nothing, since a log of whole connections has some too.
+  bool has_replies() const { return paired_ > unpaired_; }
+  void count_paired() { ++paired_; }
+  void count_unpaired(int change) { unpaired_ += change; }
 
  private:
   void forget_oldest();
@@ -57,7 +62,8 @@ class Past {
   const size_t max_connections_;
   absl::flat_hash_map<uint64_t, Connection> connections_;
   uint64_t rows_ = 0;
-  bool has_replies_ = false;
+  int64_t paired_ = 0;
+  int64_t unpaired_ = 0;
 };
 
 }  // namespace tidecp::parsers

@@ -86,10 +86,8 @@ void Reader::read_line(std::string_view line, Row* parsed, Output& out) {
   Row own;
   if (parsed == nullptr) own = format_->parse(line);
   Row& row = parsed != nullptr ? *parsed : own;
-  if (!has_format_ && row.kind == Kind::kBroken && !format_->doubt().empty() &&
-      make_message_format(options_)->parse(line).kind == Kind::kOther) {
-    row = {.kind = Kind::kOther};  // Other programs' messages may come before a firewall's.
-  }
+  if (row.kind == Kind::kBroken && !has_format_ && !format_->doubt().empty())
+    try_as_message(line, row);
   if (unclosed_.lines > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
       row.kind != Kind::kRepeat && unclosed_.text.size() < kMaxUnclosedBytes) {
     return continue_row(line, out);
@@ -108,9 +106,19 @@ void Reader::choose_format(std::string_view line) {
     format_ = make_azure_format(options_);
     unclosed_ = {};
     has_format_ = true;
-  } else if (!format_->doubt().empty() && (starts_json(line) || is_message(line, options_))) {
-    format_ = format_for(line, {}, options_);
+  } else if (!format_->doubt().empty() && starts_json(line)) {
+    format_ = make_json_format(options_);
   }
+}
+
+// For a line above any header. Only a good message settles the format, since a table's title may
+// look like a broken one, and other programs' messages may come before a firewall's.
+void Reader::try_as_message(std::string_view line, Row& row) {
+  std::unique_ptr<Format> messages = make_message_format(options_);
+  Row message = messages->parse(line);
+  if (message.is_torn || message.kind == Kind::kNothing) return;
+  row = std::move(message);
+  if (row.kind != Kind::kBroken && row.kind != Kind::kOther) format_ = std::move(messages);
 }
 
 void Reader::continue_row(std::string_view line, Output& out) {
@@ -223,7 +231,7 @@ void Reader::count_broken(uint64_t line, std::string_view fault) {
 
 void Reader::refuse() const {
   const std::string doubt = format_->doubt();
-  if (!doubt.empty()) throw Error(Code::kInvalid, "{}", doubt);
+  if (!doubt.empty() && tally_.broken == torn_) throw Error(Code::kInvalid, "{}", doubt);
   const auto& [line, fault] = complaints_.last();
   throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
 }

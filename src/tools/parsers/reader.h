@@ -72,6 +72,7 @@ class Reader {
   void read_around_zeros(std::string_view line, Output& out);
   void read_line(std::string_view line, Row* parsed, Output& out);
   void choose_format(std::string_view line);
+  void try_as_message(std::string_view line, Row& row);
   void continue_row(std::string_view line, Output& out);
   void take(Row& row, std::string_view text, Output& out);
   void take_nothing(std::string_view line);

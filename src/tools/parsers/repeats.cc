@@ -37,6 +37,15 @@ bool follows_cut(const Connection& connection, const Sighting& record, int64_t g
   return gap <= std::min(kMaxCutGap, record.protocol == kTcp ? lasted : lasted / 4 + kSecond);
 }
 
+// For a record with the connection's start. Two UDP calls may well share their ports and a second.
+bool is_later_report(const Connection& connection, const Sighting& record) {
+  if (!record.has_start || connection.is_closed()) return false;
+  const bool is_exact =
+      record.protocol != kUdp || record.unit != Unit::kUnknown || record.start % kSecond != 0;
+  return connection.was_reported_again || record.end >= connection.end() + 1000 ||
+         (is_exact && record.bytes > connection.bytes);
+}
+
 // Every TCP connection has a SYN, and only at its start.
 bool continues_by_flags(const Connection& connection, const Sighting& record, int64_t gap) {
   if ((record.flags & kSyn) == 0) {
@@ -54,7 +63,7 @@ bool continues_by_flags(const Connection& connection, const Sighting& record, in
 
 int64_t gap_between(const Connection& connection, const Sighting& record) {
   return record.start >= connection.start ? record.start - connection.end()
-                                          : connection.start - record.end;
+                                          : connection.earliest() - record.end;
 }
 
 bool continues(const Connection& connection, const Sighting& record) {
@@ -76,9 +85,7 @@ bool continues(const Connection& connection, const Sighting& record) {
     return !connection.is_closed() || (record.flags & kSyn) == 0 || starts_alike;
   }
   if (record.start == connection.start) {
-    const bool has_grown = record.end >= connection.end() + 1000 ||
-                           (record.protocol != kUdp && record.bytes > connection.bytes);
-    if (has_grown && record.has_start && !connection.is_closed()) return true;
+    if (is_later_report(connection, record)) return true;
     if (record.flags == connection.flags) return false;  // Equal rows are common, and each counts.
   }
   // An unknown exporter's flags are believed only once they have shown a SYN.
@@ -91,12 +98,21 @@ bool continues(const Connection& connection, const Sighting& record) {
 void extend(Connection& connection, const Sighting& record) {
   connection.had_syn |= (record.flags & kSyn) != 0;
   connection.had_flags |= record.flags != 0;
-  if (record.phase != Phase::kNone) connection.phase = record.phase;
+  // With no source port, one end does not show that the other connections have ended.
+  const bool others_last =
+      record.src_port == 0 && record.id == 0 && connection.phase != Phase::kNone;
+  if (record.phase != Phase::kNone && !others_last) connection.phase = record.phase;
+  const int64_t earliest = std::min(connection.earliest(), record.start);
+  const auto age_at = [&](int64_t time) {
+    return std::min<int64_t>((time - earliest) / kSecond, UINT32_MAX);
+  };
+  connection.age = age_at(connection.start);
   // A record that comes late or from a second observer says nothing of what comes next.
   const bool is_copy =
       record.observer != connection.observer && record.start <= connection.end() + kMaxSkew;
   if (record.start < connection.start || is_copy) return;
   connection.start = record.start;
+  connection.age = age_at(record.start);
   connection.milliseconds = std::min<int64_t>((record.end - record.start) / 1000, UINT32_MAX);
   connection.bytes = std::min<uint64_t>(record.bytes, UINT32_MAX);
   connection.id = record.id;
