@@ -65,6 +65,11 @@ class Browser:
         (element,) = found.values()
         _call(f"{self.session_url}/element/{element}/value", {"text": text + ENTER})
 
+    def block(self, *patterns: str) -> None:
+        """Makes the page's requests to these URLs fail. A pattern may have *."""
+        for command, parameters in (("Network.enable", {}), ("Network.setBlockedURLs", {"urls": patterns})):
+            _call(f"{self.session_url}/goog/cdp/execute", {"cmd": command, "params": parameters})
+
     def script_errors(self) -> list[str]:
         """Exceptions and breaches of the content security policy. Replies such as 404 are not."""
         log = _call(f"{self.session_url}/se/log", {"type": "browser"})

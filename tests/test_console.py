@@ -10,6 +10,9 @@ import pytest
 
 from browser import Browser, start_browser
 from local_cluster import local_cluster, tidecp
+from promises.nemesis import eventually, kill, start
+from test_ledger import latest, put
+from trial import StartCluster
 
 BEACON, SCANNER = "10.0.0.1", "2001:db8::bad"
 START = 1_700_002_800
@@ -216,3 +219,48 @@ def test_shows_a_generic_tensors_long_labels_and_small_counts(browser: Browser) 
         browser.wait_for(".loadings", str(label))
         browser.click(".heading button")
         browser.wait_for("tbody tr", f"{label}780.0004")
+
+
+def beacon_of(source: str, hours: range = range(12)) -> str:
+    return "".join(f"{source},192.0.2.1,443,{START + 3600 * hour},12\n" for hour in hours)
+
+
+def test_every_page_of_a_node_that_is_cut_off_says_so(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    survivor, *others = cluster.nodes
+    put(cluster, "p/0", "".join(beacon_of(f"10.0.0.{i}") for i in range(1, 30)))
+    url = f"{survivor.url}/v1/versions/latest"
+    finding = eventually("a finding", lambda: cluster.transport.get(f"{url}/findings").json().get("findings") or None)
+    component = cluster.transport.get(url).json()["components"][0]["id"]
+    kill(others)
+    eventually("the loss of the quorum", lambda: cluster.transport.get(url).status == 503)
+    finding_page = f"findings/{finding[0]['id']}"
+    for page in ("lookup/10.0.0.1", "lookup/10.9.9.9", f"components/{component}", "nodes", finding_page):
+        browser.open("about:blank")
+        browser.open(f"{survivor.url}/#/{page}")
+        browser.wait_for("#staleness.late", "stale · node cut off")
+    browser.wait_for(".hosts", "10.0.0.29")
+    start(others)
+    browser.wait_for("#staleness.fresh")
+    browser.wait_for("h2", "Its largest cells, read at")
+
+
+def test_figures_that_stay_behind_say_how_old_they_are(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    url = cluster.urls[0]
+    latest(cluster, put(cluster, "p/0", beacon_of(BEACON)).json()["version"])
+    browser.open(f"{url}/#/lookup/{BEACON}")
+    browser.wait_for("h2", "What it sent")
+    put(cluster, "p/1", beacon_of(BEACON, range(12, 13)))
+    browser.wait_for(".caveat:not([hidden])", "s stale")
+
+    browser.block("*/lookup/*")
+    newer = latest(cluster, put(cluster, "p/2", beacon_of(BEACON, range(13, 14))).json()["version"])["version"]
+    browser.wait_for("#notice", "does not answer")
+    assert int(browser.texts("#staleness")[0].split()[1]) < newer
+
+    browser.block("*/v1/*")
+    browser.wait_for("#staleness.late", "no answer")
+    # While a computer sleeps, only its wall clock goes on.
+    browser.run("const now = Date.now; Date.now = () => now() + 3600e3")
+    browser.wait_for("#staleness", "at most 36")

@@ -1,5 +1,7 @@
 // Calls to the node that served this page. A token lasts as long as the tab.
 
+import { startStopwatch } from "./staleness.js";
+
 const TIMEOUT_MS = 15000;
 
 export class ApiError extends Error {
@@ -29,8 +31,18 @@ async function jsonOf(response) {
   return JSON.parse((await response.text()).replace(/("(?:label|mode\d+)": )(\d{16,})/g, '$1"$2"'));
 }
 
-export async function getJson(path, query = {}) {
-  return jsonOf(await get(path, { ...query, allow_stale: true }));
+// Reads what the node has now, which is no older than the page's version.
+export async function getJson(version, path, query = {}) {
+  return jsonOf(await get(path, { ...query, allow_stale: true, min_version: version.version }));
+}
+
+// The same for cells. Their `age` is for noteOnCells().
+export async function getCells(version, path, query = {}) {
+  const stopwatch = startStopwatch();
+  const response = await get(path, { ...query, allow_stale: true, min_version: version.version });
+  const reply = await jsonOf(response);
+  const seconds = Number(response.headers.get("Tidecp-Staleness-Seconds") ?? Infinity);
+  return { ...reply, age: { version: reply.version, seconds, stopwatch } };
 }
 
 export async function getCluster() {
@@ -43,7 +55,7 @@ export async function getLatest(allowStale = false) {
     return await (await get("versions/latest", { allow_stale: allowStale, covers: false })).json();
   } catch (error) {
     if (error.status === 404) return null;
-    if (error.status === 503 && !allowStale) return getLatest(true);
+    if (!allowStale && (error.status === 503 || error.name === "TimeoutError")) return getLatest(true);
     throw error;
   }
 }

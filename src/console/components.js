@@ -1,8 +1,9 @@
-import { read, readAllFindings, readJson } from "./api.js";
+import { getCells, read, readAllFindings, readJson } from "./api.js";
 import { card, caveat, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
 import { badgesOf, cancelledBadge, componentLink, count, exact, label, labels, modeTitle, real } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
+import { noteOnCells } from "./staleness.js";
 
 // Labels that are far weaker than the strongest of their column are the fit's noise.
 export const NOISE_SHARE = 0.02;
@@ -77,7 +78,7 @@ function cellsTable(cells, modes) {
 }
 
 export function componentPage(refresh, id) {
-  const [live, cells] = [el("div"), el("div")];
+  const [live, age, cells] = [el("div"), el("div"), el("div")];
   // A drill-down reads stored cells on many nodes, so it runs only when asked for.
   let drill = false;
   const onclick = () => {
@@ -87,6 +88,7 @@ export function componentPage(refresh, id) {
   const drillDown = card(
     "Strongest cells of the whole component",
     el("button", { onclick }, "Read the cells"),
+    age,
     cells,
   );
   drillDown.hidden = true;
@@ -120,9 +122,10 @@ export function componentPage(refresh, id) {
     drillDown.hidden = false;
     if (!drill) return;
     drill = false;
-    const reply = await readJson(version, `${path}/cells`);
+    const reply = await getCells(version, `versions/${version.version}/${path}/cells`);
     const heading = el("p", { class: "empty" }, `Read at version ${count(reply.version)}.`);
     show(cells, heading, cellsTable(reply.cells, cluster.modes));
+    age.replaceChildren(noteOnCells(reply.age));
   }
 
   return { element: el("div", {}, live, drillDown), update };

@@ -1,7 +1,7 @@
 // One finding, by its id: every host that it names, and the stored cells at its own labels. The page
 // outlasts the finding, for as long as the cluster's history has it.
 
-import { getJson, readAllFindings, readJson } from "./api.js";
+import { getCells, getJson, readAllFindings } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
@@ -50,15 +50,18 @@ async function readCells(version, finding) {
     if (isCut) notes.push(`Only the first ${count(finding[mode].length)} ${name} were read.`);
     queries = queries.flatMap((query) => inTurns(finding[mode]).map((turn) => ({ ...query, [mode]: turn })));
   }
-  const read = [];
-  for (const query of queries) read.push(...(await readJson(version, "cells", query)).cells);
+  const replies = [];
+  for (const query of queries) replies.push(await getCells(version, "versions/latest/cells", query));
+  const read = replies.flatMap((reply) => reply.cells);
+  const [first, last] = [replies[0].age, replies.at(-1).age];
+  if (last.version !== first.version) notes.push(`Some are of later versions, up to ${count(last.version)}.`);
   const cells = wide ? withoutOrdinary(read, finding) : read;
   const isShort = read.length >= MOST_CELLS;
   if (wide && (isOpen || isShort || flowsOf(cells) > finding.counts.flows))
     notes.push("Other cells of the same source may be among these.");
   cells.sort((a, b) => Math.abs(b.count) - Math.abs(a.count));
   if (isShort) notes.unshift(`Only the largest ${count(Math.min(cells.length, MOST_CELLS))} are shown.`);
-  return { cells: cells.slice(0, MOST_CELLS), note: notes.join(" ") };
+  return { cells: cells.slice(0, MOST_CELLS), note: notes.join(" "), age: first };
 }
 
 function labelsCard(finding, mode) {
@@ -73,7 +76,7 @@ export function findingPage(refresh, id) {
   const cells = cellsCard("Its largest cells", refresh, (version) => readCells(version, finding));
 
   async function update(version, cluster) {
-    finding = await getJson(`findings/${encodeURIComponent(id)}`);
+    finding = await getJson(version, `findings/${encodeURIComponent(id)}`);
     const component = finding.component;
     const others = component === null ? [] : await readAllFindings(version, { component });
     const campaign = others.filter((it) => it.id !== finding.id);
@@ -93,7 +96,7 @@ export function findingPage(refresh, id) {
       Object.keys(TOTALS).map((mode) => labelsCard(finding, mode)),
       campaign.length > 0 && card("In the same component", "", findingsTable(campaign, cluster)),
     );
-    await cells.update(version, cluster);
+    cells.update(version, cluster);
   }
 
   return { element: el("div", {}, live, cells.element), update };

@@ -1,4 +1,4 @@
-import { getJson, readAllFindings, readJson } from "./api.js";
+import { getCells, readAllFindings, readJson } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
@@ -47,7 +47,7 @@ export function lookupPage(refresh, wanted) {
   const results = el("div");
   const isPort = /^\d+$/.test(wanted);
   const cells = cellsCard("What it sent", refresh, (version, after) =>
-    getJson(`hosts/${encodeURIComponent(wanted)}/cells`, { limit: 100, ...(after && { after }) }),
+    getCells(version, `hosts/${encodeURIComponent(wanted)}/cells`, { limit: 100, ...(after && { after }) }),
   );
 
   async function update(version, cluster) {
@@ -63,7 +63,7 @@ export function lookupPage(refresh, wanted) {
     if (own.length) cards.unshift(card("Findings that name it", "", findingsTable(own, cluster)));
     const isRough = own.some((it) => !it.filters_exact);
     show(results, isRough && caveat("A finding here is known only roughly, and may not have touched it."), cards);
-    if (modes.src) await cells.update(version, cluster);
+    if (modes.src) cells.update(version, cluster);
   }
 
   return { element: el("div", {}, el("h1", {}, wanted), results, cells.element), update };

@@ -9,7 +9,7 @@ import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
-import { showStaleness } from "./staleness.js";
+import { showCondition, showFailure, showVersion, startStopwatch } from "./staleness.js";
 
 const POLL_MS = 2000;
 const main = document.querySelector("main");
@@ -18,6 +18,7 @@ const login = document.querySelector("#login");
 
 let page;
 let drawn; // What the page shows, or undefined if it must be drawn again.
+let isBlank; // Whether the page has yet to be drawn for the first time.
 let wake = () => {};
 let woken = false;
 
@@ -46,6 +47,7 @@ function route() {
   ]);
   page = (pages.get(name) ?? findingsPage)(refresh, argument);
   main.replaceChildren(page.element);
+  isBlank = true;
   for (const link of document.querySelectorAll("nav a")) {
     link.classList.toggle("current", link.dataset.page === (pages.has(name) ? name : "findings"));
   }
@@ -63,29 +65,51 @@ function askForToken(cause) {
   return new Promise((resolve) => login.addEventListener("close", resolve, { once: true }));
 }
 
-async function update() {
-  const askedAt = performance.now();
-  const current = page;
-  let failure;
-  const latest = getLatest().catch((error) => void (failure = error));
-  const [cluster, version] = await Promise.all([getCluster(), latest]);
-  const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
+// The header learns of the node's trouble at once, and never waits for a page's own requests.
+async function askLatest() {
   try {
-    if (current.needsNoVersion || (version && state !== drawn))
-      await current.update(version, cluster);
+    const version = await getLatest();
+    showCondition(version);
+    return version;
+  } catch (error) {
+    showFailure(error);
+    throw error;
+  }
+}
+
+async function draw(current, version, cluster, stopwatch) {
+  // Until a page is drawn whole, parts of it may be of the version that the header has.
+  if (isBlank) showVersion(version, stopwatch);
+  isBlank = false;
+  try {
+    await current.update(version, cluster);
   } catch (error) {
     // That a label or a component is unknown is a current answer too. What an earlier version
     // said about it is not, so it must go before the header says that the page is fresh.
     if ([400, 404, 410].includes(error.status)) {
       current.element.hidden = true;
-      showStaleness(version, askedAt);
+      showVersion(version, stopwatch);
     }
     throw error;
   }
+}
+
+async function update() {
+  const stopwatch = startStopwatch();
+  let failure;
+  const latest = askLatest().catch((error) => void (failure = error));
+  const [cluster, version] = await Promise.all([getCluster().finally(() => latest), latest]);
+  if (failure && !page.needsNoVersion) throw failure;
+  const current = page;
+  const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
+  if (current.needsNoVersion || (version && state !== drawn)) {
+    drawn = undefined;
+    await draw(current, version, cluster, stopwatch);
+  }
   if (failure) throw failure;
-  current.element.hidden = false;
+  current.element.hidden = !version && !current.needsNoVersion;
   drawn = state;
-  showStaleness(version, askedAt);
+  showVersion(version, stopwatch);
   if (version) say(cluster.certificate?.warning ?? "");
   else say("Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
 }
@@ -102,6 +126,7 @@ async function poll() {
     if (asked) drawn = undefined;
     try {
       if (asked || !(document.hidden || isSelecting())) await update();
+      else if (!document.hidden) await askLatest();
     } catch (error) {
       const cause = error.status ? error.message : `this node does not answer (${error.message})`;
       const sentence = `${cause[0].toUpperCase()}${cause.slice(1)}.`;
