@@ -83,17 +83,6 @@ def test_a_version_that_is_not_pinned_outlasts_any_minority(start_cluster: Start
     assert statuses[-1] == 200
 
 
-def test_an_older_version_gives_its_own_cells(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, rank=2)
-    client, url = Client(cluster.urls, cluster.transport), f"{cluster.urls[0]}/v1/versions"
-    body = f"{HEADER}\n10.0.0.1,10.0.0.2,443,{FIRST_HOUR},1\n"
-    publish(client, "first", [body])
-    pinned = cluster.transport.request("POST", f"{url}/latest/pin?seconds=3600").json()["version"]
-    publish(client, "second", [body])
-    cells = cluster.transport.get(f"{url}/{pinned}/cells?src=10.0.0.1").json()["cells"]
-    assert [cell["count"] for cell in cells] == [1]
-
-
 class NoRoomError(AssertionError):
     """The only failure that the tests of room expect, so that any other is an error."""
 

@@ -29,6 +29,7 @@ enum class DecimalMark : uint8_t { kPoint, kUnknown };
 inline Reading<Key> read_address(std::string_view text) {
   const auto key = parse_address(text);
   if (!key) return {.fault = "is not an IPv4 or IPv6 address"};
+  if (is_sited(*key)) return {.fault = kHasSiteMark};
   return {*key};
 }
 

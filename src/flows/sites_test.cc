@@ -104,6 +104,16 @@ TEST_F(SitesTest, RefuseBadText) {
   EXPECT_THROW(notation().parse(kSrc, "10.0.0.0/8@a"), Error);
 }
 
+TEST_F(SitesTest, CannotBeForgedByAnAddress) {
+  const Key key = sent("a", "10.0.0.1");
+  tensor::Entries entries(kFlowModes);
+  entries.append({ipv4(1), key, {0, 80}, {0, 1'700'000'000}}, 1);
+  for (const Bytes& body : {encode_csv(Schema(), entries), encode_binary(Schema(), entries)}) {
+    EXPECT_THROW(decode_batch(Schema(), tensor::Values::kCount, "", body), Error);
+  }
+  EXPECT_THROW(notation().parse(kSrc, format_address(key)), Error);
+}
+
 TEST_F(SitesTest, LeaveRoomForEachSiteWhenOthersAreSprayed) {
   for (int site = 0; site < 16; ++site) enrol_subnets(fmt::format("sprayed-{}", site), 70'000);
   EXPECT_EQ(shown(sent("sprayed-0", "fc00:0:0:fffe::1")), "fc00:0:0:fffe::1@sprayed-0");

@@ -4,79 +4,46 @@ namespace tidecp::node {
 namespace {
 
 constexpr Duration kPatience = 10s;
-constexpr Duration kPeerPatience = 3s;
 constexpr Duration kTick = 50ms;
 
-bool owns(const partition::Placement& placement, NodeId node, std::span<const Range> ranges) {
-  for (const Range range : ranges) {
-    for (auto [tile, end] = placement.tiles_in(range); tile < end; ++tile) {
-      if (placement.owner(tile) != node) return false;
+std::map<NodeId, std::vector<Range>> owners_of(const partition::Placement& placement,
+                                               std::span<const Key> sources) {
+  std::map<NodeId, std::vector<Range>> owners;
+  for (const Key source : sources) {
+    for (auto [tile, end] = placement.tiles_in(slice_of(source)); tile < end; ++tile) {
+      owners[placement.owner(tile)].push_back(overlap(placement.range(tile), slice_of(source)));
     }
   }
-  return true;
+  return owners;
+}
+
+std::vector<serve::Cell> merge(std::span<const AskCells::Reply> replies, const AskCells& ask) {
+  std::map<std::vector<Key>, double> counts;  // A tile that is moving may answer twice.
+  for (const AskCells::Reply& reply : replies) {
+    for (const auto& found : reply.cells) counts[found.keys] = found.count;
+  }
+  std::vector<serve::Cell> cells;
+  cells.reserve(counts.size());
+  for (const auto& [keys, count] : counts) cells.push_back({keys, count});
+  const auto size = [](const serve::Cell& cell) { return std::abs(cell.count); };
+  if (!ask.after) std::ranges::stable_sort(cells, std::greater(), size);
+  if (cells.size() > ask.limit) cells.resize(ask.limit);
+  return cells;
 }
 
 }  // namespace
 
-struct CellReads::Ask {
-  static constexpr net::MessageKind kKind = 71;
-  static constexpr Lane kLane = Lane::kBulk;
-  using Reply = std::vector<tensor::CellStore::Found>;
-  std::vector<std::vector<Key>> among;
-  size_t limit = 0;
-  std::optional<std::vector<Key>> after;
-  std::vector<Range> ranges;  // Those that the asker counts on this node for.
-  Version version = 0;        // The cells must be of this version or a later one.
-};
-
-CellReads::CellReads(const engine::Site& site, const engine::Worker& worker)
-    : site_(site), worker_(worker) {
-  site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
-}
-
-// A worker may drop its share of a version just before its ledger hears of the next.
-std::vector<tensor::CellStore::Found> CellReads::answer(const Ask& ask) const {
-  Env& env = site_.rpc.env();
-  const NodeId self = site_.rpc.self();
-  const ledger::State& state = site_.ledger.state();
-  const auto is_current = [&] { return state.latest() && state.latest_version() >= ask.version; };
-  if (!site_.ledger.wait_until(env.now() + kPeerPatience, is_current)) {
-    throw Error(Code::kUnavailable, "node {} has not heard of version {} yet", self, ask.version);
-  }
-  const auto have_moved = [&] { return !owns(*state.latest()->placement, self, ask.ranges); };
-  const auto has_all = [&] {
-    const auto share = worker_.published_share();
-    const auto is_absent = [&](Range range) { return share->arrears->meets(range); };
-    return share && (!share->arrears || std::ranges::none_of(ask.ranges, is_absent));
-  };
-  if (!site_.ledger.wait_until(env.now() + kPeerPatience,
-                               [&] { return have_moved() || has_all(); })) {
-    throw Error(Code::kUnavailable, "node {} is still rebuilding these cells", self);
-  }
-  const auto share = worker_.published_share();
-  if (!share || !owns(*share->placement, self, ask.ranges)) {
-    throw Error(Code::kUnavailable, "these cells have just moved to another node");
-  }
-  return unlocked(env, [&] { return share->store.find(ask.among, ask.limit, ask.after); });
-}
-
 // Returns nothing if some of the cells have moved meanwhile.
-std::optional<CellReads::Counts> CellReads::ask_owners(Ask ask, Time deadline) const {
+template <class Request>
+CellReads::Replies<Request> CellReads::ask_owners(std::span<const Key> sources, Request request,
+                                                  Time deadline) const {
   Env& env = site_.rpc.env();
   const ledger::State& state = site_.ledger.state();
-  const partition::Placement& placement = *state.latest()->placement;
-  std::map<NodeId, std::vector<Range>> awaited;
-  for (const Key key : ask.among.at(0)) {
-    const Position first = row_position(0, key);
-    for (auto [tile, end] = placement.tiles_in({first, first | ~kSliceMask}); tile < end; ++tile) {
-      awaited[placement.owner(tile)].push_back(overlap(placement.range(tile), slice_of(key)));
-    }
-  }
-  ask.version = state.latest_version();
-  net::Calls<Ask> calls(site_.rpc);
+  auto awaited = owners_of(*state.latest()->placement, sources);
+  net::Calls<Request> calls(site_.rpc);
   for (const auto& [owner, ranges] : awaited) {
-    ask.ranges = ranges;
-    calls.add(owner, ask);
+    if constexpr (std::is_same_v<Request, AskCells>) request.ranges = ranges;
+    calls.add(owner, request);
   }
   const auto have_moved = [&] {
     return std::ranges::any_of(awaited, [&](const auto& owner) {
@@ -84,11 +51,11 @@ std::optional<CellReads::Counts> CellReads::ask_owners(Ask ask, Time deadline) c
     });
   };
 
-  Counts counts;  // A tile that is moving may answer twice.
+  std::vector<typename Request::Reply> replies;
   while (!awaited.empty()) {
-    const auto reply = calls.next(std::min(deadline, env.now() + kTick));
+    auto reply = calls.next(std::min(deadline, env.now() + kTick));
     if (reply && reply->reply) {
-      for (const auto& found : *reply->reply) counts[found.keys] = found.count;
+      replies.push_back(std::move(*reply->reply));
       awaited.erase(reply->from);
       continue;
     }
@@ -99,21 +66,50 @@ std::optional<CellReads::Counts> CellReads::ask_owners(Ask ask, Time deadline) c
       throw Error(Code::kUnavailable, "a node that holds these cells did not answer");
     }
   }
-  return counts;
+  return replies;
 }
 
-std::vector<serve::Cell> CellReads::find(const std::vector<std::vector<Key>>& among, size_t limit,
-                                         const std::optional<std::vector<Key>>& after) const {
-  const Time deadline = site_.rpc.env().now() + kPatience;
-  std::optional<Counts> counts;
-  while (!counts) counts = ask_owners({among, limit, after}, deadline);
-  std::vector<serve::Cell> cells;
-  cells.reserve(counts->size());
-  for (const auto& [keys, count] : *counts) cells.push_back({keys, count});
-  const auto size = [](const serve::Cell& cell) { return std::abs(cell.count); };
-  if (!after) std::ranges::stable_sort(cells, std::greater(), size);
-  if (cells.size() > limit) cells.resize(limit);
-  return cells;
+// Each owner keeps all versions from its own latest on, so all of them will have the highest of
+// those, however fast versions come.
+void CellReads::hold(AskCells& ask, Time deadline) const {
+  const HoldCells request{site_.rpc.env().random() | 1, ask.version};
+  const auto versions = ask_owners(ask.among.at(0), request, deadline);
+  if (!versions) return;
+  ask.hold = {request.hold};
+  ask.version = std::ranges::max(*versions);
+}
+
+// An owner that names no version had the least that was asked for, if no later one is out yet.
+std::optional<Version> CellReads::common_version(std::span<const AskCells::Reply> replies,
+                                                 Version least) const {
+  std::set<Version> versions;
+  for (const AskCells::Reply& reply : replies) versions.insert(reply.version.value);
+  if (versions.contains(0)) {
+    site_.ledger.confirm();
+    return site_.ledger.state().latest_version() == least ? std::optional(least) : std::nullopt;
+  }
+  if (versions.size() > 1) return std::nullopt;
+  return versions.empty() ? least : *versions.begin();
+}
+
+// The owners are nearly always at one version, so only a second try takes a hold.
+CellReads::Found CellReads::find(const std::vector<std::vector<Key>>& among, size_t limit,
+                                 const std::optional<std::vector<Key>>& after) const {
+  Env& env = site_.rpc.env();
+  const ledger::State& state = site_.ledger.state();
+  const Time deadline = env.now() + kPatience;
+  for (bool have_differed = false; env.now() < deadline;) {
+    AskCells ask{.among = among, .limit = limit, .after = after, .version = state.latest_version()};
+    if (have_differed && state.roster.protocol() >= kLevel6) hold(ask, deadline);
+    const auto replies = ask_owners(among.at(0), ask, deadline);
+    if (!replies) continue;
+    const std::optional<Version> version = common_version(*replies, ask.version);
+    have_differed = !version;
+    if (!version) continue;
+    site_.ledger.wait_until(deadline, [&] { return state.latest_version() >= *version; });
+    if (state.versions.retained.contains(*version)) return {*version, merge(*replies, ask)};
+  }
+  throw Error(Code::kUnavailable, "these cells could not be read at one version in time");
 }
 
 }  // namespace tidecp::node

@@ -1,29 +1,38 @@
 #pragma once
 
-#include "engine/worker.h"
+#include "node/cell_source.h"
 #include "serve/view.h"
 
 namespace tidecp::node {
 
-// Reads stored cells from the nodes that own their tiles, and answers for this node's. Use it under
-// the node's lock. It lives as long as the node, and borrows all that it is given.
+// Reads stored cells from the nodes that own their tiles, all at one version. Use it under the
+// node's lock. It lives as long as the node, and borrows all that it is given.
 class CellReads {
  public:
-  CellReads(const engine::Site& site, const engine::Worker& worker);
+  struct Found {
+    Version version = 0;  // The counts are its own. It was the latest at some time during the read.
+    std::vector<serve::Cell> cells;
+  };
 
-  // See serve::View::cells().
-  std::vector<serve::Cell> find(const std::vector<std::vector<Key>>& among, size_t limit,
-                                const std::optional<std::vector<Key>>& after) const;
+  CellReads(const engine::Site& site, const engine::Worker& worker)
+      : site_(site), source_(site, worker) {}
+
+  // See serve::View::cells(). This node knows the version by the time that it returns.
+  Found find(const std::vector<std::vector<Key>>& among, size_t limit,
+             const std::optional<std::vector<Key>>& after) const;
 
  private:
-  struct Ask;
-  using Counts = std::map<std::vector<Key>, double>;
+  template <class Request>
+  using Replies = std::optional<std::vector<typename Request::Reply>>;
 
-  std::vector<tensor::CellStore::Found> answer(const Ask& ask) const;
-  std::optional<Counts> ask_owners(Ask ask, Time deadline) const;
+  template <class Request>
+  Replies<Request> ask_owners(std::span<const Key> sources, Request request, Time deadline) const;
+  void hold(AskCells& ask, Time deadline) const;
+  std::optional<Version> common_version(std::span<const AskCells::Reply> replies,
+                                        Version least) const;
 
   const engine::Site& site_;
-  const engine::Worker& worker_;
+  CellSource source_;
 };
 
 }  // namespace tidecp::node

@@ -11,6 +11,7 @@
 #include "node/finding_service.h"
 #include "node/presence.h"
 #include "node/reads.h"
+#include "node/site_service.h"
 #include "node/version_service.h"
 #include "serve/services.h"
 
@@ -22,7 +23,7 @@ class Node {
  public:
   Node(Env& env, Options options);
 
-  serve::Services services() { return {batches_, versions_, findings_, cluster_}; }
+  serve::Services services() { return {batches_, versions_, findings_, cluster_, sites_}; }
   BatchService& batches() { return batches_; }
   VersionService& versions() { return versions_; }
   FindingService& findings() { return findings_; }
@@ -73,6 +74,7 @@ class Node {
   VersionService versions_{env_, ledger_, readiness_, reads_};
   FindingService findings_{env_, ledger_, readiness_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
+  SiteService sites_{env_, ledger_, readiness_};
 };
 
 }  // namespace tidecp::node

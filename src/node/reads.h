@@ -20,6 +20,8 @@ class Reads {
   std::shared_ptr<const serve::View> view(const serve::Query& query);
   std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name);
 
+  // For views, which have made the checks of view() already.
+  std::shared_ptr<const serve::View> open(Version version, bool confirmed);
   const engine::Site& site() const { return site_; }
   serve::Staleness staleness(const ledger::Published& version, Time learnt_at,
                              bool confirmed) const;
@@ -28,7 +30,6 @@ class Reads {
   const Keeper& keeper() const { return keeper_; }
 
  private:
-  std::shared_ptr<const serve::View> open(Version version, bool confirmed);
   const ledger::Retained& retained(Version version) const;
   void await_first_after_resume() const;
   void archive_forever();

@@ -15,7 +15,7 @@ serve::Profile scaled(const versions::Top& top, const ledger::Column& column) {
 
 }  // namespace
 
-VersionView::VersionView(const Reads& reads, Shared<ledger::Published> published,
+VersionView::VersionView(Reads& reads, Shared<ledger::Published> published,
                          std::shared_ptr<const serve::VersionInfo> info, Time learnt_at,
                          bool confirmed)
     : reads_(reads),
@@ -25,6 +25,8 @@ VersionView::VersionView(const Reads& reads, Shared<ledger::Published> published
       info_(std::move(info)),
       learnt_at_(learnt_at),
       confirmed_(confirmed),
+      notation_(reads.site().ledger.state().founding.settings->schema,
+                reads.site().ledger.state().sites.known),
       location_(published_->location()) {
   const ledger::State& state = reads.site().ledger.state();
   if (state.findings.lists(published_->version)) findings_ = state.findings.book;
@@ -120,10 +122,12 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
   return profiles;
 }
 
-std::vector<serve::Cell> VersionView::cells(const std::vector<std::vector<Key>>& among,
-                                            size_t limit,
-                                            const std::optional<std::vector<Key>>& after) const {
-  return locked(env_, [&] { return reads_.cells().find(among, limit, after); });
+serve::Cells VersionView::cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                                const std::optional<std::vector<Key>>& after) const {
+  return locked(env_, [&] {
+    CellReads::Found found = reads_.cells().find(among, limit, after);
+    return serve::Cells{reads_.open(found.version, confirmed_), std::move(found.cells)};
+  });
 }
 
 }  // namespace tidecp::node

@@ -9,10 +9,11 @@ namespace tidecp::node {
 // use it, without the node's lock.
 class VersionView final : public serve::View {
  public:
-  VersionView(const Reads& reads, Shared<ledger::Published> published,
+  VersionView(Reads& reads, Shared<ledger::Published> published,
               std::shared_ptr<const serve::VersionInfo> info, Time learnt_at, bool confirmed);
 
   const serve::VersionInfo& info() const override { return *info_; }
+  const flows::Notation& notation() const override { return notation_; }
   serve::Coverage coverage(Version known) const override;
   bool may_be_skipped(Version version) const override;
   serve::Staleness staleness() const override;
@@ -20,8 +21,8 @@ class VersionView final : public serve::View {
   std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;
   serve::Profile top(size_t column, size_t k) const override;
   std::vector<serve::Profile> top_of_all(size_t k) const override;
-  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
-                                 const std::optional<std::vector<Key>>& after) const override;
+  serve::Cells cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                     const std::optional<std::vector<Key>>& after) const override;
   const findings::Book& findings() const override;
 
  private:
@@ -29,7 +30,7 @@ class VersionView final : public serve::View {
 
   void scale(int mode, const float* stored, std::vector<float>& out) const;
 
-  const Reads& reads_;
+  Reads& reads_;
   Env& env_;
   versions::Reader& reader_;
   const Shared<ledger::Published> published_;
@@ -37,6 +38,7 @@ class VersionView final : public serve::View {
   mutable std::optional<Shared<findings::Book>> findings_;  // Unset until stored ones are read.
   const Time learnt_at_;
   const bool confirmed_;
+  const flows::Notation notation_;
   versions::Location location_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "flows/batch.h"
+#include "serve/batch_site.h"
 #include "serve/budget.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
@@ -57,6 +58,7 @@ tensor::Entries read_entries(const Services& services, Call& call, size_t share,
   entry_memory.settle(entries.size() * entry_bytes);
   Bytes().swap(body);
   exchange.note_body_freed();
+  place_at_site(services, call, entries);
   return entries;
 }
 
@@ -108,7 +110,7 @@ void list_producers(const Services& services, Call& call) {
 Routes batch_routes(const Services& services, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
-      {"PUT", "/v1/batches/{producer}/{seq}", no_arguments(), Audience::kCollector,
+      {"PUT", "/v1/batches/{producer}/{seq}", taking({{"site"}}), Audience::kCollector,
        [services, memory](Call& call) { put_batch(services, *memory, call); }, Work::kBatch,
        std::bind_front(check_memory, services)},
       {"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}), Audience::kAnyToken,

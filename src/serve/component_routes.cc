@@ -21,7 +21,7 @@ constexpr double kLeastLeft = 0.5;  // Of a component that does not count as can
 // Describes components. It keeps the rows that it reads, since components that cancel share labels.
 class Profiler {
  public:
-  Profiler(const flows::Schema& schema, const View& view) : schema_(schema), view_(view) {}
+  explicit Profiler(const View& view) : schema_(view.notation().schema()), view_(view) {}
 
   json::object describe(size_t column, const Profile& profile);
 
@@ -54,8 +54,8 @@ json::object Profiler::describe(size_t column, const Profile& profile) {
   for (int mode = 0; mode < schema_.modes(); ++mode) {
     json::array& list = top[schema_.mode_name(mode)].emplace_array();
     for (const auto& [key, value] : profile[mode]) {
-      list.push_back(
-          json::object{{"label", label_json(schema_, mode, key)}, {"value", float_json(value)}});
+      list.push_back(json::object{{"label", label_json(view_.notation(), mode, key)},
+                                  {"value", float_json(value)}});
     }
   }
   return document;
@@ -67,19 +67,17 @@ void get_component(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const size_t column = column_of(info, id);
-  const flows::Schema schema = services.cluster.settings().schema;
-  json::object document = Profiler(schema, *view).describe(column, view->top(column, top));
+  json::object document = Profiler(*view).describe(column, view->top(column, top));
   document["version"] = info.version;
   call.reply(*view, document);
 }
 
 void get_components(const Services& services, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(3);
-  const flows::Schema schema = services.cluster.settings().schema;
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const std::vector<Profile> profiles = view->top_of_all(top);
-  Profiler profiler(schema, *view);
+  Profiler profiler(*view);
   json::array list;
   for (size_t column = 0; column < profiles.size(); ++column) {
     list.push_back(profiler.describe(column, profiles[column]));
@@ -98,10 +96,15 @@ struct ModelledCell {
   double modelled;  // By this component alone.
 };
 
+struct ModelledCells {
+  std::shared_ptr<const View> view;  // The version whose counts they have.
+  std::vector<ModelledCell> list;
+};
+
 // Strongest first, by what each adds to the inner product of the component with the tensor.
-std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tensor::Values values,
-                                          size_t limit) {
-  const Profile profile = view.top(column, kMaxTop);
+ModelledCells strongest_cells(const std::shared_ptr<const View>& model, size_t column,
+                              tensor::Values values, size_t limit) {
+  const Profile profile = model->top(column, kMaxTop);
   std::vector<std::vector<Key>> among(profile.size());
   std::vector<std::map<Key, float>> loadings(profile.size());
   for (size_t mode = 0; mode < profile.size(); ++mode) {
@@ -111,11 +114,12 @@ std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tenso
       among[mode].push_back(key);
       loadings[mode][key] = value;
     }
-    if (among[mode].empty()) return {};
+    if (among[mode].empty()) return {model, {}};
   }
   std::vector<ModelledCell> cells;
-  for (Cell& cell : view.cells(among, kMaxTop, std::nullopt)) {
-    double modelled = view.info().components[column].weight;
+  auto [counted, stored] = model->cells(among, kMaxTop, std::nullopt);
+  for (Cell& cell : stored) {
+    double modelled = model->info().components[column].weight;
     for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][cell.keys[mode]];
     const double value = value_of(values, cell);
     cells.push_back({std::move(cell), value, modelled});
@@ -123,26 +127,27 @@ std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tenso
   std::ranges::stable_sort(cells, std::greater(),
                            [](const ModelledCell& it) { return std::abs(it.value * it.modelled); });
   cells.resize(std::min(cells.size(), limit));
-  return cells;
+  return {counted, std::move(cells)};
 }
 
-json::object cell_json(const Settings& settings, const Cell& cell) {
+json::object cell_json(const View& view, const Settings& settings, const Cell& cell) {
   json::object item;
   for (int mode = 0; mode < settings.schema.modes(); ++mode) {
-    item[settings.schema.mode_name(mode)] = label_json(settings.schema, mode, cell.keys[mode]);
+    item[settings.schema.mode_name(mode)] = label_json(view.notation(), mode, cell.keys[mode]);
   }
   item["count"] = cell.count;
   item["value"] = float_json(static_cast<float>(value_of(settings.values, cell)));
   return item;
 }
 
-std::vector<std::vector<Key>> labels_asked_for(const Call& call, const flows::Schema& schema) {
+std::vector<std::vector<Key>> labels_asked_for(const Call& call, const flows::Notation& notation) {
+  const flows::Schema& schema = notation.schema();
   std::vector<std::vector<Key>> among(schema.modes());
   for (int mode = 0; mode < schema.modes(); ++mode) {
     const std::string name(schema.mode_name(mode));
     if (!call.takes(name)) continue;
     for (const std::string& label : call.list(name)) {
-      among[mode].push_back(schema.parse_label(mode, label));
+      among[mode].push_back(notation.parse(mode, label));
     }
   }
   return among;
@@ -152,16 +157,17 @@ void get_cells_at_labels(const Services& services, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
   const Settings settings = services.cluster.settings();
   const flows::Schema& schema = settings.schema;
-  const std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
+  const auto view = services.versions.view(call.query());
+  const std::vector<std::vector<Key>> among = labels_asked_for(call, view->notation());
   if (among[0].empty() || among[0].size() > kDrilledSources) {
     throw Error(Code::kInvalid, "{} must list 1 to {} labels", schema.mode_name(0),
                 kDrilledSources);
   }
-  const auto view = services.versions.view(call.query());
+  const auto [counted, cells] = view->cells(among, top, std::nullopt);
   json::array list;
-  for (const Cell& cell : view->cells(among, top, std::nullopt))
-    list.push_back(cell_json(settings, cell));
-  call.reply(*view, json::object{{"version", view->info().version}, {"cells", std::move(list)}});
+  for (const Cell& cell : cells) list.push_back(cell_json(*counted, settings, cell));
+  call.reply(*counted,
+             json::object{{"version", counted->info().version}, {"cells", std::move(list)}});
 }
 
 // A page ends at a cell and not at a number, so cells that come meanwhile shift nothing.
@@ -170,30 +176,31 @@ void get_cells_of_host(const Services& services, Call& call) {
   const Settings settings = services.cluster.settings();
   const flows::Schema& schema = settings.schema;
   if (!schema.is_flows()) throw Error(Code::kNotFound, "this tensor is not of flows");
-  std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
-  among[flows::kSrc] = {schema.parse_label(flows::kSrc, *call.text("address"))};
+  const auto view = services.versions.view(call.query());
+  const flows::Notation& notation = view->notation();
+  std::vector<std::vector<Key>> among = labels_asked_for(call, notation);
+  among[flows::kSrc] = {notation.parse(flows::kSrc, *call.text("address"))};
   std::vector<Key> after;
   if (call.text("after")) {
     const std::vector<std::string> last = call.list("after");
     if (last.size() != flows::kHour) throw Error(Code::kInvalid, "after must be a page's next");
     after = among[flows::kSrc];
     for (int mode = 1; mode < schema.modes(); ++mode)
-      after.push_back(schema.parse_label(mode, last[mode - 1]));
+      after.push_back(notation.parse(mode, last[mode - 1]));
   }
-  const auto view = services.versions.view(call.query());
-  const std::vector<Cell> cells = view->cells(among, limit + 1, after);
+  const auto [counted, cells] = view->cells(among, limit + 1, after);
   json::array list;
   for (const Cell& cell : cells | std::views::take(limit))
-    list.push_back(cell_json(settings, cell));
+    list.push_back(cell_json(*counted, settings, cell));
   json::value next;
   if (cells.size() > limit) {
     const std::vector<Key>& last = cells[limit - 1].keys;
-    next = fmt::format("{},{},{}", schema.format_label(flows::kDst, last[flows::kDst]),
+    next = fmt::format("{},{},{}", counted->notation().format(flows::kDst, last[flows::kDst]),
                        last[flows::kPort].low, last[flows::kHour].low);
   }
-  call.reply(*view, json::object{{"version", view->info().version},
-                                 {"next", std::move(next)},
-                                 {"cells", std::move(list)}});
+  call.reply(*counted, json::object{{"version", counted->info().version},
+                                    {"next", std::move(next)},
+                                    {"cells", std::move(list)}});
 }
 
 void get_cells(const Services& services, Call& call) {
@@ -201,16 +208,18 @@ void get_cells(const Services& services, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
   const Settings settings = services.cluster.settings();
   const auto view = services.versions.view(call.query());
+  const auto [counted, cells] =
+      strongest_cells(view, column_of(view->info(), id), settings.values, top);
   json::array list;
-  for (const auto& [cell, value, modelled] :
-       strongest_cells(*view, column_of(view->info(), id), settings.values, top)) {
-    json::object item = cell_json(settings, cell);
+  for (const auto& [cell, value, modelled] : cells) {
+    json::object item = cell_json(*counted, settings, cell);
     item["modelled"] = float_json(static_cast<float>(modelled));
     list.push_back(std::move(item));
   }
-  call.reply(*view,
-             json::object{
-                 {"version", view->info().version}, {"component", id}, {"cells", std::move(list)}});
+  call.reply(*counted, json::object{{"version", counted->info().version},
+                                    {"model_version", view->info().version},
+                                    {"component", id},
+                                    {"cells", std::move(list)}});
 }
 
 // The components in which a row is not zero, by how much of the model it carries in each.
@@ -237,26 +246,26 @@ void look_up(const Services& services, Call& call) {
   const std::string label = *call.text("label");
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
-  json::object modes;
-  json::value canonical;
-  for (int mode = 0; mode < (schema.is_flows() ? flows::kHour : schema.modes()); ++mode) {
-    const std::optional<Key> key = schema.try_parse_label(mode, label);
-    if (!key) continue;
-    canonical = label_json(schema, mode, *key);
-    if (const auto row = view->row(mode, *key)) {
-      modes[schema.mode_name(mode)] = memberships_json(info, *row);
-    }
-  }
-  if (canonical.is_null()) {
+  const bool is_port = schema.is_flows() && schema.try_parse_label(flows::kPort, label);
+  const int first_mode = is_port ? flows::kPort : 0;
+  const int end_mode = schema.is_flows() ? (is_port ? flows::kHour : flows::kPort) : schema.modes();
+  if (!is_port && !schema.try_parse_label(0, label.substr(0, label.find('@')))) {
     throw Error(Code::kInvalid, "'{:.60}' is not {}", label,
                 schema.is_flows() ? "an address or a port" : "an index");
+  }
+  const Key key = view->notation().parse(first_mode, label);
+  json::object modes;
+  for (int mode = first_mode; mode < end_mode; ++mode) {
+    if (const auto row = view->row(mode, key)) {
+      modes[schema.mode_name(mode)] = memberships_json(info, *row);
+    }
   }
   if (modes.empty()) {
     call.stamp(*view);
     throw Error(Code::kNotFound, "version {} has not seen {}", info.version, label);
   }
   call.reply(*view, json::object{{"version", info.version},
-                                 {"label", std::move(canonical)},
+                                 {"label", label_json(view->notation(), first_mode, key)},
                                  {"modes", std::move(modes)}});
 }
 

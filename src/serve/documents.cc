@@ -20,9 +20,9 @@ json::object component_json(const Component& component) {
   return {{"id", component.id}, {"weight", component.weight}, {"born", component.born}};
 }
 
-json::array labels_json(const flows::Schema& schema, int mode, std::span<const Key> keys) {
+json::array labels_json(const flows::Notation& notation, int mode, std::span<const Key> keys) {
   json::array labels;
-  for (const Key key : keys) labels.push_back(label_json(schema, mode, key));
+  for (const Key key : keys) labels.push_back(label_json(notation, mode, key));
   return labels;
 }
 

@@ -10,7 +10,7 @@ namespace tidecp::serve {
 
 json::array ranges_json(const Coverage::mapped_type& ranges);
 json::object component_json(const Component& component);
-json::array labels_json(const flows::Schema& schema, int mode, std::span<const Key> keys);
+json::array labels_json(const flows::Notation& notation, int mode, std::span<const Key> keys);
 
 // The argument that names a producer or a pin, which must be there. Throws kInvalid.
 std::string name_of(const Call& call, const std::string& argument);

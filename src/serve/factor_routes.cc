@@ -21,7 +21,7 @@ Format format_of(const Call& call) {
 }
 
 struct FactorText {
-  flows::Schema schema;
+  flows::Notation notation;
   int mode;
   Format format;
 
@@ -33,7 +33,7 @@ struct FactorText {
   Bytes header(const VersionInfo& info, size_t rows) const {
     if (format == Format::kLabels) return {};
     if (format == Format::kNpy) return npy_header("<f4", {{rows, info.components.size()}});
-    Bytes line(schema.mode_name(mode));
+    Bytes line(notation.schema().mode_name(mode));
     for (const Component& component : info.components) line += fmt::format(",{}", component.id);
     return line + '\n';
   }
@@ -43,7 +43,7 @@ struct FactorText {
       out.append(reinterpret_cast<const char*>(values.data()), values.size_bytes());
       return;
     }
-    schema.append_label(out, mode, key);
+    notation.append(out, mode, key);
     if (format == Format::kCsv) {
       for (const float value : values) {
         out += ',';
@@ -79,8 +79,10 @@ class Pace {
 // reads.
 void get_factor(const Services& services, Call& call) {
   const flows::Schema schema = services.cluster.settings().schema;
-  const FactorText text{schema, mode_of(call, schema), format_of(call)};
+  const int mode = mode_of(call, schema);
+  const Format format = format_of(call);
   const std::shared_ptr<const View> view = services.versions.view(call.query());
+  const FactorText text{view->notation(), mode, format};
   const std::shared_ptr<FactorPages> pages = view->open_factor(text.mode);
   const auto append_page = [text, view, pages](Bytes& out) {
     return pages->visit_next(
@@ -102,18 +104,19 @@ void get_factor(const Services& services, Call& call) {
 void get_row(const Services& services, Call& call) {
   const flows::Schema schema = services.cluster.settings().schema;
   const int mode = mode_of(call, schema);
-  const Key key = schema.parse_label(mode, *call.text("label"));
+  const std::string label = *call.text("label");
   const auto view = services.versions.view(call.query());
+  const Key key = view->notation().parse(mode, label);
   const std::optional<std::vector<float>> row = view->row(mode, key);
   if (!row) {
     call.stamp(*view);
     throw Error(Code::kNotFound, "version {} has not seen {} {}", view->info().version,
-                schema.mode_name(mode), schema.format_label(mode, key));
+                schema.mode_name(mode), label);
   }
   json::array values;
   for (const float value : *row) values.push_back(float_json(value));
   call.reply(*view, json::object{{"version", view->info().version},
-                                 {"label", label_json(schema, mode, key)},
+                                 {"label", label_json(view->notation(), mode, key)},
                                  {"values", std::move(values)}});
 }
 

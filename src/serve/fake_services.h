@@ -4,18 +4,20 @@
 #include "serve/cluster_fake.h"
 #include "serve/finding_fake.h"
 #include "serve/services.h"
+#include "serve/site_fake.h"
 #include "serve/version_fake.h"
 
 namespace tidecp::serve {
 
 // For tests of routes, which need no node.
 struct FakeServices {
-  Services all() { return {batches, versions, findings, cluster}; }
+  Services all() { return {batches, versions, findings, cluster, sites}; }
 
   FakeBatches batches;
   FakeVersions versions;
   FakeFindings findings;
   FakeCluster cluster;
+  FakeSites sites;
 };
 
 }  // namespace tidecp::serve

@@ -78,10 +78,10 @@ bool filters_are_exact(const Finding& finding) {
   return finding.detail.value->hosts.is_exact && finding.sources <= findings::kPolicy.kept_callers;
 }
 
-json::object finding_json(const VersionInfo& info, const Finding& finding, size_t top) {
-  const flows::Schema schema;
+json::object finding_json(const View& view, const Finding& finding, size_t top) {
+  const VersionInfo& info = view.info();
   const auto first = [&](int mode, std::span<const Key> keys) {
-    return labels_json(schema, mode, keys.first(std::min(top, keys.size())));
+    return labels_json(view.notation(), mode, keys.first(std::min(top, keys.size())));
   };
   json::array components;  // Some may have been retired since the survey.
   for (const uint64_t id : finding.components) {
@@ -101,7 +101,7 @@ json::object finding_json(const VersionInfo& info, const Finding& finding, size_
                                             {"destinations", finding.destinations},
                                             {"ports", finding.ports},
                                             {"flows", finding.flows}}},
-                    {"hours", labels_json(schema, flows::kHour, finding.hours)},
+                    {"hours", labels_json(view.notation(), flows::kHour, finding.hours)},
                     {"first_seen", finding.first_seen.low},
                     {"last_seen", finding.hours.back().low}};
   // Every node gives the same bytes for a version, also while some are of release 0.4.0.
@@ -112,9 +112,9 @@ json::object finding_json(const VersionInfo& info, const Finding& finding, size_
   return item;
 }
 
-json::object history_json(const VersionInfo& info, const Book::Revision& revision,
-                          const Finding& finding, size_t top) {
-  json::object item = finding_json(info, finding, top);
+json::object history_json(const View& view, const Book::Revision& revision, const Finding& finding,
+                          size_t top) {
+  json::object item = finding_json(view, finding, top);
   item["ended"] = revision.until == Book::kStill ? json::value() : json::value(revision.until);
   return item;
 }
@@ -163,7 +163,7 @@ void get_findings(const Services& services, Call& call) {
   const uint64_t total = passed.size();
   json::array list;
   for (uint64_t i = offset; i < std::min(offset + limit, total); ++i) {
-    list.push_back(finding_json(info, *passed[i], top));
+    list.push_back(finding_json(*view, *passed[i], top));
   }
   json::object kinds;
   for (size_t kind = 0; kind < by_kind.size(); ++kind)
@@ -195,7 +195,7 @@ void get_history(const Services& services, Call& call) {
     after = revision->finding->id;
     const auto finding = selection.pass(revision->finding);
     if (finding && selection.has_kind(**finding)) {
-      list.push_back(history_json(view->info(), *revision, **finding, top));
+      list.push_back(history_json(*view, *revision, **finding, top));
     }
   }
   call.reply(*view, json::object{{"version", view->info().version},
@@ -208,7 +208,7 @@ void get_finding(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   for (const Book::Revision& revision : view->findings().revisions) {
     if (!revision.is_last || revision.finding->id != id) continue;
-    json::object item = history_json(view->info(), revision, *revision.finding, SIZE_MAX);
+    json::object item = history_json(*view, revision, *revision.finding, SIZE_MAX);
     item["version"] = view->info().version;
     return call.reply(*view, std::move(item));
   }

@@ -58,8 +58,8 @@ json::value float_json(float value) {
   return printed;
 }
 
-json::value label_json(const flows::Schema& schema, int mode, Key key) {
-  if (schema.is_flows() && mode <= flows::kDst) return json::string(schema.format_label(mode, key));
+json::value label_json(const flows::Notation& notation, int mode, Key key) {
+  if (notation.is_host(mode)) return json::string(notation.format(mode, key));
   return key.low;
 }
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/key.h"
-#include "flows/schema.h"
+#include "flows/notation.h"
 
 namespace tidecp::serve {
 
@@ -23,6 +23,6 @@ void append_float(std::string& out, float value);
 json::value float_json(float value);
 
 // An address is a string, and any other label is a number.
-json::value label_json(const flows::Schema& schema, int mode, Key key);
+json::value label_json(const flows::Notation& notation, int mode, Key key);
 
 }  // namespace tidecp::serve

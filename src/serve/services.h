@@ -3,6 +3,7 @@
 #include "serve/batch_service.h"
 #include "serve/cluster_service.h"
 #include "serve/finding_service.h"
+#include "serve/site_service.h"
 #include "serve/version_service.h"
 
 namespace tidecp::serve {
@@ -15,6 +16,7 @@ struct Services {
   VersionService& versions;
   FindingService& findings;
   ClusterService& cluster;
+  SiteService& sites;
 };
 
 }  // namespace tidecp::serve

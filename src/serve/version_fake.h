@@ -32,7 +32,7 @@ class FakePages final : public FactorPages {
   Rows::const_iterator next_;
 };
 
-class FakeView final : public View {
+class FakeView final : public View, public std::enable_shared_from_this<FakeView> {
  public:
   static constexpr uint64_t kFirstHour = 1'700'002'800;
 
@@ -52,6 +52,7 @@ class FakeView final : public View {
   }
 
   const VersionInfo& info() const override { return info_; }
+  const flows::Notation& notation() const override { return notation_; }
   Coverage coverage(Version) const override { return {{"sensor-a", {{0, 118}, {120, 120}}}}; }
   bool may_be_skipped(Version version) const override { return version == 13; }
   Staleness staleness() const override { return {.seconds = 0.2501, .batches_behind = 2}; }
@@ -79,14 +80,14 @@ class FakeView final : public View {
   std::vector<Profile> top_of_all(size_t k) const override { return {top(0, k), top(1, k)}; }
 
   // One cell at the first of the labels, and a larger one at the last.
-  std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t,
-                          const std::optional<std::vector<Key>>&) const override {
+  Cells cells(const std::vector<std::vector<Key>>& among, size_t,
+              const std::optional<std::vector<Key>>&) const override {
     std::vector<Cell> cells = {{.count = 1}, {.count = 12}};
     for (const std::vector<Key>& keys : among) {
       cells[0].keys.push_back(keys.front());
       cells[1].keys.push_back(keys.back());
     }
-    return cells;
+    return {shared_from_this(), cells};
   }
 
   const findings::Book& findings() const override { return book_; }
@@ -103,6 +104,7 @@ class FakeView final : public View {
                 born, {});
   }
 
+  flows::Notation notation_{flows::Schema(), flows::Sites()};
   findings::Book book_;
   VersionInfo info_{.version = 42,
                     .components = {{7, 12.5, 1}, {9, 7, 40}},

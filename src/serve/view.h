@@ -16,6 +16,7 @@
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/version.h"
 #include "findings/book.h"
+#include "flows/notation.h"
 
 namespace tidecp::serve {
 
@@ -66,6 +67,13 @@ struct Cell {
   double count = 0;
 };
 
+class View;
+
+struct Cells {
+  std::shared_ptr<const View> view;  // The version whose counts they have.
+  std::vector<Cell> list;
+};
+
 // One mode's rows, in key order. Between calls it holds none of them, except before the first.
 class FactorPages {
  public:
@@ -86,6 +94,7 @@ class View {
 
   virtual const VersionInfo& info() const = 0;
   virtual Staleness staleness() const = 0;  // As of this call.
+  virtual const flows::Notation& notation() const = 0;
 
   // If an earlier version is `known`, the producers that are the same in both may be left out.
   virtual Coverage coverage(Version known) const = 0;
@@ -112,10 +121,10 @@ class View {
   virtual std::vector<Profile> top_of_all(size_t k) const = 0;
 
   // The largest stored cells whose label in each mode is in among[mode]. An empty list allows any
-  // label, except in mode 0. Cells are read as they are now, which may be after this version.
+  // label, except in mode 0. Only the latest cells are stored, so they may be of a later version.
   // Given `after`, they are instead the first whose keys come after those, in that order.
-  virtual std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
-                                  const std::optional<std::vector<Key>>& after) const = 0;
+  virtual Cells cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                      const std::optional<std::vector<Key>>& after) const = 0;
 
   // The findings of this version among others.
   virtual const findings::Book& findings() const = 0;

@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from ._batch import Columns, encode
 from ._transport import Error, Transport
 
+_PROTOCOL_OF_SITES = 6
+
 
 @dataclass(frozen=True)
 class Ack:
@@ -61,6 +63,7 @@ class Client:
         self._transport = Transport(urls.split(",") if isinstance(urls, str) else urls, token, ca_file, timeout)
         self._patience = patience
         self._modes: list[str] = []
+        self._has_sites = False
 
     # Before Python 3.12, a cached_property would make all clients wait for one that is computing it.
     @property
@@ -73,12 +76,16 @@ class Client:
         """Any JSON reply of the HTTP interface, such as /v1/versions/latest/findings."""
         return json.loads(self._request("GET", path))
 
-    def send(self, producer: str, seq: int, columns: Columns) -> Ack:
+    def send(self, producer: str, seq: int, columns: Columns, *, site: str | None = None) -> Ack:
         """Returns once the batch is acknowledged. To send it again is safe: it counts once.
 
+        With a `site`, the batch's private addresses are that site's own, and are read back as "10.0.0.1@site".
         An id that is taken raises an Error at once: 409 if its content differs, and 410 if it is too old to compare.
         """
         target = f"/v1/batches/{quote(producer, safe='')}/{seq:d}"
+        if site is not None:
+            self._await_sites()
+            target += f"?site={quote(site, safe='')}"
         reply = json.loads(self._request("PUT", target, encode(columns, self.modes)))
         return Ack(reply["entries"], reply["version"], reply["outside_window"])
 
@@ -120,6 +127,17 @@ class Client:
             component_ids=[component["id"] for component in document["components"]],
             document=document,
         )
+
+    def _await_sites(self) -> None:
+        """A node of release 0.5.0 would take the batch, and ignore its site."""
+        deadline = time.monotonic() + self._patience
+        while not self._has_sites:
+            if json.loads(self._transport.request("GET", "/v1/cluster", deadline))["protocol"] >= _PROTOCOL_OF_SITES:
+                self._has_sites = True
+            elif time.monotonic() > deadline:
+                raise Error(503, "sites need every node to run release 0.6.0 or later")
+            else:
+                time.sleep(0.5)
 
     def _await_version(self, version: int) -> None:
         deadline = time.monotonic() + self._patience

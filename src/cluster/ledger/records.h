@@ -13,6 +13,7 @@
 #include "cluster/ledger/kept.h"
 #include "cluster/ledger/retention.h"
 #include "cluster/ledger/roster.h"
+#include "cluster/ledger/site_book.h"
 #include "cluster/ledger/skip.h"
 #include "cluster/ledger/versions.h"
 #include "cluster/ledger/work.h"
@@ -38,6 +39,6 @@ struct Advance {
 using Record =
     std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
                  Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
-                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise>;
+                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol>;
 
 }  // namespace tidecp::ledger

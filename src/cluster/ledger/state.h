@@ -18,6 +18,7 @@ struct State {
   KeptBook kept;
   Retention retention;
   FindingBook findings;
+  SiteBook sites;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

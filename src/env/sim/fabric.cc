@@ -112,7 +112,8 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                from_seconds(message.size() / conditions_.bytes_per_second);
   Duration flight = scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
   if (const auto delay = delays_.find(to); delay != delays_.end() && to != sender.self_) {
-    flight += delay->second;
+    const auto [extra, slow_lane] = delay->second;
+    if (slow_lane.value_or(lane) == lane) flight += extra;
   }
   link.queued_bytes += message.size();
 

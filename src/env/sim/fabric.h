@@ -79,8 +79,10 @@ class Fabric {
   // dial that is due gets through.
   void lose_packets(NodeId one, NodeId other, double chance);
 
-  // All that is sent to that node arrives this much later.
-  void delay(NodeId to, Duration extra) { delays_[to] = extra; }
+  // All that is sent to that node, on one lane or on any, arrives this much later.
+  void delay(NodeId to, Duration extra, std::optional<Lane> lane = std::nullopt) {
+    delays_[to] = {extra, lane};
+  }
 
   void heal();
 
@@ -138,7 +140,7 @@ class Fabric {
   std::deque<Port> ports_;
   absl::flat_hash_map<uint64_t, Link> links_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, double> packet_loss_;
-  absl::flat_hash_map<NodeId, Duration> delays_;
+  absl::flat_hash_map<NodeId, std::pair<Duration, std::optional<Lane>>> delays_;
   std::vector<Packet> packets_;
   std::vector<size_t> free_packets_;
   uint64_t sent_messages_ = 0;

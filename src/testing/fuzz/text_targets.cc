@@ -38,10 +38,11 @@ void read_request(BytesView bytes) {
     check(message.field_bytes() <= 2 * serve::kMaxHeaderBytes, "a header's memory is bounded");
     serve::Call call(message);
     call.match("/v1/versions/{version}/rows/{mode=src}/{label}");
+    call.accept(serve::of_a_read({{"add", serve::Argument::kList}, {"seconds"}}));
     call.query();
     call.list("add");
     call.real("seconds", 0, serve::kMaxPinSeconds);
-    call.reply(serve::json::object{{"label", call.text("label").has_value()}});
+    call.reply(serve::json::object{{"label", call.takes("label") && call.text("label")}});
   } catch (const serve::Rejection& rejection) {
     message.reply(rejection.status(), "text/plain", rejection.what());
     check(!message.keeps_alive(), "no request follows one that is malformed");

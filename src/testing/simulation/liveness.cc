@@ -63,12 +63,10 @@ std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History
     }
   }
   return cluster.ask(asked, [&](node::Node& service) {
-    const auto view = service.versions().view({});
+    const auto [view, cells] = service.versions().view({})->cells(
+        {{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt);
     CellCounts stored;
-    for (const auto& cell :
-         view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt)) {
-      stored[cell.keys] = cell.count;
-    }
+    for (const auto& cell : cells) stored[cell.keys] = cell.count;
     const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});
     if (stored != expected) {
       throw Error(Code::kCorrupt, "the {} stored cells are not the clients' {}", stored.size(),

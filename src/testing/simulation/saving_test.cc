@@ -174,7 +174,7 @@ TEST_P(FarFuture, RowsThatWereDroppedStayAwayThroughACrash) {
     demand_progress(cluster(), clients(), all_but({}));
     std::vector<serve::Cell> cells;
     const auto read = [&](node::Node& node) {
-      cells = node.versions().view({})->cells({{source}}, 9, {});
+      cells = node.versions().view({})->cells({{source}}, 9, {}).list;
     };
     EXPECT_EQ(cluster().ask(0, read), std::nullopt);
     return cells.size();
@@ -182,9 +182,8 @@ TEST_P(FarFuture, RowsThatWereDroppedStayAwayThroughACrash) {
   cluster().machine(2).conditions().wall_skew_seconds = kCentury;
   tensor::Entries entries(flows::kFlowModes);
   entries.append({source, {0, 1}, {0, 1}, {0, kCentury}}, 1);
-  cluster().ask(2, [&](node::Node& node) {
-    cluster().put(node, cluster().machine(2), {"x", 0}, entries);
-  });
+  cluster().ask(
+      2, [&](node::Node& node) { cluster().put(node, cluster().machine(2), {"x", 0}, entries); });
   ASSERT_EQ(cells_of_source(), 1);
 
   cluster().machine(2).conditions().wall_skew_seconds = 0;

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "engine/worker.h"
+
+namespace tidecp::node {
+
+struct AskCells {
+  static constexpr net::MessageKind kKind = 71;
+  static constexpr Lane kLane = Lane::kBulk;
+
+  struct Reply {
+    std::vector<tensor::CellStore::Found> cells;
+    wire::Added<Version> version;  // That of the cells. Release 0.5.0 does not say.
+  };
+
+  std::vector<std::vector<Key>> among;
+  size_t limit = 0;
+  std::optional<std::vector<Key>> after;
+  std::vector<Range> ranges;   // Those that the asker counts on this node for.
+  Version version = 0;         // The cells must be of this version or a later one.
+  wire::Added<uint64_t> hold;  // If that hold has this version, they are of exactly this one.
+};
+
+// Makes an owner keep its cells of each version from its latest on, until an AskCells names the
+// hold or a few seconds pass. The reply is that latest version. It needs protocol 6.
+struct HoldCells {
+  static constexpr net::MessageKind kKind = 75;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = Version;
+
+  uint64_t hold = 0;    // A random number other than zero.
+  Version version = 0;  // The owner first waits to hear of this one.
+};
+
+// Answers other nodes' requests for the cells that this node owns. Use it under the node's lock. It
+// lives as long as the node, and borrows all that it is given.
+class CellSource {
+ public:
+  CellSource(const engine::Site& site, const engine::Worker& worker);
+
+ private:
+  using SharePointer = std::shared_ptr<const engine::Share>;
+
+  AskCells::Reply answer(const AskCells& ask);
+  void await_version(Version version) const;
+  SharePointer await_latest_share(std::span<const Range> ranges) const;
+  SharePointer release(uint64_t hold, Version version);
+  Version begin_hold(const HoldCells& request);
+  void keep_shares(uint64_t hold);
+
+  const engine::Site& site_;
+  const engine::Worker& worker_;
+  std::map<uint64_t, std::map<Version, SharePointer>> holds_;
+};
+
+// Whether a node owns all of these positions.
+bool owns(const partition::Placement& placement, NodeId node, std::span<const Range> ranges);
+
+}  // namespace tidecp::node

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "node/readiness.h"
+#include "serve/site_service.h"
+
+namespace tidecp::node {
+
+// The node's side of sites. Its methods take the node's lock. It borrows all that it is given.
+class SiteService final : public serve::SiteService {
+ public:
+  SiteService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
+      : env_(env), ledger_(ledger), readiness_(readiness) {}
+
+  flows::Sites enrol(const flows::Enrolment& wanted) override;
+
+ private:
+  Env& env_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+};
+
+}  // namespace tidecp::node

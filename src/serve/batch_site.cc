@@ -1,0 +1,24 @@
+#include "serve/batch_site.h"
+
+namespace tidecp::serve {
+
+void place_at_site(const Services& services, const Call& call, tensor::Entries& entries) {
+  const std::optional<std::string> site = call.text("site");
+  if (!site) return;
+  flows::check_site_name(*site);
+  if (!services.cluster.settings().schema.is_flows()) {
+    throw Error(Code::kInvalid, "this tensor is not of flows, so its batches have no site");
+  }
+  std::vector<Key>& sources = entries.keys[flows::kSrc];
+  std::vector<Key>& destinations = entries.keys[flows::kDst];
+  const std::optional<flows::Enrolment> wanted = flows::enrolment_for(*site, sources, destinations);
+  if (!wanted) return;
+  const flows::Sites sites = services.sites.enrol(*wanted);
+  if (!sites.has(*site)) {
+    throw Error(Code::kInvalid, "the cluster has its limit of {} sites", flows::Sites::kMostSites);
+  }
+  sites.place(*site, sources);
+  sites.place(*site, destinations);
+}
+
+}  // namespace tidecp::serve

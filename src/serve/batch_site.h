@@ -1,0 +1,12 @@
+#pragma once
+
+#include "serve/call.h"
+#include "serve/services.h"
+
+namespace tidecp::serve {
+
+// If the call has the argument `site`, makes the batch's private addresses the hosts of that site.
+// Throws kInvalid or kUnavailable.
+void place_at_site(const Services& services, const Call& call, tensor::Entries& entries);
+
+}  // namespace tidecp::serve

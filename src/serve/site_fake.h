@@ -1,0 +1,22 @@
+#pragma once
+
+#include <mutex>
+
+#include "serve/site_service.h"
+
+namespace tidecp::serve {
+
+// For tests.
+class FakeSites final : public SiteService {
+ public:
+  flows::Sites enrol(const flows::Enrolment& wanted) override {
+    const std::lock_guard lock(mutex_);
+    return sites_ = sites_.with(wanted);
+  }
+
+ private:
+  std::mutex mutex_;
+  flows::Sites sites_;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,127 @@
+"""The private addresses of different sites are different hosts, through every interface."""
+
+import ipaddress
+import random
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from machines import machines_in
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import ask, latest, put
+from test_previous_protocol import PREVIOUS, found, upgrade
+from test_python_client import Client, Error  # type: ignore[attr-defined]
+from trial import TIDECP, StartCluster, tidecp
+
+PRIVATE = ["10.0.0.1", "172.16.0.1", "192.168.1.1", "100.64.0.1", "169.254.0.1", "127.0.0.1", "::1", "fd00::1", "fe80::1"]
+PUBLIC = ["192.0.2.1", "2001:db8::1"]
+
+
+def calls(sources: list[str], destination: str = PUBLIC[0], count: int = 1) -> str:
+    return "".join(f"{source},{destination},443,{FIRST_HOUR},{count}\n" for source in sources)
+
+
+def publish(cluster: Cluster, batch: str, lines: str) -> None:
+    reply = put(cluster, batch, lines)
+    assert reply.status == 200, reply.text
+    latest(cluster, reply.json()["version"])
+
+
+def labels(cluster: Cluster, mode: str = "src") -> list[str]:
+    return sorted(ask(cluster, "GET", f"/v1/versions/latest/factors/{mode}?format=labels").text.split())
+
+
+def test_every_read_keeps_sites_apart(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(3, rank=2)
+    publish(cluster, "p/0?site=north", calls(PRIVATE + PUBLIC, "10.9.9.9", 2))
+    publish(cluster, "p/1", calls(PRIVATE, "10.9.9.9", 5))
+    columns = {"src": PRIVATE + PUBLIC, "dst": ["10.9.9.9"] * 11, "port": [443] * 11, "ts": [FIRST_HOUR] * 11}
+    client = Client(cluster.urls)
+    model = client.read(min_version=client.send("p", 2, columns, site="south").version)
+    expected = sorted(PUBLIC + [host + site for host in PRIVATE for site in ("", "@north", "@south")])
+    assert labels(cluster) == sorted(model.labels["src"]) == expected
+    assert labels(cluster, "dst") == ["10.9.9.9", "10.9.9.9@north", "10.9.9.9@south"]
+    tidecp("export", "--url", cluster.urls[1], tmp_path / "export")
+    assert sorted((tmp_path / "export/src.labels.txt").read_text().split()) == expected
+    assert sorted(line.split(",")[0] for line in (tmp_path / "export/src.csv").read_text().split()[1:]) == expected
+
+    at = "/v1/versions/latest"
+    for host in PRIVATE:
+        for site, count in (("", 5), ("@north", 2), ("@south", 1)):
+            assert client.get(f"{at}/rows/src/{host}{site}")["label"] == host + site
+            assert client.get(f"{at}/lookup/{host}{site}")["label"] == host + site
+            for path in (f"{at}/cells?src={host}{site}&dst=10.9.9.9{site}", f"/v1/hosts/{host}{site}/cells"):
+                (cell,) = client.get(path)["cells"]
+                assert (cell["src"], cell["dst"], cell["count"]) == (host + site, "10.9.9.9" + site, count)
+    components = client.get(f"{at}/components?top=100")["components"]
+    assert {it["label"] for component in components for it in component["top"]["src"]} <= set(expected)
+    drilled = [cell for it in components for cell in client.get(f"{at}/components/{it['id']}/cells")["cells"]]
+    assert "10.9.9.9@north" in {cell["dst"] for cell in drilled}
+
+    first = client.get(f"/v1/hosts/{PUBLIC[0]}/cells?limit=1")
+    second = client.get(f"/v1/hosts/{PUBLIC[0]}/cells?limit=1&after={first['next']}")
+    assert [page["cells"][0]["dst"] for page in (first, second)] == ["10.9.9.9@north", "10.9.9.9@south"]
+    for label, status in (("10.0.0.1@west", 404), ("fd99::1@north", 404), ("192.0.2.1@north", 400), ("10.0.0.1@", 400)):
+        assert [ask(cluster, "GET", f"{at}/{path}/{label}").status for path in ("rows/src", "lookup")] == [status] * 2
+
+
+def test_a_batch_has_one_site(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    body = calls(["10.0.0.1"])
+    publish(cluster, "p/0?site=north", body)
+    statuses = [put(cluster, f"p/0{query}", body).status for query in ("?site=north", "?site=south", "")]
+    assert statuses == [200, 409, 409]
+    for query in ("site=", "site=a,b", "site=a%20b", "site=a&site=b", "site=" + "a" * 65):
+        assert put(cluster, f"p/1?{query}", body).status == 400
+    assert "?site=NAME" in put(cluster, "p/1", calls(["10.0.0.1@north"])).json()["error"]
+    assert put(cluster, "p/1", calls(["fff0:71de:1::ffff:a00:1"])).status == 400
+    assert labels(cluster) == ["10.0.0.1@north"]
+    generic = start_cluster(1, "--modes", 3)
+    assert ask(generic, "PUT", "/v1/batches/p/0?site=a", "mode1,mode2,mode3,value\n1,2,3,4\n").status == 400
+
+
+def test_sites_that_come_at_once_keep_their_labels_through_failures(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    draw = random.Random(1)
+    local = [str(ipaddress.IPv6Address(0xFD << 120 | draw.getrandbits(120))) for _ in range(600)]
+    batches = [(f"site-{i % 200}", ["10.0.0.1", local[i], local[i // 2]]) for i in range(600)]
+
+    def send(seq: int) -> int:
+        site, sources = batches[seq]
+        return int(put(cluster, f"p{seq}/0?site={site}", calls(sources)).json()["version"])
+
+    leader = cluster.leader()
+    with ThreadPoolExecutor(32) as pool:
+        versions = pool.map(send, range(len(batches)))
+        next(versions)
+        kill([leader])
+        latest(cluster, max(versions))
+    expected = sorted({f"{host}@{site}" for site, sources in batches for host in sources})
+    assert labels(cluster) == expected
+    leader.wipe()
+    start([leader])
+    cluster.await_repair()
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    cluster.await_repair()
+    for url in cluster.urls:
+        assert sorted(Client(url).read().labels["src"]) == expected
+
+
+def test_sites_wait_for_the_end_of_an_upgrade(tmp_path: Path) -> None:
+    with machines_in(tmp_path) as machines:
+        first, _, last = nodes = found(machines, [TIDECP, TIDECP, PREVIOUS])
+        url, body = f"{first.url}/v1/batches/p/0?site=north", f"{HEADER}\n{calls(['10.0.0.1'])}"
+        refused = machines.transport.request("PUT", url, body)
+        assert refused.status == 503
+        assert "upgraded" in refused.json()["error"]
+        columns = {"src": ["10.0.0.1"], "dst": PUBLIC[:1], "port": [443], "ts": [FIRST_HOUR]}
+        with pytest.raises(Error, match="sites need"):
+            Client(last.url, patience=1).send("p", 0, columns, site="north")
+        upgrade(machines, nodes, last)
+        eventually("an acknowledgement", lambda: machines.transport.request("PUT", url, body).status == 200)
+        client = Client(last.url)
+        model = client.read(min_version=client.send("p", 0, columns, site="north").version)
+        assert list(model.labels["src"]) == ["10.0.0.1@north"]
