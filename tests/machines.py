@@ -97,13 +97,14 @@ class Machines:
         return reply.json() if reply.status == 200 else {"nodes": []}
 
     def await_up(self, nodes: list[Node]) -> None:
-        """Waits until each of them says that exactly they are up."""
+        """Waits until each of them says that exactly they are up. In an upgrade only the new build can tell."""
+        asked = [node for node in nodes if node.argv[0] == str(TIDECP)] or nodes
 
         def agrees(node: Node) -> bool:
             assert all(other.is_running() for other in nodes), [said(other) for other in nodes]
             return {entry["url"] for entry in self.describe(node)["nodes"] if entry["up"]} == {n.url for n in nodes}
 
-        eventually(f"{nodes} to be up", lambda: all(map(agrees, nodes)))
+        eventually(f"{nodes} to be up", lambda: all(map(agrees, asked)))
 
     def await_complaint(self, node: Node, words: str) -> None:
         """Offers it batches, which it must refuse, until a 503 has these words."""

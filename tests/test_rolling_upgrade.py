@@ -1,51 +1,112 @@
-"""Two builds in one cluster. TIDECP_NEXT names the newer, whose protocol must be one level higher."""
+"""Two builds in one cluster. TIDECP_PREVIOUS and TIDECP_NEXT name builds whose protocols are one lower and higher."""
 
 import os
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
+
 from promises.nemesis import Cluster, Node, eventually, kill
-from trial import TIDECP, StartCluster, StartTrial
+from promises.transport import Transport
+from test_previous_protocol import PREVIOUS
+from trial import TIDECP, StartCluster, StartTrial, Trial, print_logs
 
 NEXT = Path(os.environ.get("TIDECP_NEXT", TIDECP.with_name("tidecp_next")))
 
 
-def restart(node: Node, program: Path) -> None:
-    kill([node], signal.SIGTERM)
+def restart(node: Node, program: Path, number: signal.Signals = signal.SIGTERM) -> None:
+    kill([node], number)
     node.argv[0] = str(program)
     node.start()
 
 
 def level(cluster: Cluster) -> int:
-    return int(cluster.describe()["protocol"])
+    return int(eventually("the protocol", lambda: cluster.describe().get("protocol")))
 
 
-def test_a_cluster_is_upgraded_one_node_at_a_time_under_load(
-    start_cluster: StartCluster, start_trial: StartTrial
-) -> None:
+def await_up(cluster: Cluster, newer: Path) -> None:
+    """Only a node of the newer release can tell that one which stands by is up."""
+    asked = [node for node in cluster.running() if node.argv[0] == str(newer)] or cluster.running()
+
+    def agrees(node: Node) -> bool:
+        assert not cluster.crashed(), f"{cluster.crashed()} crashed"
+        up = {entry["url"] for entry in cluster.describe(node)["nodes"] if entry["up"]}
+        return up == {other.url for other in cluster.running()}
+
+    eventually("the running nodes to be up", lambda: all(map(agrees, asked)))
+
+
+def change(trial: Trial, node: Node, program: Path, newer: Path = TIDECP) -> None:
+    cluster = trial.cluster
+    restart(node, program)
+    await_up(cluster, newer)
+    trial.await_progress(f"with {program} on {node}")
+
+    def programs_at_work() -> set[str]:
+        entries = cluster.describe()["nodes"]
+        busy = {entry["url"] for entry in entries if entry.get("nonzeros")}
+        return {node.argv[0] for node in cluster.nodes if node.url in busy}
+
+    assert len(eventually("nodes that hold cells", programs_at_work)) == 1
+
+
+@pytest.fixture
+def old_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(PREVIOUS, tmp_path / "cluster", request.param, ["--rank", 8, "--threads", 1], Transport())
+    try:
+        cluster.up()
+        await_up(cluster, TIDECP)
+        yield cluster
+    finally:
+        cluster.close()
+        print_logs(cluster.folder)
+
+
+@pytest.mark.parametrize("old_cluster", [3, 4, 5], indirect=True)
+def test_an_upgrade_under_load_fails_no_read(old_cluster: Cluster, start_trial: StartTrial) -> None:
+    trial = start_trial(old_cluster)
+    old = level(old_cluster)
+    for node in [*old_cluster.followers(), old_cluster.leader()]:
+        assert level(old_cluster) == old
+        change(trial, node, TIDECP)
+    assert level(old_cluster) == old + 1
+    trial.finish(refits=1, only_planned_stops=True)
+
+
+@pytest.mark.parametrize("old_cluster", [3], indirect=True)
+def test_nodes_may_crash_and_go_back_before_the_last_is_upgraded(old_cluster: Cluster, start_trial: StartTrial) -> None:
+    trial = start_trial(old_cluster)
+    first, second, last = old_cluster.nodes
+    change(trial, first, TIDECP)
+    change(trial, second, TIDECP)
+    kill([first])
+    trial.await_progress("with one node of each release")
+    first.argv[0] = str(PREVIOUS)
+    first.start()
+    await_up(old_cluster, TIDECP)
+    kill([last])
+    trial.await_progress("with one node of each release again")
+    last.start()
+    await_up(old_cluster, TIDECP)
+    change(trial, second, PREVIOUS)
+    trial.finish(refits=1, versions_may_be_lost=True)
+
+
+def test_no_node_goes_back_once_all_are_upgraded(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(3)
     trial = start_trial(cluster)
-    trial.await_progress("at first")
     old = level(cluster)
-
-    def change(node: Node, program: Path) -> None:
-        restart(node, program)
-        cluster.await_repair()
-        trial.await_progress(f"with {program.name} on {node}")
-
-    # Until the last node has the new build, the others may go back to the old.
     first, second, last = cluster.nodes
     for node, program in [(first, NEXT), (second, NEXT), (second, TIDECP), (last, NEXT)]:
-        change(node, program)
+        change(trial, node, program, NEXT)
         assert level(cluster) == old
-    change(second, NEXT)
+    change(trial, second, NEXT, NEXT)
     assert level(cluster) == old + 1
 
     restart(first, TIDECP)
     eventually("the old build to give up", lambda: not first.is_running())
-    # A release stops at the first record that it cannot read, if that comes before it has caught up.
-    causes = (f"the cluster has moved on to protocol {old + 1}", f"the newest that this release reads is {old}")
-    assert any(cause in first.log.read_text() for cause in causes)
-    change(first, NEXT)
+    assert f"the cluster has moved on to protocol {old + 1}" in first.log.read_text()
+    change(trial, first, NEXT, NEXT)
     assert level(cluster) == old + 1
     trial.finish(refits=0, only_planned_stops=True)

@@ -149,6 +149,11 @@ void Consensus::abdicate(std::span<const NodeId> heirs) {
   }
 }
 
+void Consensus::usurp() {
+  driver_->raft().usurp();
+  driver_->wake();
+}
+
 void Consensus::set_reluctant(bool reluctant) { driver_->raft().set_reluctant(reluctant); }
 
 Duration Consensus::silence(NodeId node) const {

@@ -96,6 +96,9 @@ class Consensus {
   // On the leader: hands over to the first of `heirs` that has the whole log, if any has.
   void abdicate(std::span<const NodeId> heirs);
 
+  // On a follower: deposes the leader, and stands for election at once. Another node may win.
+  void usurp();
+
   // A reluctant node stands for election only once the others have had time to.
   void set_reluctant(bool reluctant);
 

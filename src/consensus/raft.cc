@@ -110,6 +110,14 @@ bool Raft::abdicate(NodeId heir) {
   return true;
 }
 
+// A later term deposes the leader. The canvass tells the other followers, as after an abdication.
+void Raft::usurp() {
+  const std::optional<NodeId> deposed = leader();
+  if (!deposed || !note_abdication(replica_.term)) return;
+  replica_.send(*deposed, Vote{.term = replica_.term + 1});
+  role_.emplace<Campaign>(replica_);
+}
+
 std::optional<NodeId> Raft::leader() const {
   if (std::holds_alternative<Leader>(role_)) return replica_.self;
   const auto* follower = std::get_if<Follower>(&role_);

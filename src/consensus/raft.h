@@ -63,6 +63,7 @@ class Raft {
 
   // If this node leads and `heir` could take over now, steps down in its favour.
   bool abdicate(NodeId heir);
+  void usurp();
 
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
 

@@ -7,10 +7,12 @@
 
 #include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
+#include "cluster/ledger/releases.h"
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
 #include "engine/attempt/tasks.h"
+#include "engine/model/published_summary.h"
 #include "engine/save/checkpoint.h"
 #include "engine/save/stretch.h"
 
@@ -104,10 +106,18 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   run_pipeline(env, steps, stages, Priority::kNormal, ahead);
 }
 
+// Collective. Whether that version was computed by another release, whose nodes now stand by. They
+// still serve its rows and cells, but no message asks them for its summary.
+bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& latest) {
+  return team.agree(locked(attempt.env(), [&] {
+    return ledger::standbys(attempt.state()).count_in(fragments::NodeSet(*latest.workers)) > 0;
+  }));
+}
+
 // Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
 // there.
 size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
-                  std::span<const Range> adopted, factors::Rows& rows) {
+                  std::span<const Range> adopted, bool of_standbys, factors::Rows& rows) {
   std::map<NodeId, std::vector<Range>> by_owner;
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
@@ -120,7 +130,7 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   for (const auto& [owner, ranges] : by_owner) {
     const std::optional<NodeId> backup = location.backup_of(owner);
     try {
-      if (location.is_away(owner) && location.is_away(backup.value_or(owner))) {
+      if (!of_standbys && location.is_away(owner) && location.is_away(backup.value_or(owner))) {
         throw Error(Code::kGone, "its backup is away too");
       }
       rows = rows.with(locked(attempt.env(),
@@ -158,7 +168,7 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     auto remembered = wire::decode<Remembered>(summary);
     share.model.summary = std::move(remembered.summary);
     if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
-    missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
+    missing_tiles = fetch_rows(attempt, latest, adopted, false, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
   if (!summary.empty() && missing_tiles == 0) {
@@ -176,6 +186,20 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
   share.model =
       cp::distrust(share.model, std::max(latest.figures.next_component_id, least_new_id(attempt)));
   renew_retired_ids(latest.figures, share.model.summary);
+}
+
+// The latest version's rows are a far better start than the saved model, and keep their ids.
+void take_over_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                     const ledger::Checkpoint& checkpoint, Share& share) {
+  const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
+  cp::Model model = restore_model(attempt, checkpoint, {});
+  double missing_tiles = fetch_rows(attempt, latest, owned, true, model.rows);
+  team.sum({&missing_tiles, 1});
+  if (2 * missing_tiles > share.placement->size()) {
+    return recover_model(attempt, team, latest, checkpoint, owned, {}, share);
+  }
+  model.summary = published_summary(latest.figures, model.summary);
+  share.model = cp::distrust(std::move(model));
 }
 
 // The newest checkpoint that has objects and is of the last save's stripes, or null.
@@ -317,8 +341,13 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);
   }
   const Time replayed_at = attempt.env().now();
-  recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                survived ? std::optional(Remembered{share.model.summary}) : remembered, share);
+  const ledger::Checkpoint& saved_model = saved.checkpoints[saved.model_place()].checkpoint;
+  if (takes_over(attempt, team, *latest) && plan.survivors.size() == 0) {
+    take_over_model(attempt, team, *latest, saved_model, share);
+  } else {
+    recover_model(attempt, team, *latest, saved_model, adopted,
+                  survived ? std::optional(Remembered{share.model.summary}) : remembered, share);
+  }
   share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
   if (ahead) share.model = cp::distrust(share.model);
   const Time modelled_at = attempt.env().now();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/releases.h"
 #include "cp/update/waiting.h"
 #include "engine/balance/forecast.h"
 #include "engine/loop/rounds.h"
@@ -60,7 +61,10 @@ void Worker::work_forever() {
   recall_latest();
   site_.holder.set_recalling(false);
   for (ledger::AttemptNumber last = 0;;) {
-    site_.ledger.wait_until(kNever, [&] { return state.work.attempt != last && is_named(); });
+    // A leader of an earlier release may name workers of two, and those must not meet.
+    site_.ledger.wait_until(kNever, [&] {
+      return state.work.attempt != last && is_named() && ledger::working_release(state);
+    });
     const Attempt attempt{site_,
                           state.work.attempt,
                           *state.founding.settings,

@@ -1,6 +1,8 @@
 #include "node/census.h"
 
 #include "cluster/leader/removal.h"
+#include "cluster/leader/upgrade.h"
+#include "cluster/ledger/releases.h"
 
 namespace tidecp::node {
 namespace {
@@ -135,18 +137,24 @@ bool Census::lacks_pinned_rows(NodeId node) const {
   });
 }
 
-std::string Census::state_of(NodeId node, const ledger::Member& member, bool has_last_copy) const {
+std::string Census::state_of(NodeId node, const ledger::Member& member, bool has_last_copy,
+                             uint32_t due_release) const {
   const ledger::State& state = site_.ledger.state();
   const auto answer = answers_.find(node);
   if (answer == answers_.end()) return "down";
   if (member.leaving) return "leaving";
   if (state.is_stopping(node) && answer->second.boot == member.boot) return "stopping";
-  if (answer->second.boot != member.boot || !member.audited || !member.voter ||
-      member.booted_at > state.work.attempt) {
-    return "joining";
+  if (answer->second.boot != member.boot || !member.audited || !member.voter) return "joining";
+  const bool may_work = member.booted_at < state.work.attempt;
+  if (member.protocol != due_release && !(may_work && state.is_worker(node))) {
+    // It stands by. No further node should be stopped until one of the newer release leads.
+    const std::optional<NodeId> leader = site_.ledger.consensus().leader();
+    if (!leader || ledger::is_older(state, *leader, node)) return "joining";
+  } else {
+    if (!may_work) return "joining";
+    if (!state.is_worker(node)) return "slow";
+    if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
   }
-  if (!state.is_worker(node)) return "slow";
-  if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
   const bool wants = member.repairing || wanting_.contains(node) || lacks_pinned_rows(node);
   return wants || has_last_copy ? "repairing" : "up";
 }
@@ -161,11 +169,12 @@ serve::ClusterStatus Census::cluster() {
                               .protocol = state.roster.protocol(),
                               .lineage = site_.ledger.consensus().lineage()};
   const fragments::NodeSet exposed = leader::left_with_last_copies(state);
+  const uint32_t due_release = leader::due_release(state);
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
     if (node.address.empty())
       node.url.clear();  // A move left it behind, so that is the original's.
-    node.state = state_of(id, member, exposed.contains(id));
+    node.state = state_of(id, member, exposed.contains(id), due_release);
     node.up = node.state == "up";
     if (const auto answer = answers_.find(id); answer != answers_.end()) {
       node.metrics = answer->second.metrics;

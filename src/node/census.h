@@ -31,7 +31,8 @@ class Census {
   void poll();
   bool borrow_poll();
   bool lacks_pinned_rows(NodeId node) const;
-  std::string state_of(NodeId node, const ledger::Member& member, bool has_last_copy) const;
+  std::string state_of(NodeId node, const ledger::Member& member, bool has_last_copy,
+                       uint32_t due_release) const;
 
   const engine::Site& site_;
   const engine::Worker& worker_;

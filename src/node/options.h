@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/protocol.h"
 #include "cluster/ledger/settings.h"
 #include "consensus/consensus.h"
 #include "engine/attempt/options.h"
@@ -18,7 +19,8 @@ struct Usage {
 
 struct Options {
   NodeId self = 0;
-  std::string url;  // Where clients reach it.
+  std::string url;                       // Where clients reach it.
+  uint32_t protocol = kProtocol.newest;  // The simulation gives some nodes a later one.
 
   ledger::Settings settings;        // Used if this node founds the cluster.
   bool insist_on_settings = false;  // Stop if the cluster has others.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/setbacks.h"
+#include "cluster/ledger/releases.h"
 #include "node/boots.h"
 
 namespace tidecp::node {
@@ -11,6 +12,11 @@ namespace {
 // The end of a long refresh holds up the rounds, and a new attempt should not come on top of that.
 constexpr Duration kLongRefresh = 1s;
 constexpr Duration kAfterRefresh = 600ms;
+
+// Newer nodes take turns to depose an older leader. Each try stops the control log for a moment,
+// so one that keeps failing, or that would lead badly, waits longer.
+constexpr Duration kUsurpersTurn = 250ms;
+constexpr int kMostUsurpingDoublings = 6;
 
 }  // namespace
 
@@ -32,6 +38,7 @@ void Presence::start() {
   prober_.start();
   env_.spawn([this] { register_forever(); });
   env_.spawn([this] { report_forever(); });
+  env_.spawn([this] { lead_the_upgrade_forever(); });
 }
 
 bool Presence::has_arrived() const {
@@ -94,17 +101,17 @@ void Presence::register_once() {
         state.founding.settings->rank));
   }
 
-  if (state.roster.protocol() > kProtocol.newest) {
+  if (state.roster.protocol() > options_.protocol) {
     env_.die(fmt::format(
         "the cluster has moved on to protocol {}, and this release speaks {}: upgrade it",
-        state.roster.protocol(), kProtocol.newest));
+        state.roster.protocol(), options_.protocol));
   }
 
   const ledger::Member* self = state.roster.find(options_.self);
   if (self == nullptr) return;
   if (!has_arrived()) {
     mark_boot(env_, boot_, self->boot);
-    ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
+    ledger.propose(ledger::Boot{options_.self, boot_, options_.url, options_.protocol});
   }
   if (has_arrived() && state.roster.can_be_raised()) ledger.propose(ledger::Raise{});
   ledger.record_birth();
@@ -139,11 +146,45 @@ void Presence::report_forever() {
     const auto before = urgent();
     look_into_failure();
     const leader::Report report = compose_report();
-    consensus.set_reluctant(
-        stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
-        leader::is_sluggish(report, site_.ledger.state().roster.members.size()));
-    if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
+    const ledger::State& state = site_.ledger.state();
+    reluctant_ = stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
+                 leader::is_sluggish(report, state.roster.members.size());
+    consensus.set_reluctant(reluctant_);
+    // A leader of an earlier release would have this node compute with its own.
+    const std::optional<NodeId> leader = consensus.leader();
+    if (leader &&
+        (leader == options_.self || ledger::release_of(state, *leader) >= options_.protocol)) {
+      site_.rpc.send(*leader, report);
+    }
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
+  }
+}
+
+// Only a leader of the newer release hears from all nodes, and can choose between the releases.
+void Presence::lead_the_upgrade_forever() {
+  const ledger::State& state = site_.ledger.state();
+  consensus::Consensus& consensus = site_.ledger.consensus();
+  const auto has_older_leader = [&] {
+    return has_arrived() && !stopping_ && state.roster.find(options_.self)->voter &&
+           consensus.leader() && ledger::is_older(state, *consensus.leader(), options_.self);
+  };
+  const auto goes_first = [&](const auto& member) {
+    return member.first < options_.self && member.second.protocol == options_.protocol;
+  };
+  Time tried_at;
+  for (int doublings = 0;; tried_at = env_.now()) {
+    site_.ledger.wait_until(kNever, has_older_leader);
+    if (env_.now() > tried_at + kUsurpersTurn * (1 << kMostUsurpingDoublings)) doublings = 0;
+    if (reluctant_) doublings = kMostUsurpingDoublings;
+    const auto turns = std::ranges::count_if(state.roster.members, goes_first) + (1 << doublings);
+    if (site_.ledger.wait_until(env_.now() + turns * kUsurpersTurn,
+                                [&] { return !has_older_leader(); })) {
+      continue;
+    }
+    spdlog::info("standing for election, since node {} runs an earlier release",
+                 *consensus.leader());
+    consensus.usurp();
+    doublings = std::min(doublings + 1, kMostUsurpingDoublings);
   }
 }
 

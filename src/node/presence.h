@@ -33,6 +33,7 @@ class Presence {
   void register_once();
   void audit_disk();
   void report_forever();
+  void lead_the_upgrade_forever();
   void look_into_failure();
   leader::Report compose_report();
 
@@ -46,6 +47,7 @@ class Presence {
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool stopping_ = false;
+  bool reluctant_ = false;  // Whether another node would lead better.
   Time refreshing_until_;
 };
 

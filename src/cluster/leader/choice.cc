@@ -38,9 +38,8 @@ Choice take(std::vector<Candidate> candidates, size_t majority, HasMemory has_me
 
 }  // namespace
 
-Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters,
-                      HasMemory has_memory) {
-  const size_t majority = voters / 2 + 1;
+Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports,
+                      size_t majority, HasMemory has_memory) {
   // A majority of better standing is worth any change of workers.
   for (const Standing worst : {Standing::kSound, Standing::kBarred, Standing::kLossy}) {
     std::vector<Candidate> pool;

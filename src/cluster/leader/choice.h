@@ -31,13 +31,13 @@ struct Choice {
 // Whether these workers have the memory for the tensor.
 using HasMemory = absl::FunctionRef<bool(std::span<const NodeId>)>;
 
-// Takes the sound nodes that reach each other. Stripes are written to workers, so if those are not
-// a majority of the `voters`, others make it up, however slow. They also do if the sound nodes lack
-// the memory for the tensor. The candidates ascend.
+// Takes the sound nodes that reach each other. Stripes are written to workers, so if those have
+// fewer votes than `majority`, others make it up, however slow. They also do if the sound nodes
+// lack the memory for the tensor. The candidates ascend.
 //
 // It takes none if all of them are no majority. Such an attempt could commit only when the others
 // are back, and would then leave them out of what they must have a part in.
-Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters,
-                      HasMemory has_memory);
+Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports,
+                      size_t majority, HasMemory has_memory);
 
 }  // namespace tidecp::leader

@@ -17,9 +17,9 @@ class ChoiceTest : public testing::Test {
   }
 
   Choice choose(size_t voters = 5) const {
-    return choose_workers(candidates_, reports_, voters, [this](std::span<const NodeId> workers) {
-      return workers.size() >= fewest_;
-    });
+    return choose_workers(
+        candidates_, reports_, voters / 2 + 1,
+        [this](std::span<const NodeId> workers) { return workers.size() >= fewest_; });
   }
 
   std::vector<Candidate> candidates_;

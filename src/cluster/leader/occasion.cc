@@ -1,6 +1,7 @@
 #include "cluster/leader/occasion.h"
 
 #include "cluster/leader/capacity.h"
+#include "cluster/leader/upgrade.h"
 
 namespace tidecp::leader {
 namespace {
@@ -22,6 +23,7 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
     return Cause::kLoss;
   }
   if (roll.has_stuck_worker()) return Cause::kStuck;
+  if (must_dismiss_standbys(roll)) return Cause::kEviction;
 
   Cause cause =
       must_take_tiles_back(choice.workers, state, roll.reports) ? Cause::kPlanned : Cause::kNone;

@@ -11,7 +11,7 @@ namespace tidecp::leader {
 enum class Cause : uint8_t {
   kNone,
   kPlanned,   // Nodes join, or stop having handed over their tiles.
-  kEviction,  // A worker that still answers is no longer wanted.
+  kEviction,  // A worker that still answers is no longer wanted, or a standby no longer counts.
   kStuck,     // A worker has given up the attempt.
   kLoss,      // A worker is silent, or has restarted.
   kFounding,  // There has been no attempt yet.

@@ -7,6 +7,8 @@
 #include "cluster/leader/capacity.h"
 #include "cluster/leader/limits.h"
 #include "cluster/leader/own_links.h"
+#include "cluster/leader/upgrade.h"
+#include "cluster/ledger/releases.h"
 
 namespace tidecp::leader {
 namespace {
@@ -21,6 +23,9 @@ constexpr Duration kRefusalPatience = 250ms;
 
 // At least this much passes between a leader's last word and the election of the next.
 constexpr Duration kLeastInterregnum = 900ms;
+
+// The leader looks at the workers again after enlisting this many standbys.
+constexpr size_t kEnlistedAtOnce = 32;
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -67,6 +72,7 @@ void Supervisor::supervise_forever() {
     }
     try {
       if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
+      enlist_standbys();
     } catch (const Error& error) {
       spdlog::debug("could not record a decision: {}", error.what());
     }
@@ -166,9 +172,7 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
   for (Candidate& one : candidates) {
     if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
   }
-  choice_ = choose_workers(
-      candidates, reports_, voters.size(),
-      [this](std::span<const NodeId> chosen) { return can_take_over(chosen, state_, reports_); });
+  choice_ = choose_of_one_release(candidates, state_, reports_);
 }
 
 std::optional<ledger::Record> Supervisor::next_attempt() {
@@ -251,17 +255,34 @@ void Supervisor::bar_badly_linked_workers() {
 }
 
 void Supervisor::explain_departures() const {
+  const uint32_t release = ledger::release_of(state_, choice_.workers.front());
   std::map<std::string_view, std::vector<NodeId>> by_cause;
   for (const NodeId node : *state_.work.workers) {
     if (std::ranges::binary_search(choice_.workers, node) || is_barred(node)) continue;
-    by_cause[roll_.is_lost(node)     ? "silent or restarted"
-             : roll_.may_go(node)    ? "stopping"
-             : lossy_.contains(node) ? "losing packets"
-                                     : "badly linked"]
+    by_cause[roll_.is_lost(node)                           ? "silent or restarted"
+             : roll_.may_go(node)                          ? "stopping"
+             : ledger::release_of(state_, node) != release ? "of another release"
+             : lossy_.contains(node)                       ? "losing packets"
+                                                           : "badly linked"]
         .push_back(node);
   }
   for (const auto& [cause, nodes] : by_cause) {
     spdlog::info("leaving out nodes that are {}: {}", cause, fmt::join(nodes, " "));
+  }
+}
+
+// A Boot of the recorded boot has no effect, so that of another comes first. If the second record
+// is lost, the node registers again by itself.
+void Supervisor::enlist_standbys() {
+  const uint64_t term = ledger_.consensus().term();
+  for (size_t enlisted = 0; enlisted < kEnlistedAtOnce; ++enlisted) {
+    const std::vector<NodeId> nodes = standbys_to_enlist(roll_);
+    if (nodes.empty()) return;
+    const ledger::Member member = *state_.roster.find(nodes.front());
+    for (const BootId boot : {~member.boot, member.boot}) {
+      ledger_.propose_as_leader(term,
+                                ledger::Boot{nodes.front(), boot, member.url, member.protocol});
+    }
   }
 }
 

@@ -8,7 +8,8 @@ namespace tidecp::leader {
 
 // Decides from the nodes' reports who computes, and whether the cluster must refuse batches. It
 // runs on every node, and acts while that node leads. It keeps the clocks and writes the records.
-// The judgements are pure functions, in roll.h, choice.h, occasion.h, own_links.h and limits.h.
+// The judgements are pure functions, in roll.h, choice.h, occasion.h, own_links.h, upgrade.h and
+// limits.h.
 class Supervisor {
  public:
   Supervisor(net::Rpc& rpc, ledger::Ledger& ledger);
@@ -30,6 +31,7 @@ class Supervisor {
   void weigh_failure();
   void bar_badly_linked_workers();
   void explain_departures() const;
+  void enlist_standbys();
   void step_down();
 
   std::optional<ledger::Relieve> next_relief() const;

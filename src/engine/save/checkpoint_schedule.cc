@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/ledger/refusals.h"
+#include "cluster/ledger/releases.h"
 #include "engine/save/checkpoint_plan.h"
 
 namespace tidecp::engine {
@@ -39,11 +40,16 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
   return catalog.checkpoints[catalog.model_place()];
 }
 
-// Near a bare majority each node would store a whole copy of the tensor.
+// Near a bare majority each node would store a whole copy of the tensor. Standbys store it too.
 bool is_too_wasteful_to_save(const Attempt& attempt) {
   const ledger::State& state = attempt.state();
-  if (!state.is_degraded()) return false;
-  const size_t k = state.work.workers->size() - largest_minority(state.roster.voters().size());
+  const fragments::NodeSet voters = state.roster.voters();
+  const size_t minority = largest_minority(voters.size());
+  const size_t holders = state.work.workers->size() +
+                         std::ranges::count_if(ledger::standbys(state).list(),
+                                               [&](NodeId node) { return state.is_staying(node); });
+  if (!state.is_degraded() || holders >= voters.size()) return false;
+  const size_t k = holders - std::min(holders, minority);
   const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
   return bytes / std::max<size_t>(k, 1) > attempt.site.options.most_degraded_bytes_per_node;
 }
