@@ -47,5 +47,18 @@ It has the restored node as a follower. Suppose that the *leader* is restored wi
 Followers compare entries by term and index, so they take its new entries for those that they hold. `Leader::receive` drops an acknowledgement that is ahead of the leader's log, and
 counts it once that log has grown as long. So one fault could part the histories, with every node reachable.
 
-Here the peers can tell: an `Ack` of this term whose `matched` or `beat` is beyond the leader's own proves that the leader went back. It should stop at that, and come back as unproven.
-The window is an election's timeout, and a restore usually takes longer.
+The reviewer proposed that the leader stop at an `Ack` of its term whose `matched` or `beat` is beyond its own, and put the window at an election's timeout.
+Writing the test showed a wider one. A restored leader goes on appending until it hears of the next term, however late it comes back. Its new entries have the term and
+index of those that it wrote in the forgotten time, so the next leader takes them for its own, and that node applies other records than everyone else, for good.
+
+**Both are fixed.**
+
+| Remedy | Covers | Test in `consensus/rollback_test.cc`, which fails without the remedies |
+|---|---|---|
+| A leader steps down when a follower is ahead of it | A return within the term | `StepsDownWhenAFollowerIsAheadOfIt` |
+| A former leader drops its uncommitted entries before it follows another, and is sent them anew | A return in a later term | `TakesTheNextLeadersEntriesInPlaceOfItsOwn` |
+
+Dropping is safe in every run: only that node could have counted its copies towards a commit, and it did not. It costs one resend of what was in flight at a change of leader.
+Comparing the entries' bytes would do the same, but needs a second path through snapshots. A checksum chained through the entries would also catch a lagging follower that takes the
+restored leader's entry before the first answer arrives. That needs a new message format, and was not built, so that narrow case stays part of K3.
+The model in `spec/` copies a leader's whole log in one step, so it has no step for the drop. The 400 seeds of `RandomFaults` take it.

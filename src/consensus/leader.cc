@@ -38,13 +38,19 @@ Leader::Leader(Replica& replica)
 void Leader::receive(NodeId from, const Ack& ack) {
   const auto found = peers_.find(from);
   const Index last = replica_.log.last().index;
-  if (found == peers_.end() || ack.matched > last || ack.durable > ack.matched) return;
+  if (found == peers_.end() || ack.durable > ack.matched) return;
+  // A follower can be ahead of its leader only if that was restored with its memory. It would take
+  // the leader's next entries for those that it holds.
+  if (ack.matched > last || ack.beat > beat_) {
+    done_ = true;
+    return;
+  }
   Peer& peer = found->second;
   const bool other_boot = peer.voice && peer.voice->boot != ack.voice.boot;
   if (other_boot && ack.beat < peer.beat) return;  // From an earlier boot.
   hear(from, peer, ack.voice, ack.caught_up, ack.address.value);
   peer.durable = std::max(peer.durable, ack.durable);
-  peer.beat = std::max(peer.beat, std::min(ack.beat, beat_));
+  peer.beat = std::max(peer.beat, ack.beat);
   peer.feed.receive(ack, replica_.log);
   if (!peer.feed.needs_snapshot()) peer.snapshot_deadline = {};
 }
@@ -92,7 +98,9 @@ void Leader::receive(NodeId from, const ReadRequest& request) {
 bool Leader::step() {
   const Log& log = replica_.log;
   const Time now = replica_.now;
+  if (done_) return false;
   advance();
+  replica_.has_own_tail = replica_.has_own_tail || established();
   const bool beats = now >= wake_at();
   const bool heartbeat =
       beats && (now >= heartbeat_at_ + timing_.heartbeat || confirmed_beat_ < beat_);

@@ -152,6 +152,7 @@ class Log {
 
   void append(Entry entry);
   void replace_from(Index first, Entry entry);  // It may also come straight after the last.
+  void truncate(Index first);                   // Drops the entries from that one on.
 
   // A snapshot of this log as far as `index`, where the state machine had `state`.
   Snapshot snapshot_at(Index index, Bytes state) const;
@@ -174,7 +175,6 @@ class Log {
   };
 
   size_t bytes_through(Index index) const;
-  void truncate(Index first);
 
   Members founders_;
   std::shared_ptr<const Snapshot> snapshot_;

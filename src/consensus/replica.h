@@ -58,6 +58,7 @@ struct Replica {
   Term term;
   Log log;
   Index commit = 0;
+  bool has_own_tail = false;  // This node wrote all entries after `commit`, as a leader.
 
   Badge badge;
   Soundness soundness = Soundness::kDamaged;  // After a welcome it improves with the next write.

@@ -64,6 +64,47 @@ TEST_F(RaftTest, AnOldDiskAmongThoseThatLaggedElectsNobodyHoweverLongItTakes) {
   }
 }
 
+// A leader that is restored with its memory has forgotten entries that its followers hold.
+class RestoredLeaderTest : public RaftTest {
+ protected:
+  void SetUp() override {
+    found(3);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+  }
+
+  // Gives nodes 1 and 2 a committed record from node 0, which then knows nothing of it.
+  void commit_a_forgotten_record() {
+    const EntryId last = raft(0).log().last();
+    const Append append{.term = last.term,
+                        .previous = last,
+                        .entries = Shared(std::vector<Entry>{{last.term, Bytes("acknowledged")}}),
+                        .commit = last.index + 1};
+    side_ = {0};
+    for (const NodeId id : {1, 2}) cluster_->inject(0, {id, append});
+    cluster_->run(20ms);
+    ASSERT_TRUE(cluster_->is_committed("acknowledged"));
+  }
+};
+
+TEST_F(RestoredLeaderTest, TakesTheNextLeadersEntriesInPlaceOfItsOwn) {
+  commit_a_forgotten_record();
+  ASSERT_TRUE(cluster_->propose(0, "written after the restore"));
+  elect(1, {0});
+  heal();
+  EXPECT_TRUE(holds(0, "acknowledged"));
+  EXPECT_FALSE(holds(0, "written after the restore"));
+}
+
+TEST_F(RestoredLeaderTest, StepsDownWhenAFollowerIsAheadOfIt) {
+  commit_a_forgotten_record();
+  side_.clear();
+  cluster_->run(2 * Timing(3).heartbeat);
+  EXPECT_TRUE(commit("written after the restore"));
+  ASSERT_TRUE(cluster_->settle());
+  for (const NodeId id : {0, 1, 2}) EXPECT_TRUE(holds(id, "acknowledged")) << id;
+}
+
 TEST_F(RaftTest, DisksFromASmallerClusterBeginNoSecondHistoryWhileTheyHearANewerNode) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     found(3, 4, seed);
