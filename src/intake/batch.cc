@@ -65,14 +65,16 @@ TimeCounts count_times(const tensor::Entries& entries) {
   return times;
 }
 
-Batch make_batch(ledger::BatchId id, tensor::Entries entries, TimeCounts& times,
-                 std::optional<uint64_t> horizon) {
+Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
+                 tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon) {
   Batch batch{{std::move(id), entries.digest(), entries.size(), {}, kinds_of(entries.counts)}};
   if (horizon) {
     times.erase(times.upper_bound(*horizon), times.end());
     entries.keep_times({}, {0, *horizon});
     batch.stub.rows.ahead_of_clock = batch.stub.entries - entries.size();
   }
+  if (move && !entries.empty()) move->last_row = std::ranges::max(entries.keys.back()).low;
+  batch.move = {std::move(move)};
   batch.time = median(times, entries.size());
   batch.labels = {count_labels(entries)};
   batch.entries = wire::encode(entries);

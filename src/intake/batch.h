@@ -13,6 +13,7 @@ struct Batch {
   Bytes entries;                 // Encoded. Those that are ahead of the clock are left out.
   uint64_t time = 0;             // With retention, the median time of those that are left.
   wire::Added<uint64_t> labels;  // About how many different ones they name, in all modes.
+  wire::Added<std::optional<ledger::CursorMove>> move;
 
   // Memory is planned in entries that each bring one new label, but an entry can bring one in every
   // mode. This is how many such entries the batch may amount to.
@@ -29,7 +30,7 @@ TimeCounts count_times(const tensor::Entries& entries);
 
 // `times` are those of the entries, or empty if they make no difference. The entries after
 // `horizon` are left out, and so are their times.
-Batch make_batch(ledger::BatchId id, tensor::Entries entries, TimeCounts& times,
-                 std::optional<uint64_t> horizon);
+Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
+                 tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon);
 
 }  // namespace tidecp::intake

@@ -35,18 +35,18 @@ bool Claims::grant(const Claim& claim, const ledger::State& state) {
   granted_.erase(claim.id);
   if (claim.weight == 0) return true;
   const Time now = rpc_.env().now();
+  const ledger::Producers producers(state);
   uint64_t ahead = state.backlog.pending_entries;
   for (auto it = granted_.begin(); it != granted_.end();) {
     auto& [id, granted] = *it;
-    const auto admission = state.batches.find(id);
+    const auto admission = producers.find(id);
     if (admission && admission->version > state.latest_version()) {
       ahead += granted.weight - std::min(granted.weight, admission->entries);
       granted.at = now;
     } else if (now > granted.at + kLife) {
       it = granted_.erase(it);
       continue;
-    } else if (admission ? admission->version > claim.measured
-                         : !covers(state.batches.admitted, id)) {
+    } else if (admission ? admission->version > claim.measured : !producers.has(id)) {
       ahead += granted.weight;
     }
     ++it;

@@ -52,12 +52,13 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 }
 
 Admission Intake::put(Batch batch) {
-  if (const auto admission = outcome(batch.stub)) return *admission;
+  const Request request{batch.stub, batch.move.value};
+  if (const auto admission = outcome(request)) return *admission;
   if (!writer_.find(batch.stub.id) && room_.never_fits(batch)) {
-    return refuse(batch.stub, Error(Code::kTooLarge,
-                                    "a batch of {} entries and about {} labels is too large for "
-                                    "the memory limit of node {}: send it in smaller batches",
-                                    batch.stub.entries, batch.labels.value, rpc_.self()));
+    return refuse(request, Error(Code::kTooLarge,
+                                 "a batch of {} entries and about {} labels is too large for "
+                                 "the memory limit of node {}: send it in smaller batches",
+                                 batch.stub.entries, batch.labels.value, rpc_.self()));
   }
   return choose_writer(batch) == rpc_.self() ? write_here(std::move(batch))
                                              : forward(std::move(batch));
@@ -86,23 +87,30 @@ void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
 }
 
 // Applied records are committed, so even a node that lags can answer for the batches that it knows.
-std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
+std::optional<Admission> Intake::outcome(const Request& request) const {
+  const auto& [stub, move] = request;
   if (!is_admitted(stub)) return std::nullopt;
-  const ledger::BatchBook& book = ledger_.state().batches;
-  auto admission = book.find(stub.id);
-  // A resume may have skipped the version that it awaited.
-  if (admission && admission->version > ledger_.state().latest_version()) {
-    admission->version = ledger_.state().next_version();
-  }
-  if (admission && admission->digest == stub.digest && admission->entries == stub.entries &&
-      !admission->rows.differ_from(stub.rows)) {
+  const std::optional<Admission> admission = ledger_.producers().find(stub.id);
+  const std::optional<ledger::Cursor> cursor = ledger_.state().cursors.find(stub.id.producer);
+  const bool moves_alike = cursor ? move && move->cursor == cursor->value : !move;
+  if (admission && moves_alike && admission->digest == stub.digest &&
+      admission->entries == stub.entries && !admission->rows.differ_from(stub.rows)) {
     return admission;
   }
+  insist_on_no_objection(request);
   throw Error(admission ? Code::kConflict : Code::kGone,
               "batch {} of {} was already sent{}; new rows need an unused seq, such as {}",
               stub.id.seq, stub.id.producer,
               admission ? " with other content" : ", too long ago for its content to be compared",
-              book.admitted.at(stub.id.producer).back().second + 1);
+              ledger_.state().batches.admitted.at(stub.id.producer).back().second + 1);
+}
+
+std::optional<Error> Intake::objection(const Request& request) const {
+  return ledger_.producers().objection(request.stub.id, request.move);
+}
+
+void Intake::insist_on_no_objection(const Request& request) const {
+  if (const std::optional<Error> error = objection(request)) throw Error(*error);
 }
 
 bool Intake::cluster_refuses_all() const {
@@ -140,7 +148,8 @@ std::string Intake::refusing() const {
 
 std::optional<Error> Intake::refusal(const Batch& batch) {
   const ledger::State& state = ledger_.state();
-  if (const std::string cause = state.batches.objection(batch.stub.id); !cause.empty()) {
+  if (const std::string cause = state.batches.objection(batch.stub.id);
+      !cause.empty() && !batch.move.value) {
     return Error(Code::kInvalid, "{}", cause);
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
@@ -182,7 +191,8 @@ NodeId Intake::choose_writer(const Batch& batch) const {
 
 Admission Intake::forward(Batch batch) {
   const Deposit deposit{std::move(batch)};
-  const ledger::BatchStub& stub = deposit.batch.stub;
+  const Request request{deposit.batch.stub, deposit.batch.move.value};
+  const ledger::BatchStub& stub = request.stub;
   const Time deadline = rpc_.env().now() + kPatience;
   for (bool is_first = true;; is_first = false) {
     const NodeId writer = choose_writer(deposit.batch);
@@ -194,8 +204,8 @@ Admission Intake::forward(Batch batch) {
     try {
       return rpc_.call(writer, deposit, deadline - sent_at, pointless);
     } catch (const Error& error) {
-      if (is_first && error.code() == Code::kBusy) return refuse(stub, error);
-      if (const auto admission = outcome(stub)) return *admission;
+      if (is_first && error.code() == Code::kBusy) return refuse(request, error);
+      if (const auto admission = outcome(request)) return *admission;
       if (rpc_.is_unreachable(writer) && rpc_.env().now() < deadline) continue;
       if (is_first) throw;
       // An earlier writer may yet store the batch, so no refusal is final.
@@ -205,7 +215,7 @@ Admission Intake::forward(Batch batch) {
 }
 
 bool Intake::is_admitted(const ledger::BatchStub& stub) const {
-  return covers(ledger_.state().batches.admitted, stub.id);
+  return ledger_.producers().has(stub.id);
 }
 
 void Intake::wait_for_queue(const Batch& batch) {
@@ -239,7 +249,8 @@ std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
 }
 
 Admission Intake::write_here(Batch batch) {
-  const ledger::BatchStub stub = batch.stub;
+  const Request request{batch.stub, batch.move.value};
+  const ledger::BatchStub& stub = request.stub;
   const auto led = [&] {
     return ledger_.consensus().leader() && ledger_.state().work.attempt != 0;
   };
@@ -247,13 +258,18 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
 
+  // This node may lag behind the cursor that the client has read. Any later objection is final.
+  if (objection(request)) ledger_.confirm();
+  if (const auto admission = outcome(request)) return *admission;
+  insist_on_no_objection(request);
+
   if (!writer_.find(stub.id)) wait_for_queue(batch);
 
   const std::optional<uint64_t> most_ahead = must_claim(batch);
   const bool is_denied = most_ahead && !claims_.claim(batch, *most_ahead);
   const auto turn_away = [&](const Error& cause) {
     if (most_ahead && !is_denied) claims_.withdraw(stub.id);
-    return refuse(stub, cause);
+    return refuse(request, cause);
   };
 
   auto ticket = writer_.find(stub.id);
@@ -265,14 +281,15 @@ Admission Intake::write_here(Batch batch) {
   }
 
   // If this node is cut off meanwhile, the client had better try another.
-  const auto settled = [&] { return is_admitted(stub) || ticket->failure; };
+  const auto settled = [&] { return is_admitted(stub) || objection(request) || ticket->failure; };
   const Time deadline = rpc_.env().now() + kPatience;
   while (!settled() && rpc_.env().now() < deadline) {
     ledger_.wait_until(deadline, [&] { return settled() || !led(); });
     const Time given_up_at = std::min(deadline, rpc_.env().now() + kLeaderlessPatience);
     if (!ledger_.wait_until(given_up_at, [&] { return settled() || led(); })) break;
   }
-  if (const auto admission = outcome(stub)) return *admission;
+  if (const auto admission = outcome(request)) return *admission;
+  insist_on_no_objection(request);
   if (!ticket->failure) {
     const std::string& cause = ledger_.state().backlog.refusing;
     throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
@@ -283,9 +300,9 @@ Admission Intake::write_here(Batch batch) {
 }
 
 // A refusal must never answer a batch that another node has admitted.
-Admission Intake::refuse(const ledger::BatchStub& stub, const Error& cause) {
+Admission Intake::refuse(const Request& request, const Error& cause) {
   ledger_.confirm();
-  if (const auto admission = outcome(stub)) return *admission;
+  if (const auto admission = outcome(request)) return *admission;
   if (cause.code() == Code::kBusy) ++refused_;
   throw Error(cause);
 }

@@ -13,10 +13,10 @@ class Intake {
  public:
   Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries);
 
-  // Returns once the batch is admitted. Throws kConflict if its id has other content, kGone if that
-  // can no longer be told, kInvalid if the ledger may not grow by its id, kTooLarge if the memory
-  // could never hold it, kBusy if this attempt had no effect, or kUnavailable if the outcome is
-  // unknown.
+  // Returns once the batch is admitted. Throws kConflict if its id has other content or its cursor
+  // has moved, kGone if the content can no longer be told, kInvalid if the ledger may not take its
+  // id, kTooLarge if the memory could never hold it, kBusy if this attempt had no effect, or
+  // kUnavailable if the outcome is unknown.
   ledger::Admission put(Batch batch);
 
   // For a batch that may take too much memory to read. Throws as put() does, unless it may be read.
@@ -34,8 +34,16 @@ class Intake {
   bool lacks_room_for_a_small_batch() const { return rpc_.env().now() < lacks_small_room_until_; }
 
  private:
+  // What is left of a batch once its entries are on their way.
+  struct Request {
+    ledger::BatchStub stub;
+    std::optional<ledger::CursorMove> move;
+  };
+
   bool is_admitted(const ledger::BatchStub& stub) const;
-  std::optional<ledger::Admission> outcome(const ledger::BatchStub& stub) const;
+  std::optional<ledger::Admission> outcome(const Request& request) const;
+  std::optional<Error> objection(const Request& request) const;
+  void insist_on_no_objection(const Request& request) const;
   bool cluster_refuses_all() const;
   bool has_room_in_queue(uint64_t entries) const;
   bool fits_in_memory(const Batch& batch);
@@ -46,7 +54,7 @@ class Intake {
   void wait_for_queue(const Batch& batch);
   std::optional<uint64_t> must_claim(const Batch& batch);
   ledger::Admission write_here(Batch batch);
-  ledger::Admission refuse(const ledger::BatchStub& stub, const Error& cause);
+  ledger::Admission refuse(const Request& request, const Error& cause);
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;

@@ -102,8 +102,9 @@ void Room::note(std::shared_ptr<const StripeWriter::Ticket> submitted) {
 
 bool Room::is_done(const StripeWriter::Ticket& ticket) const {
   const ledger::BatchId& id = ticket.batch.stub.id;
-  if (!covers(state_.batches.admitted, id)) return ticket.failure.has_value();
-  const auto admission = state_.batches.find(id);
+  const ledger::Producers producers(state_);
+  if (!producers.has(id)) return ticket.failure.has_value();
+  const auto admission = producers.find(id);
   return !admission || admission->version <= state_.latest_version();
 }
 

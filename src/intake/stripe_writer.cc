@@ -104,17 +104,20 @@ void StripeWriter::carry(const Tickets& tickets) {
   ledger::PleaseAdmit request{{.writer = rpc_.self()}};
   std::vector<BytesView> parts;
   for (const auto& ticket : tickets) {
+    if (const auto& move = ticket->batch.move.value)
+      request.offer.moves.value[parts.size()] = *move;
     request.offer.batches.push_back(ticket->batch.stub);
     parts.emplace_back(ticket->batch.entries);
   }
   auto bytes = std::make_shared<const Bytes>(unlocked(env_, [&] { return pack_stripe(parts); }));
   for (const auto& ticket : tickets) Bytes().swap(ticket->batch.entries);
 
-  const auto admitted = [&] {
-    return std::ranges::all_of(request.offer.batches, [&](const ledger::BatchStub& batch) {
-      return covers(ledger_.state().batches.admitted, batch.id);
-    });
+  const auto is_decided = [&](const auto& ticket) {
+    const Batch& batch = ticket->batch;
+    return ledger_.producers().has(batch.stub.id) ||
+           ledger_.producers().objection(batch.stub.id, batch.move.value);
   };
+  const auto decided = [&] { return std::ranges::all_of(tickets, is_decided); };
   const auto may_use_headroom = [](const auto& ticket) { return ticket->may_use_headroom; };
   const auto patience = std::ranges::all_of(tickets, may_use_headroom)
                             ? fragments::Patience::kThorough
@@ -122,7 +125,7 @@ void StripeWriter::carry(const Tickets& tickets) {
   fragments::Receipt& receipt = request.offer.receipt;
   try {
     // A receipt is voided if holders restart before it is admitted, and must then be earned again.
-    for (bool first = true; first || !admitted(); first = false) {
+    for (bool first = true; first || !decided(); first = false) {
       cache_.erase(receipt.id);
       if (!first) {
         wake_->wait_until(kNever, [this] { return writes_under_way_ < kConcurrentWrites; });
@@ -130,7 +133,7 @@ void StripeWriter::carry(const Tickets& tickets) {
       }
       receipt = write(*bytes, patience);
       cache_[receipt.id] = bytes;
-      ledger_.petition(request, [&] { return admitted() || !ledger_.state().accepts(receipt); });
+      ledger_.petition(request, [&] { return decided() || !ledger_.state().accepts(receipt); });
     }
   } catch (const Error& error) {
     const bool never_offered = receipt.segments == 0;
@@ -156,8 +159,7 @@ fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience p
     wake_->notify();
   };
   const auto write_to = [&](const fragments::Targets& targets) {
-    return store_.write(
-        targets, 1, [&](size_t) { return bytes; }, patience);
+    return store_.write(targets, 1, [&](size_t) { return bytes; }, patience);
   };
   const Time began = env_.now();
   fragments::Targets wider;
@@ -182,6 +184,10 @@ void StripeWriter::fail(const Tickets& tickets, const Error& error) {
 
 void StripeWriter::settle(const Tickets& tickets) {
   for (const auto& ticket : tickets) {
+    // Another request for that id may have joined the ticket, and may not be objected to.
+    if (!ticket->failure && !ledger_.producers().has(ticket->batch.stub.id)) {
+      fail({ticket}, Error(Code::kUnavailable, "another batch with this id was just refused"));
+    }
     waiting_.erase(ticket->batch.stub.id);
     waiting_entries_ -= ticket->batch.stub.entries;
   }

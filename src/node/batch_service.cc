@@ -1,6 +1,11 @@
 #include "node/batch_service.h"
 
 namespace tidecp::node {
+namespace {
+
+constexpr size_t kNamesAtOnce = 10'000;  // Under the lock.
+
+}  // namespace
 
 void BatchService::check_memory(const std::string& producer, uint64_t seq, size_t held,
                                 size_t total) {
@@ -13,9 +18,11 @@ void BatchService::check_memory(const std::string& producer, uint64_t seq, size_
 }
 
 serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t seq,
-                                         tensor::Entries entries, Packed packed) {
+                                         tensor::Entries entries,
+                                         std::optional<ledger::CursorMove> move, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&] {
     readiness_.await_arrival();
+    if (move) insist_on_level6();
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
   // A sender may bin the times itself, in one form of a batch and not in the other.
@@ -24,7 +31,8 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
   schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
   const auto horizon = locked(env_, [&] { return window_.horizon(times); });
-  intake::Batch made = intake::make_batch({producer, seq}, std::move(entries), times, horizon);
+  intake::Batch made =
+      intake::make_batch({producer, seq}, std::move(move), std::move(entries), times, horizon);
   made.stub.rows.digest = rows_digest;
   packed(made.entries.size());
   return locked(env_, [&] {
@@ -41,22 +49,38 @@ std::vector<ledger::Account> BatchService::receipts(const std::string& producer)
   return locked(env_, [&] {
     readiness_.await_arrival();
     ledger_.confirm();
-    return ledger_.state().batches.accounts(producer);
+    return ledger_.producers().accounts(producer);
   });
 }
 
 std::vector<std::string> BatchService::producers(const std::string& prefix) {
+  env_.locked([&] {
+    readiness_.await_arrival();
+    ledger_.confirm();
+  });
+  std::vector<std::string> names;
+  for (std::string after;; after = names.back()) {
+    std::vector<std::string> page =
+        locked(env_, [&] { return ledger_.producers().names(prefix, after, kNamesAtOnce); });
+    std::ranges::move(page, std::back_inserter(names));
+    if (page.size() < kNamesAtOnce) return names;
+  }
+}
+
+ledger::CursorPage BatchService::cursors(const ledger::CursorQuery& query) {
   return locked(env_, [&] {
     readiness_.await_arrival();
     ledger_.confirm();
-    const ledger::Coverage& admitted = ledger_.state().batches.admitted;
-    std::vector<std::string> names;
-    for (auto it = admitted.lower_bound(prefix);
-         it != admitted.end() && it->first.starts_with(prefix); ++it) {
-      names.push_back(it->first);
-    }
-    return names;
+    insist_on_level6();
+    ledger::CursorPage page = ledger_.state().cursors.list(query);
+    page.epoch = ledger_.consensus().lineage().back();
+    return page;
   });
+}
+
+void BatchService::insist_on_level6() {
+  if (ledger_.state().roster.protocol() >= kLevel6) return;
+  throw Error(Code::kUnavailable, "cursors need every node to be upgraded first");
 }
 
 }  // namespace tidecp::node

@@ -154,8 +154,9 @@ const ledger::Retained& Reads::retained(Version version) const {
   return found->second;
 }
 
-ledger::Coverage Reads::coverage(Version version, Version known) const {
-  return site_.ledger.state().batches.coverage(retained(version).published->version, known);
+ledger::Producers Reads::producers_of(Version version) const {
+  retained(version);
+  return site_.ledger.producers();
 }
 
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
@@ -179,7 +180,7 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
   const bool recovering = worker_.progress().recovering || (share && share->arrears);
   // When every machine has rebooted since, no clock gives a bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
-  const uint64_t behind = site_.ledger.state().batches.count - version.batches;
+  const uint64_t behind = site_.ledger.producers().batches() - version.batches;
   return {.seconds = bound ? 1.001 * to_seconds(*bound) : serve::Staleness::kUnknown,
           .batches_behind = confirmed ? std::optional(behind) : std::nullopt,
           .age_seconds = to_seconds(env.now() - learnt_at),

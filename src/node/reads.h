@@ -25,7 +25,7 @@ class Reads {
   const engine::Site& site() const { return site_; }
   serve::Staleness staleness(const ledger::Published& version, Time learnt_at,
                              bool confirmed) const;
-  ledger::Coverage coverage(Version version, Version known) const;
+  ledger::Producers producers_of(Version version) const;  // Throws unless that is retained.
   const CellReads& cells() const { return cells_; }
   const Keeper& keeper() const { return keeper_; }
 

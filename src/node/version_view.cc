@@ -3,6 +3,8 @@
 namespace tidecp::node {
 namespace {
 
+constexpr size_t kProducersAtOnce = 2000;
+
 serve::Profile scaled(const versions::Top& top, const ledger::Column& column) {
   serve::Profile profile(column.scales.size());
   for (size_t mode = 0; mode < profile.size(); ++mode) {
@@ -45,8 +47,26 @@ const findings::Book& VersionView::findings() const {
   });
 }
 
-serve::Coverage VersionView::coverage(Version known) const {
-  return locked(env_, [&] { return reads_.coverage(published_->version, known); });
+// A version's coverage never changes, so the lock can be given up between its parts.
+serve::Coverage VersionView::coverage() const {
+  const Version version = published_->version;
+  serve::Coverage coverage;
+  for (std::optional<std::string> after = ""; after;) {
+    after = locked(env_, [&] {
+      return reads_.producers_of(version).add_coverage(version, *after, kProducersAtOnce, coverage);
+    });
+  }
+  return coverage;
+}
+
+ledger::SeqRanges VersionView::ranges_of(const std::string& producer) const {
+  const Version version = published_->version;
+  return locked(env_, [&] { return reads_.producers_of(version).ranges_in(version, producer); });
+}
+
+std::optional<serve::Coverage> VersionView::coverage_changes(Version known) const {
+  const Version version = published_->version;
+  return locked(env_, [&] { return reads_.producers_of(version).changes(known, version); });
 }
 
 bool VersionView::may_be_skipped(Version version) const {

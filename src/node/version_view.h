@@ -14,7 +14,9 @@ class VersionView final : public serve::View {
 
   const serve::VersionInfo& info() const override { return *info_; }
   const flows::Notation& notation() const override { return notation_; }
-  serve::Coverage coverage(Version known) const override;
+  serve::Coverage coverage() const override;
+  ledger::SeqRanges ranges_of(const std::string& producer) const override;
+  std::optional<serve::Coverage> coverage_changes(Version known) const override;
   bool may_be_skipped(Version version) const override;
   serve::Staleness staleness() const override;
   std::optional<std::vector<float>> row(int mode, Key key) const override;

@@ -15,7 +15,7 @@ class FakeBatches final : public BatchService {
                     size_t /*total*/) override {}
 
   Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                      Packed /*packed*/) override {
+                      std::optional<ledger::CursorMove> /*move*/, Packed /*packed*/) override {
     if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");
     if (producer == "unsure") throw Error(Code::kUnavailable, "there is no leader");
     const std::lock_guard lock(mutex_);
@@ -35,6 +35,10 @@ class FakeBatches final : public BatchService {
   }
 
   std::vector<std::string> producers(const std::string& prefix) override { return {prefix + "a"}; }
+
+  ledger::CursorPage cursors(const ledger::CursorQuery& query) override {
+    return {.items = {{query.prefix + "a", "end", 1}}};
+  }
 
  private:
   std::mutex mutex_;

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -12,6 +15,8 @@ namespace tidecp::serve {
 namespace {
 
 constexpr size_t kPackingBytes = 48;  // For each entry, while it is encoded for the log.
+constexpr size_t kMostCursorBytes = 1024;
+constexpr uint64_t kLastTime = INT64_MAX;
 
 // Any type but these is read as a batch, because curl calls every body a form.
 void refuse_other_formats(const Exchange& exchange) {
@@ -31,6 +36,29 @@ void refuse_other_formats(const Exchange& exchange) {
 
 ledger::BatchId id_of(Call& call) {
   return {name_of(call, "producer"), *call.integer("seq", 0, kMaxSeq)};
+}
+
+// Empty if the call lacks that argument.
+std::string cursor_of(const Call& call, const std::string& argument) {
+  std::string value = call.text(argument).value_or("");
+  if (value.size() > kMostCursorBytes || !std::ranges::all_of(value, absl::ascii_isgraph)) {
+    throw Error(Code::kInvalid, "{} must be 1 to {} printable ASCII characters, with no space",
+                argument, kMostCursorBytes);
+  }
+  return value;
+}
+
+std::optional<ledger::CursorMove> move_of(const Call& call) {
+  if (call.text("cursor")) {
+    return ledger::CursorMove{.cursor = cursor_of(call, "cursor"),
+                              .previous = cursor_of(call, "previous"),
+                              .time = call.integer("time", 0, kLastTime).value_or(0),
+                              .keep = call.flag("keep")};
+  }
+  for (const char* argument : {"previous", "time", "keep"}) {
+    if (call.text(argument)) throw Error(Code::kInvalid, "{} goes only with cursor", argument);
+  }
+  return std::nullopt;
 }
 
 void check_memory(const Services& services, Call& call, size_t held, size_t total) {
@@ -65,9 +93,10 @@ tensor::Entries read_entries(const Services& services, Call& call, size_t share,
 void put_batch(const Services& services, Budget& memory, Call& call) {
   const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
+  std::optional<ledger::CursorMove> move = move_of(call);
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack = services.batches.put(
-      producer, seq, read_entries(services, call, memory.capacity(), entry_memory),
+      producer, seq, read_entries(services, call, memory.capacity(), entry_memory), std::move(move),
       [&](size_t bytes) { entry_memory.settle(bytes); });
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
@@ -105,14 +134,41 @@ void list_producers(const Services& services, Call& call) {
   call.reply(json::object{{"producers", json::array(names.begin(), names.end())}});
 }
 
+void list_cursors(const Services& services, Call& call) {
+  ledger::CursorQuery query{.prefix = call.text("prefix").value_or(""),
+                            .from = call.integer("from").value_or(0),
+                            .to = call.integer("to"),
+                            .since = call.integer("since").value_or(0)};
+  if (!absl::WebSafeBase64Unescape(call.text("after").value_or(""), &query.after)) {
+    throw Error(Code::kInvalid, "after must be the next of an earlier reply");
+  }
+  const ledger::CursorPage page = services.batches.cursors(query);
+  json::array cursors;
+  for (const auto& [producer, cursor, next_seq] : page.items) {
+    cursors.push_back(
+        json::object{{"producer", producer}, {"cursor", cursor}, {"next_seq", next_seq}});
+  }
+  json::object reply{{"cursors", std::move(cursors)},
+                     {"next", nullptr},
+                     {"serial", page.serial},
+                     {"first_seq", page.first_seq},
+                     {"epoch", cluster_name(page.epoch)}};
+  if (!page.next.empty()) reply["next"] = absl::WebSafeBase64Escape(page.next);
+  call.reply(reply);
+}
+
 }  // namespace
 
 Routes batch_routes(const Services& services, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
-      {"PUT", "/v1/batches/{producer}/{seq}", taking({{"site"}}), Audience::kCollector,
+      {"PUT", "/v1/batches/{producer}/{seq}",
+       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}}), Audience::kCollector,
        [services, memory](Call& call) { put_batch(services, *memory, call); }, Work::kBatch,
        std::bind_front(check_memory, services)},
+      {"GET", "/v1/cursors",
+       taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),
+       Audience::kAnyToken, std::bind_front(list_cursors, services)},
       {"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}), Audience::kAnyToken,
        std::bind_front(list_producers, services)},
       {"GET", "/v1/producers/{producer}", taking({{"receipts"}}), Audience::kAnyToken,

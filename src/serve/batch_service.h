@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/cursor.h"
 #include "tensor/entries.h"
 
 namespace tidecp::serve {
@@ -34,13 +35,16 @@ class BatchService {
   // The times are as they were sent, not yet binned.
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                              Packed packed) = 0;
+                              std::optional<ledger::CursorMove> move, Packed packed) = 0;
 
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
 
   // The names that begin with `prefix` and have an admitted batch, ascending.
   virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+
+  // As of the call or later. Throws kUnavailable until every node is of a release with cursors.
+  virtual ledger::CursorPage cursors(const ledger::CursorQuery& query) = 0;
 };
 
 }  // namespace tidecp::serve

@@ -30,6 +30,7 @@ Covers Covers::with(const Coverage& changed) const {
   for (const auto& [key, ranges] : keyed) {
     const auto [first, end] = place_of(key);
     next.append(*this, std::exchange(copied, end), first);
+    if (ranges->empty()) continue;
     next.text_.append(key).append("[");
     const char* before = "[";
     for (const auto& [least, greatest] : *ranges) {
@@ -40,11 +41,6 @@ Covers Covers::with(const Coverage& changed) const {
   }
   next.append(*this, copied, size());
   return next;
-}
-
-std::string_view Covers::only(const std::string& producer) const {
-  const auto [first, end] = place_of(key_of(producer));
-  return members(first, end);
 }
 
 std::string_view Covers::members(size_t first, size_t end) const {
@@ -77,8 +73,8 @@ std::shared_ptr<const Covers> CoversCache::of(const View& view) {
   if (base != kept_.end() && base->first == version) {
     kept_.splice(kept_.begin(), kept_, base);
   } else {
-    Covers made = base == kept_.end() ? Covers().with(view.coverage(0))
-                                      : base->second->with(view.coverage(base->first));
+    const auto changes = base == kept_.end() ? std::nullopt : view.coverage_changes(base->first);
+    Covers made = changes ? base->second->with(*changes) : Covers().with(view.coverage());
     kept_.emplace_front(version, std::make_shared<const Covers>(std::move(made)));
     if (kept_.size() > kKeptVersions) kept_.pop_back();
   }

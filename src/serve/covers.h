@@ -11,12 +11,11 @@ namespace tidecp::serve {
 // text and writing only the producers that changed. An immutable value.
 class Covers {
  public:
-  // These producers' ranges replace any that they had.
+  // These producers' ranges replace any that they had. One with no ranges is left out.
   [[nodiscard]] Covers with(const Coverage& changed) const;
 
   // Without the braces.
   std::string_view all() const { return members(0, size()); }
-  std::string_view only(const std::string& producer) const;
 
  private:
   size_t size() const { return starts_.size() - 1; }

@@ -23,15 +23,14 @@ TEST(Covers, UpdatesGiveTheSameTextAsAFreshStart) {
       std::string name;
       for (uint64_t size = 1 + random() % 3; size > 0; --size) name += R"(a!"\:)"[random() % 5];
       all[name].emplace_back(3 * step, 3 * step + 1);
+      if (random() % 4 == 0) all[name].clear();
       changed[name] = all[name];
+      if (all[name].empty()) all.erase(name);
     }
     covers = covers.with(changed);
     ASSERT_EQ(covers.all(), Covers().with(all).all());
     ASSERT_EQ(parse(covers.all()), all);
   }
-  for (const auto& producer : all)
-    EXPECT_EQ(parse(covers.only(producer.first)), Coverage{producer});
-  EXPECT_EQ(covers.only("b"), "");
 }
 
 }  // namespace

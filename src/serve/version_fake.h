@@ -53,7 +53,9 @@ class FakeView final : public View, public std::enable_shared_from_this<FakeView
 
   const VersionInfo& info() const override { return info_; }
   const flows::Notation& notation() const override { return notation_; }
-  Coverage coverage(Version) const override { return {{"sensor-a", {{0, 118}, {120, 120}}}}; }
+  Coverage coverage() const override { return {{"sensor-a", {{0, 118}, {120, 120}}}}; }
+  ledger::SeqRanges ranges_of(const std::string& name) const override { return coverage()[name]; }
+  std::optional<Coverage> coverage_changes(Version) const override { return std::nullopt; }
   bool may_be_skipped(Version version) const override { return version == 13; }
   Staleness staleness() const override { return {.seconds = 0.2501, .batches_behind = 2}; }
 

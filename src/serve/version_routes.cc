@@ -56,10 +56,17 @@ bool wants_covers(const Call& call) {
   return wants;
 }
 
+std::shared_ptr<const Covers> covers_for(const Call& call, const View& view, CoversCache& cache) {
+  const std::optional<std::string> producer = call.text("producer");
+  if (!producer) return cache.of(view);
+  return std::make_shared<Covers>(Covers().with({{*producer, view.ranges_of(*producer)}}));
+}
+
 // `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.
 void reply_with_version(Call& call, const View& view, CoversCache& cache, bool with_covers) {
   const VersionInfo& info = view.info();
-  const std::shared_ptr<const Covers> covers = with_covers ? cache.of(view) : nullptr;
+  const std::shared_ptr<const Covers> covers =
+      with_covers ? covers_for(call, view, cache) : nullptr;
   json::array components;
   for (const Component& it : info.components) components.push_back(component_json(it));
   json::object document{{"version", info.version},
@@ -75,8 +82,7 @@ void reply_with_version(Call& call, const View& view, CoversCache& cache, bool w
   document["staleness"] = staleness_json(call.stamp(view));
   std::string text = to_text(document);
   if (covers) {
-    const std::optional<std::string> producer = call.text("producer");
-    const std::string_view members = producer ? covers->only(*producer) : covers->all();
+    const std::string_view members = covers->all();
     text.resize(text.rfind('}'));
     text.reserve(text.size() + members.size() + 32);
     text.append(R"(, "covers": {)").append(members).append("}}\n");

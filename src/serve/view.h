@@ -96,8 +96,12 @@ class View {
   virtual Staleness staleness() const = 0;  // As of this call.
   virtual const flows::Notation& notation() const = 0;
 
-  // If an earlier version is `known`, the producers that are the same in both may be left out.
-  virtual Coverage coverage(Version known) const = 0;
+  virtual Coverage coverage() const = 0;
+  virtual ledger::SeqRanges ranges_of(const std::string& producer) const = 0;
+
+  // Those producers of coverage() that may differ in the earlier version `known`, and with no
+  // ranges those that have left since. Nothing if that version is too old to tell.
+  virtual std::optional<Coverage> coverage_changes(Version known) const = 0;
 
   // Whether a resume may have jumped over that number, which a history that is lost may have used.
   virtual bool may_be_skipped(Version version) const = 0;

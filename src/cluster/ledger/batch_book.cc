@@ -8,7 +8,6 @@ namespace {
 
 // Batches are forgotten at the end of each period, and this many periods make up the newest ones.
 constexpr uint64_t kNewestPeriods = 4;
-constexpr size_t kMostSenders = 1 << 15;
 
 uint64_t period_length(const Policy& policy) { return policy.newest_batches / kNewestPeriods; }
 
@@ -79,26 +78,10 @@ std::vector<Account> BatchBook::accounts(const std::string& producer) const {
   return all;
 }
 
-Coverage BatchBook::coverage(Version version, Version known) const {
-  Coverage covered;
-  const auto add = [&](const std::string& producer) {
-    SeqRanges seqs = ranges_in(version, producer);
-    if (!seqs.empty()) covered.emplace_hint(covered.end(), producer, std::move(seqs));
-  };
-  if (known == 0 || known < senders_after) {
-    for (const std::string& producer : std::views::keys(admitted)) add(producer);
-    return covered;
-  }
-  using Sender = decltype(senders)::value_type;
-  for (auto sender = std::ranges::upper_bound(senders, known, {}, &Sender::first);
-       sender != senders.end() && sender->first <= version; ++sender) {
-    if (!covered.contains(sender->second)) add(sender->second);
-  }
-  return covered;
-}
-
 SeqRanges BatchBook::ranges_in(Version version, const std::string& producer) const {
-  SeqRanges seqs = admitted.at(producer);
+  const auto known = admitted.find(producer);
+  if (known == admitted.end()) return {};
+  SeqRanges seqs = known->second;
   for (const BatchPage& page : std::views::reverse(producers.at(producer).pages)) {
     if (page.last_version <= version) break;
     if (page.first_version > version && !page.has_gaps()) {
@@ -123,7 +106,7 @@ std::string BatchBook::objection(const BatchId& id, const Policy& policy) const 
   if (own == 0 && full) {
     return fmt::format(
         "the cluster has its limit of {} producers and ranges of seq: send this batch as the next "
-        "of a producer that it knows",
+        "of a producer that it knows, or use a cursor",
         policy.most_ranges);
   }
   if (own < (full ? policy.assured_ranges_of_producer : policy.most_ranges_of_producer)) return {};
@@ -142,10 +125,7 @@ bool BatchBook::admit(const BatchStub& batch, Version version, Version oldest,
   ranges += seqs.size();
   append(producers[batch.id.producer].pages, count++ / period_length(policy),
          {batch.id.seq, version, batch.digest, batch.entries, batch.rows});
-  note_sender(version, batch.id.producer);
-  counts.inexact |= batch.counts.inexact;
-  counts.unknown |= batch.counts.unknown;
-  counts.negative_squares += batch.counts.negative_squares;
+  senders.note(version, batch.id.producer);
   if (count % period_length(policy) == 0) forget_old(oldest, policy);
   return true;
 }
@@ -160,14 +140,6 @@ void BatchBook::renumber(Version last, Version next) {
       }
     }
   }
-}
-
-void BatchBook::note_sender(Version version, const std::string& producer) {
-  if (!senders.empty() && senders.back() == std::pair(version, producer)) return;
-  senders.emplace_back(version, producer);
-  if (senders.size() <= kMostSenders) return;
-  senders_after = senders.front().first;
-  senders.pop_front();
 }
 
 void BatchBook::forget_old(Version oldest, const Policy& policy) {

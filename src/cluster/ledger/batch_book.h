@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "cluster/ledger/batch_page.h"
 #include "cluster/ledger/book.h"
 #include "cluster/ledger/coverage.h"
 #include "cluster/ledger/policy.h"
+#include "cluster/ledger/senders.h"
 
 namespace tidecp::ledger {
 
@@ -15,6 +15,12 @@ struct CountKinds {
   bool inexact = false;         // Some are fractions, or so large that their sums may be rounded.
   double negative_squares = 0;  // The sum of the squares of those that could cancel others.
   bool unknown = false;         // Some were admitted by a release that noted neither.
+
+  void add(const CountKinds& more) {
+    inexact |= more.inexact;
+    negative_squares += more.negative_squares;
+    unknown |= more.unknown;
+  }
 };
 
 struct BatchStub {
@@ -35,8 +41,8 @@ struct Account {
   bool operator==(const Account&) const = default;
 };
 
-// Every batch that was ever admitted. Its id is kept for ever. Its digest and its version are
-// remembered for as long as the policy allows, and are then summed into an account.
+// The book of the batches that came with no cursor. Each id is kept for ever. The digest and the
+// version are remembered for as long as the policy allows, and are then summed into an account.
 struct BatchBook {
   static constexpr Section kSection{"batches"};
 
@@ -49,10 +55,8 @@ struct BatchBook {
   uint64_t count = 0;
   uint64_t ranges = 0;  // In `admitted`.
   std::map<std::string, Producer> producers;
-  // Who sent into each version after `senders_after`, so that coverage can be brought up to date.
-  std::deque<std::pair<Version, std::string>> senders;
-  Version senders_after = 0;
-  CountKinds counts;  // Of all admitted batches.
+  Senders senders;
+  CountKinds counts;  // Of all admitted batches, with a cursor or without.
 
   // Nothing for a batch that was never admitted, or whose content is forgotten.
   std::optional<Admission> find(const BatchId& id) const;
@@ -60,9 +64,9 @@ struct BatchBook {
   // Ascending: one for each remembered batch, and one for each stretch of forgotten ones.
   std::vector<Account> accounts(const std::string& producer) const;
 
-  // What `version` covers. If an earlier version is `known`, the producers that are the same in
-  // both may be left out. `version` must not be before any `oldest` that admit() was given.
-  Coverage coverage(Version version, Version known = 0) const;
+  // What `version` covers of one producer. It must not be before any `oldest` that admit() was
+  // given.
+  SeqRanges ranges_in(Version version, const std::string& producer) const;
 
   // Why a new batch would take the book past its limits, or empty.
   std::string objection(const BatchId& id, const Policy& policy = kPolicy) const;
@@ -78,8 +82,6 @@ struct BatchBook {
   Flaw flaw(const State& state) const;
 
  private:
-  SeqRanges ranges_in(Version version, const std::string& producer) const;
-  void note_sender(Version version, const std::string& producer);
   void forget_old(Version oldest, const Policy& policy);
 };
 

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "cluster/ledger/whole_coverage.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -64,7 +66,8 @@ TEST(BatchBook, SumsEachStretchOfForgottenBatches) {
 TEST(BatchBook, GivesTheCoverageOfEveryKeptVersion) {
   constexpr Version kOldest = 20;
   std::mt19937_64 random(1);
-  BatchBook book;
+  State state;
+  BatchBook& book = state.batches;
   std::vector<Coverage> truth(1);
   for (Version version = 1; version <= 200; ++version) {
     for (int i = 0; i < 300; ++i) {
@@ -74,11 +77,13 @@ TEST(BatchBook, GivesTheCoverageOfEveryKeptVersion) {
     }
     truth.push_back(book.admitted);
   }
-  ASSERT_GT(book.senders_after, kOldest);
+  ASSERT_GT(book.senders.complete_after, kOldest);
   for (Version version = kOldest; version < truth.size(); version += 9) {
-    ASSERT_EQ(book.coverage(version), truth[version]);
-    Coverage updated = book.coverage(version, version - 2);
-    updated.insert(truth[version - 2].begin(), truth[version - 2].end());
+    ASSERT_EQ(whole_coverage(state, version), truth[version]);
+    std::optional<Coverage> updated = Producers(state).changes(version - 2, version);
+    ASSERT_EQ(updated.has_value(), version - 2 >= book.senders.complete_after);
+    if (!updated) continue;
+    updated->insert(truth[version - 2].begin(), truth[version - 2].end());
     ASSERT_EQ(updated, truth[version]);
   }
 }

@@ -63,7 +63,7 @@ struct Stripe {
   fragments::Receipt receipt;
   NodeId writer = 0;
   uint64_t entries = 0;           // Of the batches that count.
-  std::vector<uint32_t> repeats;  // Places in the stripe of batches that were admitted before.
+  std::vector<uint32_t> repeats;  // Places in the stripe of the batches that do not count.
   bool damaged = false;           // A holder has lost its fragment.
   bool degraded = false;          // Written while many nodes were down, so coded wastefully.
 };

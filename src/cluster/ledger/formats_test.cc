@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/ledger/formats/samples.h"
+#include "cluster/ledger/whole_coverage.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -27,7 +28,7 @@ TEST(Upgrade, ARecordOfACheckpointSavesEveryTile) {
 TEST(Upgrade, ASnapshotKeepsWhatIsAroundItsCheckpoint) {
   const auto state = decode_snapshot("\2" + absl::HexStringToBytes(kSnapshotOfFormat2));
   EXPECT_EQ(state.batches.count, 2);
-  EXPECT_EQ(state.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(whole_coverage(state, 1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(state.batches.find({"p", 1})->version, 2);
   ASSERT_EQ(state.catalog.checkpoints.size(), 1);
   expect_whole(state.catalog.newest());

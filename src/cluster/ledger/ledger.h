@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/ledger/state.h"
+#include "cluster/ledger/producers.h"
 #include "consensus/consensus.h"
 
 namespace tidecp::ledger {
@@ -14,6 +14,7 @@ class Ledger : private consensus::StateMachine {
   Ledger(net::Rpc& rpc, consensus::Options options);
 
   const State& state() const { return state_; }
+  Producers producers() const { return Producers(state_); }
   consensus::Consensus& consensus() { return consensus_; }
 
   // These return the record's index once it is applied here, and throw if that takes too long.

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "base/key.h"
-#include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/formats/formats.h"
+#include "cluster/ledger/whole_coverage.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -17,7 +17,8 @@ double milliseconds(auto work) {
 void measure(uint64_t producers) {
   constexpr uint64_t kBatches = 3'249'000;  // Just before the book forgets some.
   constexpr uint64_t kBatchesInVersion = 50;
-  BatchBook book;
+  State state;
+  BatchBook& book = state.batches;
   double slowest = 0;
   for (uint64_t i = 0; i < kBatches; ++i) {
     const BatchStub batch{{fmt::format("sensor-{}", i % producers), i / producers}, mix(i), 10'000};
@@ -34,8 +35,8 @@ void measure(uint64_t producers) {
       "buffer grows), ",
       producers, slowest, snapshot.size() / 1e6, encoding, growing);
   fmt::print("coverage {:.3f} ms whole and {:.3f} ms from the version before\n",
-             milliseconds([&] { book.coverage(kLatest); }),
-             milliseconds([&] { book.coverage(kLatest, kLatest - 1); }));
+             milliseconds([&] { whole_coverage(state, kLatest); }),
+             milliseconds([&] { Producers(state).changes(kLatest - 1, kLatest); }));
 }
 
 }  // namespace

@@ -12,11 +12,16 @@ struct Policy {
   uint64_t newest_batches = 1'000'000;
   uint64_t older_batches = 500'000;
 
-  // Ids are kept for ever, as ranges of seq. Once the cluster has its most, it takes no new
-  // producer, and the others keep just enough room to send a few batches out of order.
+  // Ids with no cursor are kept for ever, as ranges of seq. Once the cluster has its most, it takes
+  // no new such producer, and the others keep just enough room to send a few batches out of order.
   size_t most_ranges = 1'000'000;
   size_t most_ranges_of_producer = 10'000;
   size_t assured_ranges_of_producer = 16;
+
+  // These bound the time for which cursors hold the node's lock.
+  size_t cursors_in_page = 2000;
+  size_t cursors_searched = 100'000;        // For one page.
+  size_t cursors_forgotten_at_once = 8192;  // In each stage, as one version is published.
 
   size_t most_pins = 10'000;
   size_t most_pinned_versions = 1024;

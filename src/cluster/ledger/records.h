@@ -8,6 +8,7 @@
 #include "cluster/ledger/backlog.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
+#include "cluster/ledger/cursor_book.h"
 #include "cluster/ledger/finding_book.h"
 #include "cluster/ledger/founding.h"
 #include "cluster/ledger/kept.h"
@@ -24,7 +25,13 @@ namespace tidecp::ledger {
 struct Offer {
   fragments::Receipt receipt;
   NodeId writer = 0;
-  std::vector<BatchStub> batches;  // In the stripe's order.
+  std::vector<BatchStub> batches;                     // In the stripe's order.
+  wire::Added<std::map<uint32_t, CursorMove>> moves;  // By place in the stripe.
+
+  std::optional<CursorMove> move_at(uint32_t place) const {
+    const auto found = moves.value.find(place);
+    return found == moves.value.end() ? std::nullopt : std::optional(found->second);
+  }
 };
 
 // Publishes a version, then admits stripes into the next. Acknowledgements follow this record.

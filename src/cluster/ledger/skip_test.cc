@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/ledger/state.h"
+#include "cluster/ledger/whole_coverage.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -115,8 +116,8 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   EXPECT_EQ(state.batches.find({"p", 1})->version, 9000);
   EXPECT_EQ(state.batches.find({"p", 2})->version, 9000);
   EXPECT_EQ(state.findings.book->revisions.at(0).finding->born, 9000);
-  EXPECT_EQ(state.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state.batches.coverage(9000, 1), (Coverage{{"p", {{0, 2}}}}));
+  EXPECT_EQ(whole_coverage(state, 1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(Producers(state).changes(1, 9000), (Coverage{{"p", {{0, 2}}}}));
 }
 
 }  // namespace

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/producers.h"
+
 namespace tidecp::ledger {
 namespace {
 
 template <class T, class Kind>
-concept Applies = requires(T& book, const Entry& entry, const Kind& record) {
-  book.apply(entry, record);
-};
+concept Applies =
+    requires(T& book, const Entry& entry, const Kind& record) { book.apply(entry, record); };
 
 // Hands a record to the one book that takes its kind.
 template <class Kind, Book... Books>
@@ -153,15 +154,16 @@ void State::publish(const Entry& entry, const Publication& publication) {
   }
   backlog.pending_entries = 0;
   retention.note_version(*this, start);
+  cursors.forget(versions, latest()->figures.window_start.value_or(Key()).low);
 }
 
 void State::admit(const Offer& offer) {
   Stripe stripe{
       .receipt = roster.vetted(offer.receipt), .writer = offer.writer, .degraded = is_degraded()};
-  const Version oldest = latest() == nullptr ? 0 : versions.retained.begin()->first;
   for (uint32_t place = 0; place < offer.batches.size(); ++place) {
     const BatchStub& batch = offer.batches[place];
-    if (batches.admit(batch, next_version(), oldest)) {
+    if (admit(batch, offer.move_at(place))) {
+      batches.counts.add(batch.counts);
       stripe.entries += batch.entries;
     } else {
       stripe.repeats.push_back(place);
@@ -170,6 +172,16 @@ void State::admit(const Offer& offer) {
   if (stripe.repeats.size() == offer.batches.size()) return;
   backlog.pending_entries += stripe.entries;
   catalog.append(std::move(stripe));
+}
+
+bool State::admit(const BatchStub& batch, const std::optional<CursorMove>& move) {
+  if (Producers(*this).objection(batch.id, move)) return false;
+  if (move) {
+    cursors.admit(versions, batch, *move);
+    return true;
+  }
+  const Version oldest = latest() == nullptr ? 0 : versions.retained.begin()->first;
+  return batches.admit(batch, next_version(), oldest);
 }
 
 // The workers hold the latest version's rows. It does not expire while a full disk refuses all

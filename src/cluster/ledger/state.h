@@ -12,6 +12,7 @@ struct State {
   Roster roster;
   Work work;
   BatchBook batches;
+  CursorBook cursors;
   Backlog backlog;
   Catalog catalog;
   VersionBook versions;
@@ -103,6 +104,7 @@ struct State {
   void note_level(uint32_t before);
   void publish(const Entry& entry, const Publication& publication);
   void admit(const Offer& offer);
+  bool admit(const BatchStub& batch, const std::optional<CursorMove>& move);
   void release(std::optional<Version> unpinned);
   void restart_attempt(const Entry& entry);
   void review_catalog();

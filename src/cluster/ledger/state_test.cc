@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/ledger/formats/formats.h"
+#include "cluster/ledger/whole_coverage.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -52,7 +53,7 @@ class StateTest : public testing::Test {
 TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
   admit(offer({0}));
   apply(Advance{publication(), {offer({1})}});
-  EXPECT_EQ(state_.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(whole_coverage(state_, 1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(state_.batches.find({"p", 1})->version, 2);
   EXPECT_EQ(state_.backlog.pending_entries, 1);
 }
@@ -238,8 +239,8 @@ TEST_F(StateTest, ExpiryLeavesTheCoverageOfOtherVersionsAndTheLatest) {
   }
   apply(Advance{.expire = {2, 3}});
   EXPECT_EQ(state_.versions.retained.size(), 2);
-  EXPECT_EQ(state_.batches.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state_.batches.coverage(3), (Coverage{{"p", {{0, 2}}}}));
+  EXPECT_EQ(whole_coverage(state_, 1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(whole_coverage(state_, 3), (Coverage{{"p", {{0, 2}}}}));
 }
 
 TEST_F(StateTest, OnlySoManyVersionsArePinned) {
@@ -391,7 +392,7 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
   apply(next);
   restored.apply(index_, next);
   EXPECT_EQ(wire::encode(restored), wire::encode(state_));
-  EXPECT_EQ(restored.batches.coverage(2), (Coverage{{"p", {{0, 1}}}}));
+  EXPECT_EQ(whole_coverage(restored, 2), (Coverage{{"p", {{0, 1}}}}));
 }
 
 TEST_F(StateTest, BelowLevel6RecordsAndSnapshotsAreOfFormat5) {

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/ledger/skip.h"
-#include "cluster/ledger/state.h"
+#include "cluster/ledger/producers.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -103,7 +102,7 @@ void VersionBook::publish(const Entry& entry, const Publication& publication) {
                  .attempt = state.work.attempt,
                  .index = entry.index,
                  .through = publication.through,
-                 .batches = state.batches.count,
+                 .batches = Producers(state).batches(),
                  .placement = publication.edits.empty()
                                   ? before.placement
                                   : Shared(before.placement->edited(publication.edits)),

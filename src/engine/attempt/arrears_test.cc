@@ -24,7 +24,7 @@ class Replay {
       all.append(batch);
     }
     intake::TimeCounts times;
-    kinds_ = intake::make_batch({}, all, times, std::nullopt).stub.counts;
+    kinds_ = intake::make_batch({}, std::nullopt, all, times, std::nullopt).stub.counts;
   }
 
   // Whether the check passes for a replay of these batches in reverse.

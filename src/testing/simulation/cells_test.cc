@@ -40,7 +40,7 @@ class CellsOfManyOwners : public Scenario {
     uint64_t batches = 0;
     const auto error = cluster().ask(asked, [&](node::Node& node) {
       const auto [view, cells] = node.versions().view({})->cells({sources_}, 100, std::nullopt);
-      batches = view->coverage(0).at("each").at(0).second + 1;
+      batches = view->coverage().at("each").at(0).second + 1;
       EXPECT_EQ(cells.size(), kSources);
       for (const serve::Cell& cell : cells) EXPECT_EQ(cell.count, kFirstCount + batches);
     });

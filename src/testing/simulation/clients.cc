@@ -179,7 +179,7 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
     const auto view = read.pinned_for > 0s
                           ? service.versions().pin(read.pinned_for, std::to_string(++pins_))
                           : service.versions().view(read.query);
-    read.info = {view->info(), view->coverage(0)};
+    read.info = {view->info(), view->coverage()};
     read.staleness_seconds = view->staleness().seconds;
     read.ended = cluster_.now();
     history_.reads.push_back(read);

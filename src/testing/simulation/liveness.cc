@@ -67,7 +67,7 @@ std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History
         {{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt);
     CellCounts stored;
     for (const auto& cell : cells) stored[cell.keys] = cell.count;
-    const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});
+    const CellCounts expected = expected_cells(history, {view->info(), view->coverage()});
     if (stored != expected) {
       throw Error(Code::kCorrupt, "the {} stored cells are not the clients' {}", stored.size(),
                   expected.size());

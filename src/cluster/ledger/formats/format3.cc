@@ -193,7 +193,7 @@ BatchBook upgrade(const old::BatchBook& before) {
   for (const auto& [producer, batch] : batches) {
     append(book.producers[*producer].pages, book.count++ / kBatchesInPeriod, batch);
   }
-  if (!batches.empty()) book.senders_after = batches.back().second.version;
+  if (!batches.empty()) book.senders.complete_after = batches.back().second.version;
   return book;
 }
 

@@ -287,6 +287,11 @@ struct Account {
   uint64_t digest = 0;
 };
 
+struct Senders {
+  std::deque<std::pair<Version, std::string>> notes;
+  Version complete_after = 0;
+};
+
 struct BatchBook {
   struct Producer {
     std::vector<Account> forgotten;
@@ -297,8 +302,7 @@ struct BatchBook {
   uint64_t count = 0;
   uint64_t ranges = 0;
   std::map<std::string, Producer> producers;
-  std::deque<std::pair<Version, std::string>> senders;
-  Version senders_after = 0;
+  Senders senders;
 };
 
 struct Stripe {

@@ -1,0 +1,49 @@
+#pragma once
+
+// What a client says and asks of cursors. docs/batches.md has the contract.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tidecp::ledger {
+
+// Comes with a batch, which is admitted only together with it. Control records store it.
+struct CursorMove {
+  std::string cursor;
+  std::string previous;  // Empty for the producer's first batch.
+
+  // Only those of a first batch count.
+  uint64_t time = 0;
+  bool keep = false;
+
+  std::optional<uint64_t> last_row;  // The latest time among the rows that the batch stores.
+};
+
+struct CursorQuery {
+  std::string prefix;
+  uint64_t from = 0;  // The least `time`, and the first one past the greatest.
+  std::optional<uint64_t> to;
+  uint64_t since = 0;  // Only those that were created after the page with this serial.
+  Bytes after;         // The `next` of the page before.
+};
+
+struct CursorPage {
+  struct Item {
+    std::string producer;
+    std::string cursor;
+    uint64_t next_seq = 0;
+
+    bool operator==(const Item&) const = default;
+  };
+
+  std::vector<Item> items;
+  Bytes next;  // Empty on the last page. A page with no items may not be the last.
+  uint64_t serial = 0;
+  uint64_t first_seq = 0;  // A producer that starts here uses no id of a forgotten one.
+  ClusterId epoch = 0;     // It changes at each resume, which may take cursors back.
+};
+
+}  // namespace tidecp::ledger

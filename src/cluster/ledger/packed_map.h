@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "base/wire.h"
+
+namespace tidecp::ledger {
+
+// An ordered map from strings to bytes, for millions of small items. They stay encoded, in pages of
+// a few kilobytes, so an item costs two or three bytes more than it holds, and a snapshot only
+// copies the pages. The views that it gives out last until its next change.
+class PackedMap {
+ public:
+  // Returns whether to go on.
+  using Visit = absl::FunctionRef<bool(std::string_view key, BytesView value)>;
+
+  size_t size() const { return size_; }
+  std::optional<BytesView> find(std::string_view key) const;
+
+  // Visits the items in order, from `least` on.
+  void scan(std::string_view least, Visit visit) const;
+
+  void put(std::string_view key, BytesView value) { replace(key, value); }
+  void erase(std::string_view key) { replace(key, std::nullopt); }
+
+  void write(wire::Writer& writer) const;
+  static PackedMap read(wire::Reader& reader);
+
+ private:
+  using Pages = std::map<std::string, Bytes, std::less<>>;  // By their first keys. None is empty.
+
+  Pages::const_iterator page_for(std::string_view key) const;
+  void replace(std::string_view key, std::optional<BytesView> value);
+  void add_pages(Pages::const_iterator before, BytesView items);
+
+  Pages pages_;
+  size_t size_ = 0;
+};
+
+}  // namespace tidecp::ledger

@@ -1,0 +1,42 @@
+#include "cluster/ledger/packed_map.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tidecp::ledger {
+namespace {
+
+std::map<std::string, Bytes> items_from(const PackedMap& map, std::string_view least) {
+  std::map<std::string, Bytes> items;
+  map.scan(least, [&](std::string_view key, BytesView value) {
+    EXPECT_TRUE(items.empty() || items.rbegin()->first < key);
+    return items.emplace(key, value).second;
+  });
+  return items;
+}
+
+TEST(PackedMap, ActsAsAMapWhileItGrowsAndShrinks) {
+  std::mt19937_64 random(1);
+  PackedMap packed;
+  std::map<std::string, Bytes> truth;
+  for (int step = 0; step < 40'000; ++step) {
+    const std::string key = static_cast<char>(random() % 3 * 100) + std::to_string(random() % 1000);
+    ASSERT_EQ(packed.find(key), truth.contains(key) ? std::optional(truth[key]) : std::nullopt);
+    if (random() % 10 < (step / 10'000 % 2 == 0 ? 8 : 1)) {
+      packed.put(key, truth[key] = Bytes(random() % 100 == 0 ? 5000 : random() % 60, 'v'));
+    } else {
+      packed.erase(key);
+      truth.erase(key);
+    }
+    ASSERT_EQ(packed.size(), truth.size());
+    if (step % 1000 != 0) continue;
+    packed = wire::decode<PackedMap>(wire::encode(packed));
+    ASSERT_EQ(items_from(packed, key), decltype(truth)(truth.lower_bound(key), truth.end()));
+  }
+  for (const auto& [key, value] : truth) packed.erase(key);
+  EXPECT_EQ(wire::encode(packed), wire::encode(PackedMap()));
+}
+
+}  // namespace
+}  // namespace tidecp::ledger
