@@ -18,7 +18,7 @@ def test_cells_under_an_older_version_name_the_later_one(start_cluster: StartClu
     second = put(cluster, "p/1", ONE_MORE).json()["version"]
     latest(cluster, second)
     old = f"/v1/versions/{pinned['version']}"
-    strongest = max(pinned["components"], key=lambda it: it["weight"])["id"]
+    strongest = max((it["weight"], it["id"]) for it in pinned["components"])[1]
     of_component = f"{old}/components/{strongest}/cells"
     for path in (f"{old}/cells?src={','.join(SOURCES)}", of_component, "/v1/hosts/10.0.0.1/cells"):
         for url in cluster.urls:

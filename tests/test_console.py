@@ -230,7 +230,8 @@ def test_every_page_of_a_node_that_is_cut_off_says_so(browser: Browser, start_cl
     survivor, *others = cluster.nodes
     put(cluster, "p/0", "".join(beacon_of(f"10.0.0.{i}") for i in range(1, 30)))
     url = f"{survivor.url}/v1/versions/latest"
-    finding = eventually("a finding", lambda: cluster.transport.get(f"{url}/findings").json().get("findings") or None)
+    eventually("a finding", lambda: bool(cluster.transport.get(f"{url}/findings").json().get("findings")))
+    finding = cluster.transport.get(f"{url}/findings").json()["findings"]
     component = cluster.transport.get(url).json()["components"][0]["id"]
     kill(others)
     eventually("the loss of the quorum", lambda: cluster.transport.get(url).status == 503)

@@ -17,13 +17,12 @@ from pathlib import Path
 import pytest
 
 from machines import Machines, machines_in
-from promises.client import Client
 from promises.nemesis import Node, eventually, kill
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import rows
 from test_room_for_failures import hosts
 from test_room_of_absent_nodes import BATCH, found
-from trial import ROOT, TIDECP, StartCluster, publish, tidecp
+from trial import ROOT, TIDECP, StartCluster, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 

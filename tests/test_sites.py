@@ -15,7 +15,17 @@ from test_previous_protocol import PREVIOUS, found, upgrade
 from test_python_client import Client, Error  # type: ignore[attr-defined]
 from trial import TIDECP, StartCluster, tidecp
 
-PRIVATE = ["10.0.0.1", "172.16.0.1", "192.168.1.1", "100.64.0.1", "169.254.0.1", "127.0.0.1", "::1", "fd00::1", "fe80::1"]
+PRIVATE = [
+    "10.0.0.1",
+    "172.16.0.1",
+    "192.168.1.1",
+    "100.64.0.1",
+    "169.254.0.1",
+    "127.0.0.1",
+    "::1",
+    "fd00::1",
+    "fe80::1",
+]
 PUBLIC = ["192.0.2.1", "2001:db8::1"]
 
 

@@ -51,8 +51,9 @@ TEST_F(SitesTest, GiveEachPrivateHostAKeyThatReadsBack) {
     for (const std::string site : {"b", "a", "A"}) {
       const Key key = sent(site, address);
       EXPECT_TRUE(keys.insert(key).second) << address;
-      EXPECT_EQ(shown(key), address + "@" + site);
-      EXPECT_EQ(notation().parse(kDst, address + "@" + site), key);
+      const std::string label = fmt::format("{}@{}", address, site);
+      EXPECT_EQ(shown(key), label);
+      EXPECT_EQ(notation().parse(kDst, label), key);
       EXPECT_EQ(site_of(key), site_of(sent(site, "10.1.1.1")));
     }
   }

@@ -3,7 +3,7 @@
 namespace tidecp::node {
 
 flows::Sites SiteService::enrol(const flows::Enrolment& wanted) {
-  const flows::Sites known = locked(env_, [&] {
+  flows::Sites known = locked(env_, [&] {
     readiness_.await_intake();
     return ledger_.state().sites.known;
   });

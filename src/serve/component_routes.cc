@@ -181,7 +181,7 @@ void get_cells_of_host(const Services& services, Call& call) {
   std::vector<std::vector<Key>> among = labels_asked_for(call, notation);
   among[flows::kSrc] = {notation.parse(flows::kSrc, *call.text("address"))};
   std::vector<Key> after;
-  if (call.text("after")) {
+  if (!call.text("after").value_or("").empty()) {
     const std::vector<std::string> last = call.list("after");
     if (last.size() != flows::kHour) throw Error(Code::kInvalid, "after must be a page's next");
     after = among[flows::kSrc];
@@ -287,7 +287,7 @@ Routes component_routes(const Services& services) {
                   {"port", Argument::kList},
                   {"hour", Argument::kList},
                   {"limit"},
-                  {"after"}}),
+                  {"after", Argument::kValueOrNone}}),
        Audience::kReader, std::bind_front(get_cells_of_host, services), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/lookup/{label}", of_a_read(), Audience::kReader,
        std::bind_front(look_up, services)},

@@ -58,13 +58,21 @@ TEST_F(Pins, OutlastARestartOfAll) {
   for (const NodeId node : {0, 1, 2}) expect_readable(node);
 }
 
-// A known issue: journal/bugs/K33.md.
-TEST_F(Pins, DISABLED_KnowTheirStalenessAfterARebootOfAll) {
+// Only wall clocks span the time without power, and they may be wrong: journal/bugs/K33.md.
+TEST_F(Pins, ClaimNoStalenessThatIsTooLowAfterARebootOfAll) {
   pin_on(3);
   for (const NodeId node : {0, 1, 2}) cluster().stop(node, true);
-  for (const NodeId node : {0, 1, 2}) cluster().start(node);
+  world().run_for(10min);
+  for (const NodeId node : {0, 1, 2}) {
+    cluster().machine(node).conditions().wall_skew_seconds = -600;
+    cluster().start(node);
+  }
   await_up();
-  expect_readable(0);
+  const auto error = cluster().ask(0, [&](node::Node& node) {
+    EXPECT_GE(node.versions().view({.version = pinned_})->staleness().seconds, 600);
+    EXPECT_LT(node.versions().view({})->staleness().seconds, 10);
+  });
+  EXPECT_FALSE(error) << error->what();
 }
 
 TEST_F(Pins, OutlastTheLossOfEveryDiskInTurn) {
