@@ -78,3 +78,13 @@ all positive floats, exactly one, 7.038531e-26, then narrows to its neighbour (c
 and each renewal would have meant a new `ca.pem` for every client. Kept in a folder that operators copy to every node, it would let
 one stolen node sign for any site that a browser visits. So the authority carries name constraints for the cluster's own hosts. The
 price is that a new host takes a new authority, as it did before. No Apple client was at hand: the test checks the span.
+
+## Who gives way when a share is full
+
+When a share is full and others need it, slow clients may hold only half of it. A client is slow once it has kept a transfer waiting for a second. Those furthest from
+finishing lose their place: an upload gets 408 and may be sent again, and a download is cut short. While that goes on, requests
+that have arrived whole are served first, and then the newest. One transfer at a time may go on outside its share. It gives way only to a client that is not slow and would otherwise wait
+for over 10 s, or if it is silent for a second. If it needs over 10 s more, it also gives way to a transfer that would finish in a quarter of the time.
+
+An idle connection costs 2 kB, or up to 18 kB with TLS. With 19,000 connections all sending batches and reading at once, a node grew by
+350 MB (`python3 bench/connections.py build/tidecp`, on loopback, on a busy machine with 32 AMD EPYC cores).
