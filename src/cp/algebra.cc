@@ -24,6 +24,11 @@ Eigen::VectorXd inverse_diagonal(const Small& normal) {
   return normal.diagonal().unaryExpr([](double x) { return x > kLeast ? 1 / x : 0; });
 }
 
+Small with_ridge(Small normal, double ridge) {
+  normal.diagonal() = (inverse_diagonal(normal).array() > 0).select((1 + ridge) * normal.diagonal(), 0);
+  return normal;
+}
+
 Small ridge_inverse(const Small& normal, double ridge) {
   const Eigen::VectorXd scale = inverse_diagonal(normal).cwiseSqrt();
   Small unit = scale.asDiagonal() * normal * scale.asDiagonal();

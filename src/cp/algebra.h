@@ -7,6 +7,7 @@
 
 namespace tidecp::cp {
 
+inline double knob(const char* n, double d = 0) { const char* v = getenv(n); return v ? atof(v) : d; }
 using Small = Eigen::MatrixXd;
 using PerMode = std::vector<Small>;
 
@@ -22,7 +23,10 @@ Eigen::VectorXd inverse_norms(const Small& gram);
 // 1 / the diagonal, and 0 where that would not fit in a float.
 Eigen::VectorXd inverse_diagonal(const Small& normal);
 
-// The inverse of `normal` with a ridge relative to its diagonal. Components of zeros stay zero.
+// `normal` with a ridge relative to its diagonal, which is 0 where inverse_diagonal() is.
+Small with_ridge(Small normal, double ridge);
+
+// The inverse of that matrix. Components of zeros stay zero.
 Small ridge_inverse(const Small& normal, double ridge);
 
 // Per mode, the factor for each column that gives a component the same norm in every mode.

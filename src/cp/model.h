@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/team.h"
+#include "factors/kind.h"
 #include "factors/rows.h"
 #include "partition/placement.h"
 
@@ -20,6 +21,9 @@ struct Settings {
   double effort = 1;
   // What each member can spare for the moves of a search that hold many copies of the rows.
   double search_bytes = 1e18;
+  factors::Kind factors = getenv("NN") ? factors::Kind::kNonnegative : factors::Kind::kSigned;
+
+  bool nonnegative() const { return factors == factors::Kind::kNonnegative; }
 };
 
 // Borrows the team and the placement. Every owner in the placement is a member.

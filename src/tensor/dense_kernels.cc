@@ -4,6 +4,7 @@
 #include "tensor/block_kernels.h"
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
+#include "tensor/nonnegative.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tensor/dense_kernels.cc"
@@ -278,22 +279,44 @@ void sparsify_part(Matrix& a, size_t first, size_t last, const Negligible& negli
   });
 }
 
-void solve_part(const Matrix& sums, const Matrix& inverse, const Negligible* negligible,
-                size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
+// solve_band(sums, rows, nonzero) returns a band's solution, as Multiplier::times() does.
+template <class SolveBand>
+HWY_INLINE void solve_bands(const Matrix& sums, SolveBand solve_band, const Negligible* negligible, size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
   const size_t stride = sums.stride();
-  Multiplier multiplier(sums, inverse);
   Crosser crosser(out, out, gram);
   for_each_band(sums, first, last, [&](size_t at, size_t rows, uint32_t nonzero) HWY_ATTR {
     const float* sum = sums.row(at).data();
     float* target = out.row(at).data();
     const uint32_t stale = &out == &sums ? 0 : tensor::nonzero_rows(target, stride, rows);
-    float* solution = multiplier.times(sum, rows, nonzero);
+    float* solution = solve_band(sum, rows, nonzero);
     if (negligible != nullptr) sparsify_band(solution, nonzero, *negligible);
     solved.inner_before += dot_rows(sum, target, stride, nonzero & stale);
     solved.inner += dot_rows(sum, solution, stride, nonzero);
     crosser.add(solution, solution, rows, nonzero);
     put_rows(solution, stride, nonzero | stale, false, target);
   });
+}
+
+void solve_part(const Matrix& sums, const Matrix& inverse, const Negligible* negligible,
+                size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
+  Multiplier multiplier(sums, inverse);
+  const auto solve_band = [&](const float* band, size_t rows, uint32_t nonzero) HWY_ATTR {
+    return multiplier.times(band, rows, nonzero);
+  };
+  solve_bands(sums, solve_band, negligible, first, last, out, gram, solved);
+}
+
+void solve_nonnegative_part(const Matrix& sums, const Eigen::MatrixXd& normal, const Negligible* negligible,
+                size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
+  NonnegativeSolver solver(normal, negligible);
+  Matrix solution(kBandRows, sums.cols());
+  uint32_t stale = 0;
+  const auto solve_band = [&](const float* band, size_t /*rows*/, uint32_t nonzero) HWY_ATTR {
+    for_each_bit(std::exchange(stale, nonzero) & ~nonzero, [&](size_t i) { std::ranges::fill(solution.row(i), 0.0F); });
+    for_each_bit(nonzero, [&](size_t i) { solver.solve(band + i * sums.stride(), solution.row(i).data()); });
+    return solution.data();
+  };
+  solve_bands(sums, solve_band, negligible, first, last, out, gram, solved);
 }
 
 }  // namespace tidecp::tensor::HWY_NAMESPACE
@@ -306,6 +329,7 @@ HWY_EXPORT(cross_part);
 HWY_EXPORT(multiply_part);
 HWY_EXPORT(sparsify_part);
 HWY_EXPORT(solve_part);
+HWY_EXPORT(solve_nonnegative_part);
 
 namespace {
 
@@ -360,6 +384,26 @@ Eigen::MatrixXd cross_by(const Parts& parts, const Matrix& a, const Matrix& b,
   return transposed.transpose();
 }
 
+// Runs one of the solve_part functions on all rows.
+template <class System>
+Solved solve_by(auto solve_part, const Matrix& sums, const System& system, const Negligible* negligible, Matrix& out) {
+  check(out.rows() == sums.rows() && out.cols() == sums.cols() && system.rows() == sums.cols() &&
+            system.cols() == sums.cols(),
+        "shapes agree");
+  const Parts parts(sums.rows());
+  std::vector<Solved> shares(parts.size());
+  Solved solved{cross_by(parts, out, out, [&](size_t part, double* gram) {
+    Solved share;
+    solve_part(sums, system, negligible, parts.first(part), parts.first(part + 1), out, gram, share);
+    shares[part] = share;
+  })};
+  for (const Solved& share : shares) {
+    solved.inner_before += share.inner_before;
+    solved.inner += share.inner;
+  }
+  return solved;
+}
+
 }  // namespace
 
 Eigen::MatrixXd cross(const Matrix& a, const Matrix& b) {
@@ -393,23 +437,12 @@ void sparsify(Matrix& a, const Negligible& negligible) {
 
 Solved solve(const Matrix& sums, const Eigen::MatrixXd& inverse, const Negligible* negligible,
              Matrix& out) {
-  check(out.rows() == sums.rows() && out.cols() == sums.cols() && inverse.rows() == sums.cols() &&
-            inverse.cols() == sums.cols(),
-        "shapes agree");
-  const Matrix padded = in_floats(inverse);
-  const Parts parts(sums.rows());
-  std::vector<Solved> shares(parts.size());
-  Solved solved{cross_by(parts, out, out, [&](size_t part, double* gram) {
-    Solved share;
-    HWY_DYNAMIC_DISPATCH(solve_part)(sums, padded, negligible, parts.first(part),
-                                     parts.first(part + 1), out, gram, share);
-    shares[part] = share;
-  })};
-  for (const Solved& share : shares) {
-    solved.inner_before += share.inner_before;
-    solved.inner += share.inner;
-  }
-  return solved;
+  return solve_by(HWY_DYNAMIC_DISPATCH(solve_part), sums, in_floats(inverse), negligible, out);
+}
+
+Solved solve_nonnegative(const Matrix& sums, const Eigen::MatrixXd& normal,
+                         const Negligible* negligible, Matrix& out) {
+  return solve_by(HWY_DYNAMIC_DISPATCH(solve_nonnegative_part), sums, normal, negligible, out);
 }
 
 }  // namespace tidecp::tensor

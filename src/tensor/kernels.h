@@ -104,4 +104,8 @@ struct Solved {
 Solved solve(const Matrix& sums, const Eigen::MatrixXd& inverse, const Negligible* negligible,
              Matrix& out);
 
+// The same with the nonnegative rows of nonnegative.h, for which it takes the normal matrix itself.
+Solved solve_nonnegative(const Matrix& sums, const Eigen::MatrixXd& normal,
+                         const Negligible* negligible, Matrix& out);
+
 }  // namespace tidecp::tensor

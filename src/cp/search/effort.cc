@@ -111,7 +111,9 @@ struct Policy {
 constexpr Policy kPolicy;
 
 // Each kind of random start finds optima that the other misses, so they take turns.
-Signs signs_of(int start) { return start % 2 == 0 ? Signs::kPositive : Signs::kBoth; }
+Signs signs_of(int start, Settings settings) {
+ if (start % 2 == 0) return Signs::kPositive;
+ return settings.nonnegative() ? Signs::kHalfZero : Signs::kBoth; }
 
 // Every member must make the same moves, so each choice is the root's.
 class Improver {
@@ -123,7 +125,7 @@ class Improver {
     double gain = hold_contests();
     gain += hold_fine_contests();
     const bool roomy = has_room();
-    if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
+    if (!knob("NOR") && roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += hold_split_contests();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
@@ -237,7 +239,7 @@ class Improver {
       const bool lucky = agree(lucky_ || total > 0);
       const double gain =
           search_.random_contest(lucky ? kPolicy.settling_sweeps : kPolicy.random_sweeps,
-                                 kPolicy.settling_sweeps, signs_of(held));
+                                 kPolicy.settling_sweeps, signs_of(held, als_.settings()));
       total += gain;
       idle = agree(gain > 0) ? 0 : idle + 1;
     }
@@ -274,7 +276,7 @@ class Improver {
           search_.escape({.from_nothing = (made == 0 || (restarts && made % 3 == 0)) &&
                                           effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
                           .random_sweeps = std::max(length, kPolicy.random_sweeps),
-                          .signs = signs_of(made),
+                          .signs = signs_of(made, als_.settings()),
                           .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
       idle = agree(won > 0) ? 0 : idle + 1;
       gain += won;
@@ -341,7 +343,7 @@ class Improver {
     }
     // Services that share a port and their hours are tangled too, with nothing to gain by it. On
     // raw counts ALS always converges slowly, and one sweep leaves most of 2% for a refit to gain.
-    const bool creeps = als_.layout().cells().values() == tensor::Values::kCount ||
+    const bool creeps = (als_.settings().nonnegative() && knob("CREEP") && crowded()) || als_.layout().cells().values() == tensor::Values::kCount ||
                         (inflation(model.grams) > kPolicy.tangled && (!effort_.calm || crowded()));
     if (!agree(creeps)) return follow_up(gained);
     if (!exceeds(gained, kPolicy.unsettled)) return;

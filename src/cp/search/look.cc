@@ -75,9 +75,9 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   watch.base = {summary, model.rows};
   watch.probed = {};
   {
-    const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+    const Scouts scouts = send_scouts(knob("GS") ? factors::Kind::kSigned : context.settings.factors, layout, explained, seeds, quick_passes(layout.modes()),
                                       mean_energy, weights, party.broad);
-    watch.rivals = energies_with_fold(grams, scouts, allowance(summary));
+    watch.rivals = context.settings.nonnegative() ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary));
     watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
   }
   const double best = watch.rivals.empty() ? 0 : watch.rivals[0];

@@ -51,7 +51,7 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
   const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
   const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
                          Seed{key(2'000'000), target, key(22), key(0)}};
-  const Scouts scouts = send_scouts(layout, nothing, seeds, 8, 1, miniature->weights());
+  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, nothing, seeds, 8, 1, miniature->weights());
   ASSERT_EQ(scouts.finds.size(), 2);
   EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.08);
   EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
@@ -72,7 +72,7 @@ TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
   Seed seed;
   for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
   const Shards nothing = layout.read(empty_model(context.settings));
-  const Scouts scouts = send_scouts(layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
+  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
   ASSERT_EQ(scouts.finds.size(), 1);
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
 }

@@ -120,10 +120,10 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   seeds.insert(seeds.end(), fine.begin(), fine.end());
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
-  const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+  const Scouts scouts = send_scouts(knob("GS") ? factors::Kind::kSigned : context.settings.factors, layout, explained, seeds, quick_passes(layout.modes()),
                                     mean_energy, weights, party.broad);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  return {energies_with_fold(grams, scouts, allowance(summary)),
+  return {context.settings.nonnegative() ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary)),
           find_holes(layout, scouts, losses(grams).front(), mean_energy, weights)};
 }
 

@@ -4,6 +4,7 @@
 #include "cp/search/prune.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 namespace {
@@ -13,8 +14,8 @@ constexpr int kSweepsOnceCrossed = 2;
 // A model of a miniature, whose ALS counts each label for all that it stands for.
 class Sketch {
  public:
-  Sketch(const Miniature& miniature, Shards plain, double unit)
-      : miniature_(miniature), unit_(unit), rows_(std::move(plain)), grams_(rows_.own.size()) {
+  Sketch(factors::Kind kind, const Miniature& miniature, Shards plain, double unit)
+      : kind_(kind), miniature_(miniature), unit_(unit), rows_(std::move(plain)), grams_(rows_.own.size()) {
     for (int mode = 0; mode < layout().modes(); ++mode) weigh_mode(mode);
     layout().share(rows_);
   }
@@ -36,11 +37,9 @@ class Sketch {
   double sweep(int times) {
     for (int pass = 0; pass < times * layout().modes(); ++pass) {
       const int mode = pass % layout().modes();
-      const Small normal = hadamard(grams_, mode);
-      const tensor::Negligible slight = negligible(normal.diagonal(), unit_);
       tensor::Matrix& own = rows_.own[mode];
       layout().mttkrp(rows_, mode, own);
-      tensor::solve(own, ridge_inverse(normal, kRidge), &slight, own);
+      RowSolver(kind_, hadamard(grams_, mode), unit_).solve(own, own);
       weigh_mode(mode);
       layout().share(rows_, mode);
     }
@@ -55,7 +54,8 @@ class Sketch {
     sum_over(layout().team(), {&grams_[mode]});
   }
 
-  const Miniature& miniature_;
+  factors::Kind kind_;
+const Miniature& miniature_;
   double unit_;
   Shards rows_;  // Times their weights.
   PerMode grams_;
@@ -63,12 +63,12 @@ class Sketch {
 
 }  // namespace
 
-Rehearsal rehearse(const Miniature& miniature, Shards model, Shards start, int random_sweeps,
+Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model, Shards start, int random_sweeps,
                    double mean_energy) {
   Team& team = miniature.layout().team();
   const double unit = unit_energy(mean_energy, 1);
   const size_t rank = model.own[0].cols();
-  Sketch other(miniature, std::move(start), unit);
+  Sketch other(kind, miniature, std::move(start), unit);
   const double alone = other.sweep(random_sweeps);
 
   Shards rows = other.plain();
@@ -76,17 +76,18 @@ Rehearsal rehearse(const Miniature& miniature, Shards model, Shards start, int r
     rows.own[mode] = side_by_side(model.own[mode], rows.own[mode]);
   PerMode mix;
   {
-    Sketch wide(miniature, std::move(rows), unit);
+    Sketch wide(kind, miniature, std::move(rows), unit);
     wide.sweep(1);
     mix = agreed_mix(team, wide.grams(), rank,
-                     [&](const PerMode& grams) { return prune(grams, rank, 0); });
+                     [&](const PerMode& grams) { return prune(kind, grams, rank, 0); });
     rows = wide.plain();
   }
   for (size_t mode = 0; mode < mix.size(); ++mode)
-    tensor::multiply(rows.own[mode], mix[mode], rows.own[mode]);
-  const double crossed = Sketch(miniature, std::move(rows), unit).sweep(kSweepsOnceCrossed);
+    {tensor::multiply(rows.own[mode], mix[mode], rows.own[mode]);
+ if (kind == factors::Kind::kNonnegative) drop_negative(rows.own[mode]);}
+  const double crossed = Sketch(kind, miniature, std::move(rows), unit).sweep(kSweepsOnceCrossed);
   // Sweeps fit the miniature's chance too, so the model gets as many.
-  const double before = Sketch(miniature, std::move(model), unit).sweep(1 + kSweepsOnceCrossed);
+  const double before = Sketch(kind, miniature, std::move(model), unit).sweep(1 + kSweepsOnceCrossed);
   return {std::move(other).weighted(), team.agree(std::max(alone, crossed) - before)};
 }
 

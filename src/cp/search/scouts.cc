@@ -108,7 +108,7 @@ double scout_height(double mean_energy, int modes) {
   return std::sqrt(std::pow(mean_energy, 1.0 / modes));
 }
 
-Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights, size_t broad) {
   if (seeds.empty()) return {};
   broad = std::min(broad, seeds.size());
@@ -120,10 +120,10 @@ Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<cons
     start.own.push_back(indicators(layout.keys(mode), all, mode, height));
     if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
   }
-  return send_scouts(layout, explained, std::move(start), passes, mean_energy, weights, broad);
+  return send_scouts(kind, layout, explained, std::move(start), passes, mean_energy, weights, broad);
 }
 
-Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start, int passes,
                    double mean_energy, const Weights& weights, size_t broad) {
   const int modes = layout.modes();
   const double unit = unit_energy(mean_energy, 1);
@@ -149,6 +149,7 @@ Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, 
     layout.mttkrp(scouts.rows, mode, own);
     tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
     scale_columns(own, inverse_diagonal(normal));
+ if (kind == factors::Kind::kNonnegative) drop_negative(own);
     sparsify(own, normal.diagonal(), unit);
     scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
     layout.share(scouts.rows, mode);

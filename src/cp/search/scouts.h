@@ -50,11 +50,11 @@ struct Party {
 // `passes` times in all, against the layout's cells less `explained`, of which only the owners'
 // rows are read. `mean_energy` is that of the tensor's cells. With `weights`, all products are
 // weighted, and so are the rows returned. Collective.
-Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights = {}, size_t broad = 0);
 
 // The same from these rows of the owners, whose columns have norms of about scout_height().
-Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start, int passes,
                    double mean_energy, const Weights& weights, size_t broad = 0);
 
 }  // namespace tidecp::cp

@@ -94,7 +94,8 @@ double Search::contest() {
   for (size_t mode = 0; mode < choice.size(); ++mode) {
     tensor::Matrix& own = scouts.rows.own[mode];
     tensor::multiply(own, choice[mode], own);
-    own = side_by_side(incumbent_.rows.own[mode], own);
+    if (als_.settings().nonnegative()) drop_negative(own);
+own = side_by_side(incumbent_.rows.own[mode], own);
   }
   Factors wide = als_.factors(std::move(scouts.rows));
   als_.sweep(wide);
@@ -117,7 +118,7 @@ double Search::hopeful_contest(double least) {
   const double rival = kRival * weakest + kNegligible * als_.energy();
   const size_t tried = tried_.size();
   const uint64_t seed = seed_;
-  folding_ = !regrowing_ && !fold_lost_;
+  folding_ = !als_.settings().nonnegative() && !regrowing_ && !fold_lost_;
   const double gain = judge_quickly(quick_challenger(least, rival));
   if (std::exchange(folding_, false)) {
     // The other finds have not had their contest.
@@ -209,6 +210,15 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   if (joining == 0) return std::nullopt;
   if (joining > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 
+  if (als_.settings().nonnegative() && knob("WIDE")) {
+  const PerMode choice = scouts.choice(joining);
+  for (size_t mode = 0; mode < choice.size(); ++mode) {
+    tensor::multiply(scouts.rows.own[mode], choice[mode], scouts.rows.own[mode]);
+    drop_negative(scouts.rows.own[mode]);
+  }
+  if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
+  return joined_and_pruned(std::move(scouts.rows));
+  }
   const PerMode wide = widened(grams, scouts, joining);
   return mixed_with(std::move(scouts), wide, agreed_pruning(wide));
 }
@@ -230,8 +240,7 @@ Factors Search::mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mi
       mixed(als_.layout(), incumbent_.rows, of_incumbent, std::move(scouts.rows), of_scouts), wide,
       mix);
   als_.drop_faint(challenger.rows, challenger.grams);
-  als_.layout().share(challenger.rows);
-  return challenger;
+ return shared(std::move(challenger));
 }
 
 double Search::wide_contest() {
@@ -277,8 +286,7 @@ double Search::split_contest() {
 
 Factors Search::joined_and_pruned(Shards other) {
   Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
-  other = {};
-  als_.quick_sweep(wide);
+  other = {}; for (int i = 0; i < std::max(knob("WIDE"), 1.0); ++i) als_.quick_sweep(wide);
   return narrowed(std::move(wide));
 }
 
@@ -296,7 +304,7 @@ double Search::escape(Escape plan) {
   }
   const bool rides = plan.random_sweeps > 0 &&
                      wins(crossed(random_start(plan.random_sweeps, plan.signs))) && has_ride();
-  if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
+  if (auto challenger = rides || als_.settings().nonnegative() ? std::nullopt : ridden()) wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
 }
@@ -344,7 +352,7 @@ Factors Search::random_start(int sweeps, Signs signs) {
 std::optional<Factors> Search::rehearsed_start(int sweeps, Signs signs) {
   Shards start = random_rows(scouted(), incumbent_.width(), ++seed_, {}, signs);
   const Rehearsal trial =
-      rehearse(*miniature_, explained(), std::move(start), sweeps, als_.mean_energy());
+      rehearse(als_.settings().factors, *miniature_, explained(), std::move(start), sweeps, als_.mean_energy());
   if (!als_.layout().team().agree(trial.gain > kRehearsedWin * allowance())) return std::nullopt;
   Factors other = als_.factors(miniature_->enlarged(trial.start, incumbent_.rows.core));
   // The first sweep meets only the cells of the miniature's labels.
@@ -427,8 +435,12 @@ Scouts Search::scout(const Shards& explained, int passes) {
             : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts =
-      send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);
+      send_scouts(knob("SS") ? factors::Kind::kSigned : als_.settings().factors, scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);
   rivals_ = scouts.energies();
+if (knob("DBG")) { double w = losses(incumbent_.grams).front(); std::string s = fmt::format("weakest {:.2f} allow;", w/allowance());
+ for (size_t i = 0; i < std::min<size_t>(4, scouts.finds.size()); ++i) { auto c = scouts.finds[i].column; s += fmt::format(" {:.2f} (", scouts.finds[i].energy / allowance());
+ for (int m = 0; m < 4; ++m) { auto a = scouts.rows.own[m]; double t = tensor::gram(a)(c,c); s += fmt::format("{:.2f} ", (1 + leanings(a)[c]/t)/2); } s += ")"; }
+ spdlog::debug("{}", s); }
   if (!regrowing_) all_finds_.insert(all_finds_.end(), rivals_.begin(), rivals_.end());
   return scouts;
 }
@@ -446,14 +458,20 @@ Factors Search::narrowed(Factors wide) {
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
   }
-  Factors narrow = completed(std::move(wide.rows), wide.grams, mix);
-  als_.layout().share(narrow.rows);
-  return narrow;
+  return shared(completed(std::move(wide.rows), wide.grams, mix)); }
+
+Factors Search::shared(Factors factors) const {
+  if (!als_.settings().nonnegative()) {
+    als_.layout().share(factors.rows);
+    return factors;
+  }
+  for (tensor::Matrix& own : factors.rows.own) drop_negative(own);
+  return als_.factors(std::move(factors.rows));
 }
 
 PerMode Search::agreed_pruning(const PerMode& wide) const {
   return agreed_mix(als_.layout().team(), wide, incumbent_.width(), [&](const PerMode& grams) {
-    return prune(grams, incumbent_.width(), kNegligible);
+    return prune(als_.settings().factors, grams, incumbent_.width(), kNegligible);
   });
 }
 

@@ -113,6 +113,7 @@ class Search {
   std::optional<Factors> ridden();
   Factors joined_and_pruned(Shards other);
   Factors narrowed(Factors wide);
+Factors shared(Factors factors) const;
   PerMode agreed_pruning(const PerMode& wide) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
   Factors completed(Shards rows, const PerMode& wide, const PerMode& mix);

@@ -83,8 +83,7 @@ std::vector<Split> find_splits(const Layout& layout, const Shards& explained, co
   }
   if (drawn.empty()) return {};
   const int modes = layout.modes();
-  const Scouts scouts = send_scouts(
-      layout, explained, tilted(layout, explained, grams, drawn, scout_height(mean_energy, modes)),
+  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, tilted(layout, explained, grams, drawn, scout_height(mean_energy, modes)),
       quick_passes(modes), mean_energy, weights);
   std::vector<Split> found;
   for (const auto [column, energy] : scouts.finds) {

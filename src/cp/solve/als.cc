@@ -58,12 +58,13 @@ Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& c
     const tensor::Subset* some = core[mode].get();
     tensor::Matrix& own =
         rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
-    const float centre = signs == Signs::kBoth && mode + 1 < layout.modes() ? 0.5F : 0;
+    const float centre = signs != Signs::kPositive && mode + 1 < layout.modes() ? 0.5F : 0;
+ const float least = signs == Signs::kBoth ? -1 : 0;
     for_each_row(keys.size(), [&](size_t i) {
       if (some != nullptr && !some->labels().contains(i)) return;
       const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
       const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
-      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F - centre;
+      for (int r = 0; r < width; ++r) row[r] = std::max((mix(row_seed + r) >> 40) * 0x1p-24F - centre, least);
     });
   }
   return rows;
@@ -100,15 +101,16 @@ double Als::cost(const Factors& factors) const {
          std::min(kCancelPrice * cancelled(overlap).sum(), most_charge(overlap));
 }
 
-Small Als::inverse(const PerMode& grams, int mode, Restraint restraint) const {
+RowSolver Als::solver(const PerMode& grams, int mode, Restraint restraint) const {
   Small normal = hadamard(grams, mode);
-  if (restraint != Restraint::kReadable) return ridge_inverse(normal, kSlightRidge);
+  if (restraint == Restraint::kExact) return {settings_.factors, normal, std::nullopt, kSlightRidge};
+  if (restraint == Restraint::kNone) return {settings_.factors, normal, unit(), kSlightRidge};
   const Small overlap = hadamard(grams);
   const Eigen::ArrayXd charges = kCancelPrice * cancelled(overlap);
   if (charges.sum() < most_charge(overlap)) {
     normal.diagonal().array() *= 1 + charges * inverse_norms(overlap).array().square();
   }
-  return ridge_inverse(normal, kRidge);
+  return {settings_.factors, normal, unit()};
 }
 
 double Als::fit(const Factors& factors) const { return cp::fit(residual_energy(factors), energy_); }
@@ -238,9 +240,7 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
   tensor::Matrix kept;
   tensor::Matrix& sums = first ? kept : own;
   layout_.mttkrp(factors.rows, mode, sums, passes);
-  const tensor::Negligible slight = negligible(hadamard(factors.grams, mode).diagonal(), unit());
-  return tensor::solve(sums, inverse(factors.grams, mode, restraint),
-                       restraint == Restraint::kExact ? nullptr : &slight, own);
+  return solver(factors.grams, mode, restraint).solve(sums, own);
 }
 
 // A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
@@ -248,14 +248,13 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
 tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
   Shards& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
-  const tensor::Negligible slight = negligible(weights, unit());
-  const Small solver = inverse(factors.grams, mode, Restraint::kReadable);
+  const RowSolver solver = this->solver(factors.grams, mode, Restraint::kReadable);
   const Floor least = floor(factors.grams, mode);
   Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
   tensor::Solved solved;
   const auto solve_slab = [&](tensor::Matrix& sums, const tensor::Subset* slab) {
     if (first) solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
-    sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
+    sorter.add(sums, slab, solver.solve(sums, sums).gram);
   };
   layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least, solve_slab);
   solved.gram = sorter.finish(mode, rows);
@@ -314,6 +313,7 @@ void Als::accelerate(Factors& factors, int most, double tolerance) {
   for (int done = 0, streak = 0; done < most; ++done) {
     for (int mode = 0; mode < layout_.modes(); ++mode) {
       extrapolate(before.own[mode], factors.rows.own[mode], streak / (streak + 2.0F));
+ if (settings_.nonnegative()) drop_negative(before.own[mode]);
     }
     Factors trial = this->factors(std::move(before));
     sweep(trial);

@@ -5,6 +5,7 @@
 
 #include "cp/algebra.h"
 #include "cp/solve/core.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 
@@ -39,6 +40,7 @@ inline constexpr std::array kOrders{Order::kByNumber, Order::kTimeFirst};
 enum class Signs : uint8_t {
   kPositive,  // Entries are uniform in [0, 1).
   kBoth,      // They are centred on zero, except in time, over which most patterns last.
+  kHalfZero,  // The same with zeros for the negative ones.
 };
 
 // The owners' rows, drawn by key: the same model however they are spread. Labels
@@ -115,7 +117,7 @@ class Als {
   double faint_below(int mode) const;
   Floor floor(const PerMode& grams, int mode) const;
   double most_charge(const Small& overlap) const;
-  Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
+  RowSolver solver(const PerMode& grams, int mode, Restraint restraint) const;
 
   Layout layout_;
   Settings settings_;

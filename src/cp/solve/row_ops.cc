@@ -87,6 +87,10 @@ void scale_columns(const Matrix& a, const Eigen::VectorXd& factors, Matrix& out)
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) * narrow + 0.0F; });
 }
 
+void drop_negative(Matrix& a) {
+  in_chunks(a.rows(), [&](size_t i, size_t) { row_of(a, i) = row_of(a, i).max(0.0F) + 0.0F; });
+}
+
 Eigen::MatrixXd weigh(Matrix& a, std::span<const float> weights) {
   const auto halfway = [&](size_t i, size_t) { row_of(a, i) *= std::sqrt(weights[i]); };
   in_chunks(a.rows(), halfway);

@@ -31,6 +31,9 @@ void scale_columns(tensor::Matrix& a, const Eigen::VectorXd& factors);
 void scale_columns(const tensor::Matrix& a, const Eigen::VectorXd& factors,
                    tensor::Matrix& out);  // `out` has the same shape.
 
+// Zeroes the negative entries.
+void drop_negative(tensor::Matrix& a);
+
 // Multiplies each row by its weight. Returns A'WA, for A as it was.
 Eigen::MatrixXd weigh(tensor::Matrix& a, std::span<const float> weights);
 

@@ -17,7 +17,7 @@ double model_energy(const Summary& summary) {
 double excess(const Summary& summary) { return summary.inner - model_energy(summary); }
 
 // Adds `factors` times (`now` - `base`) to those rows. Returns what that adds to their Gram matrix.
-Small add_steps(int mode, factors::Table now, const factors::Rows& base,
+Small add_steps(Settings settings, int mode, factors::Table now, const factors::Rows& base,
                 const Eigen::VectorXd& factors, factors::Rows& rows) {
   Matrix& step = now.values;
   Matrix before;
@@ -25,6 +25,11 @@ Small add_steps(int mode, factors::Table now, const factors::Rows& base,
   subtract(step, before, step);
   scale_columns(step, factors);
   rows.gather(mode, now.keys, before);
+  if (settings.nonnegative()) {
+    for_each_row(step.rows(), [&](size_t i) {
+      for (size_t r = 0; r < step.cols(); ++r) step(i, r) = std::max(step(i, r), -before(i, r));
+    });
+  }
   const Small cross = tensor::cross(before, step);
   const Small added = cross + cross.transpose() + tensor::gram(step);
   scale_columns(step, -Eigen::VectorXd::Ones(factors.size()));
@@ -35,7 +40,7 @@ Small add_steps(int mode, factors::Table now, const factors::Rows& base,
 
 }  // namespace
 
-Model combine(Team& team, const Model& base, const Model& large, Model small) {
+Model combine(Context context, const Model& base, const Model& large, Model small) {
   Summary& summary = small.summary;
   const double total_excess = excess(summary) + (excess(large.summary) - excess(base.summary));
   const factors::Rows changed = small.rows.patch_from(base.rows).rows;
@@ -47,10 +52,10 @@ Model combine(Team& team, const Model& base, const Model& large, Model small) {
   for (int mode = 0; mode < changed.modes(); ++mode) {
     const Eigen::VectorXd factors =
         as_vector(base.summary.scales[mode]).cwiseQuotient(as_vector(large.summary.scales[mode]));
-    added[mode] = add_steps(mode, changed.all(mode), base.rows, factors, small.rows);
+    added[mode] = add_steps(context.settings, mode, changed.all(mode), base.rows, factors, small.rows);
     parts.push_back(&added[mode]);
   }
-  sum_over(team, parts);
+  sum_over(context.team, parts);
 
   summary.scales = large.summary.scales;
   PerMode grams = unflattened(large.summary.grams, summary.ids.size());

@@ -9,9 +9,10 @@ namespace tidecp::cp {
 //
 //     A = large + (small - base)
 //
-// This makes that model. Its cost follows the rows that `small` changed, and no row is sent. The
+// This makes that model, and if it must be nonnegative, leaves zeros for the negative entries.
+// Its cost follows the rows that `small` changed, and no row is sent. The
 // summary of `small` must already count all the cells, and have the scales of `base`. All three
 // have their rows on the same members.
-Model combine(Team& team, const Model& base, const Model& large, Model small);
+Model combine(Context context, const Model& base, const Model& large, Model small);
 
 }  // namespace tidecp::cp

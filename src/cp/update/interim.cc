@@ -26,7 +26,8 @@ class Interim {
  public:
   Interim(Context context, const Model& model, const tensor::Cells& cells, News news)
       : layout_(context, cells),
-        next_(model),
+        kind_(context.settings.factors),
+next_(model),
         rows_(layout_.read(model)),
         cache_(unflattened(model.summary.grams, model.summary.ids.size())),
         news_(news) {
@@ -50,7 +51,7 @@ class Interim {
     if (is_time && !summary.usual_bin.empty()) {
       inners(1) = totals(mttkrp).dot(as_vector(summary.usual_bin));
     }
-    auto [move, inner] = step_rows(rule_for(summary, cache_, mode), mttkrp, rows);
+    auto [move, inner] = step_rows(rule_for(kind_, summary, cache_, mode), mttkrp, rows);
     inners(0) += inner;
 
     std::vector<Key> keys(chosen.size());
@@ -87,7 +88,8 @@ class Interim {
   }
 
   Layout layout_;
-  Model next_;
+  const factors::Kind kind_;
+Model next_;
   Shards rows_;
   Cache cache_;
   News news_;

@@ -11,6 +11,7 @@
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
 #include "cp/update/waiting.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 namespace {
@@ -62,18 +63,17 @@ tensor::Cells cells_of(const tensor::Cells& all, int mode, absl::FunctionRef<boo
 }
 
 // The layout has all cells of the labels that it names in this mode.
-void mend_mode(const Layout& layout, int mode, Model& model) {
+void mend_mode(factors::Kind kind, const Layout& layout, int mode, Model& model) {
   Shards rows = layout.read(model);
   layout.share(rows);
   Summary& summary = model.summary;
   PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Small normal = hadamard(grams, mode);
   const double unit = unit_energy(summary.energy, summary.nonzeros);
-  const tensor::Negligible slight = negligible(normal.diagonal(), unit);
   Matrix sums;
   layout.mttkrp(rows, mode, sums);
   Matrix best(sums.rows(), sums.cols());
-  tensor::solve(sums, ridge_inverse(normal, kRidge), &slight, best);
+  RowSolver(kind, normal, unit).solve(sums, best);
 
   Matrix& own = rows.own[mode];
   Small added = -tensor::gram(own);
@@ -227,7 +227,7 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
     double pieces = cells.pieces();
     if (limited) context.team.sum({&pieces, 1});
     if (limited && pieces > std::max(kMostCells * model.summary.nonzeros, kFewCells)) continue;
-    mend_mode(Layout(context, std::move(cells)), mode, model);
+    mend_mode(context.settings.factors, Layout(context, std::move(cells)), mode, model);
     solved = true;
   }
   return solved;

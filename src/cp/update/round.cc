@@ -116,7 +116,8 @@ class Round {
   Round(Context context, const Model& model, const tensor::Cells& changes)
       : layout_(context,
                 Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
-        model_(model),
+        kind_(context.settings.factors),
+model_(model),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
@@ -179,7 +180,7 @@ class Round {
     }
     Matrix& rows = rows_.own[mode];
     const Matrix bins = is_time ? rows : Matrix();
-    auto [move, inner] = step_rows(rule_for(before_, cache_, mode), mttkrp, rows);
+    auto [move, inner] = step_rows(rule_for(kind_, before_, cache_, mode), mttkrp, rows);
     if (is_time) {
       const std::vector<Growth> grown = growth(model_, layout_.keys(mode), bins, rows);
       next_.grown.insert(next_.grown.end(), grown.begin(), grown.end());
@@ -204,7 +205,8 @@ class Round {
   }
 
   Layout layout_;
-  const Model& model_;
+  const factors::Kind kind_;
+const Model& model_;
   const Summary& before_;
   Model next_;
   Shards rows_;

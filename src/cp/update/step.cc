@@ -28,12 +28,10 @@ void operator+=(Stepped& sum, const Stepped& more) {
 
 }  // namespace
 
-std::optional<Rule> rule_for(const Summary& before, const Cache& cache, int mode) {
+std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache, int mode) {
   // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
   if (!before.accounts.trusted()) return std::nullopt;
-  const Small normal = hadamard(cache.grams(), mode);
-  return Rule{cache.shortfall(mode), ridge_inverse(normal, kRidge),
-              negligible(normal.diagonal(), unit_energy(before.energy, before.nonzeros))};
+  return Rule{cache.shortfall(mode), {kind, hadamard(cache.grams(), mode), unit_energy(before.energy, before.nonzeros)}};
 }
 
 Stepped step_rows(const std::optional<Rule>& rule, const Matrix& mttkrp, Matrix& rows) {
@@ -53,8 +51,7 @@ Stepped step_rows(const std::optional<Rule>& rule, const Matrix& mttkrp, Matrix&
       Matrix step = of_changes;
       if (rule) {
         tensor::multiply_add(previous, rule->shortfall, step);
-        tensor::multiply_add(step, rule->inverse, now);
-        tensor::sparsify(now, rule->negligible);
+        rule->solver.step(step, now);
       }
       subtract(now, previous, step);
       parts[part] += {{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)},

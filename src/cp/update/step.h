@@ -5,6 +5,7 @@
 #include "cp/model.h"
 #include "cp/update/cache.h"
 #include "tensor/kernels.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 
@@ -12,15 +13,14 @@ namespace tidecp::cp {
 //
 //     A = P + (the changes' MTTKRP + P shortfall) N^-1
 //
-// It is written as a step so that the ridge damps the step, and does not shrink rows every round.
+// Nonnegative rows are the nearest to those in the norm that N gives.
 struct Rule {
   Small shortfall;
-  Small inverse;  // Of N, with a ridge.
-  tensor::Negligible negligible;
+  RowSolver solver;
 };
 
 // None if the summary is distrusted.
-std::optional<Rule> rule_for(const Summary& before, const Cache& cache, int mode);
+std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache, int mode);
 
 struct Stepped {
   Cache::Move move;

@@ -361,13 +361,13 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   }
   if (solved && !is_waiting(before) && !is_waiting(live)) {
     // Only young sources were solved, so here the later rounds are the large step.
-    const Model both = combine(context.team, before, live, after);
+    const Model both = combine(context, before, live, after);
     next.rows = both.rows;
     next.summary.grams = both.summary.grams;
     next.summary.inner = both.summary.inner;
     next.summary.exact = false;
   } else if (is_waiting(before)) {
-    next = combine(context.team, before, after, live);
+    next = combine(context, before, after, live);
     next.patience = next_patience(before, after);
     left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;
     left.books.inner +=

@@ -6,6 +6,7 @@
 #include "cp/solve/sums.h"
 #include "cp/update/settled.h"
 #include "tensor/loops.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 namespace {
@@ -73,9 +74,8 @@ bool solve_young(Context context, Model& model, const tensor::Cells& all) {
   layout.mttkrp(rows, 0, sums);
   Matrix& own = rows.own[0];
   Small added = -tensor::gram(own);
-  const tensor::Negligible slight =
-      negligible(normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
-  const tensor::Solved solved = tensor::solve(sums, ridge_inverse(normal, kRidge), &slight, own);
+  const RowSolver solver(context.settings.factors, normal, unit_energy(summary.energy, summary.nonzeros));
+  const tensor::Solved solved = solver.solve(sums, own);
   added += solved.gram;
   Small inner = Small::Constant(1, 1, solved.inner - solved.inner_before);
   sum_over(context.team, {&added, &inner});

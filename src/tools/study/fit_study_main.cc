@@ -70,7 +70,8 @@ int run(int argc, char** argv) {
   cp::VerifyEffort effort;
   std::string scenario = "standard";
   std::string values = "log1p";
-  std::string csv;
+  std::string kind = "nonnegative";
+std::string csv;
   std::string url;
   Load load;
   size_t random_every = 1;
@@ -92,7 +93,8 @@ int run(int argc, char** argv) {
   app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
   app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");
   app.add_option("--values", values)->check(CLI::IsMember(tensor::kValuesNames));
-  app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
+  app.add_option("--factors", kind)->check(CLI::IsMember(factors::kKindNames));
+app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
   app.add_option("--threads", threads, "For the kernels")->check(CLI::PositiveNumber);
   app.add_option("--lag-rounds", setup.lag_rounds, "Rounds that pass during a refresh");
   app.add_option("--lag-rate", setup.entries_per_refresh_second,
@@ -115,7 +117,8 @@ int run(int argc, char** argv) {
   set_thread_count(threads);
   spec.scenario = generator::scenario_named(scenario);
   setup.values = tensor::values_named(values);
-  setup.seed = spec.seed;
+  setup.settings.factors = factors::kind_named(kind);
+setup.seed = spec.seed;
   const Input input =
       csv.empty() ? Input::generated(spec) : Input::from_csv(csv, setup.values, spec.batch_entries);
   if (!url.empty()) {
@@ -124,7 +127,8 @@ int run(int argc, char** argv) {
     return 0;
   }
   const Outcome outcome = run_trial(input, setup, checks, effort);
-  print_quality(outcome);
+  fmt::print("FITS"); for (double f : outcome.fits) fmt::print(" {:.5f}", f); fmt::print("\n");
+print_quality(outcome);
   print_costs(outcome.costs);
   return 0;
 }

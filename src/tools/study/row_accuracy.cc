@@ -5,6 +5,7 @@
 #include "cp/algebra.h"
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
+#include "cp/solve/row_solver.h"
 
 namespace tidecp::study {
 namespace {
@@ -34,7 +35,7 @@ RowAccuracy measure_rows(cp::Context context, const cp::Model& model, const tens
       cp::hadamard(cp::unflattened(model.summary.grams, model.summary.ids.size()), mode);
   tensor::Matrix best;
   layout.mttkrp(rows, mode, best);
-  tensor::multiply(best, cp::ridge_inverse(normal, cp::kRidge), best);
+  cp::RowSolver(context.settings.factors, normal, std::nullopt).solve(best, best);
   cp::subtract(rows.own[mode], best, rows.own[mode]);
   const std::vector<double> wanted = energies(best, normal);
   const std::vector<double> errors = energies(rows.own[mode], normal);
