@@ -25,7 +25,8 @@ Eigen::VectorXd inverse_diagonal(const Small& normal) {
 }
 
 Small with_ridge(Small normal, double ridge) {
-  normal.diagonal() = (inverse_diagonal(normal).array() > 0).select((1 + ridge) * normal.diagonal(), 0);
+  normal.diagonal() =
+      (inverse_diagonal(normal).array() > 0).select((1 + ridge) * normal.diagonal(), 0);
   return normal;
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstdlib>
 #include <random>
 
 #include "cp/gate.h"
@@ -11,6 +12,24 @@
 namespace tidecp::cp {
 
 inline constexpr int kTime = 3;
+
+// The tests of whole scenes run twice, once for each kind of factors. See CMakeLists.txt.
+inline factors::Kind tested_kind() {
+  const char* name = std::getenv("TIDECP_TEST_FACTORS");
+  return name != nullptr ? factors::kind_named(name) : factors::Kind::kSigned;
+}
+
+// A replay with that kind.
+class Replay : public study::Replay {
+ public:
+  explicit Replay(study::Setup setup) : study::Replay(of_tested_kind(setup)) {}
+
+ private:
+  static study::Setup of_tested_kind(study::Setup setup) {
+    setup.settings.factors = tested_kind();
+    return setup;
+  }
+};
 
 inline Key key(uint64_t number) { return {0, number}; }
 

@@ -21,7 +21,7 @@ struct Settings {
   double effort = 1;
   // What each member can spare for the moves of a search that hold many copies of the rows.
   double search_bytes = 1e18;
-  factors::Kind factors = getenv("NN") ? factors::Kind::kNonnegative : factors::Kind::kSigned;
+  factors::Kind factors = factors::Kind::kSigned;
 
   bool nonnegative() const { return factors == factors::Kind::kNonnegative; }
 };

@@ -23,9 +23,10 @@ struct Watch {
   std::vector<double> rivals;
   std::vector<Holes> holes;  // Theirs.
 
-  double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
-  double pace = 0;   // What sweeps have lately gained for each unit of that.
-  int luck = 0;      // The full refreshes left in which random contests are frequent.
+  double swept = 0;   // The gate's total of changed energy at the last sweep. Looks leave it.
+  double pace = 0;    // What sweeps have lately gained for each unit of that.
+  double futile = 0;  // What finds lose for their negative entries. See search/negative.h.
+  int luck = 0;       // The full refreshes left in which random contests are frequent.
 };
 
 }  // namespace tidecp::cp

@@ -15,6 +15,7 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"protocol", status.protocol},
                         {"rank", settings.rank},
                         {"values", tensor::name_of(settings.values)},
+                        {"factors", factors::name_of(settings.factors)},
                         {"modes", json::value_from(settings.schema.mode_names())},
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},

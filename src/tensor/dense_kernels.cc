@@ -281,7 +281,8 @@ void sparsify_part(Matrix& a, size_t first, size_t last, const Negligible& negli
 
 // solve_band(sums, rows, nonzero) returns a band's solution, as Multiplier::times() does.
 template <class SolveBand>
-HWY_INLINE void solve_bands(const Matrix& sums, SolveBand solve_band, const Negligible* negligible, size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
+HWY_INLINE void solve_bands(const Matrix& sums, SolveBand solve_band, const Negligible* negligible,
+                            size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
   const size_t stride = sums.stride();
   Crosser crosser(out, out, gram);
   for_each_band(sums, first, last, [&](size_t at, size_t rows, uint32_t nonzero) HWY_ATTR {
@@ -300,20 +301,22 @@ HWY_INLINE void solve_bands(const Matrix& sums, SolveBand solve_band, const Negl
 void solve_part(const Matrix& sums, const Matrix& inverse, const Negligible* negligible,
                 size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
   Multiplier multiplier(sums, inverse);
-  const auto solve_band = [&](const float* band, size_t rows, uint32_t nonzero) HWY_ATTR {
-    return multiplier.times(band, rows, nonzero);
-  };
+  const auto solve_band = [&](const float* band, size_t rows, uint32_t nonzero)
+                              HWY_ATTR { return multiplier.times(band, rows, nonzero); };
   solve_bands(sums, solve_band, negligible, first, last, out, gram, solved);
 }
 
-void solve_nonnegative_part(const Matrix& sums, const Eigen::MatrixXd& normal, const Negligible* negligible,
-                size_t first, size_t last, Matrix& out, double* gram, Solved& solved) {
+void solve_nonnegative_part(const Matrix& sums, const Eigen::MatrixXd& normal,
+                            const Negligible* negligible, size_t first, size_t last, Matrix& out,
+                            double* gram, Solved& solved) {
   NonnegativeSolver solver(normal, negligible);
   Matrix solution(kBandRows, sums.cols());
   uint32_t stale = 0;
   const auto solve_band = [&](const float* band, size_t /*rows*/, uint32_t nonzero) HWY_ATTR {
-    for_each_bit(std::exchange(stale, nonzero) & ~nonzero, [&](size_t i) { std::ranges::fill(solution.row(i), 0.0F); });
-    for_each_bit(nonzero, [&](size_t i) { solver.solve(band + i * sums.stride(), solution.row(i).data()); });
+    for_each_bit(std::exchange(stale, nonzero) & ~nonzero,
+                 [&](size_t i) { std::ranges::fill(solution.row(i), 0.0F); });
+    for_each_bit(nonzero,
+                 [&](size_t i) { solver.solve(band + i * sums.stride(), solution.row(i).data()); });
     return solution.data();
   };
   solve_bands(sums, solve_band, negligible, first, last, out, gram, solved);
@@ -386,7 +389,8 @@ Eigen::MatrixXd cross_by(const Parts& parts, const Matrix& a, const Matrix& b,
 
 // Runs one of the solve_part functions on all rows.
 template <class System>
-Solved solve_by(auto solve_part, const Matrix& sums, const System& system, const Negligible* negligible, Matrix& out) {
+Solved solve_by(auto solve_part, const Matrix& sums, const System& system,
+                const Negligible* negligible, Matrix& out) {
   check(out.rows() == sums.rows() && out.cols() == sums.cols() && system.rows() == sums.cols() &&
             system.cols() == sums.cols(),
         "shapes agree");
@@ -394,7 +398,8 @@ Solved solve_by(auto solve_part, const Matrix& sums, const System& system, const
   std::vector<Solved> shares(parts.size());
   Solved solved{cross_by(parts, out, out, [&](size_t part, double* gram) {
     Solved share;
-    solve_part(sums, system, negligible, parts.first(part), parts.first(part + 1), out, gram, share);
+    solve_part(sums, system, negligible, parts.first(part), parts.first(part + 1), out, gram,
+               share);
     shares[part] = share;
   })};
   for (const Solved& share : shares) {

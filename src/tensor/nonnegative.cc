@@ -26,7 +26,8 @@ NonnegativeSolver::NonnegativeSolver(const Eigen::MatrixXd& normal, const Neglig
       factor_(normal.cols(), normal.cols()),
       forward_(normal.cols()),
       target_(normal.cols()) {
-  scales_ = normal.diagonal().unaryExpr([](double x) -> float { return x > 0 ? 1 / std::sqrt(x) : 0; });
+  scales_ =
+      normal.diagonal().unaryExpr([](double x) -> float { return x > 0 ? 1 / std::sqrt(x) : 0; });
   const Eigen::VectorXd wide = scales_.cast<double>();
   unit_ = wide.asDiagonal() * normal * wide.asDiagonal();
 }
@@ -49,10 +50,11 @@ void NonnegativeSolver::solve(const float* sums, float* row) {
 
 void NonnegativeSolver::find_candidates(const float* sums) {
   scaled_sums_ = Eigen::ArrayXf::Map(sums, scales_.size()) * scales_;
-  const float least = negligible_ == nullptr ? 0
-                          : std::min(std::max(negligible_->share * scaled_sums_.maxCoeff(),
-                                              negligible_->always),
-                                     negligible_->never);
+  const float least =
+      negligible_ == nullptr
+          ? 0
+          : std::min(std::max(negligible_->share * scaled_sums_.maxCoeff(), negligible_->always),
+                     negligible_->never);
   int count = 0;
   for (int column = 0; column < scaled_sums_.size(); ++column) {
     columns_[count] = column;
@@ -114,12 +116,13 @@ void NonnegativeSolver::solve_active() {
   for (int blocking = 0; (blocking = step_to_solution()) >= 0;) {
     std::swap(active_, dropped_);
     clear_active();
-    for (const int i : dropped_) if (i != blocking) activate(i);
+    for (const int i : dropped_)
+      if (i != blocking) activate(i);
   }
 }
 
-// Moves the active values toward their least-squares ones. It stops where the first of them reaches zero,
-// and returns that candidate, or else -1.
+// Moves the active values toward their least-squares ones. It stops where the first of them reaches
+// zero, and returns that candidate, or else -1.
 int NonnegativeSolver::step_to_solution() {
   const int size = active_.size();
   int blocking = -1;

@@ -30,7 +30,7 @@ class NonnegativeSolver {
   int best_to_activate() const;
   void activate(int candidate);
   void solve_active();
-int step_to_solution();
+  int step_to_solution();
 
   Eigen::ArrayXf scales_;  // They give the normal matrix a unit diagonal,
   Eigen::MatrixXd unit_;   // and this is it then.
@@ -46,7 +46,7 @@ int step_to_solution();
 
   // The *active* candidates are those that are solved for. L L' is their part of the normal matrix.
   std::vector<int> active_;
-std::vector<int> dropped_;
+  std::vector<int> dropped_;
   Eigen::MatrixXd factor_;       // Column k is row k of L^-1 N, for all candidates.
   std::vector<double> forward_;  // L^-1 s
   std::vector<double> target_;   // Their least-squares values.

@@ -73,10 +73,12 @@ Bytes Ledger::resumption(int64_t now) {
   return encode(renumber_at(now, born, state_.next_version(), env_.random()));
 }
 
-void Ledger::record_founding(const Settings& settings) {
+void Ledger::record_founding(Settings settings) {
   // A leader that did not carry out the founding takes the founders to be of its own release.
   const consensus::Founders founders =
       consensus_.founders().value_or(consensus::Founders{kProtocol.newest});
+  // An older founder could neither read nor compute any other kind.
+  if (founders.protocol < kLevel6) settings.factors = factors::Kind::kSigned;
   propose(Charter{settings, founders.protocol, birth_at(founders.wall_seconds)});
 }
 

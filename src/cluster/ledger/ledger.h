@@ -32,7 +32,7 @@ class Ledger : private consensus::StateMachine {
   std::optional<consensus::Shortfall> resume(bool only_copies);
 
   // Commits the first record of a new cluster. It is for the leader.
-  void record_founding(const Settings& settings);
+  void record_founding(Settings settings);
 
   // On the leader, commits the time of a new cluster's founding if that record lacked it.
   void record_birth();

@@ -6,8 +6,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
-
 constexpr uint64_t kServers = 4;
 
 // One component holds a quarter of such a service. A single block is a sixteenth.
@@ -80,6 +78,7 @@ TEST_P(BroadPatternsTest, ManyThinLatinSquaresKeepThePromise) {
 // The first mode is the parity of client and server, so a service with two servers is four blocks.
 // Each block is weaker than either rival. But two components hold all four, if one has both signs.
 TEST_P(BroadPatternsTest, TwoComponentsOfWhichOneHasBothSignsHoldAServiceWhole) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
   for (uint64_t seed = 1; seed <= 16; ++seed) {
     const uint64_t scale = seed <= 3 ? 20 : 1;
     tensor::Entries entries(5);

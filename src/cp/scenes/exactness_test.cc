@@ -7,7 +7,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
 using tensor::Entries;
 
 // Of a tensor of raw counts, in long doubles.

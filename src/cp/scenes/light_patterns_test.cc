@@ -28,7 +28,7 @@ tensor::Entries scans_of(const Scene& scene) {
   return scans;
 }
 
-study::Replay before_scans(const Scene& scene) {
+Replay before_scans(const Scene& scene) {
   tensor::Entries usual(4);
   for (uint64_t hour = 0; hour < 20; ++hour)
     usual.append(noise(scene.strays / 20, hour, scene.hosts, hour));
@@ -36,16 +36,16 @@ study::Replay before_scans(const Scene& scene) {
     usual.append(
         {key(1'000'000 + cell / 200), key(1'000'000 + cell / 20 % 10), key(0), key(cell % 20)}, 1);
   }
-  study::Replay replay({.settings = {.rank = static_cast<int>(scene.scans + 2)},
-                        .values = tensor::Values::kBinary,
-                        .members = scene.members});
+  Replay replay({.settings = {.rank = static_cast<int>(scene.scans + 2)},
+                 .values = tensor::Values::kBinary,
+                 .members = scene.members});
   replay.ingest(usual);
   return replay;
 }
 
 // The rival has one component for the service, and one for each scan.
 void expect_promise(const Scene& scene) {
-  study::Replay replay = before_scans(scene);
+  Replay replay = before_scans(scene);
   replay.ingest(scans_of(scene));
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(scene.strays, replay.summary().energy));
 }
@@ -59,9 +59,9 @@ TEST(LightPatterns, GetComponentsIfNoFineMiniatureWouldBeSmall) {
 TEST(LightPatterns, AreMostlySeenByALook) {
   const Scene scene{
       .strays = 2'000'000, .hosts = 300'000, .service_cells = 40'000, .scans = 14, .ports = 40};
-  study::Replay replay = before_scans(scene);
+  Replay replay = before_scans(scene);
   replay.round(scans_of(scene));
-  const study::Replay::Member& member = replay.members()[0];
+  const Replay::Member& member = replay.members()[0];
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);
   const Context context{team, placement, {.rank = 16}};
@@ -93,7 +93,7 @@ TEST(LightPatterns, DoNotPassAProbeAmongStrays) {
                       .scans = 30,
                       .ports = 35,
                       .members = members};
-    study::Replay replay = before_scans(scene);
+    Replay replay = before_scans(scene);
     tensor::Entries batch = scans_of(scene);
     batch.append(noise(12'000, 19, scene.hosts, 99));
     replay.ingest(batch);
@@ -103,7 +103,7 @@ TEST(LightPatterns, DoNotPassAProbeAmongStrays) {
 }
 
 TEST(LightPatterns, AreOwedForEveryWeakComponentIfOneIsSeen) {
-  const study::Replay replay = before_scans(
+  const Replay replay = before_scans(
       {.strays = 20'000, .hosts = 20'000, .service_cells = 20'000, .scans = 30, .ports = 0});
   const Summary& summary = replay.summary();
   Watch watch{.base = {summary}, .rivals = {100, 1, 1}};
@@ -150,10 +150,10 @@ void expect_promise_for_late_flows(bool mesh) {
     ++unexplained;
   }
   for (uint64_t seed = 1; seed <= 4; ++seed) {
-    study::Replay replay({.settings = {.rank = 32},
-                          .values = tensor::Values::kBinary,
-                          .members = seed == 1 ? 3U : 1U,
-                          .seed = seed});
+    Replay replay({.settings = {.rank = 32},
+                   .values = tensor::Values::kBinary,
+                   .members = seed == 1 ? 3U : 1U,
+                   .seed = seed});
     replay.ingest(usual);
     replay.ingest(late);
     EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(unexplained, replay.summary().energy))
@@ -191,8 +191,7 @@ void expect_promise_for_groups(size_t strays, uint64_t side, size_t members) {
                    key(first + cell / 2 / side / side % side), key(9 + cell % 2)},
                   1);
   }
-  study::Replay replay(
-      {.settings = {.rank = 32}, .values = tensor::Values::kBinary, .members = members});
+  Replay replay({.settings = {.rank = 32}, .values = tensor::Values::kBinary, .members = members});
   replay.ingest(usual);
   replay.ingest(groups);
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(strays, replay.summary().energy));

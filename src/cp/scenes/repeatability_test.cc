@@ -8,7 +8,7 @@ namespace {
 Bytes summary_after_rounds_and_a_refresh() {
   study::Setup logarithmic = setup(5);
   logarithmic.values = tensor::Values::kLog1p;
-  study::Replay replay(logarithmic);
+  Replay replay(logarithmic);
   for (int batch = 0; batch < 6; ++batch) {
     tensor::Entries entries = noise(40'000, batch / 3, 200, batch);
     for (int pattern = 0; pattern < 3; ++pattern) entries.append(block(pattern, batch / 3, 50));

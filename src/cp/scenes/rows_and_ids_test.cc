@@ -8,7 +8,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
 using tensor::Entries;
 
 class RowsAndIdsTest : public testing::TestWithParam<size_t> {};
@@ -18,7 +17,11 @@ INSTANTIATE_TEST_SUITE_P(Members, RowsAndIdsTest, testing::Values(1, 3));
 ComponentId holder_of(const Replay& replay, Key source) {
   const std::vector<float> row = replay.rows().find(0, source).value();
   const std::vector<Component> components = describe(replay.summary()).components;
-  const auto strength = [&](size_t r) { return std::abs(row[r] * components[r].scales[0]); };
+  const auto strength = [&](size_t r) {
+    // The weights of signed components mean little, since those may cancel.
+    const double weight = tested_kind() == factors::Kind::kSigned ? 1 : components[r].weight;
+    return std::abs(row[r] * components[r].scales[0] * weight);
+  };
   return components[std::ranges::max(std::views::iota(size_t{0}, row.size()), {}, strength)].id;
 }
 

@@ -5,7 +5,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
 using tensor::Entries;
 using tensor::Values;
 

@@ -5,7 +5,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
 using tensor::Entries;
 
 class CheckTest : public testing::TestWithParam<size_t> {

@@ -112,8 +112,9 @@ constexpr Policy kPolicy;
 
 // Each kind of random start finds optima that the other misses, so they take turns.
 Signs signs_of(int start, Settings settings) {
- if (start % 2 == 0) return Signs::kPositive;
- return settings.nonnegative() ? Signs::kHalfZero : Signs::kBoth; }
+  if (start % 2 == 0) return Signs::kPositive;
+  return settings.nonnegative() ? Signs::kHalfZero : Signs::kBoth;
+}
 
 // Every member must make the same moves, so each choice is the root's.
 class Improver {
@@ -125,7 +126,7 @@ class Improver {
     double gain = hold_contests();
     gain += hold_fine_contests();
     const bool roomy = has_room();
-    if (!knob("NOR") && roomy && random_contest_is_due(gain)) gain += hold_random_contests();
+    if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += hold_split_contests();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
@@ -343,7 +344,7 @@ class Improver {
     }
     // Services that share a port and their hours are tangled too, with nothing to gain by it. On
     // raw counts ALS always converges slowly, and one sweep leaves most of 2% for a refit to gain.
-    const bool creeps = (als_.settings().nonnegative() && knob("CREEP") && crowded()) || als_.layout().cells().values() == tensor::Values::kCount ||
+    const bool creeps = als_.layout().cells().values() == tensor::Values::kCount ||
                         (inflation(model.grams) > kPolicy.tangled && (!effort_.calm || crowded()));
     if (!agree(creeps)) return follow_up(gained);
     if (!exceeds(gained, kPolicy.unsettled)) return;

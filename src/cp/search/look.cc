@@ -7,7 +7,6 @@
 
 #include "cp/gate.h"
 #include "cp/search/effort.h"
-#include "cp/search/fold.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/splits.h"
@@ -75,9 +74,9 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   watch.base = {summary, model.rows};
   watch.probed = {};
   {
-    const Scouts scouts = send_scouts(knob("GS") ? factors::Kind::kSigned : context.settings.factors, layout, explained, seeds, quick_passes(layout.modes()),
-                                      mean_energy, weights, party.broad);
-    watch.rivals = context.settings.nonnegative() ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary));
+    Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
+                                quick_passes(layout.modes()), mean_energy, weights, party.broad);
+    watch.rivals = gauge(context, summary, watch, scouts);
     watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
   }
   const double best = watch.rivals.empty() ? 0 : watch.rivals[0];

@@ -29,15 +29,15 @@ tensor::Entries scan(uint64_t source, uint64_t port, uint64_t hosts) {
   return entries;
 }
 
-study::Replay large_tensor(size_t members, int rank = 2) {
-  study::Replay replay(
+Replay large_tensor(size_t members, int rank = 2) {
+  Replay replay(
       {.settings = {.rank = rank}, .values = tensor::Values::kBinary, .members = members});
   for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
   return replay;
 }
 
 TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
-  study::Replay replay = large_tensor(1);
+  Replay replay = large_tensor(1);
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);
   const Context context{team, placement, {.rank = 2}};
@@ -51,7 +51,8 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
   const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
   const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
                          Seed{key(2'000'000), target, key(22), key(0)}};
-  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, nothing, seeds, 8, 1, miniature->weights());
+  const Scouts scouts =
+      send_scouts(factors::Kind::kSigned, layout, nothing, seeds, 8, 1, miniature->weights());
   ASSERT_EQ(scouts.finds.size(), 2);
   EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.08);
   EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
@@ -59,7 +60,7 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
 
 // Each of its labels stands for several that were left out, but none of those has such a cell.
 TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
-  study::Replay replay = large_tensor(1);
+  Replay replay = large_tensor(1);
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);
   const Context context{team, placement, {.rank = 2}};
@@ -72,7 +73,8 @@ TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
   Seed seed;
   for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
   const Shards nothing = layout.read(empty_model(context.settings));
-  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
+  const Scouts scouts =
+      send_scouts(factors::Kind::kSigned, layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
   ASSERT_EQ(scouts.finds.size(), 1);
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
 }
@@ -81,7 +83,7 @@ TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
 TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
   constexpr uint64_t kPairs = 4;
   for (const auto [members, hours] : {std::pair<size_t, uint64_t>(1, 1), {3, 4}}) {
-    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
     for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
     refresh_now(replay);
     tensor::Entries pairs(4);
@@ -100,7 +102,7 @@ TEST(Miniature, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
   constexpr uint64_t kPairs = 14;
   constexpr size_t kNoise = 2'050'000;
   for (const auto [members, with_the_load] : {std::pair<size_t, bool>(1, true), {3, false}}) {
-    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
     tensor::Entries usual(4);
     for (uint64_t hour = 0; hour < 10; ++hour)
       usual.append(noise(kNoise / 10, hour, 100'000, hour));
@@ -131,7 +133,7 @@ TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
 // Scouts see an eighth of the light labels, and the sweep must give all of them their rows.
 TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
   for (const size_t members : {1, 3}) {
-    study::Replay replay = large_tensor(members);
+    Replay replay = large_tensor(members);
     refresh_now(replay);
     const Summary& summary = replay.summary();
     const double planted = 5 * kClients * kHours;
@@ -146,7 +148,7 @@ TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
 
 // The clients and the scan's targets are all the strong hosts, with one server and one scanner.
 TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
-  study::Replay replay = large_tensor(1);
+  Replay replay = large_tensor(1);
   refresh_now(replay);
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);
@@ -181,7 +183,7 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
 
 // The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.
 TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
-  study::Replay replay = large_tensor(1);
+  Replay replay = large_tensor(1);
   refresh_now(replay);
   replay.round(scan(2'000'001, 23, 300'000));
 
@@ -199,7 +201,7 @@ TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
 }
 
 TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
-  study::Replay replay = large_tensor(1);
+  Replay replay = large_tensor(1);
   refresh_now(replay);
   Summary& summary = replay.members()[0].model.summary;
   const double exact = replay.exact_fit();
@@ -215,7 +217,7 @@ TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
 
 TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
   for (const size_t members : {1, 3}) {
-    study::Replay replay = large_tensor(members);
+    Replay replay = large_tensor(members);
     refresh_now(replay);
     replay.forget_costs();
     for (uint64_t part = 0; replay.costs().sweeps.calls == 0; ++part) {
@@ -230,7 +232,7 @@ TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
 }
 
 TEST(Look, IsEnoughAfterAMemberWasReplaced) {
-  study::Replay replay = large_tensor(3);
+  Replay replay = large_tensor(3);
   refresh_now(replay);
   replay.forget_costs();
   replay.members()[0].model.watch.reset();
@@ -249,7 +251,7 @@ TEST(Look, IsEnoughAfterAMemberWasReplaced) {
 
 // The late scan would gain too little for the gate to mind, and little else has changed.
 TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
-  study::Replay replay = large_tensor(1, 3);
+  Replay replay = large_tensor(1, 3);
   replay.round(scan(2'000'001, 23, 12'000));
   refresh_now(replay);
   replay.forget_costs();
@@ -263,7 +265,7 @@ TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
 }
 
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
-  study::Replay replay(
+  Replay replay(
       {.settings = {.rank = 2}, .values = tensor::Values::kBinary, .retained_bins = kHours});
   for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
   refresh_now(replay);
@@ -279,7 +281,7 @@ TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
 
 // A refresh starts without the faint rows. At a fit near 1, they are much of the residual.
 TEST(Miniature, TheClearedFitCountsTheFaintRows) {
-  study::Replay replay({.settings = {.rank = 2}});
+  Replay replay({.settings = {.rank = 2}});
   tensor::Entries entries = noise(1000, 0, 400'000, 1);
   for (uint64_t host = 0; host < kClients; ++host) {
     for (uint64_t cell = 0; cell < 120; ++cell) {

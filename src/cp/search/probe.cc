@@ -6,6 +6,7 @@
 
 #include "cp/gate.h"
 #include "cp/search/fold.h"
+#include "cp/search/negative.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/solve/row_ops.h"
@@ -100,6 +101,16 @@ Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& sus
   return accounts;
 }
 
+std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
+                          Scouts& scouts) {
+  if (context.settings.nonnegative()) {
+    discount_negative(context.team, scouts, watch.futile);
+    return scouts.energies();
+  }
+  return energies_with_fold(unflattened(summary.grams, summary.ids.size()), scouts,
+                            allowance(summary));
+}
+
 Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,
                Watch& watch) {
   const Summary& summary = frozen.summary;
@@ -120,10 +131,10 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   seeds.insert(seeds.end(), fine.begin(), fine.end());
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
-  const Scouts scouts = send_scouts(knob("GS") ? factors::Kind::kSigned : context.settings.factors, layout, explained, seeds, quick_passes(layout.modes()),
-                                    mean_energy, weights, party.broad);
+  Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
+                              quick_passes(layout.modes()), mean_energy, weights, party.broad);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  return {context.settings.nonnegative() ? scouts.energies() : energies_with_fold(grams, scouts, allowance(summary)),
+  return {gauge(context, summary, watch, scouts),
           find_holes(layout, scouts, losses(grams).front(), mean_energy, weights)};
 }
 

@@ -37,6 +37,10 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
 // The accounts once a search has shown that a refit gains no more than `debt` now.
 Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& suspects, double debt);
 
+// The energies of the finds as a model of this kind could use them, strongest first. Collective.
+std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
+                          Scouts& scouts);
+
 // Adds `recent`, all changes since the last refresh, to the watch, and searches all that it then
 // has. Taken apart, the slices of a block that comes slowly would each pass for noise. Collective.
 Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,

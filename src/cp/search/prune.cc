@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/types.h"
-#include "tensor/nonnegative.h"
 
 namespace tidecp::cp {
 namespace {
@@ -87,18 +86,7 @@ class Dropper {
     invert();
   }
 
-  bool nn = false;
-  std::pair<Eigen::RowVectorXd, double> nn_take(Eigen::Index r, size_t mode) const {
-    const Small normal = hadamard(grams_, mode);
-    tensor::NonnegativeSolver solver(with_ridge(normal, 1e-8), nullptr);
-    Eigen::VectorXf sums = normal.col(r).cast<float>();
-    sums[r] = 0;
-    solver.solve(sums.data(), sums.data());
-    Eigen::VectorXd t = sums.cast<double>();
-    t[r] = -1;
-    return {t.transpose(), grams_[mode](r, r) * std::max(t.dot(normal * t), 0.0)};
-  }
-const std::vector<Eigen::Index>& kept() const { return kept_; }
+  const std::vector<Eigen::Index>& kept() const { return kept_; }
 
   // Solving a whole mode again, and not just the weights, sees through blends: two components that
   // hold one strong pattern and one faint one each look strong by weight.
@@ -106,8 +94,7 @@ const std::vector<Eigen::Index>& kept() const { return kept_; }
     Choice best{.component = r};
     for (size_t mode = 0; mode < grams_.size(); ++mode) {
       const double inverse = inverses_[mode](r, r);
-      double loss = inverse > 0 ? std::max(grams_[mode](r, r), 0.0) / inverse : 0;
- if (nn && loss > 0 && loss < best.loss) loss = std::max(loss, nn_take(r, mode).second);
+      const double loss = inverse > 0 ? std::max(grams_[mode](r, r), 0.0) / inverse : 0;
       if (loss < best.loss) best = {loss, r, mode};
     }
     for (const auto [s, loss] : mergers_[r]) {
@@ -139,7 +126,7 @@ const std::vector<Eigen::Index>& kept() const { return kept_; }
   bool hand_over(const Choice& choice, PerMode& mix) {
     const auto [loss, r, mode, partner] = choice;
     Eigen::RowVectorXd taken = Eigen::RowVectorXd::Zero(grams_[mode].cols());
-    if (loss > 0) taken = nn ? nn_take(r, mode).first : Eigen::RowVectorXd(-inverses_[mode].row(r) / inverses_[mode](r, r));
+    if (loss > 0) taken = -inverses_[mode].row(r) / inverses_[mode](r, r);
     taken[r] = -1;
 
     Small& gram = grams_[mode];
@@ -203,12 +190,11 @@ class Narrow {
     mix_.assign(wide.size(), Small::Identity(wide[0].rows(), wide[0].cols()));
   }
 
-  bool nn = false;
-size_t width() const { return mix_[0].cols(); }
+  size_t width() const { return mix_[0].cols(); }
 
   // Drops the components that are useless, and the least useful others down to `width`.
   void drop(size_t width, double least_share) {
-    Dropper dropper(grams_); dropper.nn = nn && knob("PR");
+    Dropper dropper(grams_);
     const Eigen::VectorXd least = least_share * touched(grams_);
     while (dropper.kept().size() > 1) {
       const Dropper::Choice choice = dropper.cheapest(least);
@@ -222,17 +208,6 @@ size_t width() const { return mix_[0].cols(); }
 
   // An ALS sweep with the wide model as the tensor.
   void polish(double ridge = kRidge) {
- if (nn && knob("PO") == 1) return;
- if (nn && knob("PO") == 2) {
-    for (const int mode : solving_order(mix_.size())) {
-      tensor::NonnegativeSolver solver(with_ridge(hadamard(grams_, mode), ridge), nullptr);
-      Eigen::MatrixXf sums = hadamard(shared_, mode).transpose().cast<float>();
-      for (int w = 0; w < sums.cols(); ++w) solver.solve(&sums(0, w), &sums(0, w));
-      set(mode, sums.transpose().cast<double>());
-    }
-    return;
- }
-
     for (const int mode : solving_order(mix_.size())) {
       set(mode, hadamard(shared_, mode) * ridge_inverse(hadamard(grams_, mode), ridge));
     }
@@ -274,11 +249,11 @@ std::vector<double> losses(const PerMode& grams, double least_share) {
   return all;
 }
 
-PerMode prune(factors::Kind kind, const PerMode& grams, int rank, double least_share) {
+PerMode prune(const PerMode& grams, int rank, double least_share) {
   // The last few to go are the close calls, so the rest are refitted before those are made.
   constexpr size_t kCloseCalls = 2;
   Narrow narrow(grams);
- narrow.nn = kind == factors::Kind::kNonnegative; for (const size_t width : {rank + kCloseCalls, size_t(rank)}) {
+  for (const size_t width : {rank + kCloseCalls, size_t(rank)}) {
     narrow.drop(width, least_share);
     narrow.polish();
   }

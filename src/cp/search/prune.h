@@ -3,7 +3,6 @@
 // Decisions about a model's components that need only its Gram matrices.
 
 #include "cp/algebra.h"
-#include "factors/kind.h"
 
 namespace tidecp::cp {
 
@@ -16,7 +15,7 @@ std::vector<double> losses(const PerMode& grams, double least_share = 0);
 // A_n T_n are close to the wide model, and balanced. A component that adds under `least_share` of
 // the energy of those that it overlaps is dropped even if there is room, which leaves columns of
 // zeros.
-PerMode prune(factors::Kind kind, const PerMode& grams, int rank, double least_share);
+PerMode prune(const PerMode& grams, int rank, double least_share);
 
 // The same for the nearest model of equal width whose components do not cancel. See tangle.h.
 PerMode untangle(const PerMode& grams);

@@ -26,7 +26,7 @@ TEST(Prune, SeesTheFaintPatternInsideABlend) {
   EXPECT_NEAR(found[2], 9, 1e-3);
 
   PerMode factors = blended();
-  const PerMode mix = prune(factors::Kind::kSigned, grams_of(factors), 2, 0);
+  const PerMode mix = prune(grams_of(factors), 2, 0);
   for (size_t mode = 0; mode < mix.size(); ++mode) factors[mode] *= mix[mode];
   EXPECT_NEAR(hadamard(grams_of(factors)).sum(), 100 + 9, 0.05);
 }
@@ -39,7 +39,7 @@ TEST(Prune, MergesTwoHalvesOfOnePattern) {
   factors[1].topLeftCorner(2, 2) = Small{{0.5, 0.5}, {1.0 / 6, -1.0 / 6}};
   EXPECT_NEAR(losses(grams_of(factors))[0], 1, 0.01);
 
-  const PerMode mix = prune(factors::Kind::kSigned, grams_of(factors), 2, 0);
+  const PerMode mix = prune(grams_of(factors), 2, 0);
   for (size_t mode = 0; mode < mix.size(); ++mode) factors[mode] *= mix[mode];
   EXPECT_NEAR(hadamard(grams_of(factors)).sum(), 100 + 2.25, 0.05);
 }
@@ -47,7 +47,7 @@ TEST(Prune, MergesTwoHalvesOfOnePattern) {
 TEST(Prune, MergesTwinsAndLeavesTheSpareColumnEmpty) {
   PerMode factors(3, Small{{1, 1}, {2, 2}});
   const double energy = hadamard(grams_of(factors)).sum();
-  const PerMode mix = prune(factors::Kind::kSigned, grams_of(factors), 2, 1e-6);
+  const PerMode mix = prune(grams_of(factors), 2, 1e-6);
   for (size_t mode = 0; mode < mix.size(); ++mode) factors[mode] *= mix[mode];
   const Small overlap = hadamard(grams_of(factors));
   EXPECT_NEAR(overlap(0, 0) / energy, 1, 1e-3);

@@ -43,6 +43,9 @@ struct Policy {
   // Once a random contest has gained much, they are frequent for so many full refreshes.
   int lucky_sweeps = 32;
 
+  // Each full refresh keeps this share of what is futile, so that such finds are tried again.
+  double futile_kept = 0.75;
+
   // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
   // calm.
   double mature_bins = 10;
@@ -104,6 +107,7 @@ struct Swept {
   std::vector<Holes> holes;
   double gain = 0;
   int luck = 0;
+  double futile = 0;
 };
 
 // One refresh, from its cheapest kind to its dearest. Methods are collective.
@@ -273,6 +277,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Factors& incumbent = search.incumbent();
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
+  if (frozen_.watch) search.set_futile(kPolicy.futile_kept * frozen_.watch->futile);
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
   double gain = improve(als, search, effort_, luck > 0);
   if (miniature_) {
@@ -294,8 +299,12 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
     spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
                   gain / als.energy());
   }
-  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals),
-          search.holes(), gain, search.was_lucky() ? kPolicy.lucky_sweeps : std::max(luck - 1, 0)};
+  return {succeed(frozen.summary, start, als, std::move(incumbent)),
+          std::move(rivals),
+          search.holes(),
+          gain,
+          search.was_lucky() ? kPolicy.lucky_sweeps : std::max(luck - 1, 0),
+          search.futile()};
 }
 
 // Opens the gate on a model that was just swept.
@@ -343,6 +352,7 @@ Refreshed Refresher::sweep(Report report) {
   Watch watch{.members = team_.members(),
               .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
+              .futile = swept.futile,
               .luck = swept.luck};
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
@@ -356,9 +366,7 @@ Refreshed Refresher::sweep(Report report) {
   summary = team_.agree(summary);
   watch.swept = summary.accounts.now.changed;
   watch.holes = team_.agree(watch.holes);
-  // Only an older release needs the best rival.
-  watch.pace =
-      team_.agree(std::pair(watch.rivals.empty() ? 0 : watch.rivals[0], watch.pace)).second;
+  watch.pace = team_.agree(watch.pace);
   expect_shape(summary, context_.settings);
   if (effort_.small()) return {swept.model, summary.accounts};
   watch.base = {summary, swept.model.rows};

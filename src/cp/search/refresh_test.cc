@@ -7,7 +7,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
 using testing::ElementsAre;
 using testing::IsSupersetOf;
 
@@ -161,7 +160,8 @@ TEST_P(RefreshTest, ALargeTensorOfOneSiteIsNotBeatenByARandomStart) {
   replay.ingest(flows);
   const Verification found = replay.verify({.contests = 0});
   EXPECT_GT(found.ratio(), kPromisedRatio);
-  EXPECT_GT(found.fit, 0.1);  // The eight best fibers give 0.098.
+  // The eight best fibers give 0.0979, and only components that cancel do better.
+  EXPECT_GT(found.fit, tested_kind() == factors::Kind::kSigned ? 0.1 : 0.0979);
 }
 
 TEST_P(RefreshTest, AHugeCountAmongOrdinaryOnesIsFitted) {

@@ -3,8 +3,8 @@
 #include "cp/algebra.h"
 #include "cp/search/prune.h"
 #include "cp/solve/row_ops.h"
-#include "cp/solve/sums.h"
 #include "cp/solve/row_solver.h"
+#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -15,7 +15,11 @@ constexpr int kSweepsOnceCrossed = 2;
 class Sketch {
  public:
   Sketch(factors::Kind kind, const Miniature& miniature, Shards plain, double unit)
-      : kind_(kind), miniature_(miniature), unit_(unit), rows_(std::move(plain)), grams_(rows_.own.size()) {
+      : kind_(kind),
+        miniature_(miniature),
+        unit_(unit),
+        rows_(std::move(plain)),
+        grams_(rows_.own.size()) {
     for (int mode = 0; mode < layout().modes(); ++mode) weigh_mode(mode);
     layout().share(rows_);
   }
@@ -55,7 +59,7 @@ class Sketch {
   }
 
   factors::Kind kind_;
-const Miniature& miniature_;
+  const Miniature& miniature_;
   double unit_;
   Shards rows_;  // Times their weights.
   PerMode grams_;
@@ -63,8 +67,8 @@ const Miniature& miniature_;
 
 }  // namespace
 
-Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model, Shards start, int random_sweeps,
-                   double mean_energy) {
+Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model, Shards start,
+                   int random_sweeps, double mean_energy) {
   Team& team = miniature.layout().team();
   const double unit = unit_energy(mean_energy, 1);
   const size_t rank = model.own[0].cols();
@@ -79,15 +83,17 @@ Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model,
     Sketch wide(kind, miniature, std::move(rows), unit);
     wide.sweep(1);
     mix = agreed_mix(team, wide.grams(), rank,
-                     [&](const PerMode& grams) { return prune(kind, grams, rank, 0); });
+                     [&](const PerMode& grams) { return prune(grams, rank, 0); });
     rows = wide.plain();
   }
-  for (size_t mode = 0; mode < mix.size(); ++mode)
-    {tensor::multiply(rows.own[mode], mix[mode], rows.own[mode]);
- if (kind == factors::Kind::kNonnegative) drop_negative(rows.own[mode]);}
+  for (size_t mode = 0; mode < mix.size(); ++mode) {
+    tensor::multiply(rows.own[mode], mix[mode], rows.own[mode]);
+    if (kind == factors::Kind::kNonnegative) drop_negative(rows.own[mode]);
+  }
   const double crossed = Sketch(kind, miniature, std::move(rows), unit).sweep(kSweepsOnceCrossed);
   // Sweeps fit the miniature's chance too, so the model gets as many.
-  const double before = Sketch(kind, miniature, std::move(model), unit).sweep(1 + kSweepsOnceCrossed);
+  const double before =
+      Sketch(kind, miniature, std::move(model), unit).sweep(1 + kSweepsOnceCrossed);
   return {std::move(other).weighted(), team.agree(std::max(alone, crossed) - before)};
 }
 

@@ -14,7 +14,7 @@ struct Rehearsal {
 
 // `model` and `start` are the owners' rows for the miniature's labels, and are equally wide.
 // `mean_energy` is that of the tensor's cells. Collective.
-Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model, Shards start, int random_sweeps,
-                   double mean_energy);
+Rehearsal rehearse(factors::Kind kind, const Miniature& miniature, Shards model, Shards start,
+                   int random_sweeps, double mean_energy);
 
 }  // namespace tidecp::cp

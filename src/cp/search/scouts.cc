@@ -57,12 +57,9 @@ void discount_luck(Team& team, const Weights& weights, Scouts& scouts) {
   }
   sum_over(team, {&variances});
   for (size_t mode = 0; mode < weights.size(); ++mode) {
-    Small& gram = scouts.grams[mode];
+    const Small& gram = scouts.grams[mode];
     const Eigen::ArrayXd luck = variances.col(mode).array() * inverse_norms(gram).array().pow(4);
-    const Eigen::VectorXd scale = (1 - luck).max(0).sqrt();
-    gram = scale.asDiagonal() * gram * scale.asDiagonal();
-    scouts.shared[mode] *= scale.asDiagonal();
-    scale_columns(scouts.rows.own[mode], scale);
+    scouts.scale(mode, (1 - luck).max(0).sqrt());
   }
 }
 
@@ -94,6 +91,12 @@ std::vector<double> Scouts::energies() const {
   return energies;
 }
 
+void Scouts::scale(int mode, const Eigen::VectorXd& factors) {
+  grams[mode] = factors.asDiagonal() * grams[mode] * factors.asDiagonal();
+  shared[mode] *= factors.asDiagonal();
+  scale_columns(rows.own[mode], factors);
+}
+
 PerMode Scouts::choice(size_t count) const {
   const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
   PerMode picks(grams.size(), Small::Zero(grams[0].cols(), count));
@@ -108,8 +111,9 @@ double scout_height(double mean_energy, int modes) {
   return std::sqrt(std::pow(mean_energy, 1.0 / modes));
 }
 
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
-                   int passes, double mean_energy, const Weights& weights, size_t broad) {
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
+                   std::span<const Seed> seeds, int passes, double mean_energy,
+                   const Weights& weights, size_t broad) {
   if (seeds.empty()) return {};
   broad = std::min(broad, seeds.size());
   std::vector<Seed> all(seeds.begin(), seeds.end());
@@ -120,11 +124,12 @@ Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& expla
     start.own.push_back(indicators(layout.keys(mode), all, mode, height));
     if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
   }
-  return send_scouts(kind, layout, explained, std::move(start), passes, mean_energy, weights, broad);
+  return send_scouts(kind, layout, explained, std::move(start), passes, mean_energy, weights,
+                     broad);
 }
 
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start, int passes,
-                   double mean_energy, const Weights& weights, size_t broad) {
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start,
+                   int passes, double mean_energy, const Weights& weights, size_t broad) {
   const int modes = layout.modes();
   const double unit = unit_energy(mean_energy, 1);
   const size_t count = start.own[0].cols();
@@ -149,7 +154,7 @@ Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& expla
     layout.mttkrp(scouts.rows, mode, own);
     tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
     scale_columns(own, inverse_diagonal(normal));
- if (kind == factors::Kind::kNonnegative) drop_negative(own);
+    if (kind == factors::Kind::kNonnegative) drop_negative(own);
     sparsify(own, normal.diagonal(), unit);
     scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
     layout.share(scouts.rows, mode);

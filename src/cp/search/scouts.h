@@ -12,7 +12,8 @@ namespace tidecp::cp {
 struct Scouts {
   struct Find {
     size_t column;
-    double energy;  // What it would take off the residual.
+    double energy;        // What it would take off the residual.
+    double negative = 0;  // The part of its own energy that needs negative entries. See negative.h.
   };
 
   Shards rows;
@@ -21,6 +22,9 @@ struct Scouts {
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
 
   std::vector<double> energies() const;  // Of the finds.
+
+  // Multiplies each scout's column in one mode by its factor. The copies of the rows stay.
+  void scale(int mode, const Eigen::VectorXd& factors);
 
   // Per mode, the matrix that picks out the columns of the first `count` finds, balanced.
   PerMode choice(size_t count) const;
@@ -50,11 +54,12 @@ struct Party {
 // `passes` times in all, against the layout's cells less `explained`, of which only the owners'
 // rows are read. `mean_energy` is that of the tensor's cells. With `weights`, all products are
 // weighted, and so are the rows returned. Collective.
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
-                   int passes, double mean_energy, const Weights& weights = {}, size_t broad = 0);
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
+                   std::span<const Seed> seeds, int passes, double mean_energy,
+                   const Weights& weights = {}, size_t broad = 0);
 
 // The same from these rows of the owners, whose columns have norms of about scout_height().
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start, int passes,
-                   double mean_energy, const Weights& weights, size_t broad = 0);
+Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start,
+                   int passes, double mean_energy, const Weights& weights, size_t broad = 0);
 
 }  // namespace tidecp::cp

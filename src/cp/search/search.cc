@@ -7,6 +7,7 @@
 
 #include "cp/gate.h"
 #include "cp/search/fold.h"
+#include "cp/search/negative.h"
 #include "cp/search/prune.h"
 #include "cp/search/rehearsal.h"
 #include "cp/search/splits.h"
@@ -36,6 +37,8 @@ constexpr size_t kMoreScouts = 2;
 constexpr double kSampleCells = 200'000;
 
 constexpr size_t kMostWidening = 16;  // Of the finds, in a wide contest.
+
+constexpr int kMostCatchingUp = 3;  // More sweeps of a quick challenger.
 
 constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 
@@ -95,7 +98,7 @@ double Search::contest() {
     tensor::Matrix& own = scouts.rows.own[mode];
     tensor::multiply(own, choice[mode], own);
     if (als_.settings().nonnegative()) drop_negative(own);
-own = side_by_side(incumbent_.rows.own[mode], own);
+    own = side_by_side(incumbent_.rows.own[mode], own);
   }
   Factors wide = als_.factors(std::move(scouts.rows));
   als_.sweep(wide);
@@ -119,7 +122,14 @@ double Search::hopeful_contest(double least) {
   const size_t tried = tried_.size();
   const uint64_t seed = seed_;
   folding_ = !als_.settings().nonnegative() && !regrowing_ && !fold_lost_;
+  negative_lead_ = 0;
   const double gain = judge_quickly(quick_challenger(least, rival));
+  if (gain == 0 && negative_lead_ > 0) {
+    futile_ = std::max(futile_, negative_lead_);
+    scouts_kind_ = factors::Kind::kNonnegative;
+    tried_.resize(tried);
+    return hopeful_contest(least);
+  }
   if (std::exchange(folding_, false)) {
     // The other finds have not had their contest.
     tried_.resize(tried);
@@ -149,6 +159,7 @@ double Search::fine_contest(double least) {
 double Search::judge_quickly(std::optional<Factors> challenger) {
   if (!challenger) return 0;
   als_.quick_sweep(*challenger);
+  if (negative_lead_ > 0) sweep_while_catching_up(*challenger);
   const double lead = als_.cost(incumbent_) - als_.cost(*challenger);
   const bool unsure = als_.layout().team().agree(doubt_ > 0 && lead <= kDoubtMargin * 2 * *doubt_);
   if (unsure) {
@@ -158,6 +169,16 @@ double Search::judge_quickly(std::optional<Factors> challenger) {
   const double gain = judge(*std::move(challenger));
   if (gain == 0 && !unsure) als_.layout().share(incumbent_.rows);
   return gain;
+}
+
+// A find that has lost its negative entries needs a few sweeps to make up for them.
+void Search::sweep_while_catching_up(Factors& challenger) {
+  double gain = std::numeric_limits<double>::infinity();
+  for (int done = 0; done < kMostCatchingUp; ++done) {
+    const double behind = als_.cost(challenger) - als_.cost(incumbent_);
+    if (!als_.layout().team().agree(behind >= 0 && gain > behind)) return;
+    gain = als_.quick_sweep(challenger);
+  }
 }
 
 bool Search::faint_contest() {
@@ -210,15 +231,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   if (joining == 0) return std::nullopt;
   if (joining > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 
-  if (als_.settings().nonnegative() && knob("WIDE")) {
-  const PerMode choice = scouts.choice(joining);
-  for (size_t mode = 0; mode < choice.size(); ++mode) {
-    tensor::multiply(scouts.rows.own[mode], choice[mode], scouts.rows.own[mode]);
-    drop_negative(scouts.rows.own[mode]);
-  }
-  if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
-  return joined_and_pruned(std::move(scouts.rows));
-  }
+  if (als_.settings().nonnegative())
+    negative_lead_ = als_.layout().team().agree(negative_lead(scouts, joining, least_find));
   const PerMode wide = widened(grams, scouts, joining);
   return mixed_with(std::move(scouts), wide, agreed_pruning(wide));
 }
@@ -240,7 +254,7 @@ Factors Search::mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mi
       mixed(als_.layout(), incumbent_.rows, of_incumbent, std::move(scouts.rows), of_scouts), wide,
       mix);
   als_.drop_faint(challenger.rows, challenger.grams);
- return shared(std::move(challenger));
+  return shared(std::move(challenger));
 }
 
 double Search::wide_contest() {
@@ -285,8 +299,11 @@ double Search::split_contest() {
 }
 
 Factors Search::joined_and_pruned(Shards other) {
+  if (als_.settings().nonnegative())
+    for (tensor::Matrix& own : other.own) drop_negative(own);
   Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
-  other = {}; for (int i = 0; i < std::max(knob("WIDE"), 1.0); ++i) als_.quick_sweep(wide);
+  other = {};
+  als_.quick_sweep(wide);
   return narrowed(std::move(wide));
 }
 
@@ -304,7 +321,8 @@ double Search::escape(Escape plan) {
   }
   const bool rides = plan.random_sweeps > 0 &&
                      wins(crossed(random_start(plan.random_sweeps, plan.signs))) && has_ride();
-  if (auto challenger = rides || als_.settings().nonnegative() ? std::nullopt : ridden()) wins(*std::move(challenger));
+  if (auto challenger = rides || als_.settings().nonnegative() ? std::nullopt : ridden())
+    wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
 }
@@ -351,8 +369,8 @@ Factors Search::random_start(int sweeps, Signs signs) {
 
 std::optional<Factors> Search::rehearsed_start(int sweeps, Signs signs) {
   Shards start = random_rows(scouted(), incumbent_.width(), ++seed_, {}, signs);
-  const Rehearsal trial =
-      rehearse(als_.settings().factors, *miniature_, explained(), std::move(start), sweeps, als_.mean_energy());
+  const Rehearsal trial = rehearse(als_.settings().factors, *miniature_, explained(),
+                                   std::move(start), sweeps, als_.mean_energy());
   if (!als_.layout().team().agree(trial.gain > kRehearsedWin * allowance())) return std::nullopt;
   Factors other = als_.factors(miniature_->enlarged(trial.start, incumbent_.rows.core));
   // The first sweep meets only the cells of the miniature's labels.
@@ -434,13 +452,10 @@ Scouts Search::scout(const Shards& explained, int passes) {
       fine_ ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
             : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
-  Scouts scouts =
-      send_scouts(knob("SS") ? factors::Kind::kSigned : als_.settings().factors, scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);
+  Scouts scouts = send_scouts(scouts_kind_, scouted(), explained, seeds, passes, als_.mean_energy(),
+                              weights(), party.broad);
+  if (als_.settings().nonnegative()) discount_negative(scouted().team(), scouts, futile_);
   rivals_ = scouts.energies();
-if (knob("DBG")) { double w = losses(incumbent_.grams).front(); std::string s = fmt::format("weakest {:.2f} allow;", w/allowance());
- for (size_t i = 0; i < std::min<size_t>(4, scouts.finds.size()); ++i) { auto c = scouts.finds[i].column; s += fmt::format(" {:.2f} (", scouts.finds[i].energy / allowance());
- for (int m = 0; m < 4; ++m) { auto a = scouts.rows.own[m]; double t = tensor::gram(a)(c,c); s += fmt::format("{:.2f} ", (1 + leanings(a)[c]/t)/2); } s += ")"; }
- spdlog::debug("{}", s); }
   if (!regrowing_) all_finds_.insert(all_finds_.end(), rivals_.begin(), rivals_.end());
   return scouts;
 }
@@ -458,7 +473,8 @@ Factors Search::narrowed(Factors wide) {
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
   }
-  return shared(completed(std::move(wide.rows), wide.grams, mix)); }
+  return shared(completed(std::move(wide.rows), wide.grams, mix));
+}
 
 Factors Search::shared(Factors factors) const {
   if (!als_.settings().nonnegative()) {
@@ -471,7 +487,7 @@ Factors Search::shared(Factors factors) const {
 
 PerMode Search::agreed_pruning(const PerMode& wide) const {
   return agreed_mix(als_.layout().team(), wide, incumbent_.width(), [&](const PerMode& grams) {
-    return prune(als_.settings().factors, grams, incumbent_.width(), kNegligible);
+    return prune(grams, incumbent_.width(), kNegligible);
   });
 }
 

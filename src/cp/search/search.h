@@ -90,6 +90,10 @@ class Search {
   // the hosts that earlier ones tried, and so may see none of what those left out.
   double best_find_below(double energy) const;
 
+  // The energy that finds lose for their negative entries. It rises as those fail. See negative.h.
+  double futile() const { return futile_; }
+  void set_futile(double energy) { futile_ = energy; }
+
   // Of the last finds that may rival the incumbent. An escape's are not among them.
   const std::vector<Holes>& holes() const { return holes_; }
 
@@ -102,6 +106,7 @@ class Search {
                                           size_t most_joining = SIZE_MAX);
   Factors mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mix);
   double judge_quickly(std::optional<Factors> challenger);
+  void sweep_while_catching_up(Factors& challenger);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
@@ -113,7 +118,7 @@ class Search {
   std::optional<Factors> ridden();
   Factors joined_and_pruned(Shards other);
   Factors narrowed(Factors wide);
-Factors shared(Factors factors) const;
+  Factors shared(Factors factors) const;
   PerMode agreed_pruning(const PerMode& wide) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
   Factors completed(Shards rows, const PerMode& wide, const PerMode& mix);
@@ -135,6 +140,11 @@ Factors shared(Factors factors) const;
   bool folding_ = false;
   bool fold_lost_ = false;  // Then this search tries no other.
   bool was_lucky_ = false;
+
+  // A nonnegative model's scouts have both signs until a challenger that needed those has lost.
+  factors::Kind scouts_kind_ = factors::Kind::kSigned;
+  double futile_ = 0;
+  double negative_lead_ = 0;  // Of the last quick challenger's finds.
 };
 
 }  // namespace tidecp::cp

@@ -5,8 +5,6 @@
 namespace tidecp::cp {
 namespace {
 
-using study::Replay;
-
 class SearchTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, SearchTest, testing::Values(1, 3));
 
@@ -41,6 +39,7 @@ TEST_P(SearchTest, ACommunityThatDriftsGetsASecondComponent) {
 
 // Two components that cancel fit three such fibers as well as one likes, but ALS only creeps there.
 TEST_P(SearchTest, SweepsGoOnWhileScansThatCrossGain) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
   tensor::Entries flows(4);
   for (uint64_t i = 0; i < 3000; ++i) {
     flows.append({key(0), key(i), key(0), key(0)}, 1);
@@ -64,6 +63,7 @@ tensor::Entries scan_along(int mode, uint64_t length, uint64_t crossing = 0) {
 
 // The first two get a component each, and those do not cancel yet.
 TEST_P(SearchTest, ScansThatCrossInTurnShareTwoComponents) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
   for (int last = 0; last < 3; ++last) {
     Replay replay({.settings = {.rank = 2, .effort = 0}, .members = GetParam()});
     replay.ingest(scan_along((last + 1) % 3, 10'000));
@@ -75,6 +75,7 @@ TEST_P(SearchTest, ScansThatCrossInTurnShareTwoComponents) {
 
 // The third scans are too few cells to call for a full refresh, and too weak for a component.
 TEST_P(SearchTest, ScansThatCrossOthersDoNotPassAProbeOrALook) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
   constexpr uint64_t kCrossings = 2;
   tensor::Entries usual(4);
   for (uint64_t hour = 0; hour < 24; ++hour) usual.append(noise(12'000, hour, 100'000, hour));
@@ -175,7 +176,7 @@ TEST(Splits, ThatEachGainLittleAreMadeTogether) {
     }
     return entries;
   };
-  study::Replay replay({.settings = {.rank = 32, .effort = 0}});
+  Replay replay({.settings = {.rank = 32, .effort = 0}});
   tensor::Entries usual(4);
   for (uint64_t hour = 0; hour < 24; ++hour) usual.append(noise(12'000, hour, 20'000, hour));
   const double unexplained = usual.size() * std::pow(std::log(2), 2);

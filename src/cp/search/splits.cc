@@ -83,10 +83,12 @@ std::vector<Split> find_splits(const Layout& layout, const Shards& explained, co
   }
   if (drawn.empty()) return {};
   const int modes = layout.modes();
-  const Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, tilted(layout, explained, grams, drawn, scout_height(mean_energy, modes)),
-      quick_passes(modes), mean_energy, weights);
+  const Scouts scouts =
+      send_scouts(factors::Kind::kSigned, layout, explained,
+                  tilted(layout, explained, grams, drawn, scout_height(mean_energy, modes)),
+                  quick_passes(modes), mean_energy, weights);
   std::vector<Split> found;
-  for (const auto [column, energy] : scouts.finds) {
+  for (const auto [column, energy, negative] : scouts.finds) {
     const Split& split = drawn[column];
     if (has_strayed(scouts, column, grams, split.component)) continue;
     found.push_back({split.component, split.time, kGainOverScout * energy});

@@ -71,9 +71,10 @@ INSTANTIATE_TEST_SUITE_P(Members, TangleTest, testing::Values(1, 3));
 
 // With no free effort, the tensor is treated as one of any size.
 TEST_P(TangleTest, ARideIsTakenWhileItPaysAndLeftAfterwards) {
-  study::Replay replay({.settings = {.rank = kRank, .effort = 0},
-                        .values = tensor::Values::kBinary,
-                        .members = GetParam()});
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  Replay replay({.settings = {.rank = kRank, .effort = 0},
+                 .values = tensor::Values::kBinary,
+                 .members = GetParam()});
   const auto inflated = [&] { return inflation(unflattened(replay.summary().grams, kRank)); };
   tensor::Entries flows = noise(3000, 0, 100'000, 1);
   flows.append(one_site());

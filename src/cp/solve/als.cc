@@ -59,12 +59,13 @@ Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& c
     tensor::Matrix& own =
         rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
     const float centre = signs != Signs::kPositive && mode + 1 < layout.modes() ? 0.5F : 0;
- const float least = signs == Signs::kBoth ? -1 : 0;
+    const float least = signs == Signs::kBoth ? -1 : 0;
     for_each_row(keys.size(), [&](size_t i) {
       if (some != nullptr && !some->labels().contains(i)) return;
       const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
       const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
-      for (int r = 0; r < width; ++r) row[r] = std::max((mix(row_seed + r) >> 40) * 0x1p-24F - centre, least);
+      for (int r = 0; r < width; ++r)
+        row[r] = std::max((mix(row_seed + r) >> 40) * 0x1p-24F - centre, least);
     });
   }
   return rows;
@@ -103,7 +104,8 @@ double Als::cost(const Factors& factors) const {
 
 RowSolver Als::solver(const PerMode& grams, int mode, Restraint restraint) const {
   Small normal = hadamard(grams, mode);
-  if (restraint == Restraint::kExact) return {settings_.factors, normal, std::nullopt, kSlightRidge};
+  if (restraint == Restraint::kExact)
+    return {settings_.factors, normal, std::nullopt, kSlightRidge};
   if (restraint == Restraint::kNone) return {settings_.factors, normal, unit(), kSlightRidge};
   const Small overlap = hadamard(grams);
   const Eigen::ArrayXd charges = kCancelPrice * cancelled(overlap);
@@ -313,7 +315,7 @@ void Als::accelerate(Factors& factors, int most, double tolerance) {
   for (int done = 0, streak = 0; done < most; ++done) {
     for (int mode = 0; mode < layout_.modes(); ++mode) {
       extrapolate(before.own[mode], factors.rows.own[mode], streak / (streak + 2.0F));
- if (settings_.nonnegative()) drop_negative(before.own[mode]);
+      if (settings_.nonnegative()) drop_negative(before.own[mode]);
     }
     Factors trial = this->factors(std::move(before));
     sweep(trial);

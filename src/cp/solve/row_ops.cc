@@ -73,6 +73,10 @@ Eigen::VectorXd leanings(const Matrix& a) {
                      [&](size_t i) { return (row_of(a, i) * row_of(a, i).abs()).cast<double>(); });
 }
 
+Eigen::VectorXd squares(const Matrix& a) {
+  return column_sums(a, [&](size_t i) { return row_of(a, i).square().cast<double>(); });
+}
+
 Eigen::VectorXd totals(const Matrix& a) {
   return column_sums(a, [&](size_t i) { return row_of(a, i).cast<double>(); });
 }

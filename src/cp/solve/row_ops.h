@@ -23,6 +23,9 @@ double dot(const tensor::Matrix& a, const tensor::Subset* in_a, const tensor::Ma
 // For each column, the sum of x |x|. Its sign is that of the column's strong entries.
 Eigen::VectorXd leanings(const tensor::Matrix& a);
 
+// For each column, the sum of x^2.
+Eigen::VectorXd squares(const tensor::Matrix& a);
+
 // For each column, the sum of x.
 Eigen::VectorXd totals(const tensor::Matrix& a);
 

@@ -52,7 +52,8 @@ Model combine(Context context, const Model& base, const Model& large, Model smal
   for (int mode = 0; mode < changed.modes(); ++mode) {
     const Eigen::VectorXd factors =
         as_vector(base.summary.scales[mode]).cwiseQuotient(as_vector(large.summary.scales[mode]));
-    added[mode] = add_steps(context.settings, mode, changed.all(mode), base.rows, factors, small.rows);
+    added[mode] =
+        add_steps(context.settings, mode, changed.all(mode), base.rows, factors, small.rows);
     parts.push_back(&added[mode]);
   }
   sum_over(context.team, parts);

@@ -27,7 +27,7 @@ class Interim {
   Interim(Context context, const Model& model, const tensor::Cells& cells, News news)
       : layout_(context, cells),
         kind_(context.settings.factors),
-next_(model),
+        next_(model),
         rows_(layout_.read(model)),
         cache_(unflattened(model.summary.grams, model.summary.ids.size())),
         news_(news) {
@@ -89,7 +89,7 @@ next_(model),
 
   Layout layout_;
   const factors::Kind kind_;
-Model next_;
+  Model next_;
   Shards rows_;
   Cache cache_;
   News news_;

@@ -9,9 +9,9 @@
 #include "cp/gate.h"
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
+#include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/waiting.h"
-#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 namespace {

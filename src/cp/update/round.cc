@@ -117,7 +117,7 @@ class Round {
       : layout_(context,
                 Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
         kind_(context.settings.factors),
-model_(model),
+        model_(model),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
@@ -206,7 +206,7 @@ model_(model),
 
   Layout layout_;
   const factors::Kind kind_;
-const Model& model_;
+  const Model& model_;
   const Summary& before_;
   Model next_;
   Shards rows_;

@@ -28,10 +28,12 @@ void operator+=(Stepped& sum, const Stepped& more) {
 
 }  // namespace
 
-std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache, int mode) {
+std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache,
+                             int mode) {
   // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
   if (!before.accounts.trusted()) return std::nullopt;
-  return Rule{cache.shortfall(mode), {kind, hadamard(cache.grams(), mode), unit_energy(before.energy, before.nonzeros)}};
+  return Rule{cache.shortfall(mode),
+              {kind, hadamard(cache.grams(), mode), unit_energy(before.energy, before.nonzeros)}};
 }
 
 Stepped step_rows(const std::optional<Rule>& rule, const Matrix& mttkrp, Matrix& rows) {

@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "cp/model.h"
+#include "cp/solve/row_solver.h"
 #include "cp/update/cache.h"
 #include "tensor/kernels.h"
-#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 
@@ -20,7 +20,8 @@ struct Rule {
 };
 
 // None if the summary is distrusted.
-std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache, int mode);
+std::optional<Rule> rule_for(factors::Kind kind, const Summary& before, const Cache& cache,
+                             int mode);
 
 struct Stepped {
   Cache::Move move;

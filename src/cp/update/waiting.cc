@@ -239,14 +239,14 @@ std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double 
   struct Figures {
     Summary base;
     std::vector<double> rivals;
-    double rival, swept, pace;  // Older releases keep the best rival apart.
+    double swept, pace;
   };
-  const Bytes bytes =
-      from_any(team, mine == nullptr ? Bytes()
-                                     : wire::encode(Figures{mine->base.summary, mine->rivals, 0,
-                                                            mine->swept, mine->pace}));
+  const Bytes bytes = from_any(
+      team, mine == nullptr
+                ? Bytes()
+                : wire::encode(Figures{mine->base.summary, mine->rivals, mine->swept, mine->pace}));
   if (bytes.empty()) return nullptr;
-  const auto [base, rivals, rival, swept, pace] = wire::decode<Figures>(bytes);
+  const auto [base, rivals, swept, pace] = wire::decode<Figures>(bytes);
   return std::make_shared<const Watch>(
       Watch{.base = {base}, .rivals = rivals, .swept = swept - lost, .pace = pace});
 }

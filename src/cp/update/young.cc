@@ -3,10 +3,10 @@
 #include "cp/algebra.h"
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
+#include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/settled.h"
 #include "tensor/loops.h"
-#include "cp/solve/row_solver.h"
 
 namespace tidecp::cp {
 namespace {
@@ -74,7 +74,8 @@ bool solve_young(Context context, Model& model, const tensor::Cells& all) {
   layout.mttkrp(rows, 0, sums);
   Matrix& own = rows.own[0];
   Small added = -tensor::gram(own);
-  const RowSolver solver(context.settings.factors, normal, unit_energy(summary.energy, summary.nonzeros));
+  const RowSolver solver(context.settings.factors, normal,
+                         unit_energy(summary.energy, summary.nonzeros));
   const tensor::Solved solved = solver.solve(sums, own);
   added += solved.gram;
   Small inner = Small::Constant(1, 1, solved.inner - solved.inner_before);

@@ -43,7 +43,7 @@ struct Attempt {
     return {team,
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             site.options.search_bytes}};
+             site.options.search_bytes, settings.factors}};
   }
 
   bool is_spared() const { return !std::ranges::binary_search(*heirs, self()); }

@@ -33,6 +33,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
 
   options.settings.rank = one_of(random, {1, 2, 3});
   options.settings.values = static_cast<tensor::Values>(random.below(3));
+  options.settings.factors = static_cast<factors::Kind>(mix(seed) % 2);
   options.retain_seconds = random.chance(0.15) ? 2 * 3600 : 0;
   options.memory_limit_bytes = 1 << 30;
   options.queue_entries = one_of(random, {40, 200, 100'000});

@@ -47,6 +47,11 @@ void NodeFlags::add_to(CLI::App& command) {
   settings_->add_option("--rank", rank_, "Components in the model")->check(CLI::Range(1, kMaxRank));
   settings_->add_option("--values", values_, "How a cell's count becomes its value")
       ->check(CLI::IsMember(tensor::kValuesNames));
+  settings_
+      ->add_option(
+          "--factors", factors_,
+          "Whether the model may have negative entries [nonnegative, or with --modes signed]")
+      ->check(CLI::IsMember(factors::kKindNames));
   auto* bins = settings_->add_option("--bin-seconds", bin_seconds_, "The width of a time bin");
   settings_->add_option("--modes", modes_, "Hold a generic tensor with this many modes, not flows")
       ->check(CLI::Range(kMinModes, kMaxModes))
@@ -122,7 +127,9 @@ node::Options NodeFlags::options() const {
                                 << 20;
   const uint64_t round_entries =
       std::min(kRoundEntriesPerThread * threads(), memory_limit / kLimitBytesPerRoundEntry);
-  return {.settings = {schema, tensor::values_named(values_), rank_},
+  const factors::Kind usual = factors::Kind::kSigned;
+  return {.settings = {schema, tensor::values_named(values_), rank_,
+                       factors_.empty() ? usual : factors::kind_named(factors_)},
           .insist_on_settings = settings_->count_all() > 0,
           .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
           .freshness =

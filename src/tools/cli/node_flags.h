@@ -30,6 +30,7 @@ class NodeFlags {
 
   uint32_t rank_ = 32;
   std::string values_ = "log1p";
+  std::string factors_;
   uint64_t bin_seconds_ = 3600;
   int modes_ = 0;
 

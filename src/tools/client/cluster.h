@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "factors/kind.h"
 #include "flows/schema.h"
 #include "tensor/entries.h"
 #include "tensor/values.h"
@@ -16,6 +17,7 @@ struct Settings {
   int rank = 0;
   tensor::Values values = tensor::Values::kLog1p;
   flows::Schema schema;
+  factors::Kind factors = factors::Kind::kSigned;
 };
 
 // The nodes that a client may talk to, and which of them have just failed it. Thread-safe.

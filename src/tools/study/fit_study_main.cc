@@ -52,7 +52,7 @@ void print_costs(const Costs& costs) {
 void study_cluster(const std::string& url, const Input& input, const Load& load,
                    cp::VerifyEffort effort, size_t random_every) {
   client::Cluster cluster({url}, {});
-  const tensor::Values values = cluster.discover().values;
+  const client::Settings settings = cluster.discover();
   const auto print = [](const Pinned& version, const cp::Verification& found) {
     fmt::print(R"({{"version": {}, "cells": {}, "reported": {}, "exact": {}, "continued": {}, )"
                R"("random": {}, "seeded": {}, "ratio": {}}})"
@@ -61,7 +61,7 @@ void study_cluster(const std::string& url, const Input& input, const Load& load,
                found.continued, found.random, found.seeded, found.ratio());
     std::cout.flush();
   };
-  refit_pinned(input, values, pin_under_load(cluster, input, load), effort, random_every, print);
+  refit_pinned(input, settings, pin_under_load(cluster, input, load), effort, random_every, print);
 }
 
 int run(int argc, char** argv) {
@@ -71,7 +71,7 @@ int run(int argc, char** argv) {
   std::string scenario = "standard";
   std::string values = "log1p";
   std::string kind = "nonnegative";
-std::string csv;
+  std::string csv;
   std::string url;
   Load load;
   size_t random_every = 1;
@@ -94,7 +94,7 @@ std::string csv;
   app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");
   app.add_option("--values", values)->check(CLI::IsMember(tensor::kValuesNames));
   app.add_option("--factors", kind)->check(CLI::IsMember(factors::kKindNames));
-app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
+  app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
   app.add_option("--threads", threads, "For the kernels")->check(CLI::PositiveNumber);
   app.add_option("--lag-rounds", setup.lag_rounds, "Rounds that pass during a refresh");
   app.add_option("--lag-rate", setup.entries_per_refresh_second,
@@ -118,7 +118,7 @@ app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(
   spec.scenario = generator::scenario_named(scenario);
   setup.values = tensor::values_named(values);
   setup.settings.factors = factors::kind_named(kind);
-setup.seed = spec.seed;
+  setup.seed = spec.seed;
   const Input input =
       csv.empty() ? Input::generated(spec) : Input::from_csv(csv, setup.values, spec.batch_entries);
   if (!url.empty()) {
@@ -127,8 +127,10 @@ setup.seed = spec.seed;
     return 0;
   }
   const Outcome outcome = run_trial(input, setup, checks, effort);
-  fmt::print("FITS"); for (double f : outcome.fits) fmt::print(" {:.5f}", f); fmt::print("\n");
-print_quality(outcome);
+  fmt::print("FITS");
+  for (double f : outcome.fits) fmt::print(" {:.5f}", f);
+  fmt::print("\n");
+  print_quality(outcome);
   print_costs(outcome.costs);
   return 0;
 }

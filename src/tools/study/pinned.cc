@@ -88,12 +88,12 @@ std::vector<Pinned> pin_under_load(client::Cluster& cluster, const Input& input,
   return versions;
 }
 
-void refit_pinned(const Input& input, tensor::Values values, std::span<const Pinned> versions,
-                  cp::VerifyEffort effort, size_t random_every,
+void refit_pinned(const Input& input, const client::Settings& cluster,
+                  std::span<const Pinned> versions, cp::VerifyEffort effort, size_t random_every,
                   absl::FunctionRef<void(const Pinned&, const cp::Verification&)> report) {
   SoloTeam solo;
   const auto placement = partition::Placement::even(solo.members(), 1);
-  tensor::CellStore store(flows::kFlowModes, values);
+  tensor::CellStore store(flows::kFlowModes, cluster.values);
   std::vector<bool> applied(input.batches);
   for (size_t i = 0; i < versions.size(); ++i) {
     const Pinned& version = versions[i];
@@ -104,7 +104,8 @@ void refit_pinned(const Input& input, tensor::Values values, std::span<const Pin
     }
     cp::VerifyEffort own = effort;
     if ((i + random_every / 2) % random_every != 0) own.random_starts = 0;
-    const cp::Settings settings{.rank = static_cast<int>(version.model.rows.width())};
+    const cp::Settings settings{.rank = static_cast<int>(version.model.rows.width()),
+                                .factors = cluster.factors};
     report(version, cp::verify({solo, placement, settings}, version.model, store.cells().merged(),
                                own, version.document.version));
   }

@@ -25,8 +25,8 @@ std::vector<Pinned> pin_under_load(client::Cluster& cluster, const Input& input,
 
 // Rebuilds each version's cells from the input, and refits them in this process. Only every
 // `random_every`th version gets the random starts, which are most of the work.
-void refit_pinned(const Input& input, tensor::Values values, std::span<const Pinned> versions,
-                  cp::VerifyEffort effort, size_t random_every,
+void refit_pinned(const Input& input, const client::Settings& cluster,
+                  std::span<const Pinned> versions, cp::VerifyEffort effort, size_t random_every,
                   absl::FunctionRef<void(const Pinned&, const cp::Verification&)> report);
 
 }  // namespace tidecp::study
