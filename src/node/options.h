@@ -23,7 +23,8 @@ struct Options {
   uint32_t protocol = kProtocol.newest;  // The simulation gives some nodes a later one.
 
   ledger::Settings settings;        // Used if this node founds the cluster.
-  bool insist_on_settings = false;  // Stop if the cluster has others.
+  bool insist_on_settings = false;  // Stop if the cluster has others, whatever its kind of factors.
+  bool insist_on_factors = false;   // Stop if it has the other kind.
   uint64_t retain_seconds = 0;      // Takes effect once every node asks for the same.
 
   std::optional<Duration> freshness;  // What it paces versions by while it leads.

@@ -91,15 +91,27 @@ void Presence::register_forever() {
   }
 }
 
+// Flags that do not name the kind of factors start a cluster of either kind.
+void Presence::insist_on(const ledger::Settings& founded) {
+  if (options_.insist_on_factors && founded.factors != options_.settings.factors) {
+    env_.die(
+        fmt::format("the cluster was founded with {0} factors, and keeps them: give --factors {0}, "
+                    "or leave it out",
+                    factors::name_of(founded.factors)));
+  }
+  ledger::Settings given = options_.settings;
+  given.factors = founded.factors;
+  if (options_.insist_on_settings && founded != given) {
+    env_.die(fmt::format(
+        "the cluster was founded with other settings (rank {}): repeat them, or give none",
+        founded.rank));
+  }
+}
+
 void Presence::register_once() {
   ledger::Ledger& ledger = site_.ledger;
   const ledger::State& state = ledger.state();
-  if (state.founding.settings && options_.insist_on_settings &&
-      *state.founding.settings != options_.settings) {
-    env_.die(fmt::format(
-        "the cluster was founded with other settings (rank {}): repeat them, or give none",
-        state.founding.settings->rank));
-  }
+  if (state.founding.settings) insist_on(*state.founding.settings);
 
   if (state.roster.protocol() > options_.protocol) {
     env_.die(fmt::format(

@@ -30,6 +30,7 @@ class Presence {
   Duration period() const;
   health::Company company() const;
   void register_forever();
+  void insist_on(const ledger::Settings& founded);
   void register_once();
   void audit_disk();
   void report_forever();

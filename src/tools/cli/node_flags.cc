@@ -131,6 +131,7 @@ node::Options NodeFlags::options() const {
   return {.settings = {schema, tensor::values_named(values_), rank_,
                        factors_.empty() ? usual : factors::kind_named(factors_)},
           .insist_on_settings = settings_->count_all() > 0,
+          .insist_on_factors = !factors_.empty(),
           .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
           .freshness =
               freshness_seconds_ ? std::optional(from_seconds(*freshness_seconds_)) : std::nullopt,
