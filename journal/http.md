@@ -79,7 +79,23 @@ and each renewal would have meant a new `ca.pem` for every client. Kept in a fol
 one stolen node sign for any site that a browser visits. So the authority carries name constraints for the cluster's own hosts. The
 price is that a new host takes a new authority, as it did before. No Apple client was at hand: the test checks the span.
 
-## Who gives way when a share is full
+## The shares, and who gives way when one is full
+
+| Requests | Worked on at once | Memory in transit |
+|---|---|---|
+| `/healthz`, the console's files | They never wait | 32 MiB |
+| Headers that are half read, or over 4 KiB | | 32 MiB |
+| `/readyz`, `/metrics`, `/v1/cluster` | 32 | 32 MiB |
+| Batches | 4,096 | 128 MiB of bodies that declare under 2 MiB, 192 MiB of others, and 512 MiB of decoded entries |
+| Factors, other than `hour` | 4 pages of rows, taken in turn from all exports | 256 MiB |
+| Cells | 2 | 16 MiB |
+| Lists of components or findings, and other reads with a `top` of 100 or more | 4 | 32 MiB |
+| All others | 512 | 32 MiB |
+
+These are the shares of a node with 25 GB or more. On a smaller one they shrink together, to a twentieth of its memory limit in all, and
+as few as 256 batches or reads are worked on at once. A share's memory can be overdrawn by one body, and by the replies that are being made.
+A batch that overdraws it needs free memory on that node, for twice its body and then for about 120 bytes a row. Without that it gets 413 or 429, and
+should be sent in smaller batches. A resend of an admitted batch gets 503 instead.
 
 When a share is full and others need it, slow clients may hold only half of it. A client is slow once it has kept a transfer waiting for a second. Those furthest from
 finishing lose their place: an upload gets 408 and may be sent again, and a download is cut short. While that goes on, requests

@@ -88,6 +88,7 @@ def test_a_batch_has_one_site(start_cluster: StartCluster) -> None:
     assert "?site=NAME" in put(cluster, "p/1", calls(["10.0.0.1@north"])).json()["error"]
     assert put(cluster, "p/1", calls(["fff0:71de:1::ffff:a00:1"])).status == 400
     assert labels(cluster) == ["10.0.0.1@north"]
+    assert "10.0.0.1@SITE" in ask(cluster, "GET", "/v1/versions/latest/lookup/10.0.0.1").json()["error"]
     generic = start_cluster(1, "--modes", 3)
     assert ask(generic, "PUT", "/v1/batches/p/0?site=a", "mode1,mode2,mode3,value\n1,2,3,4\n").status == 400
 

@@ -108,12 +108,14 @@ std::vector<KeyRange> Sites::keys_of(const Network& network) const {
   const auto [first, last] = network.addresses;
   const Numbered<uint64_t>& subnets = (*sites_)[site]->subnets;
   std::vector<KeyRange> ranges;
-  for (size_t number = 0; number <= subnets.values.size(); ++number) {
-    const uint64_t subnet = number == 0 ? 0 : subnets[number];
-    if (subnet < first.high || subnet > last.high) continue;
-    const uint64_t high = upper_half(site, number);
-    ranges.push_back({{high, first.low}, {high, last.low}});
-  }
+  const auto add = [&](uint16_t subnet) {
+    const uint64_t high = upper_half(site, subnet);
+    ranges.push_back({{high, network.addresses.first.low}, {high, network.addresses.last.low}});
+  };
+  if (first.high == 0) add(0);
+  const auto value = [&](uint16_t subnet) { return subnets[subnet]; };
+  std::for_each(std::ranges::lower_bound(subnets.ascending, first.high, {}, value),
+                std::ranges::upper_bound(subnets.ascending, last.high, {}, value), add);
   return ranges;
 }
 

@@ -44,6 +44,7 @@ class Sites {
   static constexpr size_t kSureSubnets = 16;
   static constexpr size_t kMostSubnetsInAll = 1'000'000;
 
+  bool empty() const { return sites_->values.empty(); }
   bool has(std::string_view site) const { return number_of(site) != 0; }
 
   // The part of `wanted` that with() would add, if any.

@@ -262,7 +262,10 @@ void look_up(const Services& services, Call& call) {
   }
   if (modes.empty()) {
     call.stamp(*view);
-    throw Error(Code::kNotFound, "version {} has not seen {}", info.version, label);
+    const bool may_lack_site = schema.is_flows() && !is_port && flows::is_private(key) &&
+                               !view->notation().sites().empty();
+    throw Error(Code::kNotFound, "version {} has not seen {}{}", info.version, label,
+                may_lack_site ? fmt::format("; a site's host is written {}@SITE", label) : "");
   }
   call.reply(*view, json::object{{"version", info.version},
                                  {"label", label_json(view->notation(), first_mode, key)},
