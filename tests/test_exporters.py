@@ -251,7 +251,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
 
 # A log's text, a part of the cause, and flags.
 REFUSED: dict[str, tuple[str, str, list[str]]] = {
-    "json after a prefix": (2 * f"Jan 1 host pmacctd: {json.dumps(SYN)}\n", "what is before each {", []),
+    "json after a prefix": (2 * f"host pmacctd:  {json.dumps(SYN)}\n", "what is before each {", []),
     "fields that name themselves": (2 * f"time {T} src {A} dst {B} port 443\n", "no line names the columns", []),
     "a printed array of unknown names": (json.dumps([{"a": {"b": 1}}], indent=2), "no column for src", []),
     "only icmp can be read": (
@@ -324,6 +324,10 @@ def test_a_row_that_may_be_commented_out_is_counted_and_named(tmp_path: Path) ->
     done = run("ingest", "--dry-run", "--strict", save(tmp_path, text("note,src,dst,port,ts", *rows)))
     assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [entry()])
     assert all(f"line {line}: it may be commented out" in done.stderr for line in (3, 4, 5))
+
+
+def test_a_bare_row_of_zeek_with_nothing_to_tell_is_a_connection(tmp_path: Path) -> None:
+    assert run("ingest", "--dry-run", save(tmp_path, text(ENDS))).stdout.splitlines()[1:] == [entry()]
 
 
 def test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out(tmp_path: Path) -> None:

@@ -96,7 +96,8 @@ std::vector<std::string> names_for(Role role, const Header& header, const Export
   if (exporter.names(role) == "!") return {};
   std::vector<std::string> names = header.among(exporter.names(role));
   if (!names.empty() && &exporter != &usual_names()) return names;
-  names = header.among(usual_names().names(role));
+  const bool is_netflow_event = role == kEvent && exporter.unit == Unit::kFlow;
+  names = header.among(is_netflow_event ? kNetflowEvents : usual_names().names(role));
   if (names.size() > 1) names.resize(1);
   return names;
 }

@@ -35,7 +35,7 @@ constexpr Exporter kUsual = {
     .event =
         "event evt conn_event con_event fw_event firewall_event event.action event_type event_name "
         "subtype action "
-        "act state status",
+        "act flow_state session_state phase state status record_type type",
     .id = "session_id connection_id conn_id con_id connect_id flow_id",
     .is_reply = "is_reply",
     .sampled = "sampled",

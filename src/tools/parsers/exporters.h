@@ -122,6 +122,9 @@ inline constexpr std::string_view kEndWords =
     "end ended stop close closed delete deleted deletion destroy destroyed teardown terminated "
     "finished expiration timeout rst 2";
 
+// In one-way flows, only these columns name an event. A `status` or a `type` is something else.
+inline constexpr std::string_view kNetflowEvents = "event evt fw_event firewall_event";
+
 // The names of times that say when a record was written, and not when its flow began.
 inline constexpr std::string_view kLoggingTimes = "timestamp datetime time rt syslog.time";
 

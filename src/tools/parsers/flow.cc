@@ -69,8 +69,9 @@ uint64_t whole_number(std::string_view text) {
 Phase phase_of(std::string_view event, const Exporter& exporter) {
   if (event.empty()) return Phase::kNone;
   if (is_among(event, exporter.begin_values)) return Phase::kBegin;
-  if (absl::ascii_isdigit(event[0]) && exporter.unit != Unit::kFlow) return Phase::kNone;
   const std::string_view word = event.substr(event.find_last_of("_-. ") + 1);
+  const bool is_number = !word.empty() && absl::ascii_isdigit(word[0]);
+  if (is_number && (word != event || exporter.unit != Unit::kFlow)) return Phase::kNone;
   return is_among(word, kBeginWords)     ? Phase::kBegin
          : is_among(word, kEndWords)     ? Phase::kEnd
          : is_among(word, kInterimWords) ? Phase::kInterim

@@ -39,11 +39,20 @@ bool follows_cut(const Connection& connection, const Sighting& record, int64_t g
 
 // For a record with the connection's start. Two UDP calls may well share their ports and a second.
 bool is_later_report(const Connection& connection, const Sighting& record) {
-  if (!record.has_start || connection.is_closed()) return false;
-  const bool is_exact =
-      record.protocol != kUdp || record.unit != Unit::kUnknown || record.start % kSecond != 0;
+  if (connection.is_closed()) return false;
+  const bool is_unique =
+      record.protocol == kTcp ||
+      (record.has_start &&
+       (record.protocol != kUdp || record.unit != Unit::kUnknown || record.start % kSecond != 0));
   return connection.was_reported_again || record.end >= connection.end() + 1000 ||
-         (is_exact && record.bytes > connection.bytes);
+         (is_unique && record.bytes > connection.bytes);
+}
+
+// A log may give the time of each report, and how long the connection has lasted until then.
+bool has_lasted_on(const Connection& connection, const Sighting& record) {
+  const int64_t later = record.start - connection.start;
+  const int64_t longer = record.end - record.start - (connection.end() - connection.start);
+  return !record.has_start && later >= kMinCutRecord && std::abs(later - longer) <= kSecond;
 }
 
 // Every TCP connection has a SYN, and only at its start.
@@ -88,6 +97,7 @@ bool continues(const Connection& connection, const Sighting& record) {
     if (is_later_report(connection, record)) return true;
     if (record.flags == connection.flags) return false;  // Equal rows are common, and each counts.
   }
+  if (has_lasted_on(connection, record) && !connection.is_closed()) return true;
   // An unknown exporter's flags are believed only once they have shown a SYN.
   const bool has_flags = record.unit == Unit::kUnknown ? connection.had_syn
                                                        : connection.had_flags || record.flags != 0;
