@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-Fibre = tuple[int, int, int]  # A source, a destination and a port. Hosts are IPv4 addresses.
+Fibre = tuple[int, int, int]  # A source, a destination and a port. A host is an IPv4 address, with its site above it.
 Cells = dict[Fibre, dict[int, int]]  # The flows in each bin.
 Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with a beacon's destination and port.
 EVERYDAY = {53, 80, 123, 443}
@@ -21,6 +21,16 @@ class Figures:
     port: set[int]
     hours: list[int]
     flows: int
+
+
+def site_of(host: int) -> int:
+    """0 for a public host, and for one that came with no site."""
+    return host >> 32
+
+
+def most_at_one_site(fibres: list[Fibre]) -> int:
+    sites = Counter(site_of(it[1]) for it in fibres)
+    return sites.pop(0, 0) + max(sites.values(), default=0)
 
 
 def figures(cells: Cells, fibres: list[Fibre]) -> Figures:
@@ -72,22 +82,25 @@ def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
     for fan in grouped((it for it in own if is_probe(cells[it], it[2])), lambda it: it[2]):
         blocks = {block for block, hosts in Counter(it[1] >> 8 for it in fan).items() if hosts >= 64}
         fresh = sum(len(cells[it]) == 1 for it in fan)
-        if len(fan) >= max(64, 0.75 * len(own)) and fresh >= 0.8 * len(fan) and fan[0][2] not in EVERYDAY:
-            others = [it[1] >> 8 for it in fan if it[1] >> 8 not in blocks]
-            blocks |= set(others) if len(others) >= 64 else {block + step for block in blocks for step in (-1, 1)}
+        is_wide = most_at_one_site(fan) >= 64 and len(fan) >= 0.75 * len(own)
+        if is_wide and fresh >= 0.8 * len(fan) and fan[0][2] not in EVERYDAY:
+            others = [it for it in fan if it[1] >> 8 not in blocks]
+            beside = {block + step for block in blocks for step in (-1, 1)}
+            blocks |= {it[1] >> 8 for it in others} if most_at_one_site(others) >= 64 else beside
         found += [it for it in fan if it[1] >> 8 in blocks]
     return found
 
 
 def callers(cells: Cells, fibres: list[Fibre]) -> set[Fibre]:
     found = set()
-    for calls in grouped(fibres, lambda it: it[1]):
+    for calls in grouped(fibres, lambda it: (it[1], site_of(it[1]) or site_of(it[0]))):
         steady = [it for it in calls if steady_bins(cells[it])]
         is_rare = len(calls) - len(steady) <= 2 + len(steady) / 4
         found |= {it for it in steady if is_rare or steady_bins(cells[it]) >= 48}
     sweeps = [it for it in grouped(found, lambda it: it[:2]) if len(it) >= 8]
     sweeps += [it for it in grouped(found, lambda it: (it[0], it[1] >> 8, it[2])) if len(it) >= 8]
-    sweeps += [it for it in grouped(found, lambda it: it[::2]) if len(it) >= 64 and it[0][2] not in EVERYDAY]
+    on_ports = grouped(found, lambda it: (it[0], it[2], site_of(it[0]) or site_of(it[1])))
+    sweeps += [it for it in on_ports if len(it) >= 64 and it[0][2] not in EVERYDAY]
     return found.difference(*sweeps)
 
 

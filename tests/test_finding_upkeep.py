@@ -64,16 +64,6 @@ def test_surveyed_batches_hold_no_finding_that_is_not_listed(start_cluster: Star
     assert eventually("a survey", surveyed)["total"] == 1
 
 
-def test_the_command_says_that_the_list_is_full(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, rank=1)
-    send(
-        cluster, "rows/0", [f"11.0.{i // 256}.{i % 256},10.0.0.1,{p},{START},1" for i in range(4100) for p in range(20)]
-    )
-    eventually("a full list", lambda: latest(cluster, "/findings?limit=1").get("is_full"))
-    command = [str(TIDECP), "findings", "--url", cluster.urls[0], "--host", "192.0.2.1"]
-    assert "may be missing" in subprocess.run(command, capture_output=True, text=True, check=True).stderr
-
-
 def test_a_list_that_cannot_be_written_is_an_error(start_cluster: StartCluster) -> None:
     url = start_cluster(1).urls[0]
     command = [str(TIDECP), "known-good", "--url", url, "--add", "10.0.0.1"]

@@ -21,7 +21,7 @@ export function componentsPage() {
   async function update(version, cluster) {
     const [{ components }, findings] = await Promise.all([
       readJson(version, "components", { top: 3 }),
-      readAllFindings(version, { top: 1 }),
+      readAllFindings(version, { top: 1, component: "any" }),
     ]);
     components.sort((a, b) => a.cancelled - b.cancelled || b.weight - a.weight);
     const modes = cluster.modes.filter((mode) => mode !== "hour");

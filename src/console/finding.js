@@ -64,6 +64,12 @@ async function readCells(version, finding) {
   return { cells: cells.slice(0, MOST_CELLS), note: notes.join(" "), age: first };
 }
 
+function statusOf({ ended, cause }) {
+  if (!ended) return "Listed";
+  if (cause === "dropped_for_room") return `Dropped for room in version ${count(ended)}, and may go on`;
+  return `Ended in version ${count(ended)}${cause ? `: ${cause.replaceAll("_", " ")}` : ""}`;
+}
+
 function labelsCard(finding, mode) {
   const [listed, total] = [finding[mode].length, finding.counts[TOTALS[mode]]];
   const note = listed < total ? `The first ${count(listed)} of ${count(total)}` : count(listed);
@@ -88,7 +94,7 @@ export function findingPage(refresh, id) {
       live,
       figures([
         ["Finding", `#${finding.id}`],
-        ["Status", finding.ended ? `Ended in version ${count(finding.ended)}` : "Listed"],
+        ["Status", statusOf(finding)],
         ["Flows", count(finding.counts.flows)],
         ["Last seen (UTC)", time(finding.last_seen)],
       ]),

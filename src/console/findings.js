@@ -3,7 +3,7 @@ import { caveat, el, empty, figures, show, table } from "./dom.js";
 import { KINDS, badge, count, labels, time } from "./format.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
-const PAGE = 100;
+export const PAGE = 100;
 
 export function findingsTable(findings, cluster, linked = true) {
   const axis = timeAxis(
@@ -36,6 +36,11 @@ function summary(version, cluster) {
   ]);
 }
 
+function unlisted(reply) {
+  const total = Object.values(reply.unlisted ?? {}).reduce((sum, it) => sum + it, 0);
+  return total > 0 ? `it lacks ${count(total)} weaker findings` : "weaker findings may be missing";
+}
+
 // The filters are kept in the page's address, so that Back and a copied link keep them too.
 export function findingsPage(refresh) {
   const filters = new URLSearchParams(location.hash.split("?")[1]);
@@ -62,6 +67,7 @@ export function findingsPage(refresh) {
     tabs,
     field("since", "New since version"),
     field("host", "Only host or network"),
+    field("port", "Only port"),
     field("hide", "Hide hosts or networks, as 10.0.0.0/8"),
   );
 
@@ -117,7 +123,7 @@ export function findingsPage(refresh) {
       list,
       findings.length ? findingsTable(findings, cluster) : empty(none),
       (total > PAGE || reply.offset > 0) && pager(reply),
-      reply.is_full && caveat("The list is full, so weaker findings may be missing."),
+      reply.is_full && caveat(`The list is full, so ${unlisted(reply)}.`),
       surveyed < batches && empty(`Full surveys have counted ${count(surveyed)} of ${count(batches)} batches.`),
     );
   }

@@ -2,8 +2,8 @@ import { getCells, readAllFindings, readJson } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
-import { findingsTable } from "./findings.js";
-import { badgesOf, cancelledBadge, componentLink, labels, modeTitle, real } from "./format.js";
+import { PAGE, findingsTable } from "./findings.js";
+import { badgesOf, cancelledBadge, componentLink, count, labels, modeTitle, real } from "./format.js";
 import { meter } from "./plots.js";
 
 // A bar compares the label with the strongest label of that component, and never with the label's
@@ -52,15 +52,18 @@ export function lookupPage(refresh, wanted) {
 
   async function update(version, cluster) {
     const { label, modes } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`);
-    const [{ components }, own] = await Promise.all([
+    const filter = { [isPort ? "port" : "host"]: label };
+    const [{ components }, { findings: own, total }, shown] = await Promise.all([
       readJson(version, "components", { top: 1 }),
-      cluster.bin_seconds ? readAllFindings(version, { top: 1024, [isPort ? "port" : "host"]: label }) : [],
+      cluster.bin_seconds ? readJson(version, "findings", { ...filter, top: 1024, limit: PAGE }) : { findings: [] },
+      cluster.bin_seconds ? readAllFindings(version, { ...filter, top: 1024, component: "any" }) : [],
     ]);
     const cards = Object.entries(modes).map(([mode, memberships]) => {
-      const naming = own.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));
+      const naming = shown.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));
       return membershipCard(mode, memberships, components, naming, cluster);
     });
-    if (own.length) cards.unshift(card("Findings that name it", "", findingsTable(own, cluster)));
+    const all = total > PAGE ? el("a", { href: `#/?${new URLSearchParams(filter)}` }, `All ${count(total)}`) : "";
+    if (own.length) cards.unshift(card("Findings that name it", all, findingsTable(own, cluster)));
     const isRough = own.some((it) => !it.filters_exact);
     show(results, isRough && caveat("A finding here is known only roughly, and may not have touched it."), cards);
     if (modes.src) cells.update(version, cluster);

@@ -15,7 +15,7 @@ namespace {
 // one.
 double strength(const Caller& caller) {
   const double exactness = 1 - std::min(caller.wobble / kPolicy.steady_tolerance, 1.0) / 2;
-  return caller.bins * std::log1p(caller.level) * exactness;
+  return caller.steady_bins * std::log1p(caller.level) * exactness;
 }
 
 // The newest bins in which any of them called, and the first.
@@ -24,12 +24,8 @@ std::vector<Key> hours_of(std::span<const Caller> callers, uint64_t bin_seconds)
   std::set<Key> hours;
   for (const Caller& caller : callers) {
     hours.insert({0, caller.first_bin});
-    const std::vector<KeyRange> own = caller.trace.value.bins.ranges();
+    const std::vector<KeyRange> own = caller.bins.ranges();
     ranges.insert(own.begin(), own.end());
-    // A worker of level 4 tells only the first and the last.
-    if (own.empty())
-      ranges.insert(
-          KeyRange{{0, caller.first_bin / bin_seconds}, {0, caller.last_bin / bin_seconds}});
   }
   for (const auto& [first, last] : ranges) {
     for (uint64_t age = 0; age <= std::min(last.low - first.low, kPolicy.listed_hours); ++age) {
@@ -55,17 +51,14 @@ void sum_up(Finding& finding, std::span<const Caller> callers, const Detail& det
       "{} about {} flow{} a bin, give or take {:.0f}%, for {} bins. {}",
       finding.sources == 1 ? "Sent"
                            : grouped(finding.sources) + " steady callers. The steadiest sent",
-      grouped(best.level), best.level < 2 ? "" : "s", 100 * best.wobble, best.bins,
+      grouped(best.level), best.level < 2 ? "" : "s", 100 * best.wobble, best.steady_bins,
       detail.is_rare ? "Hardly anyone else calls this destination."
                      : "The destination has other callers too.");
 }
 
 Bytes pack(std::span<const Caller> callers) {
   wire::Writer writer;
-  for (const Caller& caller : callers) {
-    writer.put(caller);
-    writer.put(caller.trace.value);
-  }
+  for (const Caller& caller : callers) writer.put(caller);
   return writer.take();
 }
 
@@ -73,40 +66,41 @@ std::vector<Caller> unpack(BytesView bytes) {
   std::vector<Caller> callers;
   for (wire::Reader reader(bytes); !reader.rest().empty();) {
     callers.push_back(reader.get<Caller>());
-    callers.back().trace.value = reader.get<Caller::Trace>();
   }
   return callers;
 }
 
 }  // namespace
 
-void Flock::add(const Flock& other) {
-  size += other.size;
-  callers.insert(callers.end(), other.callers.begin(), other.callers.end());
+void Calls::add(const Calls& other) {
+  steady += other.steady;
+  strangers += other.strangers;
+  has_lasting |= other.has_lasting;
+}
+
+bool Calls::is_rare() const {
+  return strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady;
 }
 
 void TargetCounts::add(const TargetCounts& other) {
-  strangers += other.strangers;
+  for (const auto& [circle, calls] : other.by_circle) by_circle[circle].add(calls);
   passed_over |= other.passed_over;
-  for (const auto& [port, flock] : other.by_port) by_port[port].add(flock);
 }
 
-bool is_rare(uint64_t strangers, uint64_t steady_callers) {
-  return strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady_callers;
-}
-
-std::vector<Beacon> find_beacons(Key destination, TargetCounts counts) {
-  uint64_t steady = 0;
-  for (const auto& [port, flock] : counts.by_port) steady += flock.size;
-  const bool rare = !counts.passed_over && is_rare(counts.strangers, steady);
-  std::vector<Beacon> found;
-  for (auto& [port, flock] : counts.by_port) {
-    std::erase_if(flock.callers,
-                  [&](const Caller& it) { return !rare && it.bins < kPolicy.popular_target_bins; });
-    if (!flock.callers.empty())
-      found.push_back({destination, port, rare, std::move(flock.callers)});
+std::optional<Verdict> TargetCounts::judge() const {
+  Verdict verdict;
+  Calls all;
+  for (const auto& [circle, calls] : by_circle) {
+    all.add(calls);
+    if (calls.steady > 0 && calls.is_rare()) verdict.circles.insert(circle);
   }
-  return found;
+  verdict.is_rare = all.is_rare();
+  return all.has_lasting || !verdict.circles.empty() ? std::optional(verdict) : std::nullopt;
+}
+
+void Flocks::add(const Flocks& other) {
+  for (const auto& [port, callers] : other.by_port)
+    std::ranges::copy(callers, std::back_inserter(by_port[port]));
 }
 
 Finding describe(Beacon beacon, uint64_t bin_seconds) {
@@ -131,19 +125,24 @@ Finding describe(Beacon beacon, uint64_t bin_seconds) {
                 .is_rare = beacon.is_rare,
                 .bin_seconds = bin_seconds};
   sum_up(finding, beacon.callers, detail);
-  finding.detail.value = Shared(std::move(detail));
+  finding.detail = std::move(detail);
   return finding;
 }
 
 bool hide(Finding& finding, const Networks& known_good) {
   if (finding.kind != Kind::kBeacon) return !known_good.contains(finding.src.front());
   if (known_good.contains(finding.dst.front())) return false;
-  if (!known_good.is_named_by(finding)) return true;
   const auto is_good = [&](Key host) { return known_good.contains(host); };
-  const Detail& detail = *finding.detail.value;
+  const Detail& detail = finding.detail;
+  const std::vector<KeyRange> unlisted = detail.hosts.ranges();
+  if (std::ranges::none_of(finding.src, is_good) &&
+      std::ranges::none_of(unlisted, [&](KeyRange it) { return known_good.meets(it); })) {
+    return true;
+  }
+  const bool has_unlisted_left = !known_good.left_of(unlisted).empty();
   if (detail.callers.empty()) {
     finding.sources -= std::erase_if(finding.src, is_good);
-    return !finding.src.empty();
+    return !finding.src.empty() || (finding.sources > 0 && has_unlisted_left);
   }
 
   std::vector<Caller> callers = unpack(detail.callers);
@@ -169,8 +168,12 @@ bool hide(Finding& finding, const Networks& known_good) {
   // Of the weakest callers, only the addresses are known.
   finding.src.clear();
   if (!callers.empty()) sum_up(finding, callers, detail);
-  return !std::ranges::all_of(detail.hosts.ranges(),
-                              [&](KeyRange it) { return known_good.covers(it); });
+  return has_unlisted_left;
+}
+
+bool may_hide(const Packed& finding, const Networks& known_good) {
+  return finding.kind == Kind::kBeacon ? finding.names_any(known_good)
+                                       : finding.has_source_among(known_good);
 }
 
 }  // namespace tidecp::findings

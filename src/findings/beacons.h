@@ -4,33 +4,50 @@
 // steady, so what tells them apart is whether anyone else calls that destination.
 
 #include <map>
+#include <optional>
+#include <set>
 
-#include "findings/finding.h"
-#include "findings/networks.h"
+#include "findings/packed.h"
 
 namespace tidecp::findings {
 
-// The steady callers of one destination and port.
-struct Flock {
-  uint64_t size = 0;
-  std::vector<Caller> callers;  // All, but from a worker of protocol level 4 only the strongest.
+// Some fibres to one destination.
+struct Calls {
+  uint64_t steady = 0;
+  uint64_t strangers = 0;    // Those that are not steady.
+  bool has_lasting = false;  // One is steady enough for a popular destination.
 
-  void add(const Flock& other);
+  void add(const Calls& other);
+
+  // Whether ordinary traffic leaves the destination alone.
+  bool is_rare() const;
+};
+
+// Which steady callers of a destination meet the rule, besides those that last.
+struct Verdict {
+  std::set<uint64_t> circles;  // Those whose callers all do.
+  bool is_rare = false;        // Among all its callers.
 };
 
 // What is counted about one destination. The counts of workers add.
 struct TargetCounts {
-  uint64_t strangers = 0;  // Fibres that are not steady.
-  std::map<Key, Flock> by_port;
-  bool passed_over = false;  // By a worker that knows it to be popular.
+  std::map<uint64_t, Calls> by_circle;  // See circle_of().
+  bool passed_over = false;             // By a worker that knows it to be popular.
 
   void add(const TargetCounts& other);
+
+  // Nothing if no caller meets the rule.
+  std::optional<Verdict> judge() const;
 };
 
-// Whether a destination with so many fibres of each kind is one that ordinary traffic leaves alone.
-bool is_rare(uint64_t strangers, uint64_t steady_callers);
+// The callers of one destination that meet the rule. Those of workers add.
+struct Flocks {
+  std::map<Key, std::vector<Caller>> by_port;
 
-// The callers of one destination and port that meet the rule.
+  void add(const Flocks& other);
+};
+
+// The same for one port.
 struct Beacon {
   Key destination;
   Key port;
@@ -38,12 +55,13 @@ struct Beacon {
   std::vector<Caller> callers;
 };
 
-std::vector<Beacon> find_beacons(Key destination, TargetCounts counts);
-
 Finding describe(Beacon beacon, uint64_t bin_seconds);
 
 // Takes these hosts out of a finding, and returns whether it still has a source and a destination.
 // The targets of a scan stay: a good host that is scanned is still news.
 bool hide(Finding& finding, const Networks& known_good);
+
+// False if hide() would leave it as it is.
+bool may_hide(const Packed& finding, const Networks& known_good);
 
 }  // namespace tidecp::findings

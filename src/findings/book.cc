@@ -1,206 +1,309 @@
 #include "findings/book.h"
 
-#include <algorithm>
-#include <ranges>
-#include <set>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "findings/policy.h"
+#include "findings/room.h"
 
 namespace tidecp::findings {
 namespace {
-
-bool differs_much(const Finding& before, const Finding& now) {
-  const auto size = [](const Finding& it) { return it.sources * it.destinations * it.ports; };
-  return size(now) >= kPolicy.least_growth * size(before) || now.sources < before.sources ||
-         now.hours != before.hours;
-}
-
-// Cells expire only after later ones have come. So a finding may for a moment hold two activities
-// with a whole window of silence between them, and this is the first bin of the last. A silence is
-// one bin shorter than the distance between the starts of the bins around it.
-Key start_of(const Finding& finding, const Scope& scope) {
-  for (size_t i = finding.hours.size(); scope.retained_seconds > 0 && i-- > 1;) {
-    if (finding.hours[i].low - finding.hours[i - 1].low > scope.retained_seconds)
-      return finding.hours[i];
-  }
-  return finding.first_seen;
-}
-
-bool is_whole(const Finding& finding) {
-  return static_cast<size_t>(finding.kind) < kKindNames.size() && finding.score >= 0 &&
-         !finding.src.empty() && !finding.dst.empty() && !finding.port.empty() &&
-         !finding.hours.empty();
-}
 
 bool any_within(std::span<const Version> versions, Version from, Version until) {
   const auto first = std::ranges::lower_bound(versions, from);
   return first != versions.end() && *first < until;
 }
 
-// Whether a finding's detail fits in so many bytes, which it then takes.
-bool take_room(const Finding& finding, size_t& room) {
-  const size_t bytes = finding.detail.value->bytes();
-  if (bytes > room) return false;
-  room -= bytes;
-  return true;
-}
+// Revisions and events share their blobs. A snapshot has each once, and later only its number.
+class BlobWriter {
+ public:
+  BlobWriter(wire::Writer& writer, size_t expected) : writer_(writer) {
+    numbers_.reserve(expected);
+  }
 
-void set_detail(Book::Revision& revision, const Shared<Detail>& detail) {
-  Finding finding = *revision.finding;
-  finding.detail.value = detail;
-  revision.finding = Shared(std::move(finding));
-}
+  template <class Item>
+  void put_all(const Pages<Item>& items) {
+    writer_.varint(items.size());
+    for (const Item& item : items.all()) put(item);
+  }
 
-// Of the findings that only the history has, those that ended last keep their details.
-void forget_details(Book& book, std::span<const Version> readable) {
-  std::vector<Book::Revision*> ended;
-  for (Book::Revision& it : book.revisions) {
-    if (it.until != Book::kStill && !any_within(readable, it.from, it.until)) ended.push_back(&it);
+ private:
+  void put(const Revision& it) {
+    writer_.put(std::array{it.from, it.until + 1, it.news - it.id()});
+    writer_.put(it.cause);
+    put(it.finding);
   }
-  std::ranges::stable_sort(ended, std::greater(), &Book::Revision::until);
-  size_t room = kPolicy.most_ended_detail_bytes;
-  for (Book::Revision* revision : ended) {
-    if (!take_room(*revision->finding, room)) set_detail(*revision, {});
-  }
-}
 
-// Drops what no readable version lists, apart from the newest findings that have ended.
-void forget(Book& book, std::span<const Version> readable) {
-  std::vector<std::pair<Version, uint64_t>> ends;
-  for (const Book::Revision& it : book.revisions) {
-    if (it.is_last && it.until != Book::kStill) ends.emplace_back(it.until, it.finding->id);
+  void put(const Event& it) {
+    writer_.put(std::array{it.number, it.version});
+    writer_.put(std::pair(it.type, it.cause));
+    put(it.finding);
+    writer_.put(it.growth);
   }
-  std::ranges::sort(ends, std::greater());
-  std::erase_if(book.revisions, [&](const Book::Revision& it) {
-    if (it.until == Book::kStill || any_within(readable, it.from, it.until)) return false;
-    return !it.is_last || (ends.size() > kPolicy.most_ended &&
-                           std::pair(it.until, it.finding->id) <= ends[kPolicy.most_ended]);
-  });
-  for (auto mark = book.surveyed.begin(); std::next(mark) != book.surveyed.end();) {
-    const bool needed = any_within(readable, mark->first, std::next(mark)->first);
-    mark = needed ? std::next(mark) : book.surveyed.erase(mark);
+
+  void put(const Packed& it) {
+    writer_.put(std::array{it.id, it.born, it.site});
+    writer_.put(std::pair(it.kind, it.score));
+    for (const Blob* blob : {&it.summary, &it.whole}) {
+      const auto [known, is_new] = numbers_.try_emplace(blob->address(), numbers_.size() + 1);
+      writer_.varint(is_new ? 0 : known->second);
+      if (is_new) writer_.put(*blob);
+    }
   }
-}
+
+  wire::Writer& writer_;
+  absl::flat_hash_map<const void*, size_t> numbers_;
+};
+
+class BlobReader {
+ public:
+  explicit BlobReader(wire::Reader& reader) : reader_(reader) {}
+
+  Revision revision() {
+    const auto [from, after, news] = reader_.get<std::array<uint64_t, 3>>();
+    Revision it{from, after - 1, news, reader_.get<Cause>(), finding()};
+    it.news += it.id();
+    return it;
+  }
+
+  Event event() {
+    const auto [number, version] = reader_.get<std::array<uint64_t, 2>>();
+    const auto [type, cause] = reader_.get<std::pair<Event::Type, Cause>>();
+    return {number, type, cause, version, finding(), reader_.get<Blob>()};
+  }
+
+ private:
+  Packed finding() {
+    const auto [id, born, site] = reader_.get<std::array<uint64_t, 3>>();
+    const auto [kind, score] = reader_.get<std::pair<Kind, float>>();
+    return {id, born, kind, score, site, blob(), blob()};
+  }
+
+  Blob blob() {
+    const uint64_t number = reader_.varint();
+    if (number > blobs_.size()) throw Error(Code::kCorrupt, "a finding has unknown bytes");
+    return number > 0 ? blobs_[number - 1] : blobs_.emplace_back(reader_.get<Blob>());
+  }
+
+  wire::Reader& reader_;
+  std::vector<Blob> blobs_;
+};
 
 }  // namespace
 
-bool Scope::contains(const Finding& finding) const {
-  const Key host = std::get<1>(finding.subject());
-  return finding.kind == Kind::kBeacon ? beacons && !std::ranges::binary_search(passed_over, host)
-                                       : !sources || std::ranges::binary_search(*sources, host);
-}
-
-uint64_t Book::surveyed_batches(Version version) const {
-  const auto later = surveyed.upper_bound(version);
-  return later == surveyed.begin() ? 0 : std::prev(later)->second;
-}
-
-std::vector<const Book::Revision*> Book::history() const {
-  std::vector<const Revision*> last;
-  for (const Revision& revision : revisions) {
-    if (revision.is_last) last.push_back(&revision);
-  }
-  std::ranges::sort(last, {}, [](const Revision* it) { return it->finding->id; });
-  return last;
-}
-
-Details Book::details() const {
-  Details details;
-  for (const Revision& revision : revisions) details.push_back(revision.finding->detail.value);
-  return details;
-}
-
-void Book::attach(const Details& details) {
-  if (details.size() != revisions.size()) return;
-  for (size_t i = 0; i < details.size(); ++i) set_detail(revisions[i], details[i]);
-}
-
-Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
-  std::map<Finding::Subject, const Revision*> known;
-  std::set<uint64_t> unseen;
-  size_t room = kPolicy.most_current;
-  size_t detail_room = kPolicy.most_current_detail_bytes;
-  for (const Revision* revision : history()) {
-    const Finding& finding = *revision->finding;
-    known[finding.subject()] = revision;
-    if (revision->until != kStill) continue;
-    if (scope.contains(finding)) {
-      unseen.insert(finding.id);
-    } else {
-      room -= room > 0;
-      take_room(finding, detail_room);
+// The findings that have ended go first, since the new ones may need their places.
+std::vector<Update> split(Update update, const Extent& before) {
+  std::vector<Update> parts{{before}};
+  size_t bytes = 0;
+  const auto part_for = [&](size_t more) -> Update& {
+    if (bytes > kPolicy.most_update_bytes) {
+      parts.push_back({before});
+      bytes = 0;
     }
-  }
-  std::ranges::sort(found, [](const Finding& a, const Finding& b) {
-    return a.score != b.score ? a.score > b.score : a.subject() < b.subject();
-  });
-  found.resize(std::min(found.size(), room));
-  for (Finding& finding : found) {
-    if (!take_room(finding, detail_room)) finding.detail = {};
-  }
-
-  Update update;
-  for (Finding& finding : found) {
-    const auto match = known.find(finding.subject());
-    // It goes on only if this is more of the same activity.
-    if (match != known.end() && start_of(finding, scope) <= match->second->finding->hours.back()) {
-      const Finding& before = *match->second->finding;
-      finding.id = before.id;
-      finding.born = before.born;
-      const auto is_good = [&](Key host) { return scope.known_good.contains(host); };
-      if (before.first_seen < scope.oldest_bin && std::ranges::none_of(before.src, is_good))
-        finding.first_seen = std::min(finding.first_seen, start_of(before, scope));
-      if (!scope.is_full()) finding.components = before.components;
-      const bool is_listed = unseen.erase(before.id) > 0;
-      if (is_listed && (scope.is_full() ? before == finding : !differs_much(before, finding)))
-        continue;
-    }
-    update.put.push_back(std::move(finding));
-  }
-  update.ended.assign(unseen.begin(), unseen.end());
-  return update;
-}
-
-void Book::apply(const Update& update, Version from, std::span<const Version> readable) {
-  std::map<uint64_t, size_t> last;
-  for (size_t i = 0; i < revisions.size(); ++i) {
-    if (revisions[i].is_last) last[revisions[i].finding->id] = i;
-  }
-  const auto end = [&](uint64_t id, bool for_good) {
-    const auto place = last.find(id);
-    if (place == last.end()) return false;
-    Revision& revision = revisions[place->second];
-    revision.until = std::min(revision.until, from);
-    revision.is_last = for_good;
-    last.erase(place);
-    return true;
+    bytes += more;
+    return parts.back();
   };
-  for (Finding finding : update.put | std::views::filter(is_whole)) {
-    if (!end(finding.id, false)) {
-      finding.id = next_id++;
-      finding.born = from;
-      ++listed[static_cast<size_t>(finding.kind)];
-    }
-    revisions.push_back({.from = from, .finding = Shared(std::move(finding))});
+  // An end is short in a record, but takes as long to apply as a small finding.
+  for (const Update::End& end : update.ended) part_for(64).ended.push_back(end);
+  for (Update::Put& put : update.put) {
+    Update& part = part_for(put.finding.bytes() + put.growth.size());
+    part.put.push_back(std::move(put));
   }
-  for (const uint64_t id : update.ended) end(id, true);
-  surveyed[from] = update.batches;
-  forget(*this, readable);
-  forget_details(*this, readable);
-  std::ranges::stable_sort(revisions, {}, [](const Revision& it) {
-    return std::pair(-it.finding->score, it.finding->id);
+  parts.back().extent = std::move(update.extent);
+  return parts;
+}
+
+Extent Book::extent(Version version) const {
+  const auto later = extents_.upper_bound(version);
+  return later == extents_.begin() ? Extent() : std::prev(later)->second;
+}
+
+size_t Book::bytes_kept_for(std::span<const Version> versions) const {
+  size_t bytes = 0;
+  for (const Revision& it : older_.all()) {
+    if (any_within(versions, it.from, it.until)) bytes += sizeof it + it.finding.bytes();
+  }
+  return bytes;
+}
+
+Book Book::excerpt(Version version) const {
+  Book part;
+  part.extents_[version] = extent(version);
+  for_each_in(version, [&](const Packed& it) {
+    part.older_.push_back({.from = version, .until = version + 1, .news = it.id, .finding = it});
   });
+  return part;
+}
+
+uint64_t Book::announce(Event event) {
+  event.number = next_id_++;
+  event.finding.whole = {};
+  events_.add(std::move(event));
+  return events_.last();
+}
+
+void Book::end(const Update::End& end, Version from) {
+  const Revision* known = last_.find(end.id);
+  if (known == nullptr || !known->is_current()) return;
+  Revision& revision = last_.edit(end.id);
+  revision.until = from;
+  revision.cause = end.cause;
+  if (revision.from < from) older_.push_back(revision);
+  --current_count_;
+  announce({.type = Event::Type::kEnded,
+            .cause = end.cause,
+            .version = from,
+            .finding = revision.finding});
+}
+
+void Book::put(const Update::Put& put, Version from) {
+  Revision next{.from = from, .finding = put.finding};
+  const Revision* known = last_.find(next.id());
+  if (known == nullptr) {
+    next.finding.id = next_id_;
+    next.finding.born = from;
+    next.news = announce({.version = from, .finding = next.finding});
+    ++news_[next.finding.kind];
+    ++current_count_;
+    return last_.push_back(std::move(next));
+  }
+  next.finding.born = known->finding.born;
+  next.news = known->news;
+  if (!known->is_current()) {
+    announce({.version = from, .finding = next.finding});
+    ++current_count_;
+  } else if (known->from < from) {
+    Revision before = *known;
+    before.until = from;
+    older_.push_back(std::move(before));
+  }
+  if (!put.growth.empty()) {
+    next.news = announce({.type = Event::Type::kGrew,
+                          .version = from,
+                          .finding = next.finding,
+                          .growth = put.growth});
+    ++news_[next.finding.kind];
+  }
+  last_.edit(put.finding.id) = std::move(next);
+}
+
+void Book::apply(const Update& update, Version from) {
+  for (const Update::End& it : update.ended) end(it, from);
+  for (const Update::Put& it : update.put) {
+    if (static_cast<size_t>(it.finding.kind) < kKindNames.size()) put(it, from);
+  }
+  extents_[from] = update.extent;
+  events_.trim();
+  if (!update.ended.empty()) trim_history();
+}
+
+// It frees an eighth more than it must, so that most updates find nothing to do.
+void Book::trim_history() {
+  std::vector<const Revision*> ended;
+  size_t bytes = 0;
+  for (const Revision& it : last_.all()) {
+    if (it.is_current()) continue;
+    ended.push_back(&it);
+    bytes += it.finding.whole.size();
+  }
+  const auto room = [](size_t used, size_t most) { return used > most ? most - most / 8 : most; };
+  if (ended.size() <= kPolicy.most_ended && bytes <= kPolicy.most_ended_bytes) return;
+  std::ranges::sort(ended, std::greater(),
+                    [](const Revision* it) { return std::pair(it->until, it->id()); });
+  std::vector<const Packed*> findings(ended.size());
+  std::ranges::transform(ended, findings.begin(), [](const Revision* it) { return &it->finding; });
+  const std::vector stays = share_places(findings, room(ended.size(), kPolicy.most_ended));
+  const std::vector stays_whole = share_bytes(findings, room(bytes, kPolicy.most_ended_bytes));
+  absl::flat_hash_set<uint64_t> forgotten;
+  std::vector<uint64_t> shortened;
+  for (size_t i = 0; i < findings.size(); ++i) {
+    if (!stays[i]) forgotten.insert(findings[i]->id);
+    if (stays[i] && !stays_whole[i]) shortened.push_back(findings[i]->id);
+  }
+  for (const uint64_t id : shortened) last_.edit(id).finding.whole = {};
+  last_.erase_if(
+      [&](const Revision& it) { return !it.is_current() && forgotten.contains(it.id()); });
+}
+
+// Revisions begin and end only where an extent does.
+bool Book::has_lists_beyond(std::span<const Version> readable) const {
+  Version from = 0;
+  for (const Version until : extents_ | std::views::keys) {
+    if (from != 0 && !any_within(readable, from, until)) return true;
+    from = until;
+  }
+  return false;
+}
+
+void Book::keep_lists_of(std::span<const Version> readable) {
+  if (!has_lists_beyond(readable)) return;
+  older_.erase_if([&](const Revision& it) { return !any_within(readable, it.from, it.until); });
+  for (auto it = extents_.begin(); std::next(it) != extents_.end();) {
+    const bool is_needed = any_within(readable, it->first, std::next(it)->first);
+    it = is_needed ? std::next(it) : extents_.erase(it);
+  }
 }
 
 void Book::renumber(Version last, Version next) {
-  for (Revision& revision : revisions) {
-    if (revision.from > last) revision.from = next;
-    if (revision.until > last && revision.until != kStill) revision.until = next;
-    if (revision.finding->born <= last) continue;
-    Finding finding = *revision.finding;
-    finding.born = next;
-    revision.finding = Shared(std::move(finding));
+  const auto move_on = [&](Revision& revision) {
+    for (Version* it : {&revision.from, &revision.until, &revision.finding.born}) {
+      if (*it > last && *it != Revision::kStill) *it = next;
+    }
+  };
+  last_.edit_all(move_on);
+  older_.edit_all(move_on);
+  events_.renumber(last, next);
+}
+
+Book Book::inherit(std::vector<Revision> last, std::span<const Revision> older,
+                   std::map<Version, Extent> extents, ByKind news, uint64_t next_id) {
+  Book book;
+  for (Revision& it : last) {
+    book.current_count_ += it.is_current();
+    book.last_.push_back(std::move(it));
   }
+  for (const Revision& it : older) book.older_.push_back(it);
+  book.extents_ = std::move(extents);
+  book.news_ = std::move(news);
+  book.next_id_ = next_id;
+  return book;
+}
+
+void Book::open_inherited() {
+  for (const Revision& it : last_.all()) {
+    if (!it.is_current() || it.id() <= events_.last()) continue;
+    events_.add({.number = it.id(), .version = it.finding.born, .finding = it.finding.shortened()});
+  }
+}
+
+void Book::write(wire::Writer& writer) const {
+  writer.put(std::array{next_id_, events_.forgotten()});
+  writer.put(news_);
+  writer.put(extents_);
+  BlobWriter items(writer, last_.size() + older_.size());
+  items.put_all(last_);
+  items.put_all(older_);
+  items.put_all(events_.kept());
+}
+
+Book Book::read(wire::Reader& reader) {
+  Book book;
+  book.next_id_ = reader.varint();
+  book.events_ = Events::after(reader.varint());
+  book.news_ = reader.get<ByKind>();
+  book.extents_ = reader.get<std::map<Version, Extent>>();
+  BlobReader items(reader);
+  for (Pages<Revision>* list : {&book.last_, &book.older_}) {
+    for (size_t left = reader.count(); left > 0; --left) list->push_back(items.revision());
+  }
+  book.current_count_ = std::ranges::count_if(book.last_.all(), &Revision::is_current);
+  for (size_t left = reader.count(); left > 0; --left) {
+    Event event = items.event();
+    if (event.number <= book.events_.last() || event.number >= book.next_id_)
+      throw Error(Code::kCorrupt, "the events are out of order");
+    book.events_.add(std::move(event));
+  }
+  return book;
 }
 
 }  // namespace tidecp::findings

@@ -2,6 +2,7 @@
 
 #include "findings/pace.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 
@@ -42,9 +43,13 @@ void CallerCounter::Intake::flush(const Pending& pending) {
 
 void CallerCounter::Intake::add(const Fibre& fibre) {
   Counts& counts = counter_.counts_[fibre.dst];
+  if (std::exchange(source_, fibre.src) != fibre.src)
+    source_is_sited_ = site_of(counter_.labels_[flows::kSrc][fibre.src]) != 0;
+  if (source_is_sited_ && !counts.is_shared && site_of(counter_.labels_[kDst][fibre.dst]) == 0)
+    counts.is_shared = true;
   if (const std::optional<Caller> caller = steadiness(fibre, counter_.labels_[kHour])) {
     counts.steady.fetch_add(1, std::memory_order_relaxed);
-    if (caller->bins >= kPolicy.popular_target_bins) counts.has_lasting = true;
+    if (is_lasting(*caller)) counts.has_lasting = true;
     return;
   }
   Pending& pending = pending_[fibre.dst & (pending_.size() - 1)];
@@ -57,12 +62,17 @@ void CallerCounter::Intake::add(const Fibre& fibre) {
   pending.hopeless += counter_.is_hopeless(fibre);
 }
 
+Calls CallerCounter::calls(tensor::Index destination) const {
+  const Counts& it = counts_[destination];
+  return {it.steady, it.strangers, it.has_lasting};
+}
+
 // If every worker had too many strangers for its steady callers, so would all of them together.
 std::vector<Key> CallerCounter::suspects() const {
   std::vector<Key> keys;
   for (size_t index = 0; index < counts_.size(); ++index) {
     const Counts& it = counts_[index];
-    if (it.steady > 0 && (it.has_lasting || is_rare(it.strangers, it.steady)))
+    if (it.steady > 0 && (it.has_lasting || it.is_shared || calls(index).is_rare()))
       keys.push_back(labels_[kDst][index]);
   }
   std::ranges::sort(keys);
@@ -72,7 +82,7 @@ std::vector<Key> CallerCounter::suspects() const {
 void CallerCounter::mark_popular(tensor::LabelSet& popular) const {
   for (size_t index = 0; index < counts_.size(); ++index) {
     const Counts& it = counts_[index];
-    if (it.hopeless >= kPolicy.strangers_of_popular && !is_rare(it.hopeless, it.steady))
+    if (it.hopeless >= kPolicy.strangers_of_popular && !Calls{it.steady, it.hopeless}.is_rare())
       popular.insert(index);
   }
 }

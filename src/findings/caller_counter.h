@@ -39,15 +39,18 @@ class CallerCounter {
     std::vector<Pending> pending_ = std::vector<Pending>(4096);
     std::array<Pending, 16> evicted_{};  // These wait while their counts are fetched.
     size_t evictions_ = 0;
+    std::optional<tensor::Index> source_;  // Of the last fibre.
+    bool source_is_sited_ = false;
   };
 
   // The destinations that might have a beacon, as far as this worker can tell. If one has, then at
   // least one worker names it.
   std::vector<Key> suspects() const;
 
-  // The fibres to a destination that are not steady.
-  uint64_t strangers(tensor::Index destination) const { return counts_[destination].strangers; }
-  bool has_steady(tensor::Index destination) const { return counts_[destination].steady > 0; }
+  // The fibres to a destination. Those of sources at a site are only told apart by reading them
+  // again, since a count for each site and destination could take as much memory as the cells.
+  Calls calls(tensor::Index destination) const;
+  bool has_sited_callers(tensor::Index destination) const { return counts_[destination].is_shared; }
 
   // Adds the destinations that are unlikely to become rare until their callers have expired.
   void mark_popular(tensor::LabelSet& popular) const;
@@ -59,6 +62,7 @@ class CallerCounter {
     // Strangers that will hardly become steady. They are only a hint, so a race may lose some.
     std::atomic<uint32_t> hopeless;
     std::atomic<bool> has_lasting;  // A caller that is steady enough for a popular destination.
+    std::atomic<bool> is_shared;    // It is public, and has a caller at a site.
   };
 
   bool is_hopeless(const Fibre& fibre) const;

@@ -37,27 +37,41 @@ struct Column {
   float wide() const { return peak * peak <= kMostEnergyOfWidePeak ? 1 : 0; }
 };
 
+struct Pattern {
+  uint64_t id;
+  Column src, dst, port;
+
+  // Zero if it does not show the finding.
+  float match(const Finding& it) const {
+    return src.energy_of(it.src) *
+           (it.kind == Kind::kHostScan ? dst.wide() : dst.energy_of(it.dst)) *
+           (it.kind == Kind::kPortScan ? port.wide() : port.energy_of(it.port));
+  }
+};
+
 }  // namespace
 
-void attribute(std::span<Finding> findings, std::span<const Component> components) {
-  std::vector<std::vector<std::pair<float, uint64_t>>> matches(findings.size());
-  for (const Component& component : components) {
-    const Column src(component.top[flows::kSrc]);
-    const Column dst(component.top[flows::kDst]);
-    const Column port(component.top[flows::kPort]);
-    for (size_t i = 0; i < findings.size(); ++i) {
-      const Finding& it = findings[i];
-      float match = src.energy_of(it.src);
-      if (match == 0) continue;
-      match *= it.kind == Kind::kHostScan ? dst.wide() : dst.energy_of(it.dst);
-      match *= it.kind == Kind::kPortScan ? port.wide() : port.energy_of(it.port);
-      if (match > 0) matches[i].emplace_back(-match, component.id);
-    }
+void attribute(std::span<Packed> findings, std::span<const Component> components) {
+  std::vector<Pattern> patterns;
+  std::vector<Key> members;
+  for (const auto& [id, top] : components) {
+    patterns.push_back(
+        {id, Column(top[flows::kSrc]), Column(top[flows::kDst]), Column(top[flows::kPort])});
+    for (const auto& [source, value] : patterns.back().src.members) members.push_back(source);
   }
-  for (size_t i = 0; i < findings.size(); ++i) {
-    std::ranges::sort(matches[i]);
-    findings[i].components.clear();
-    for (const auto& [match, id] : matches[i]) findings[i].components.push_back(id);
+  const Networks sources = Networks::of({}, members);
+  for (Packed& packed : findings) {
+    if (!packed.has_source_among(sources)) continue;
+    Finding finding = packed.unpack();
+    std::vector<std::pair<float, uint64_t>> matches;
+    for (const Pattern& pattern : patterns) {
+      if (const float match = pattern.match(finding); match > 0)
+        matches.emplace_back(-match, pattern.id);
+    }
+    std::ranges::sort(matches);
+    finding.components.clear();
+    for (const auto& [match, id] : matches) finding.components.push_back(id);
+    packed = Packed::of(finding);
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "findings/finding.h"
+#include "findings/packed.h"
 #include "flows/schema.h"
 
 namespace tidecp::findings {
@@ -18,7 +18,7 @@ struct Component {
   std::array<std::vector<std::pair<Key, float>>, flows::kHour> top;
 };
 
-// Sets each finding's `components`.
-void attribute(std::span<Finding> findings, std::span<const Component> components);
+// Sets the `components` of findings that have none yet.
+void attribute(std::span<Packed> findings, std::span<const Component> components);
 
 }  // namespace tidecp::findings

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "findings/finding.h"
-#include "findings/key_set.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
@@ -45,17 +44,13 @@ void Fan::add(const Fan& other) {
   reply_ports += other.reply_ports;
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;
-  labels.insert(labels.end(), other.labels.begin(), other.labels.end());
-  make_distinct(labels);
-  labels.resize(std::min(labels.size(), kPolicy.listed_hosts));
+  for (const auto& [site, count] : other.by_site) by_site[site] += count;
 }
 
 void SourceCounts::add(const SourceCounts& other) {
   fibres += other.fibres;
   for (const auto& [destination, fan] : other.by_destination) by_destination[destination].add(fan);
   for (const auto& [port, fan] : other.by_port) by_port[port].add(fan);
-  has_more_destinations |= other.has_more_destinations;
-  abandoned |= other.abandoned;
 }
 
 void Busiest::add(double more) {

@@ -43,19 +43,16 @@ struct Fan {
   uint64_t busy = 0;         // Destinations that many others call.
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
-  std::map<Key, uint64_t> by_network;  // Destinations, in the networks that the targets name.
-  std::vector<Key> labels;             // A few, and only at protocol level 4.
+  std::map<Key, uint64_t> by_network;    // Destinations, in the networks that the targets name.
+  std::map<uint64_t, uint64_t> by_site;  // Destinations, of those that belong to one.
 
   void add(const Fan& other);
 };
 
-// Workers of protocol level 4 read and write this too.
 struct SourceCounts {
   uint64_t fibres = 0;
   std::map<Key, Fan> by_destination;
   std::map<Key, Fan> by_port;
-  bool has_more_destinations = false;  // That might be scanned. Only at level 4.
-  bool abandoned = false;              // The source is too large for a quick survey.
 
   void add(const SourceCounts& other);
 };

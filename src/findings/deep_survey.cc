@@ -5,6 +5,7 @@
 #include "findings/pace.h"
 #include "findings/policy.h"
 #include "findings/scan_survey.h"
+#include "findings/sites.h"
 #include "findings/sweeps.h"
 #include "tensor/block_kernels.h"
 #include "tensor/run_builder.h"
@@ -31,9 +32,9 @@ void for_each_doubtful(const tensor::Runs& runs, const tensor::Labels& sources, 
 }
 
 // Counts the callers of every destination, and returns the scans.
-std::vector<Finding> count_everything(Team& team, const tensor::CellStore& store,
-                                      std::span<const tensor::Labels> labels, const Terms& terms,
-                                      CallerCounter& callers) {
+Scans count_everything(Team& team, const tensor::CellStore& store,
+                       std::span<const tensor::Labels> labels, const Terms& terms,
+                       CallerCounter& callers) {
   Crowds crowds;
   crowds.update(labels[kDst]);
   BusyHosts busy;
@@ -114,63 +115,97 @@ struct FlockReader {
   const tensor::LabelSet& passed_over;
   uint64_t bin_seconds;
 
-  Caller::Trace trace_of(const Fibre& fibre) const {
-    const tensor::Labels& hours = labels[flows::kHour];
+  KeySet bins_of(const Fibre& fibre) const {
     std::vector<Key> bins;
     bins.reserve(fibre.cells.size());
-    for (const Fibre::Cell& it : fibre.cells) bins.push_back({0, hours[it.bin].low / bin_seconds});
+    for (const Fibre::Cell& it : fibre.cells)
+      bins.push_back({0, labels[flows::kHour][it.bin].low / bin_seconds});
     make_distinct(bins);
-    return {KeySet::of(bins),
-            is_probe(fibre, labels[flows::kPort][fibre.port], hours, terms.retained_bins)};
+    return KeySet::of(bins);
   }
 
-  Report read(std::span<const Key> destinations) const {
-    Report report;
-    tensor::LabelSet others;
-    others.words.assign(passed_over.words.size(), ~0U);
-    bool has_steady = false;
+  // Calls visit(fibre, sum) for the fibres to those of the destinations that `wants` them read.
+  template <class Sum, class Wants, class Visit>
+  ByHost<Sum> read(std::span<const Key> destinations, Wants wants, Visit visit) const {
+    tensor::LabelSet others = tensor::LabelSet::all(labels[kDst].size());
+    bool wants_any = false;
     for (const Index index : store.indexes_of(kDst, destinations)) {
-      if (index >= labels[kDst].size()) continue;
-      report.targets[labels[kDst][index]] = {.strangers = callers.strangers(index),
-                                             .passed_over = passed_over.contains(index)};
-      if (passed_over.contains(index) || !callers.has_steady(index)) continue;
+      if (index >= labels[kDst].size() || !wants(index)) continue;
       others.erase(index);
-      has_steady = true;
+      wants_any = true;
     }
-    std::vector<Report> by_tile(has_steady ? store.tiles().size() : 0);
+    std::vector<ByHost<Sum>> by_tile(wants_any ? store.tiles().size() : 0);
     parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
-      const tensor::Runs runs = without(store.tiles()[i], kDst, others);
-      for_each_doubtful(runs, labels[kSrc], terms, [&](const Fibre& fibre) {
-        std::optional<Caller> caller = steadiness(fibre, labels[flows::kHour]);
-        if (!caller) return;
-        caller->source = labels[kSrc][fibre.src];
-        caller->trace.value = trace_of(fibre);
-        TargetCounts& target = by_tile[i].targets[labels[kDst][fibre.dst]];
-        target.by_port[labels[flows::kPort][fibre.port]].add({1, {*std::move(caller)}});
-      });
+      for_each_doubtful(
+          without(store.tiles()[i], kDst, others), labels[kSrc], terms,
+          [&](const Fibre& it) { visit(it, by_tile[i].values[labels[kDst][it.dst]]); });
     });
-    for (Report& part : by_tile) report.add(std::move(part));
-    return report;
+    ByHost<Sum> all;
+    for (const ByHost<Sum>& part : by_tile) all.add(part);
+    return all;
+  }
+
+  ByHost<TargetCounts> count(std::span<const Key> destinations) const {
+    ByHost<TargetCounts> plain;
+    const auto wants = [&](Index it) {
+      const bool is_passed = passed_over.contains(it);
+      if (!is_passed && callers.has_sited_callers(it)) return true;
+      plain.values[labels[kDst][it]] = {{{0, callers.calls(it)}}, is_passed};
+      return false;
+    };
+    plain.add(read<TargetCounts>(destinations, wants, [&](const Fibre& it, TargetCounts& counts) {
+      const std::optional<Caller> caller = steadiness(it, labels[flows::kHour]);
+      counts.by_circle[circle_of(labels[kSrc][it.src], labels[kDst][it.dst])].add(
+          {caller ? 1U : 0U, caller ? 0U : 1U, caller && is_lasting(*caller)});
+    }));
+    return plain;
+  }
+
+  ByHost<Flocks> gather(const std::map<Key, Verdict>& verdicts) const {
+    const auto keys = std::views::keys(verdicts);
+    const auto wants = [&](Index it) { return callers.calls(it).steady > 0; };
+    const std::vector destinations(keys.begin(), keys.end());
+    return read<Flocks>(destinations, wants, [&](const Fibre& fibre, Flocks& flocks) {
+      std::optional<Caller> caller = steadiness(fibre, labels[flows::kHour]);
+      if (!caller) return;
+      const Key destination = labels[kDst][fibre.dst];
+      const Key port = labels[flows::kPort][fibre.port];
+      caller->source = labels[kSrc][fibre.src];
+      if (!is_lasting(*caller) &&
+          !verdicts.at(destination).circles.contains(circle_of(caller->source, destination))) {
+        return;
+      }
+      caller->bins = bins_of(fibre);
+      caller->is_probe = is_probe(fibre, port, labels[flows::kHour], terms.retained_bins);
+      flocks.by_port[port].push_back(*std::move(caller));
+    });
   }
 };
 
-// The suspects go to the root in turns, so that no message is large.
-std::vector<Beacon> gather_beacons(Team& team, const FlockReader& flocks, std::set<Key> listed,
+// The suspects go to the root in turns, so that no message is large. It judges their counts, and
+// then gets the callers that meet the rule.
+std::vector<Beacon> gather_beacons(Team& team, const FlockReader& reader, std::set<Key> listed,
                                    Scope& scope) {
-  const Terms& terms = flocks.terms;
   std::vector<Beacon> beacons;
-  std::vector<Key> waiting = flocks.callers.suspects();
+  std::vector<Key> waiting = reader.callers.suspects();
   for (bool is_last = false; !is_last;) {
     Turn turn = take_turn(team, waiting, kPolicy.most_targets, std::exchange(listed, {}));
     is_last = turn.is_last;
     std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
-    for (auto& [destination, counts] : sum_reports(team, flocks.read(turn.hosts), terms).targets) {
-      if (counts.passed_over && !scope.is_full()) {
+    std::map<Key, Verdict> verdicts;
+    for (const auto& [destination, counts] : sum(team, reader.count(turn.hosts)).values) {
+      if (counts.passed_over) {
         scope.passed_over.push_back(destination);
-        continue;
+      } else if (std::optional<Verdict> verdict = counts.judge()) {
+        verdicts.emplace(destination, *std::move(verdict));
       }
-      counts.passed_over |= terms.is_mixed && counts.strangers > kPolicy.most_strangers_of_level4;
-      std::ranges::move(find_beacons(destination, std::move(counts)), std::back_inserter(beacons));
+    }
+    verdicts = team.agree(verdicts);
+    if (verdicts.empty()) continue;
+    for (auto& [destination, flocks] : sum(team, reader.gather(verdicts)).values) {
+      for (auto& [port, callers] : flocks.by_port)
+        beacons.push_back(
+            {destination, port, verdicts.at(destination).is_rare, std::move(callers)});
     }
   }
   std::ranges::sort(scope.passed_over);
@@ -233,16 +268,16 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
   popular_.words.resize(destinations_.size() / 32 + 1);
   CallerCounter callers(store, labels, bin_seconds_);
   Surveyed surveyed;
-  std::vector<const Finding*> scans;
+  std::vector<const Packed*> scans;
   if (depth == Depth::kFull) {
-    surveyed.findings = count_everything(team, store, labels, terms, callers);
-    for (const Finding& scan : surveyed.findings) scans.push_back(&scan);
+    Scans all = count_everything(team, store, labels, terms, callers);
+    surveyed = {.findings = std::move(all.found), .crowded_out = std::move(all.crowded_out)};
+    for (const Packed& scan : surveyed.findings) scans.push_back(&scan);
   } else {
     surveyed.scope.sources.emplace();
     count_unpopular(store, labels[kSrc], terms, popular_, callers);
-    for (const Book::Revision& it : book.revisions) {
-      if (it.until == Book::kStill && it.finding->kind != Kind::kBeacon)
-        scans.push_back(&*it.finding);
+    for (const Packed& it : book.current()) {
+      if (it.kind != Kind::kBeacon) scans.push_back(&it);
     }
   }
   const std::set<Key> listed = listed_hosts(book, true);
@@ -253,9 +288,10 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
   // Only now, since a monitor's polls of a known-good host show that it is one.
   std::erase_if(beacons,
                 [&](const Beacon& it) { return terms.known_good.contains(it.destination); });
-  if (depth == Depth::kBeacons && !terms.is_mixed)
+  if (depth == Depth::kBeacons)
     put_off_doubtful(team, store, labels, listed, beacons, surveyed.scope);
-  for (Beacon& it : beacons) surveyed.findings.push_back(describe(std::move(it), bin_seconds_));
+  for (Beacon& it : beacons)
+    surveyed.findings.push_back(Packed::of(describe(std::move(it), bin_seconds_)));
   return surveyed;
 }
 

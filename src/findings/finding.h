@@ -1,52 +1,70 @@
 #pragma once
 
 #include <array>
+#include <numeric>
 #include <string>
 #include <string_view>
-#include <tuple>
 #include <vector>
 
 #include "base/key.h"
-#include "base/shared.h"
 #include "base/types.h"
+#include "base/wire.h"
 #include "findings/key_set.h"
 
 namespace tidecp::findings {
 
+// Records store the numbers, so a new kind goes at the end.
 enum class Kind : uint8_t { kPortScan, kHostScan, kBeacon };
 inline constexpr std::array<std::string_view, 3> kKindNames = {"port_scan", "host_scan", "beacon"};
 
 inline std::string_view name_of(Kind kind) { return kKindNames.at(static_cast<size_t>(kind)); }
 
-// A field that the encoding of its struct leaves out, because protocol level 4 lacks it. From level
-// 5 on, it is sent and stored beside the struct.
-template <class T>
-struct Beside {
-  T value;
+// A number for each kind. It is stored with its length, so that kinds can be added.
+struct ByKind {
+  std::vector<uint64_t> counts = std::vector<uint64_t>(kKindNames.size());
 
-  void write(wire::Writer& /*writer*/) const {}
-  static Beside read(wire::Reader& /*reader*/) { return {}; }
-  bool operator==(const Beside&) const = default;
+  uint64_t& operator[](Kind kind) { return counts.at(static_cast<size_t>(kind)); }
+  uint64_t operator[](Kind kind) const { return counts.at(static_cast<size_t>(kind)); }
+  uint64_t total() const { return std::reduce(counts.begin(), counts.end()); }
+
+  static ByKind read(wire::Reader& reader) {
+    ByKind numbers{reader.get<std::vector<uint64_t>>()};
+    numbers.counts.resize(kKindNames.size());
+    return numbers;
+  }
+  bool operator==(const ByKind&) const = default;
+};
+
+// Two findings with one subject are the same finding. A scan is known by its source, and a beacon
+// by its destination and port.
+struct Subject {
+  Kind kind = Kind::kPortScan;
+  Key host;
+  Key port;  // Zero for a scan.
+
+  friend auto operator<=>(const Subject&, const Subject&) = default;
+
+  template <class H>
+  friend H AbslHashValue(H state, const Subject& it) {
+    return H::combine(std::move(state), it.kind, it.host, it.port);
+  }
 };
 
 // A source that calls one destination and port about as often in every bin that it is active in.
+// Details store it.
 struct Caller {
-  struct Trace {
-    KeySet bins;           // Those with flows, each as its start divided by its length.
-    bool is_probe = true;  // The fibre could be part of a host scan.
-  };
-
   Key source;
-  float level = 0;    // Flows in a usual bin.
-  float wobble = 0;   // The mean distance from that, as a share of it.
-  uint32_t bins = 0;  // In which it kept to that level.
+  float level = 0;           // Flows in a usual bin.
+  float wobble = 0;          // The mean distance from that level, as a share of it.
+  uint32_t steady_bins = 0;  // The bins in which it kept to that level.
   double flows = 0;
   uint64_t first_bin = 0;  // In epoch seconds.
   uint64_t last_bin = 0;
-  Beside<Trace> trace;
+  KeySet bins;           // Those with flows, each as its start divided by its length.
+  bool is_probe = true;  // The fibre could be part of a host scan.
 };
 
-// What filters need to know of a finding, beyond its lists. Control records store it.
+// What filters need to know of a finding, beyond its lists. Control records of format 5 store it.
 struct Detail {
   KeySet hosts;  // A scan's destinations, or a beacon's sources if `src` lacks any.
   KeySet ports;
@@ -54,19 +72,16 @@ struct Detail {
   Bytes targets;  // Of a scan: its encoded Targets, unless they are too large.
 
   // Of a beacon.
-  Bytes callers;  // The strongest first, each with its trace.
+  Bytes callers;  // The strongest first.
   bool is_rare = false;
   uint64_t bin_seconds = 0;
 
-  // As for a finding that was recorded at protocol level 4, or that the ledger had no room for.
+  // An earlier release recorded the finding without. `hosts` then has only the swept networks.
   bool is_missing() const { return ports.packed.empty(); }
-  size_t bytes() const {
-    return hosts.packed.size() + ports.packed.size() + targets.size() + callers.size();
-  }
   bool operator==(const Detail&) const = default;
 };
 
-// A scan or a beacon, and what was counted to find it. Control records store it.
+// A scan or a beacon, and what was counted to find it. It is stored and sent as a Packed.
 struct Finding {
   uint64_t id = 0;   // Zero until the book has listed it.
   Version born = 0;  // No earlier version lists it.
@@ -76,9 +91,8 @@ struct Finding {
 
   // None of these is empty. A wide mode has only its first labels: see Policy.
   std::vector<Key> src, dst, port;
-  std::vector<Key> networks;  // Of 256 addresses each, that a host scan's destinations lie in.
-  std::vector<Key> hours;     // The newest bins in which it was active, ascending. Never empty.
-  Key first_seen;             // Its first bin, which may have expired.
+  std::vector<Key> hours;  // The newest bins in which it was active, ascending. Never empty.
+  Key first_seen;          // Its first bin, which may have expired.
 
   uint64_t sources = 0;
   uint64_t destinations = 0;
@@ -87,25 +101,14 @@ struct Finding {
 
   std::vector<uint64_t> components;  // Those of the model that show it, the best first.
 
-  Beside<Shared<Detail>> detail;
+  Detail detail;
 
-  // Two findings with one subject are the same finding: a scan is known by its source, and a beacon
-  // by its target.
-  using Subject = std::tuple<Kind, Key, Key>;
   Subject subject() const {
-    return kind == Kind::kBeacon ? Subject(kind, dst.at(0), port.at(0))
-                                 : Subject(kind, src.at(0), Key());
+    return kind == Kind::kBeacon ? Subject{kind, dst.at(0), port.at(0)} : Subject{kind, src.at(0)};
   }
 
   bool operator==(const Finding&) const = default;
 };
-
-// The details of some findings, in their order.
-using Details = std::vector<Shared<Detail>>;
-Details details_of(std::span<const Finding> findings);
-
-// Does nothing unless there is one for each.
-void attach(const Details& details, std::span<Finding> findings);
 
 inline constexpr uint64_t kNetworkHosts = 256;
 

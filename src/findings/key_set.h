@@ -1,31 +1,37 @@
 #pragma once
 
+#include <absl/numeric/int128.h>
+
 #include <span>
 #include <vector>
 
 #include "base/key.h"
 #include "base/types.h"
+#include "flows/network.h"
 
 namespace tidecp::findings {
 
-// The keys from `first` to `last`, both included.
-struct KeyRange {
-  Key first;
-  Key last;
+using flows::KeyRange;
 
-  friend auto operator<=>(const KeyRange&, const KeyRange&) = default;
-};
+inline absl::uint128 number_of(Key key) { return absl::MakeUint128(key.high, key.low); }
+inline Key key_of(absl::uint128 it) { return {absl::Uint128High64(it), absl::Uint128Low64(it)}; }
 
-// A set of keys, packed into a few bytes for each range of adjacent ones. Control records store it.
+// The keys in their order, with each stretch of consecutive ones as a range.
+std::vector<KeyRange> runs_of(std::span<const Key> keys);
+
+// The first keys of these ranges, `most` at most.
+std::vector<Key> keys_of(std::span<const KeyRange> ranges, size_t most);
+
+// A set of keys, packed into a few bytes for each range of adjacent ones. Details store it.
 struct KeySet {
   Bytes packed;
   bool is_exact = true;  // Otherwise it also holds the keys of some gaps.
 
-  // `keys` ascend. With too many ranges, the narrowest gaps are filled.
+  // The keys ascend, and so do the ranges. If there are too many, the narrowest gaps are filled.
   static KeySet of(std::span<const Key> keys);
+  static KeySet of(std::span<const KeyRange> ranges, size_t most_ranges);
 
   std::vector<KeyRange> ranges() const;  // Ascending.
-  bool contains(Key key) const;
 
   bool operator==(const KeySet&) const = default;
 };

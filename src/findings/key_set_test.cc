@@ -13,8 +13,9 @@ TEST(KeySet, HoldsExactlyItsKeys) {
   const KeySet set = KeySet::of(keys);
   EXPECT_TRUE(set.is_exact);
   EXPECT_EQ(set.ranges().size(), 4);
-  for (const Key key : keys) EXPECT_TRUE(set.contains(key));
-  for (const Key key : {Key{0, 2}, Key{0, 4}, Key{1, 1}}) EXPECT_FALSE(set.contains(key));
+  for (const Key key : keys) EXPECT_TRUE(Networks::of(set.ranges()).contains(key));
+  for (const Key key : {Key{0, 2}, Key{0, 4}, Key{1, 1}})
+    EXPECT_FALSE(Networks::of(set.ranges()).contains(key));
 }
 
 TEST(KeySet, LosesNoKeyWhenItHasTooManyRanges) {

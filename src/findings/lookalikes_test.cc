@@ -22,17 +22,11 @@ void sweep(Traffic& traffic, uint32_t first, uint32_t hosts, uint64_t port, uint
   }
 }
 
-std::vector<Kind> kinds_of(const std::vector<Finding>& findings) {
+std::vector<Kind> kinds_of(const auto& findings) {
   std::vector<Kind> kinds;
   kinds.reserve(findings.size());
-  for (const Finding& it : findings) kinds.push_back(it.kind);
+  for (const auto& it : findings) kinds.push_back(it.kind);
   return kinds;
-}
-
-Book book_of(const Surveyed& surveyed) {
-  Book book;
-  book.apply(book.compare(surveyed.findings, surveyed.scope), 1, {});
-  return book;
 }
 
 TEST(Lookalikes, ASteadySweepStaysListedOnAnyPortButThoseOfMonitors) {
@@ -103,7 +97,7 @@ TEST(Lookalikes, OnlyAFibreThatAScanCountsIsNoBeacon) {
   SoloTeam team;
   const Surveyed full = full_survey(team, store);
   ASSERT_THAT(kinds_of(full.findings), ElementsAre(Kind::kHostScan, Kind::kBeacon));
-  EXPECT_THAT(full.findings[1].dst, ElementsAre(ipv4(kBlock + 7)));
+  EXPECT_THAT(full.findings[1].unpack().dst, ElementsAre(ipv4(kBlock + 7)));
   EXPECT_THAT(DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book_of(full)).findings,
               ElementsAre(full.findings[1]));
 }
@@ -123,10 +117,10 @@ TEST(Lookalikes, ASurveyOfBeaconsAgreesWithAFullOneOnAMonitorOfPopularHosts) {
     EXPECT_EQ(full.findings.size(), hours < 48 ? 8 : 1);
     const Book book = book_of(full);
     const Surveyed beacons = surveyor.survey(team, Depth::kBeacons, store, book);
-    const Update update = book.compare(beacons.findings, beacons.scope);
+    const Update update = compare(book, beacons);
     EXPECT_EQ(update.put.size(), 0) << hours;
     EXPECT_THAT(update.ended, IsEmpty()) << hours;
-    EXPECT_EQ(beacons.findings.at(0).dst[0], kVictim);
+    EXPECT_EQ(beacons.findings.at(0).subject().host, kVictim);
   }
 }
 

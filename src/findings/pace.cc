@@ -26,17 +26,18 @@ std::optional<Caller> pace_of(const Fibre& fibre, const tensor::Labels& bins) {
   double distance = 0;
   for (const Fibre::Cell& cell : fibre.cells) {
     if (std::abs(cell.flows - level) <= tolerance) {
-      ++caller.bins;
+      ++caller.steady_bins;
       distance += std::abs(cell.flows - level);
     } else if (cell.flows < level && bins[cell.bin].low == caller.last_bin) {
       --judged;  // It may still be filling.
     }
   }
-  if (caller.bins < kPolicy.steady_bins || caller.bins < kPolicy.steady_share * judged) {
+  if (caller.steady_bins < kPolicy.steady_bins ||
+      caller.steady_bins < kPolicy.steady_share * judged) {
     return std::nullopt;
   }
   caller.level = static_cast<float>(level);
-  caller.wobble = static_cast<float>(distance / caller.bins / level);
+  caller.wobble = static_cast<float>(distance / caller.steady_bins / level);
   return caller;
 }
 
@@ -48,11 +49,13 @@ std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins)
   return pace_of(fibre, bins);
 }
 
+bool is_lasting(const Caller& caller) { return caller.steady_bins >= kPolicy.popular_target_bins; }
+
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {
   if (fibre.flows() > kPolicy.most_flows_per_cell * fibre.cells.size()) return false;
   if (!kPolicy.is_monitoring(port)) return true;
   const std::optional<Caller> caller = pace_of(fibre, bins);
-  return !caller || caller->bins < kPolicy.polled_bins_of(retained_bins) ||
+  return !caller || caller->steady_bins < kPolicy.polled_bins_of(retained_bins) ||
          caller->level < kPolicy.polls_in_bin;
 }
 

@@ -46,27 +46,37 @@ struct Policy {
   // A beacon's destination has next to no other callers, or is called steadily for very long.
   uint64_t strangers = 2;
   double strangers_per_caller = 0.25;
-  uint64_t most_strangers_of_level4 = 50;  // Such a worker stops counting after these.
-  uint64_t strangers_of_popular = 6;       // With so many, only full surveys look at it again.
+  uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
   size_t popular_target_bins = 48;
   uint64_t steady_targets_of_sweep = 8;  // Of one source, on one host or in one network.
 
-  // What a finding lists, and how many findings are kept.
+  // What a finding lists, and what its detail knows beyond that.
   size_t listed_sources = 1024;
   size_t listed_hosts = 256;
   size_t listed_ports = 64;
   size_t listed_hours = 168;
-  size_t most_current = 4096;
-  size_t most_ended = 8192;
-  size_t most_known_good = 4096;
-  double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
-
-  // The details of findings, which filters read.
-  size_t most_ranges = 1 << 17;  // Of the addresses of one.
+  size_t most_ranges = 1 << 17;  // Of its addresses.
   size_t kept_callers = 1 << 14;
   size_t most_target_bytes = 1 << 20;
-  size_t most_current_detail_bytes = 64 << 20;
-  size_t most_ended_detail_bytes = 16 << 20;
+
+  // A finding that is larger than this also gets a summary, which has only so much.
+  size_t most_summary_bytes = 320;
+  size_t summary_labels = 20;
+  size_t summary_ranges = 16;
+  size_t summary_target_bytes = 64;
+
+  // What the book holds. The bytes of findings are those beyond their summaries.
+  size_t most_current = 125'000;
+  size_t most_current_bytes = 64 << 20;
+  size_t most_ended = 32'768;
+  size_t most_ended_bytes = 16 << 20;
+  size_t most_events = 300'000;  // More than it takes to replace a full list.
+  size_t most_event_bytes = 128 << 20;
+  size_t labels_of_growth = 64;
+  size_t most_known_good = 4096;
+
+  size_t most_update_bytes = 1 << 20;  // Of one record. Every node applies it under its lock.
+  double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
 
   // The destinations, and the networks with a port, that workers name for a source that they share.
   // A worker names all that it has so many fibres of, and of the others its share of the most.
@@ -76,18 +86,20 @@ struct Policy {
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.
   uint8_t trip_count = 20;
-  size_t most_tripped = 4096;     // In one survey.
-  size_t most_waiting = 1 << 18;  // On each worker, for later ones.
+  size_t most_tripped = 16384;    // In one survey. The next then follows at once.
+  size_t most_waiting = 1 << 20;  // On each worker, for later ones. Any more wait for a full one.
+  size_t most_recounted = 4096;   // Of the listed scans, in turn, after each survey of beacons.
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
-  Duration quick_patience =
-      10s;                      // For a deep survey, which would include the quick one's findings.
   size_t most_targets = 16384;  // Suspected of beacons, in one message.
 
   // A full survey costs a worker about 40 ns for each of its cells, so this keeps it to 2% of a
   // core.
   Duration full_rest_per_cell = 2us;
   Duration least_full_rest = 2s;
+
+  // It may revise every finding, so this keeps its records to about half a megabyte a second.
+  Duration full_rest_per_finding = 200us;
 
   // Among hundreds of workers a survey's cost is its messages, which slow the rounds. A full one
   // took 10 s on 261 and 83 s on 1,000, however few their cells. So the rests grow with the team.

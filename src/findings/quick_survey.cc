@@ -20,14 +20,6 @@ bool screen_quickly(const tensor::Runs& runs, Index source, Screen& screen) {
   return cells <= kPolicy.most_quickly_counted_cells;
 }
 
-// The later survey has the last word on the sources that it counted.
-Surveyed updated(Surveyed deep, Surveyed quick) {
-  std::erase_if(deep.findings, [&](const Finding& it) { return quick.scope.contains(it); });
-  std::ranges::move(quick.findings, std::back_inserter(deep.findings));
-  if (!deep.scope.is_full()) deep.scope.sources = std::move(quick.scope.sources);
-  return deep;
-}
-
 }  // namespace
 
 void QuickSurveyor::enqueue(std::span<const Key> suspects) {
@@ -40,7 +32,7 @@ void QuickSurveyor::enqueue(std::span<const Key> suspects) {
 
 ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& store,
                                         std::span<const Key> sources, const Terms& terms) {
-  if (sources.empty() && !terms.is_mixed) return {};
+  if (sources.empty()) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
   ScanSurvey scans(store, labels, tripwire_.busy(), terms);
@@ -62,21 +54,40 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
   return scans.finish(team);
 }
 
+std::set<Key> QuickSurveyor::take_listed(const Book& book) {
+  const std::set<Key> listed = listed_hosts(book, false);
+  std::set<Key> taken;
+  for (auto it = listed.upper_bound(last_recounted_);
+       taken.size() < std::min(listed.size(), kPolicy.most_recounted); ++it) {
+    if (it == listed.end()) it = listed.begin();
+    taken.insert(last_recounted_ = *it);
+  }
+  return taken;
+}
+
 Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
                                const tensor::Cells& changes, const Book& book,
                                std::optional<Surveyed> deep, const Terms& terms) {
-  enqueue(tripwire_.watch(changes, store, terms.known_good));
+  watch(changes, store, terms);
+  const bool recounts = team.is_root() && deep && !deep->scope.is_full();
   // All members count each suspect, since any may hold a part of it.
   Turn turn = take_turn(team, waiting_, kPolicy.most_tripped,
-                        deep ? listed_hosts(book, false) : std::set<Key>());
+                        recounts ? take_listed(book) : std::set<Key>());
   has_suspects_left_ = !turn.is_last;
   ScanSurvey::Result counted = count(team, store, turn.hosts, terms);
 
   const std::vector<Key>& too_large = counted.abandoned;
   tripwire_.ignore(team.agree(too_large));
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
-  Surveyed quick{std::move(counted.scans), {.sources = std::move(turn.hosts), .beacons = false}};
-  return deep ? updated(*std::move(deep), std::move(quick)) : quick;
+  last_counted_ = turn.hosts;
+  Surveyed quick{std::move(counted.scans.found),
+                 {.sources = std::move(turn.hosts), .beacons = false},
+                 std::move(counted.scans.crowded_out)};
+  if (since_deep_) since_deep_->update(quick);
+  if (!deep) return quick;
+  deep->update(since_deep_ ? *since_deep_ : quick);
+  since_deep_.reset();
+  return *std::move(deep);
 }
 
 }  // namespace tidecp::findings

@@ -1,52 +1,25 @@
 #include "findings/report.h"
 
 #include "findings/policy.h"
+#include "findings/room.h"
 
 namespace tidecp::findings {
-namespace {
 
-// A report whose encoding has the fields that level 4 lacks.
-struct WholeReport {
-  Report report;
-
-  template <class Targets, class Visit>
-  static void for_each_trace(Targets& targets, Visit visit) {
-    for (auto& [destination, counts] : targets) {
-      for (auto& [port, flock] : counts.by_port) {
-        for (auto& caller : flock.callers) visit(caller.trace.value);
-      }
-    }
-  }
-
-  void write(wire::Writer& writer) const {
-    writer.put(report);
-    writer.put(details_of(report.scans));
-    for_each_trace(report.targets, [&](const Caller::Trace& it) { writer.put(it); });
-  }
-
-  static WholeReport read(wire::Reader& reader) {
-    auto report = reader.get<Report>();
-    attach(reader.get<Details>(), report.scans);
-    for_each_trace(report.targets, [&](Caller::Trace& it) { it = reader.get<Caller::Trace>(); });
-    return {std::move(report)};
-  }
-
-  void add(WholeReport other) { report.add(std::move(other.report)); }
-};
-
-}  // namespace
-
-void Report::add(Report other) {
-  std::ranges::move(other.scans, std::back_inserter(scans));
-  for (const auto& [source, counts] : other.sources) sources[source].add(counts);
-  for (const auto& [destination, counts] : other.targets) targets[destination].add(counts);
-  if (scans.size() <= kPolicy.most_current) return;
-  std::ranges::stable_sort(scans, std::greater(), &Finding::score);
-  scans.resize(kPolicy.most_current);
-}
-
-Report sum_reports(Team& team, Report mine, const Terms& terms) {
-  return terms.is_mixed ? sum(team, mine) : sum(team, WholeReport{std::move(mine)}).report;
+// The root could list only a part of so many, and they might not fit its memory.
+void Scans::add(Scans other) {
+  std::ranges::move(other.found, std::back_inserter(found));
+  std::ranges::move(other.crowded_out, std::back_inserter(crowded_out));
+  if (found.size() <= 2 * kPolicy.most_current) return;
+  std::vector<const Packed*> ranked(found.size());
+  std::ranges::transform(found, ranked.begin(), [](const Packed& it) { return &it; });
+  std::ranges::sort(ranked, [](const Packed* a, const Packed* b) {
+    return a->score != b->score ? a->score > b->score : a->subject() < b->subject();
+  });
+  const std::vector has_place = share_places(ranked, kPolicy.most_current);
+  std::vector<Packed> kept;
+  for (size_t i = 0; i < ranked.size(); ++i)
+    has_place[i] ? kept.push_back(*ranked[i]) : crowded_out.push_back(ranked[i]->subject());
+  found = std::move(kept);
 }
 
 Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key> listed) {
@@ -64,10 +37,8 @@ Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key>
 
 std::set<Key> listed_hosts(const Book& book, bool beacons) {
   std::set<Key> hosts;
-  for (const Book::Revision& it : book.revisions) {
-    if (it.until == Book::kStill && (it.finding->kind == Kind::kBeacon) == beacons) {
-      hosts.insert(std::get<1>(it.finding->subject()));
-    }
+  for (const Packed& it : book.current()) {
+    if ((it.kind == Kind::kBeacon) == beacons) hosts.insert(it.subject().host);
   }
   return hosts;
 }

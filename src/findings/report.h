@@ -8,32 +8,32 @@
 #include <set>
 
 #include "base/team.h"
-#include "findings/beacons.h"
-#include "findings/book.h"
-#include "findings/counts.h"
+#include "findings/compare.h"
 
 namespace tidecp::findings {
 
 // What all workers of a survey must have alike.
 struct Terms {
-  bool is_mixed = false;  // Some may speak only protocol level 4.
   Networks known_good = Networks::of({});
   uint64_t retained_bins = 0;  // Or all.
 };
 
-// The result of a survey. Only the root's means anything.
-struct Surveyed {
-  std::vector<Finding> findings;
-  Scope scope;
+// The scans that some tiles show. Those of disjoint sources add up.
+struct Scans {
+  std::vector<Packed> found;
+  std::vector<Subject> crowded_out;  // Further ones, which would get no place in the book.
+
+  void add(Scans other);
 };
 
-// What some tiles tell the root. The reports of disjoint tiles add up.
-struct Report {
-  std::vector<Finding> scans;           // Of sources that lie in one tile.
-  std::map<Key, SourceCounts> sources;  // At level 4, those that the root must judge.
-  std::map<Key, TargetCounts> targets;
+// Something that adds up, for each of some hosts.
+template <class T>
+struct ByHost {
+  std::map<Key, T> values;
 
-  void add(Report other);
+  void add(const ByHost& other) {
+    for (const auto& [host, value] : other.values) values[host].add(value);
+  }
 };
 
 // Collective. The sum of every member's value, on the root. The root keeps it decoded, or it would
@@ -49,9 +49,6 @@ T sum(Team& team, const T& mine) {
   if (!team.is_root()) return T();
   return total ? *std::move(total) : wire::decode<T>(own);
 }
-
-// The same, in the form that every member reads.
-Report sum_reports(Team& team, Report mine, const Terms& terms);
 
 // The hosts that all members count next.
 struct Turn {

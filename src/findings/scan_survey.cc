@@ -9,16 +9,6 @@ namespace {
 
 using Keep = SourceCounter::Keep;
 
-// Something that adds up, for each of some sources.
-template <class T>
-struct BySource {
-  std::map<Key, T> values;
-
-  void add(const BySource& other) {
-    for (const auto& [source, value] : other.values) values[source].add(value);
-  }
-};
-
 struct Nomination {
   Targets targets;
   bool abandoned = false;
@@ -29,19 +19,14 @@ struct Nomination {
   }
 };
 
-void append(std::vector<Finding>& all, std::vector<Finding> more) {
-  std::ranges::move(more, std::back_inserter(all));
-}
-
 }  // namespace
 
 ScanSurvey::ScanSurvey(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
                        const BusyHosts& busy, const Terms& terms)
     : store_(store),
       labels_(labels),
-      terms_(terms),
       counter_(labels, busy, terms.retained_bins),
-      reports_(store.tiles().size()),
+      scans_(store.tiles().size()),
       parts_(store.tiles().size()) {}
 
 void ScanSurvey::add(size_t tile, tensor::Index source, Screen::Result screened, bool abandoned) {
@@ -55,8 +40,7 @@ void ScanSurvey::add(size_t tile, tensor::Index source, Screen::Result screened,
   Targets targets = counter_.nominate(part, 1);
   if (!targets.empty()) targets = judge(counter_.count(part, targets, Keep::kNone));
   if (targets.empty()) return;
-  append(reports_[tile].scans,
-         describe_scans(key, targets, counter_.count(part, targets, Keep::kAll)));
+  scans_[tile].add({describe_scans(key, targets, counter_.count(part, targets, Keep::kAll))});
 }
 
 std::map<Key, Part> ScanSurvey::split_parts() const {
@@ -74,7 +58,7 @@ std::map<Key, Part> ScanSurvey::split_parts() const {
 ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Part>& parts) const {
   const auto count = [&](const std::map<Key, Targets>& of_root, Keep keep) {
     const std::map<Key, Targets> wanted = team.agree(of_root);
-    BySource<Tally> mine;
+    ByHost<Tally> mine;
     if (wanted.empty()) return mine;
     for (const auto& [source, targets] : wanted) {
       if (parts.contains(source))
@@ -83,7 +67,7 @@ ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Pa
     return sum(team, mine);
   };
 
-  BySource<Nomination> mine;
+  ByHost<Nomination> mine;
   for (const auto& [source, part] : parts) {
     mine.values[source] = {part.abandoned ? Targets() : counter_.nominate(part, part.share()),
                            part.abandoned};
@@ -102,33 +86,16 @@ ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Pa
     if (Targets targets = judge(tally); !targets.empty()) scanned[source] = std::move(targets);
   }
   for (const auto& [source, tally] : count(scanned, Keep::kAll).values) {
-    append(result.scans, describe_scans(source, scanned.at(source), tally));
+    result.scans.add({describe_scans(source, scanned.at(source), tally)});
   }
   return result;
 }
 
 ScanSurvey::Result ScanSurvey::finish(Team& team) {
-  const std::map<Key, Part> parts = split_parts();
-  Report mine;
-  for (Report& report : reports_) mine.add(std::move(report));
-  Result result;
-  if (terms_.is_mixed) {
-    // There is one message, so each worker counts its own widest fans.
-    for (const auto& [source, part] : parts) {
-      mine.sources[source] =
-          part.abandoned
-              ? SourceCounts{.abandoned = true}
-              : counter_.count(part, counter_.nominate(part, 0), Keep::kFewOfEachFan).counts;
-    }
-  } else {
-    result = count_together(team, parts);
-  }
-  Report all = sum_reports(team, std::move(mine), terms_);
-  append(result.scans, std::move(all.scans));
-  for (auto& [source, counts] : all.sources) {
-    counts.abandoned ? result.abandoned.push_back(source)
-                     : append(result.scans, estimate_scans(source, std::move(counts)));
-  }
+  Scans mine;
+  for (Scans& of_tile : scans_) mine.add(std::move(of_tile));
+  Result result = count_together(team, split_parts());
+  result.scans.add(sum(team, mine));
   return result;
 }
 

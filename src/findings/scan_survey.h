@@ -13,7 +13,7 @@ namespace tidecp::findings {
 class ScanSurvey {
  public:
   struct Result {
-    std::vector<Finding> scans;
+    Scans scans;
     std::vector<Key> abandoned;  // Ascending.
   };
 
@@ -32,10 +32,9 @@ class ScanSurvey {
 
   const tensor::CellStore& store_;
   std::span<const tensor::Labels> labels_;
-  const Terms& terms_;
   SourceCounter counter_;
-  std::vector<Report> reports_;           // By tile,
-  std::vector<std::vector<Part>> parts_;  // and likewise.
+  std::vector<Scans> scans_;              // By tile, of the sources that lie in one.
+  std::vector<std::vector<Part>> parts_;  // By tile, of the other sources.
 };
 
 }  // namespace tidecp::findings

@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
@@ -30,8 +31,20 @@ double most_flows_of_scanned_port(const Fan& fan, const Busiest& busiest) {
   return used > 0 && is_scan_left ? most : Targets::kAnyFlows;
 }
 
+// The most of some hosts that one site has, with those that belong to none. A public source may
+// call a few hosts at each of many sites, and those do not add up.
+uint64_t most_at_one_site(uint64_t hosts, const std::map<uint64_t, uint64_t>& by_site) {
+  uint64_t most = 0;
+  for (const uint64_t count : std::views::values(by_site)) {
+    hosts -= count;
+    most = std::max(most, count);
+  }
+  return hosts + most;
+}
+
 bool is_scattered(Key port, const Fan& fan, uint64_t fibres_of_source) {
-  return fan.width >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
+  return most_at_one_site(fan.width, fan.by_site) >= kPolicy.scattered_hosts &&
+         !kPolicy.is_everyday(port) &&
          fan.width >= kPolicy.scattered_source_share * fibres_of_source &&
          fan.seen_once >= kPolicy.scattered_fresh_share * fan.width &&
          fan.busy <= kPolicy.scattered_busy_share * fan.width;
@@ -39,13 +52,13 @@ bool is_scattered(Key port, const Fan& fan, uint64_t fibres_of_source) {
 
 Targets::Sweep sweep_of(Key port, const Fan& fan, uint64_t fibres_of_source) {
   Targets::Sweep sweep;
-  // Workers of level 4 count every fibre, and not only probes.
-  if (fan.flows > kPolicy.most_flows_per_cell * fan.cells) return sweep;
   const bool scattered = is_scattered(port, fan, fibres_of_source);
   uint64_t outside = fan.width;
+  std::map<uint64_t, uint64_t> outside_by_site = fan.by_site;
   for (const auto& [network, hosts] : fan.by_network) {
     if (hosts < kPolicy.hosts_in_network) continue;
     outside -= hosts;
+    if (site_of(network) != 0) outside_by_site[site_of(network)] -= hosts;
     sweep.networks.insert(network);
     // A sweep may begin or end in the middle of the next network.
     if (scattered) {
@@ -53,7 +66,8 @@ Targets::Sweep sweep_of(Key port, const Fan& fan, uint64_t fibres_of_source) {
       sweep.networks.insert({network.high, network.low + kNetworkHosts});
     }
   }
-  sweep.is_anywhere = scattered && outside >= kPolicy.scattered_hosts;
+  sweep.is_anywhere =
+      scattered && most_at_one_site(outside, outside_by_site) >= kPolicy.scattered_hosts;
   return sweep;
 }
 
@@ -92,7 +106,7 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
   Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};
   if (Bytes encoded = wire::encode(targets); encoded.size() <= kPolicy.most_target_bytes)
     detail.targets = std::move(encoded);
-  finding.detail.value = Shared(std::move(detail));
+  finding.detail = std::move(detail);
   return finding;
 }
 
@@ -101,10 +115,7 @@ Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   Finding finding = describe(Kind::kPortScan, source, fans, pivots_of(fans), tally.ports,
                              {.destinations = targets.destinations});
   const Fan& widest = fans.at(finding.dst.front());
-  finding.ports = std::max(finding.ports, widest.width);
-  const std::string others =
-      fmt::format(" It scanned {}{} hosts in all.",
-                  tally.counts.has_more_destinations ? "at least " : "", grouped(fans.size()));
+  const std::string others = fmt::format(" It scanned {} hosts in all.", grouped(fans.size()));
   finding.reason =
       fmt::format("Tried {} ports of one host, up to {} in a bin.{}", grouped(widest.width),
                   grouped(most_of(widest.by_bin)), fans.size() > 1 ? others : "");
@@ -116,18 +127,8 @@ Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
   Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans),
                              {.ports = targets.ports});
   const Fan& widest = fans.at(finding.port.front());
-  finding.destinations = std::max(finding.destinations, widest.width);
   std::map<Key, uint64_t> by_network;
   for (const Key host : tally.hosts) ++by_network[network_of(host)];
-  // At protocol level 4 those are only a few of the hosts.
-  for (const auto& [port, fan] : fans) {
-    for (const auto& [network, hosts] : fan.by_network)
-      by_network[network] = std::max(by_network[network], hosts);
-  }
-  for (const auto& [network, hosts] : by_network) {
-    if (hosts > 1 && finding.networks.size() < kPolicy.listed_hosts)
-      finding.networks.push_back(network);
-  }
   const std::string others = fmt::format(" It swept {} ports in all.", grouped(fans.size()));
   finding.reason = fmt::format(
       "Tried one port of {} hosts, up to {} in a bin and {} in a block of 256 addresses.{}",
@@ -152,10 +153,8 @@ Targets judge(const Tally& tally) {
   Targets targets;
   for (const auto& [destination, fan] : counts.by_destination) {
     if (!is_port_scan(fan, counts.fibres)) continue;
-    const auto busiest = tally.busiest.find(destination);  // Workers of level 4 do not tell.
-    targets.destinations[destination] = busiest == tally.busiest.end()
-                                            ? Targets::kAnyFlows
-                                            : most_flows_of_scanned_port(fan, busiest->second);
+    targets.destinations[destination] =
+        most_flows_of_scanned_port(fan, tally.busiest.at(destination));
   }
   for (const auto& [port, fan] : counts.by_port) {
     Targets::Sweep sweep = sweep_of(port, fan, counts.fibres);
@@ -164,25 +163,11 @@ Targets judge(const Tally& tally) {
   return targets;
 }
 
-std::vector<Finding> describe_scans(Key source, const Targets& targets, const Tally& tally) {
-  std::vector<Finding> found;
-  if (!tally.ports.empty()) found.push_back(port_scan(source, targets, tally));
-  if (!tally.hosts.empty()) found.push_back(host_scan(source, targets, tally));
+std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally) {
+  std::vector<Packed> found;
+  if (!tally.ports.empty()) found.push_back(Packed::of(port_scan(source, targets, tally)));
+  if (!tally.hosts.empty()) found.push_back(Packed::of(host_scan(source, targets, tally)));
   return found;
-}
-
-std::vector<Finding> estimate_scans(Key source, SourceCounts counts) {
-  const Targets targets = judge({counts});
-  std::erase_if(counts.by_destination,
-                [&](const auto& it) { return !targets.destinations.contains(it.first); });
-  std::erase_if(counts.by_port, [&](const auto& it) { return !targets.ports.contains(it.first); });
-  const auto labels_of = [](const std::map<Key, Fan>& fans) {
-    Fan all;
-    for (const auto& [pivot, fan] : fans) all.add(fan);
-    return all.labels;
-  };
-  return describe_scans(source, targets,
-                        {counts, labels_of(counts.by_destination), labels_of(counts.by_port)});
 }
 
 }  // namespace tidecp::findings

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "findings/counts.h"
-#include "findings/finding.h"
+#include "findings/packed.h"
 
 namespace tidecp::findings {
 
@@ -9,10 +9,7 @@ namespace tidecp::findings {
 Targets judge(const Tally& tally);
 
 // The port scan and the host scan, if any. The tally is of the targets that judge() chose.
-std::vector<Finding> describe_scans(Key source, const Targets& targets, const Tally& tally);
-
-// The same from a single count, as at protocol level 4. It may fall short of the truth.
-std::vector<Finding> estimate_scans(Key source, SourceCounts counts);
+std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally);
 
 // A number with commas between its thousands, for a reason.
 std::string grouped(double number);

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "findings/pace.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
@@ -128,8 +129,6 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
       ++fan.by_bin[labels_[kHour][cell.bin]];
     }
     if (keep == Keep::kAll) all.insert(label);
-    if (keep == Keep::kFewOfEachFan && fan.labels.size() < kPolicy.listed_hosts)
-      fan.labels.push_back(label);
   };
   for_each_fibre(tile.runs(), source, [&](const Fibre& fibre) {
     ++tally.counts.fibres;
@@ -144,6 +143,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
     if (targets.has_probe(host, port) && is_probe(fibre, port, labels_[kHour], retained_bins_)) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
+      if (site_of(host) != 0) ++fan.by_site[site_of(host)];
       fan.busy += busy_.contains(fibre.dst);
       if (targets.ports.at(port).networks.contains(network_of(host)))
         ++fan.by_network[network_of(host)];

@@ -22,7 +22,7 @@ struct Part {
 class SourceCounter {
  public:
   // The labels that a count keeps.
-  enum class Keep : uint8_t { kNone, kFewOfEachFan, kAll };
+  enum class Keep : uint8_t { kNone, kAll };
 
   SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy,
                 uint64_t retained_bins)

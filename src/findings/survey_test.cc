@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "findings/beacons.h"
 #include "findings/policy.h"
 #include "findings/quick_survey.h"
 #include "findings/traffic_test.h"
@@ -23,7 +24,7 @@ TEST(Survey, CountsASlowScanExactlyAmongNoise) {
   const std::vector<Finding> found = traffic.survey();
   ASSERT_EQ(found.size(), 1);
   EXPECT_EQ(found[0].reason, "Tried 180 ports of one host, up to 40 in a bin.");
-  EXPECT_EQ(found[0].subject(), Finding::Subject(Kind::kPortScan, kAttacker, Key()));
+  EXPECT_EQ(found[0].subject(), (Subject{Kind::kPortScan, kAttacker, Key()}));
   EXPECT_THAT(found[0].dst, ElementsAre(kVictim));
   EXPECT_EQ(found[0].flows, 200);
   EXPECT_EQ(found[0].hours.size(), 5);
@@ -45,11 +46,11 @@ TEST(Survey, TakesNeitherARepeatedScanNorAMonitorForManyBeacons) {
     for (uint64_t hour = 0; hour < 5; ++hour) traffic.add(ipv4(1), ipv4(2), i, hour, 6);
   }
   for (uint64_t hour = 0; hour < 5; ++hour) traffic.add(kVictim, ipv4(3), 443, hour, 12);
-  std::set<Finding::Subject> subjects;
+  std::set<Subject> subjects;
   for (const Finding& it : traffic.survey()) subjects.insert(it.subject());
-  EXPECT_THAT(subjects, ElementsAre(Finding::Subject(Kind::kPortScan, ipv4(1), Key()),
-                                    Finding::Subject(Kind::kHostScan, kAttacker, Key()),
-                                    Finding::Subject(Kind::kBeacon, ipv4(3), Key{0, 443})));
+  EXPECT_THAT(subjects, ElementsAre((Subject{Kind::kPortScan, ipv4(1), Key()}),
+                                    (Subject{Kind::kHostScan, kAttacker, Key()}),
+                                    (Subject{Kind::kBeacon, ipv4(3), Key{0, 443}})));
 }
 
 TEST(Survey, FindsASweepInsideABusySource) {
@@ -85,7 +86,7 @@ TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   QuickSurveyor quickly;
   // A new cluster's first survey already tells them apart.
   const Surveyed quick = quickly.survey(team, store, store.apply(traffic.entries), {});
-  for (const std::vector<Finding>& found : {quick.findings, traffic.survey()}) {
+  for (const std::vector<Finding>& found : {findings_of(quick), traffic.survey()}) {
     ASSERT_EQ(found.size(), 1);
     EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
   }
@@ -101,15 +102,14 @@ TEST(Survey, KeepsAScanThatBeganDuringADeepSurvey) {
   Traffic later;
   later.add_port_scan(kVictim, 1, 100, 3);
   QuickSurveyor quickly;
-  Book book;
-  const Surveyed quick = quickly.survey(team, store, store.apply(later.entries), book);
-  book.apply(book.compare(quick.findings, quick.scope), 1, {});
+  quickly.note_deep_start();
+  const Book book = book_of(quickly.survey(team, store, store.apply(later.entries), {}));
   const Surveyed both = quickly.survey(team, store, {}, book, deep);
-  const Update update = book.compare(both.findings, both.scope);
+  const Update update = compare(book, both);
   EXPECT_TRUE(both.scope.is_full());
   EXPECT_THAT(update.ended, IsEmpty());
   ASSERT_EQ(update.put.size(), 1);
-  EXPECT_EQ(update.put[0].kind, Kind::kBeacon);
+  EXPECT_EQ(update.put[0].finding.kind, Kind::kBeacon);
 }
 
 TEST(Survey, JudgesMoreTargetsThanOneMessageHolds) {
@@ -135,6 +135,35 @@ TEST(Survey, ComesBackToSuspectsForWhichItHadNoRoom) {
   EXPECT_FALSE(surveyor.has_suspects_left());
 }
 
+TEST(Survey, NamesTheScansThatItHasNoRoomToReport) {
+  Scans scans;
+  Finding scan{.dst = {kVictim}, .port = {{}}, .hours = {{}}};
+  for (uint32_t i = 0; i <= 2 * kPolicy.most_current; ++i) {
+    scan.src = {i == 0 ? host_at("small", 1) : ipv4(i)};
+    scan.score = i == 0 ? 0 : 1;
+    scans.add({{Packed::of(scan)}});
+  }
+  EXPECT_EQ(scans.found.size(), kPolicy.most_current);
+  EXPECT_EQ(scans.crowded_out.size(), kPolicy.most_current + 1);
+  EXPECT_EQ(scans.found.back().subject().host, host_at("small", 1));
+}
+
+TEST(Survey, CountsEveryListedScanAgainInTurn) {
+  Traffic traffic;
+  for (uint32_t source = 1; source <= kPolicy.most_recounted + 10; ++source) {
+    for (uint64_t port = 1; port <= 20; ++port) traffic.add(ipv4(source), kVictim, port, 0);
+  }
+  SoloTeam team;
+  Book book = book_of(full_survey(team, traffic.store()));
+  const tensor::CellStore empty = Traffic().store();
+  const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, empty, book);
+  QuickSurveyor surveyor;
+  for (const size_t left : {10, 0}) {
+    book.apply(compare(book, surveyor.survey(team, empty, {}, book, beacons)), 2);
+    EXPECT_EQ(book.current_count(), left);
+  }
+}
+
 TEST(Survey, FindsABeaconThatBeganInMidBinByItsFourth) {
   Traffic traffic;
   traffic.add_calls(kVictim, kAttacker, {4, 13, 11, 9});
@@ -143,7 +172,7 @@ TEST(Survey, FindsABeaconThatBeganInMidBinByItsFourth) {
   traffic.add_calls(ipv4(2), ipv4(3), {4, 30, 11, 60, 2});
   const std::vector<Finding> found = traffic.survey();
   ASSERT_EQ(found.size(), 1);
-  EXPECT_EQ(found[0].subject(), Finding::Subject(Kind::kBeacon, kAttacker, Key{0, 8443}));
+  EXPECT_EQ(found[0].subject(), (Subject{Kind::kBeacon, kAttacker, Key{0, 8443}}));
 }
 
 TEST(Survey, KeepsABeaconWhileItsLastBinFills) {
@@ -185,16 +214,6 @@ TEST(Survey, KnowsAMonitorOneOfWhoseHostsIsKnownGood) {
               IsEmpty());
 }
 
-TEST(Survey, NamesEverySweptBlockDuringAnUpgrade) {
-  Traffic traffic;
-  for (uint32_t i = 0; i < 2560; ++i) traffic.add(kAttacker, ipv4(0x0a010000 + i), 445, 0);
-  SoloTeam team;
-  const Surveyed mixed =
-      DeepSurveyor(3600).survey(team, Depth::kFull, traffic.store(), {}, {.is_mixed = true});
-  ASSERT_EQ(mixed.findings.size(), 1);
-  EXPECT_EQ(mixed.findings[0].networks.size(), 10);
-}
-
 TEST(Survey, CountsKnownGoodSourcesForNothing) {
   Traffic traffic;
   traffic.add_calls(ipv4(1), kVictim, {12, 12, 12});
@@ -215,8 +234,8 @@ TEST(Survey, KeepsABeaconWhoseOnlyCallerLeftIsOneOfTheWeakest) {
   traffic.add_calls(kAttacker, kVictim, {10, 10, 10});
   const Finding beacon = traffic.survey().at(0);
   EXPECT_EQ(beacon.flows, 36 * (kPolicy.kept_callers + 10) + 30);
-  EXPECT_TRUE(Networks::of({}, std::array{kAttacker}).is_named_by(beacon));
-  const KeyRange managed = parse_network("10.8.0.0/16");
+  EXPECT_TRUE(Packed::of(beacon).names_any(Networks::of({}, std::array{kAttacker})));
+  const KeyRange managed = flows::parse_network("10.8.0.0/16").addresses;
   Finding rest = beacon;
   EXPECT_TRUE(hide(rest, Networks::of({managed})));
   rest = beacon;
@@ -263,8 +282,7 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
   const std::vector<Finding> whole = sorted(traffic.survey());
   ASSERT_EQ(whole.size(), 3);
   EXPECT_EQ(whole[2].src.size(), 50);
-  Book book;
-  book.apply({.put = {whole[0]}}, 1, {});
+  const Book book = book_of({{Packed::of(whole[0])}});
 
   for (uint64_t seed = 0; seed < 10; ++seed) {
     std::mt19937_64 random(seed);
@@ -284,14 +302,9 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});
       const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book);
       const Surveyed recount = QuickSurveyor().survey(team, store, {}, book, beacons);
-      const Surveyed mixed =
-          DeepSurveyor(3600).survey(team, Depth::kFull, store, {}, {.is_mixed = true});
       if (!team.is_root()) return;
-      EXPECT_TRUE(
-          std::ranges::equal(sorted(mixed.findings), whole, {}, &Finding::flows, &Finding::flows))
-          << seed;
-      EXPECT_EQ(sorted(full.findings), whole) << seed;
-      EXPECT_EQ(sorted(recount.findings), whole) << seed;
+      EXPECT_EQ(sorted(findings_of(full)), whole) << seed;
+      EXPECT_EQ(sorted(findings_of(recount)), whole) << seed;
       EXPECT_THAT(quick.findings, IsEmpty());
     });
   }
@@ -311,7 +324,7 @@ TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
       ranges.push_back({first, first + (1 << 27) - 1});
     }
     store.recut(ranges);
-    const std::vector<Finding> found = full_survey(team, store).findings;
+    const std::vector<Finding> found = findings_of(full_survey(team, store));
     if (!team.is_root()) return;
     ASSERT_EQ(found.size(), 2);
     EXPECT_EQ(found[0].flows, 4000);
@@ -331,11 +344,8 @@ TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
     for (uint32_t bot = 0; bot < 200 && hour >= 4; ++bot)
       traffic.add(ipv4(bot), kAttacker, 443, hour, 12);
     store.apply(traffic.entries);
-    Book book;
-    book.apply(
-        {.put =
-             {{.kind = Kind::kBeacon, .src = {{}}, .dst = {kVictim}, .port = {{}}, .hours = {{}}}}},
-        1, {});
+    const Book book = book_of({{Packed::of(
+        {.kind = Kind::kBeacon, .src = {{}}, .dst = {kVictim}, .port = {{}}, .hours = {{}}})}});
     const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, book);
     EXPECT_EQ(surveyed.findings.size(), hour >= 6) << hour;
     EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 2, kVictim)) << hour;
@@ -350,9 +360,9 @@ TEST(Survey, CountsLateRowsAndForgetsExpiredOnes) {
   late.add_port_scan(kVictim, 51, 100, 1);
   store.apply(late.entries);
   SoloTeam team;
-  EXPECT_EQ(full_survey(team, store).findings.at(0).ports, 150);
+  EXPECT_EQ(full_survey(team, store).findings.at(0).unpack().ports, 150);
   store.drop_before({0, 2 * 3600});
-  EXPECT_EQ(full_survey(team, store).findings.at(0).ports, 100);
+  EXPECT_EQ(full_survey(team, store).findings.at(0).unpack().ports, 100);
 }
 
 TEST(Tripwire, IsSetOffByEachKindOfScanThoughItComesACellAtATime) {

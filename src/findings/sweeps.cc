@@ -5,6 +5,7 @@
 #include "base/wire.h"
 #include "findings/counts.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
@@ -18,11 +19,12 @@ uint64_t bar_of(const Ray& ray) {
 // The fibres that a scan counts.
 class Reach {
  public:
+  explicit Reach(const Packed& scan) : Reach(scan.unpack()) {}
   explicit Reach(const Finding& scan)
       : kind_(scan.kind),
-        hosts_(Networks::of(unlisted_hosts(scan), scan.dst)),
-        ports_(Networks::of(scan.detail.value->ports.ranges(), scan.port)) {
-    const Bytes& encoded = scan.detail.value->targets;
+        hosts_(Networks::of(scan.detail.hosts.ranges(), scan.dst)),
+        ports_(Networks::of(scan.detail.ports.ranges(), scan.port)) {
+    const Bytes& encoded = scan.detail.targets;
     if (!encoded.empty()) targets_ = wire::decode<Targets>(encoded);
   }
 
@@ -31,7 +33,7 @@ class Reach {
       return targets_ ? targets_->has_fibre_to(beacon.destination, caller.flows)
                       : hosts_.contains(beacon.destination);
     }
-    return caller.trace.value.is_probe &&
+    return caller.is_probe &&
            (targets_ ? targets_->has_probe(beacon.destination, beacon.port)
                      : hosts_.contains(beacon.destination) && ports_.contains(beacon.port));
   }
@@ -76,7 +78,7 @@ RayWidths widths_of(std::span<const Beacon> beacons) {
 std::array<Ray, 3> rays_of(Key source, Key destination, Key port) {
   return {{{source, Ray::Kind::kHost, destination, {}},
            {source, Ray::Kind::kPortOfNetwork, network_of(destination), port},
-           {source, Ray::Kind::kPort, {}, port}}};
+           {source, Ray::Kind::kPort, {0, site_of(source, destination)}, port}}};
 }
 
 std::set<Ray> rays_across_hosts(std::span<const Beacon> beacons) {
@@ -105,11 +107,12 @@ std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacon
   });
 }
 
-void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans) {
+void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> scans) {
+  if (beacons.empty()) return;
   drop_callers_on(widths_of(beacons), beacons);
-  std::multimap<Key, const Finding*> scans_by_source;
-  for (const Finding* scan : scans) scans_by_source.emplace(scan->src.front(), scan);
-  std::map<const Finding*, Reach> reaches;
+  std::multimap<Key, const Packed*> scans_by_source;
+  for (const Packed* scan : scans) scans_by_source.emplace(scan->subject().host, scan);
+  std::map<const Packed*, Reach> reaches;
   drop_callers_if(beacons, [&](const Beacon& beacon, const Caller& caller) {
     const auto [first, end] = scans_by_source.equal_range(caller.source);
     return std::any_of(first, end, [&](const auto& it) {

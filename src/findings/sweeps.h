@@ -14,7 +14,7 @@ struct Ray {
 
   Key source;
   Kind kind = Kind::kHost;
-  Key host;  // Or the network.
+  Key host;  // Or the network, or for a port the number of the site.
   Key port;
 
   friend auto operator<=>(const Ray&, const Ray&) = default;
@@ -38,6 +38,6 @@ struct RayWidths {
 std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacons);
 
 // The same for the sweeps that these callers make, and for the fibres that one of `scans` counts.
-void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans);
+void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> scans);
 
 }  // namespace tidecp::findings

@@ -15,6 +15,34 @@ using flows::ipv4;
 inline constexpr Key kAttacker = ipv4(0xc6336401);
 inline constexpr Key kVictim = ipv4(0x0a000001);
 
+inline const flows::Sites& test_sites() {
+  static const flows::Sites sites = [] {
+    flows::Sites all;
+    for (const char* name : {"a", "b", "c", "d", "small", "large", "other"}) all = all.with({name});
+    return all;
+  }();
+  return sites;
+}
+
+// A host in 10.0.0.0/8 of one of those sites.
+inline Key host_at(std::string_view site, uint32_t host) {
+  return test_sites().key_of(ipv4(0x0a000000 + host), site);
+}
+
+inline Networks networks(const std::string& text) { return {{&text, 1}, test_sites()}; }
+
+inline std::vector<Finding> findings_of(const Surveyed& surveyed) {
+  std::vector<Finding> found(surveyed.findings.size());
+  std::ranges::transform(surveyed.findings, found.begin(), &Packed::unpack);
+  return found;
+}
+
+inline Book book_of(const Surveyed& surveyed) {
+  Book book;
+  book.apply(compare(book, surveyed), 1);
+  return book;
+}
+
 inline Surveyed full_survey(Team& team, const tensor::CellStore& store) {
   return DeepSurveyor(3600).survey(team, Depth::kFull, store, {});
 }
@@ -51,7 +79,7 @@ struct Traffic {
 
   std::vector<Finding> survey(const Terms& terms = {}) const {
     SoloTeam team;
-    return DeepSurveyor(3600).survey(team, Depth::kFull, store(), {}, terms).findings;
+    return findings_of(DeepSurveyor(3600).survey(team, Depth::kFull, store(), {}, terms));
   }
 };
 

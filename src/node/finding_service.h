@@ -12,6 +12,8 @@ class FindingService final : public serve::FindingService {
   FindingService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
       : env_(env), ledger_(ledger), readiness_(readiness) {}
 
+  Events events() override;
+  findings::ByKind news() override;
   std::set<std::string> known_good(const ledger::Trust& change) override;
 
  private:

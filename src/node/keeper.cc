@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/refusals.h"
-#include "findings/sizes.h"
 
 namespace tidecp::node {
 namespace {
@@ -31,28 +30,17 @@ constexpr Duration kHold = 30s;
 // Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
 constexpr size_t kMostFindingBytesInLedger = 64 << 10;
 
-using StoredFindings = std::pair<findings::Book, findings::Details>;
-
-// The part of the book that one version lists.
-Shared<findings::Book> excerpt(const findings::Book& book, Version version) {
-  findings::Book part{.surveyed = {{version, book.surveyed_batches(version)}}};
-  std::ranges::copy_if(book.revisions, std::back_inserter(part.revisions),
-                       [&](const auto& revision) { return revision.is_in(version); });
-  return Shared(std::move(part));
-}
-
 void check_format(wire::Reader& reader) { reader.format("a pinned version", kFormat, kFormat); }
 
-template <class Content>
-Content decode(Env& env, BytesView bytes) {
+using Shares = std::map<NodeId, factors::Rows>;
+
+Shares decode_shares(Env& env, BytesView bytes) {
   return unlocked(env, [&] {
     wire::Reader reader(bytes);
     check_format(reader);
-    return wire::decode<Content>(reader.rest());
+    return wire::decode<Shares>(reader.rest());
   });
 }
-
-using Shares = std::map<NodeId, factors::Rows>;
 
 }  // namespace
 
@@ -242,9 +230,9 @@ void Keeper::write(Version version) {
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   if (discarded_.contains(version)) insist_on_shares(location);
   ledger::Keep record{version};
-  const Shared<findings::Book> book = state_.findings.lists(version)
-                                          ? excerpt(*state_.findings.book, version)
-                                          : findings_of(version);
+  const ledger::FindingExcerpt findings = state_.findings.lists(version)
+                                              ? state_.findings.excerpt(state_, version)
+                                              : read_findings(version);
   Shares shares;
   size_t bytes = 0;
   for (const NodeId owner : *location.workers) {
@@ -253,17 +241,15 @@ void Keeper::write(Version version) {
     shares[owner] = here ? *here : site_.reader.fetch(location, owner, {&all, 1});
     bytes += shares[owner].bytes();
     if (bytes >= site_.options.pin_bundle_bytes || owner == location.workers->back()) {
-      record.bundles.push_back(write_bundle(owner, std::exchange(shares, {})));
+      record.bundles.push_back(write_bundle(owner, std::pair(kFormat, std::exchange(shares, {}))));
       unrecorded_era_ = record.bundles.back().receipt.era;
       bytes = 0;
     } else if (env_.now() >= hold_at_) {
       note_progress();
     }
   }
-  if (findings::bytes_listed_in(*book, {&version, 1}) > kMostFindingBytesInLedger) {
-    record.bundles.push_back(
-        write_bundle(ledger::Bundle::kFindings, StoredFindings(*book, book->details())));
-  }
+  if (findings.bytes(version) > kMostFindingBytesInLedger)
+    record.bundles.push_back(write_bundle(ledger::Bundle::kFindings, findings));
   unrecorded_era_.reset();
   site_.ledger.propose(record);
   const auto kept = state_.kept.versions.find(version);
@@ -275,7 +261,7 @@ void Keeper::write(Version version) {
 
 template <class Content>
 ledger::Bundle Keeper::write_bundle(NodeId last_owner, const Content& content) {
-  const Bytes bytes = unlocked(env_, [&] { return wire::encode(std::pair(kFormat, content)); });
+  const Bytes bytes = unlocked(env_, [&] { return wire::encode(content); });
   const auto segment = [&](size_t number) {
     if (number > 0 || env_.now() >= hold_at_) note_progress();
     return bytes.substr(number * kSegmentBytes, kSegmentBytes);
@@ -295,7 +281,7 @@ void Keeper::note_progress() {
 }
 
 factors::Rows Keeper::read(const versions::Holding& share) const {
-  return decode<Shares>(env_, read_bundle(share.version, share.owner))[share.owner];
+  return decode_shares(env_, read_bundle(share.version, share.owner))[share.owner];
 }
 
 bool Keeper::fits(const versions::Holding& share) const {
@@ -319,6 +305,11 @@ void Keeper::scan(const versions::Holding& share, versions::Vault::Take take) co
   });
 }
 
+ledger::FindingExcerpt Keeper::read_findings(Version version) const {
+  const Bytes bytes = read_bundle(version, ledger::Bundle::kFindings);
+  return unlocked(env_, [&] { return wire::decode<ledger::FindingExcerpt>(bytes); });
+}
+
 // One read at a time. Those who wait hold threads that the latest version's readers need too, so a
 // failure answers all of them.
 Shared<findings::Book> Keeper::findings_of(Version version) const {
@@ -336,11 +327,8 @@ Shared<findings::Book> Keeper::findings_of(Version version) const {
     read_findings_->notify();
   };
   try {
-    auto [book, details] =
-        decode<StoredFindings>(env_, read_bundle(version, ledger::Bundle::kFindings));
-    book.attach(details);
-    const size_t bytes = findings::bytes_listed_in(book, {&version, 1});
-    books_.push_front({version, bytes, Shared(std::move(book))});
+    const Shared<findings::Book> book = read_findings(version).book;
+    books_.push_front({version, book->bytes_kept_for({&version, 1}), book});
   } catch (const Error& error) {
     if (error.code() != Code::kUnavailable) throw;
     failure_ = Error(Code::kUnavailable, "stored findings cannot be read now: {}", error.what());

@@ -54,6 +54,7 @@ class Keeper {
   fragments::Receipt find_bundle(Version version, NodeId owner) const;
   Bytes read_segment(Version version, const fragments::Receipt& receipt, size_t segment) const;
   Bytes read_bundle(Version version, NodeId owner) const;
+  ledger::FindingExcerpt read_findings(Version version) const;
   void free_forever();
   void free_unclaimed();
 

@@ -7,6 +7,8 @@ namespace tidecp::serve {
 // For tests.
 class FakeFindings final : public FindingService {
  public:
+  Events events() override { return {}; }
+  findings::ByKind news() override { return {}; }
   std::set<std::string> known_good(const ledger::Trust& change) override {
     return {change.add.begin(), change.add.end()};
   }

@@ -7,12 +7,24 @@
 
 namespace tidecp::serve {
 
-// What analysts decide about findings. The findings themselves are read through a View.
+// What belongs to no version: events, and what analysts decide. A View has the findings themselves.
 class FindingService {
  public:
+  struct Events {
+    findings::Events events;
+    flows::Sites sites;  // All that they name.
+  };
+
   virtual ~FindingService() = default;
 
-  // Makes the change, if there is any and the list has room, and returns the list.
+  // As this node has them now. Throws kUnavailable below protocol level 6.
+  virtual Events events() = 0;
+
+  // How often a finding of each kind has been new or has grown, as far as this node knows.
+  virtual findings::ByKind news() = 0;
+
+  // Makes the change, if there is any and the list has room, and returns the list. Throws
+  // kUnavailable for an entry with a site below protocol level 6.
   virtual std::set<std::string> known_good(const ledger::Trust& change) = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <prometheus/gauge.h>
 #include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
 
 #include <variant>
 
@@ -62,29 +63,23 @@ void add(Families& families, std::string_view name, MetricType type, std::string
                       {metric}});
 }
 
-void add_findings(Families& families, const View& view) {
-  const findings::Book& book = view.findings();
-  std::array<uint64_t, findings::kKindNames.size()> current{};
-  for (const findings::Book::Revision& it : book.revisions) {
-    current.at(static_cast<size_t>(it.finding->kind)) += it.is_in(view.info().version);
+void add_by_kind(Families& families, std::string_view name, MetricType type, std::string_view help,
+                 const findings::ByKind& values) {
+  add(families, name, type, help, 0);
+  std::vector<prometheus::ClientMetric>& metrics = families.back().metric;
+  metrics.resize(values.counts.size());
+  for (size_t kind = 0; kind < metrics.size(); ++kind) {
+    metrics[kind].label = {{"kind", std::string(findings::kKindNames[kind])}};
+    metrics[kind].counter.value = metrics[kind].gauge.value = values.counts[kind];
   }
-  const auto add_by_kind = [&](std::string_view name, MetricType type, std::string_view help,
-                               const auto& values) {
-    add(families, name, type, help, 0);
-    std::vector<prometheus::ClientMetric>& metrics = families.back().metric;
-    metrics.resize(values.size());
-    for (size_t kind = 0; kind < values.size(); ++kind) {
-      metrics[kind].label = {{"kind", std::string(findings::kKindNames[kind])}};
-      metrics[kind].counter.value = metrics[kind].gauge.value = values[kind];
-    }
-  };
-  add_by_kind("findings", kGauge, "Findings that the version lists", current);
-  add_by_kind("new_findings", kCounter, "Findings that the cluster has ever listed", book.listed);
 }
 
-void add_version(Families& families, const View& view) {
-  const VersionInfo& info = view.info();
-  const Staleness staleness = view.staleness();
+// Alerts rely on all of these, so they are also there while the node knows of no version.
+void add_version(Families& families, const View* view) {
+  const VersionInfo none;
+  const VersionInfo& info = view != nullptr ? view->info() : none;
+  const Staleness staleness =
+      view != nullptr ? view->staleness() : Staleness{Staleness::kUnknown, std::nullopt};
   add(families, "version", kGauge, "The newest version that this node knows", info.version);
   add(families, "version_nonzeros", kGauge, "Cells of the whole tensor", info.nonzeros);
   add(families, "fit", kGauge, "That version's fit", info.fit);
@@ -93,10 +88,18 @@ void add_version(Families& families, const View& view) {
   add(families, "batches_behind", kGauge, "Acknowledged batches that it lacks",
       staleness.batches_behind ? static_cast<double>(*staleness.batches_behind)
                                : Staleness::kUnknown);
-  add_findings(families, view);
   add(families, "gate_closed", kGauge, "1 while publishing awaits a refresh", staleness.refreshing);
   add(families, "recovering", kGauge, "1 while lost tiles are rebuilt", staleness.recovering);
   add(families, "refusing", kGauge, "1 while ingest is refused", !staleness.refusing.empty());
+
+  findings::ByKind listed;
+  if (view != nullptr) {
+    view->findings().for_each_in(info.version, [&](const auto& it) { ++listed[it.kind]; });
+  }
+  add_by_kind(families, "findings", kGauge, "Findings that the version lists", listed);
+  add_by_kind(
+      families, "unlisted_findings", kGauge, "Findings that it has no room for",
+      view != nullptr ? view->findings().extent(info.version).unlisted : findings::ByKind());
 }
 
 json::array pairs_of(const std::map<uint32_t, uint64_t>& histogram) {
@@ -136,6 +139,10 @@ void Metrics::note_certificate(int64_t expiry) {
       .Set(static_cast<double>(expiry));
 }
 
+void Metrics::expect_failures_of(const std::string& route) {
+  requests_.Add({{"route", route}, {"status", "503"}});
+}
+
 void Metrics::count_request(const std::string& route, int status, Duration took) {
   static const prometheus::Histogram::BucketBoundaries buckets = {0.001, 0.005, 0.02, 0.05, 0.2,
                                                                   0.5,   1,     2,    5,    30};
@@ -152,11 +159,15 @@ std::string Metrics::scrape(const Services& services, size_t connections) const 
     const auto read = [&](auto member) { return static_cast<double>(metrics.*member); };
     add(families, figure.name, figure.type, figure.help, std::visit(read, figure.member));
   }
+  std::shared_ptr<const View> view;
   try {
-    add_version(families, *services.versions.view({.allow_stale = true, .try_to_confirm = 500ms}));
-  } catch (const Error&) {
-    add(families, "version", kGauge, "The newest version that this node knows", 0);
+    view = services.versions.view({.allow_stale = true, .try_to_confirm = 500ms});
+  } catch (const Error& error) {
+    spdlog::debug("the metrics have no version: {}", error.what());
   }
+  add_version(families, view.get());
+  add_by_kind(families, "new_findings", kCounter, "Times that a finding was new, or grew",
+              services.findings.news());
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -21,6 +21,8 @@ class Metrics {
   Metrics();
 
   void note_certificate(int64_t expiry);
+  // Starts its count of 503 at 0, since an alert on a rise misses the first value of a series.
+  void expect_failures_of(const std::string& route);
   void count_request(const std::string& route, int status, Duration took);
 
   // Works without a leader, which is when it is needed most.

@@ -43,6 +43,10 @@ class Server::Impl {
                                                metrics_.scrape(services_, listener_.connections()));
                        },
                        Work::kStatus});
+    for (const Route& route : routes_) {
+      if (route.pattern.starts_with("/v1/"))
+        metrics_.expect_failures_of(std::string(route.pattern));
+    }
   }
 
   void start() { listener_.start(std::bind_front(&Impl::plan, this)); }

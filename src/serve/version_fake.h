@@ -97,13 +97,9 @@ class FakeView final : public View, public std::enable_shared_from_this<FakeView
  private:
   void list(findings::Kind kind, Key src, Key dst, Version born) {
     const Key hour{0, kFirstHour};
-    book_.apply({.put = {{.kind = kind,
-                          .src = {src},
-                          .dst = {dst},
-                          .port = {{0, 80}},
-                          .hours = {hour},
-                          .sources = 1}}},
-                born, {});
+    const findings::Finding finding{
+        .kind = kind, .src = {src}, .dst = {dst}, .port = {{0, 80}}, .hours = {hour}, .sources = 1};
+    book_.apply({.put = {{findings::Packed::of(finding)}}}, born);
   }
 
   flows::Notation notation_{flows::Schema(), flows::Sites()};

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import numpy as np
 from numpy.typing import NDArray
@@ -93,6 +93,21 @@ class Client:
         """The seq after the producer's highest, or 0. A collector that has lost its count goes on from here."""
         admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
         return int(admitted[-1][1]) + 1 if admitted else 0
+
+    def events(self, after: int = 0, *, follow: bool = False, **filters: str | int) -> Iterator[dict[str, Any]]:
+        """The findings' events after the one with that id, in order. With `follow` it waits for more for ever.
+
+        The filters are those of /v1/events, such as kind="beacon". Raises an Error with status 410 if some of
+        these events are no longer kept.
+        """
+        while True:
+            page = self.get(f"/v1/events?{urlencode({'after': after, **filters})}")
+            yield from page["events"]
+            after = page["after"]
+            if after >= page["last"]:
+                if not follow:
+                    return
+                time.sleep(1)
 
     def read(self, *, min_version: int = 1, pin_seconds: int = 60) -> Model:
         """Waits for `min_version` or a later one, and fetches it under a pin of at most `pin_seconds`."""

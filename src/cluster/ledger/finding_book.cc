@@ -2,9 +2,50 @@
 
 #include "cluster/ledger/state.h"
 #include "findings/policy.h"
-#include "findings/sizes.h"
 
 namespace tidecp::ledger {
+namespace {
+
+namespace format5 = findings::format5;
+
+constexpr uint32_t kOldExcerptFormat = 1;
+constexpr uint32_t kExcerptFormat = 2;
+
+bool keeps_old(const State& state) { return state.roster.protocol() < kLevel6; }
+
+}  // namespace
+
+size_t FindingExcerpt::bytes(Version version) const {
+  return old ? old->bytes_listed_in({&version, 1}) : book->bytes_kept_for({&version, 1});
+}
+
+void FindingExcerpt::write(wire::Writer& writer) const {
+  writer.put(old ? kOldExcerptFormat : kExcerptFormat);
+  if (!old) return writer.put(book);
+  writer.put(*old);
+  writer.put(old->details());
+}
+
+FindingExcerpt FindingExcerpt::read(wire::Reader& reader) {
+  if (reader.format("a version's findings", kOldExcerptFormat, kExcerptFormat) == kExcerptFormat)
+    return {reader.get<Shared<findings::Book>>()};
+  auto old = reader.get<format5::Book>();
+  old.attach(reader.get<format5::Details>());
+  return {Shared(old.upgraded()), std::move(old)};
+}
+
+FindingExcerpt FindingBook::excerpt(const State& state, Version version) const {
+  return {Shared(book->excerpt(version)),
+          keeps_old(state) ? std::optional(old.excerpt(version)) : std::nullopt};
+}
+
+// Readers may hold the book, so a change makes a new one.
+template <class Change>
+void FindingBook::change_book(Change change) {
+  findings::Book next = *book;
+  change(next);
+  book = Shared(std::move(next));
+}
 
 // While the stored findings are over their budget, the book gives up the older half of them.
 std::vector<Version> FindingBook::choose_listed_versions(const State& state) {
@@ -16,28 +57,44 @@ std::vector<Version> FindingBook::choose_listed_versions(const State& state) {
       listed.push_back(version);
       if (state.kept.has_findings(version)) stored.push_back(version);
     }
-    if (findings::bytes_listed_in(*book, stored) <= kPolicy.most_pinned_bytes) return listed;
+    if (stored.empty()) return listed;
+    const size_t bytes =
+        keeps_old(state) ? old.bytes_listed_in(stored) : book->bytes_kept_for(stored);
+    if (bytes <= kPolicy.most_pinned_bytes) return listed;
     std::erase(stored, state.latest_version());
     if (stored.empty()) return listed;
     unlisted.insert(stored.begin(), stored.begin() + (stored.size() + 1) / 2);
   }
 }
 
+void FindingBook::apply(const Entry& entry, const PackedSurvey& survey) {
+  const State& state = entry.state;
+  if (survey.attempt != state.work.attempt || keeps_old(state)) return;
+  change_book([&](findings::Book& next) {
+    next.skip_to(state.versions.least);
+    next.apply(survey.update, state.next_version());
+  });
+  const std::vector<Version> readable = choose_listed_versions(state);
+  change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
+}
+
 void FindingBook::apply(const Entry& entry, const Survey& survey) {
   const State& state = entry.state;
   if (survey.attempt != state.work.attempt) return;
-  const bool is_old = state.roster.is_of_first_releases();
+  // It was proposed just before the cluster reached level 6.
+  if (!keeps_old(state))
+    return apply(entry, PackedSurvey{survey.attempt, survey.update.upgraded()});
+  const bool has_details = !state.roster.is_of_first_releases();
   const std::vector<Version> readable = choose_listed_versions(state);
-  findings::Book next = *book;
-  if (!is_old) next.next_id = std::max(next.next_id, state.versions.least);
-  next.apply(survey.update, state.next_version(), readable);
-  if (!is_old) details = Shared(next.details());
-  book = Shared(std::move(next));
+  if (has_details) old.next_id = std::max(old.next_id, state.versions.least);
+  old.apply(survey.update, state.next_version(), readable);
+  if (has_details) old_details = old.details();
+  book = Shared(old.upgraded());
 }
 
 void FindingBook::apply(const Entry& entry, const DetailedSurvey& detailed) {
   Survey survey = detailed.survey;
-  findings::attach(detailed.details, survey.update.put);
+  format5::attach(detailed.details, survey.update.put);
   apply(entry, survey);
 }
 
@@ -50,33 +107,40 @@ void FindingBook::apply(const Entry& /*entry*/, const Trust& trust) {
   ++known_good_changes;
 }
 
+void FindingBook::reach_level6(const State& /*state*/) {
+  change_book([](findings::Book& next) { next.open_inherited(); });
+  old = {};
+  old_details = {};
+}
+
+void FindingBook::forget_expired(const State& state) {
+  std::erase_if(unlisted, [&](Version it) { return !state.versions.retained.contains(it); });
+  if (keeps_old(state)) return;
+  auto listed = std::views::keys(state.versions.retained) |
+                std::views::filter([this](Version it) { return lists(it); });
+  const std::vector<Version> readable(listed.begin(), listed.end());
+  if (book->has_lists_beyond(readable))
+    change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
+}
+
 void FindingBook::renumber(Version last, Version next) {
-  findings::Book renumbered = *book;
-  renumbered.renumber(last, next);
-  book = Shared(std::move(renumbered));
+  old.renumber(last, next);
+  change_book([&](findings::Book& it) { it.renumber(last, next); });
 }
 
 void FindingBook::give_ids_from(uint64_t least_id) {
-  findings::Book next = *book;
-  next.next_id = std::max(next.next_id, least_id);
-  book = Shared(std::move(next));
+  old.next_id = std::max(old.next_id, least_id);
+  change_book([&](findings::Book& next) { next.skip_to(least_id); });
 }
 
-void FindingBook::attach_details() {
-  findings::Book whole = *book;
-  whole.attach(*details);
-  book = Shared(std::move(whole));
-}
-
-FindingBook FindingBook::read(wire::Reader& reader) {
-  FindingBook read;
-  boost::pfr::for_each_field(read, [&]<class Field>(Field& field) { field = reader.get<Field>(); });
-  read.attach_details();
-  return read;
+void FindingBook::restore_old() {
+  old.attach(old_details);
+  book = Shared(old.upgraded());
 }
 
 Flaw FindingBook::flaw(const State& state) const {
   const auto is_retained = [&](Version one) { return state.versions.retained.contains(one); };
+  if (book->events().last() >= book->next_id()) return "no id of an event is given again";
   return std::ranges::all_of(unlisted, is_retained) ? "" : "an unlisted version is retained";
 }
 

@@ -3,20 +3,26 @@
 #include <set>
 
 #include "cluster/ledger/book.h"
-#include "findings/book.h"
+#include "findings/format5.h"
 
 namespace tidecp::ledger {
 
 // Changes the findings, from the next version on.
-struct Survey {
+struct PackedSurvey {
   AttemptNumber attempt = 0;
   findings::Update update;
 };
 
-// The same with the detail of each finding that it puts. Releases up to 0.4.0 had none.
+// The same in releases up to 0.4.0.
+struct Survey {
+  AttemptNumber attempt = 0;
+  findings::format5::Update update;
+};
+
+// The same at protocol level 5, with the detail of each finding that it puts.
 struct DetailedSurvey {
   Survey survey;
-  findings::Details details;
+  findings::format5::Details details;
 };
 
 // Changes the list of known-good hosts and networks, unless it would grow too long.
@@ -25,12 +31,27 @@ struct Trust {
   std::vector<std::string> remove;
 };
 
-// The book of findings, and of the hosts that are known to be good.
+// The findings of one version, as the fragment store keeps them for a pin.
+struct FindingExcerpt {
+  Shared<findings::Book> book;
+  std::optional<findings::format5::Book> old;  // If it was made below protocol level 6.
+
+  size_t bytes(Version version) const;
+
+  // The encoding starts with its format.
+  void write(wire::Writer& writer) const;
+  static FindingExcerpt read(wire::Reader& reader);
+};
+
+// The book of findings and their events, and of the hosts that are known to be good.
 struct FindingBook {
   static constexpr Section kSection{"findings"};
 
   Shared<findings::Book> book;
-  Shared<findings::Details> details;  // Those of the book's revisions, which share them.
+
+  // Below protocol level 6, records change this, and `book` is derived from it. Then it is empty.
+  findings::format5::Book old;
+  findings::format5::Details old_details;  // Those of its revisions, which share them.
 
   // The retained versions whose findings are only in the fragment store.
   std::set<Version> unlisted;
@@ -38,11 +59,17 @@ struct FindingBook {
   std::set<std::string> known_good;
   uint64_t known_good_changes = 0;
 
+  void apply(const Entry& entry, const PackedSurvey& survey);
   void apply(const Entry& entry, const Survey& survey);
   void apply(const Entry& entry, const DetailedSurvey& detailed);
   void apply(const Entry& entry, const Trust& trust);
+  void reach_level6(const State& state);
 
   bool lists(Version version) const { return !unlisted.contains(version); }
+  FindingExcerpt excerpt(const State& state, Version version) const;
+
+  // Lets go of what only versions that have expired listed.
+  void forget_expired(const State& state);
 
   // Gives the changes that came after the version `last` to the version `next`.
   void renumber(Version last, Version next);
@@ -50,14 +77,15 @@ struct FindingBook {
   // After a resume, since the lost history may have used lower ones.
   void give_ids_from(uint64_t least_id);
 
-  // Gives the revisions their details, which their encoding lacks.
-  void attach_details();
-  static FindingBook read(wire::Reader& reader);
+  // Derives `book` from `old` and `old_details`, as a snapshot of format 5 has them.
+  void restore_old();
 
   Flaw flaw(const State& state) const;
 
  private:
   std::vector<Version> choose_listed_versions(const State& state);
+  template <class Change>
+  void change_book(Change change);
 };
 
 }  // namespace tidecp::ledger

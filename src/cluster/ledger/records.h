@@ -43,9 +43,9 @@ struct Advance {
 };
 
 // A record is stored by its place in this list, so a new kind goes at the end.
-using Record =
-    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
-                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
-                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol>;
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter,
+                            Raise, Enrol, PackedSurvey>;
 
 }  // namespace tidecp::ledger

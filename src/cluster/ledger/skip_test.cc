@@ -84,7 +84,7 @@ TEST(Skip, AnAbsentMemberOfAnOlderReleaseHoldsNoNumberBack) {
   for (const int64_t second : {kNow, kNow + 10}) {
     state.apply(2, renumber_at(second, 0, state.next_version(), 0));
     EXPECT_EQ(state.next_version(), number_at(second, 0));
-    EXPECT_EQ(state.findings.book->next_id, state.next_version());
+    EXPECT_EQ(state.findings.book->next_id(), state.next_version());
   }
 }
 
@@ -105,7 +105,7 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   admit(0);
   publish();
   admit(1);
-  const findings::Finding finding{
+  const findings::format5::Finding finding{
       .src = {Key()}, .dst = {Key()}, .port = {Key()}, .hours = {Key()}};
   state.apply(++index, Survey{state.work.attempt, {.put = {finding}}});
   state.apply(++index, Skip{100, 5000});
@@ -115,7 +115,7 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   EXPECT_EQ(state.batches.find({"p", 0})->version, 1);
   EXPECT_EQ(state.batches.find({"p", 1})->version, 9000);
   EXPECT_EQ(state.batches.find({"p", 2})->version, 9000);
-  EXPECT_EQ(state.findings.book->revisions.at(0).finding->born, 9000);
+  EXPECT_EQ(state.findings.book->current().front().born, 9000);
   EXPECT_EQ(whole_coverage(state, 1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(Producers(state).changes(1, 9000), (Coverage{{"p", {{0, 2}}}}));
 }

@@ -110,10 +110,9 @@ void State::on(const Entry& entry, const Advance& advance) {
     if (std::ranges::binary_search(advance.run_out, pinned.index)) on(entry, Unpin{name});
   }
   for (const Version version : advance.expire) {
-    if (!versions.expire(version)) continue;
-    kept.versions.erase(version);
-    findings.unlisted.erase(version);
+    if (versions.expire(version)) kept.versions.erase(version);
   }
+  if (!advance.expire.empty()) findings.forget_expired(*this);
 }
 
 void State::on(const Entry& /*entry*/, const Checkpoint& checkpoint) {

@@ -252,16 +252,29 @@ TEST_F(StateTest, OnlySoManyVersionsArePinned) {
   EXPECT_EQ(state_.versions.retained.at(kPolicy.most_pinned_versions + 1).pins, 0);
 }
 
-TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
+// A revision of the first finding that takes two fifths of the pins' budget, or next to nothing.
+Record survey_of(const State& state, bool is_large) {
   const std::vector<Key> one(1);
-  const size_t labels = kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5;
-  findings::Finding finding{.src = one, .dst = std::vector<Key>(labels), .port = one, .hours = one};
+  findings::Finding finding{.id = 1, .src = one, .dst = one, .port = one, .hours = one};
+  if (is_large) finding.detail.callers.resize(kPolicy.most_pinned_bytes * 2 / 5);
+  const findings::Update update{.put = {{findings::Packed::of(finding)}}};
+  if (state.roster.protocol() >= kLevel6) return PackedSurvey{state.work.attempt, update};
+  const auto old = findings::format5::Update::of(update);
+  return DetailedSurvey{{state.work.attempt, old}, findings::format5::details_of(old.put)};
+}
+
+size_t findings_in(const State& state, Version version) {
+  size_t count = 0;
+  state.findings.book->for_each_in(version, [&](const auto& /*finding*/) { ++count; });
+  return count;
+}
+
+TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   for (const char* name : {"a", "b", "c", "d"}) {
-    apply(Survey{state_.work.attempt, {.put = {finding}}});
-    finding.id = state_.findings.book->revisions.front().finding->id;
-    EXPECT_LE(state_.findings.book->revisions.size(), 3);
+    apply(survey_of(state_, true));
     EXPECT_EQ(state_.findings.lists(1), *name != 'd');
     publish();
+    EXPECT_EQ(findings_in(state_, 1), *name != 'd');
     apply(Keep{state_.latest_version(), {{2, receipt()}, {Bundle::kFindings, receipt()}}});
     apply(Pin{1min, name});
     EXPECT_TRUE(state_.versions.pins.contains(name));
@@ -269,16 +282,12 @@ TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
 }
 
 TEST_F(StateTest, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
-  const std::vector<Key> one(1);
-  findings::Finding finding{.src = one, .dst = one, .port = one, .hours = one};
-  apply(Survey{state_.work.attempt, {.put = {finding}}});
+  apply(survey_of(state_, false));
   publish();
   apply(Keep{1, {{2, receipt()}, {Bundle::kFindings, receipt()}}});
   apply(Pin{1min, "small"});
-  finding.id = state_.findings.book->revisions.front().finding->id;
-  finding.dst.resize(kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5);
   for (int survey = 0; survey < 5; ++survey) {
-    apply(Survey{state_.work.attempt, {.put = {finding}}});
+    apply(survey_of(state_, true));
     publish();
     EXPECT_TRUE(state_.findings.lists(1));
   }

@@ -229,8 +229,11 @@ void Conductor::note_load(const Share& share) {
 
 SurveyStart Conductor::take_survey(const Situation& situation) {
   const ledger::State& state = attempt_.state();
-  if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return {};
-  const ledger::Figures& figures = state.latest()->figures;
+  if (!attempt_.settings.schema.is_flows()) return {};
+  // A backlog may put off the first version for long, and scans do not wait for that.
+  const ledger::Published none;
+  const ledger::Published& latest = state.latest() != nullptr ? *state.latest() : none;
+  const ledger::Figures& figures = latest.figures;
   const Time now = attempt_.env().now();
   return surveys_.take_start(
       {.now = now,
@@ -239,10 +242,10 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
        .workers = attempt_.workers->size(),
        .quiet = state.backlog.pending_entries == 0 ? now - last_round_at_ : 0s,
        .loading =
-           refreshes_.is_loading() ||
+           state.latest() == nullptr || refreshes_.is_loading() ||
            (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
        .stamp = hash(figures.window_start.value_or(Key()),
-                     state.latest()->batches + state.findings.known_good_changes) ^
+                     latest.batches + state.findings.known_good_changes) ^
                 hash({figures.next_component_id, figures.fit_is_exact})});
 }
 

@@ -26,7 +26,8 @@ std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
   if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
   Duration rest = std::max<Duration>(
       {kPolicy.least_full_rest, kPolicy.full_rest_per_worker_squared * now.workers * now.workers,
-       kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)});
+       kPolicy.full_rest_per_cell * (now.nonzeros / now.workers),
+       kPolicy.full_rest_per_finding * now.surveys.listed});
   const bool idle = now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / 2, 1s);
   if (idle) rest /= kPolicy.idle_haste;
   if (full_.is_due(now.now, rest)) return Depth::kFull;
@@ -42,19 +43,18 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   if (std::exchange(stamp_, now.stamp) != now.stamp) note_change();
   if (now.surveys.quick_running) return {};
   if (const std::optional<Depth> depth = choose_deep(now)) {
-    quick_ = beacons_ = {now.now, false};
+    beacons_ = {now.now, false};
     if (depth == Depth::kFull) full_ = beacons_;
     entries_ = 0;
     has_new_bin_ = false;
     return {.deep = depth};
   }
-  // The findings then account only for the deep survey's batches, so this one does not count.
-  if (now.surveys.deep == SurveyState::Deep::kDone) return {.quick = true};
-  // A small tensor gets only deep surveys, so its findings are whole for the batches that they
-  // name.
+  // A short deep survey is worth the wait, since a quick one must follow it anyway.
   const bool waits = now.surveys.deep == SurveyState::Deep::kRunning &&
-                     now.now < beacons_.at + kPolicy.quick_patience;
-  if (waits || !quick_.is_due(now.now, quick_interval(now.workers))) return {};
+                     now.now < beacons_.at + kPolicy.quick_interval;
+  const bool is_due = !waits && quick_.is_due(now.now, quick_interval(now.workers));
+  if (!is_due && !now.surveys.has_suspects_left && now.surveys.deep != SurveyState::Deep::kDone)
+    return {};
   quick_ = {now.now, false};
   return {.quick = true};
 }

@@ -18,7 +18,9 @@ struct SurveyState {
   enum class Deep : uint8_t { kNone, kRunning, kDone };
 
   bool quick_running = false;
-  Deep deep = Deep::kNone;  // One that is done waits for a quick one to record it.
+  Deep deep = Deep::kNone;         // One that is done waits for a quick one to record it.
+  bool has_suspects_left = false;  // The last quick survey had no room for them.
+  uint64_t listed = 0;             // The findings, as of that survey.
 };
 
 // When the root calls for surveys. It reads no clock and no state of its own accord, so that its

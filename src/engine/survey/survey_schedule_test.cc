@@ -20,7 +20,7 @@ TEST(SurveySchedule, LooksForBeaconsOnceABinAndReadsALargeTensorSeldom) {
   }
   EXPECT_EQ(started[Depth::kFull], 1);
   EXPECT_EQ(started[Depth::kBeacons], 19);  // The full one came with a bin too.
-  EXPECT_NEAR(quick, 1030, 10);
+  EXPECT_NEAR(quick, 1050, 2);
 }
 
 TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
@@ -48,11 +48,23 @@ TEST(SurveySchedule, SurveysAgainOnlyAfterAChangeOrANewRule) {
   const SurveyStart full{.deep = Depth::kFull};
   EXPECT_EQ(later(), SurveyStart());
   EXPECT_EQ(later(), full);
+  EXPECT_EQ(later(), SurveyStart{.quick = true});
   EXPECT_EQ(later(), SurveyStart());
   ++now.stamp;
   EXPECT_EQ(later(), full);
   schedule.note_change();
   EXPECT_EQ(later(), full);
+}
+
+TEST(SurveySchedule, TakesTheSuspectsThatAreLeftAtOnceAndRestsLongerWithManyFindings) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.surveys = {.has_suspects_left = true, .listed = 100'000}};
+  EXPECT_TRUE(schedule.take_start(now).quick);
+  EXPECT_TRUE(schedule.take_start(now).quick);
+  now.now += 19s;
+  EXPECT_NE(schedule.take_start(now).deep, Depth::kFull);
+  now.now += 1s;
+  EXPECT_EQ(schedule.take_start(now).deep, Depth::kFull);
 }
 
 TEST(SurveySchedule, GoesOnWithQuickSurveysBesideALongDeepOne) {
@@ -67,7 +79,7 @@ TEST(SurveySchedule, GoesOnWithQuickSurveysBesideALongDeepOne) {
   ASSERT_EQ(later().deep, Depth::kFull);
   now.surveys.deep = SurveyState::Deep::kRunning;
   for (int seconds = 2; seconds < 60; seconds += 2) {
-    EXPECT_EQ(later(), SurveyStart{.quick = seconds >= 10}) << seconds;
+    EXPECT_EQ(later(), SurveyStart{.quick = true}) << seconds;
   }
   now.surveys = {.quick_running = true, .deep = SurveyState::Deep::kDone};
   EXPECT_EQ(later(), SurveyStart());

@@ -17,8 +17,7 @@ class Surveys {
   void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share);
   SurveyState state() const;
 
-  // Throws what a survey threw. Says whether one has ended and left work: suspects for which it had
-  // no room, or findings that it could not record.
+  // Throws what a survey threw. Says whether one has ended that could not record its findings.
   bool collect(const Attempt& attempt);
 
  private:
@@ -27,11 +26,24 @@ class Surveys {
     uint64_t batches = 0;
   };
 
+  struct Outcome {
+    bool has_suspects_left = false;
+    bool is_lost = false;
+  };
+
+  void start_deep(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
+                  const Share& share);
+  void start_quick(const Attempt& attempt, uint32_t job_number, const Share& share);
+  std::optional<Deep> take_deep(const Attempt& attempt);
+
   ChangeList changes_;  // Since the last quick survey began.
   std::shared_ptr<findings::QuickSurveyor> quickly_ = std::make_shared<findings::QuickSurveyor>();
   std::shared_ptr<findings::DeepSurveyor> deeply_;
-  std::optional<Job<bool>> quick_;
+  std::optional<Job<Outcome>> quick_;
   std::optional<Job<Deep>> deep_;
+  bool has_begun_ = false;  // With its first quick survey.
+  bool has_suspects_left_ = false;
+  uint64_t listed_ = 0;
 };
 
 }  // namespace tidecp::engine

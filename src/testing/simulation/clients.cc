@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kFirstHour = 499'000;  // Well before the simulated wall clock.
 constexpr Duration kHourLength = 8s;
 constexpr uint64_t kScanCells = 600;
+constexpr uint64_t kAttackPorts = 32;
 constexpr int kReaders = 2;
 
 std::optional<Version> jump_to(Version version, const ledger::State& state) {
@@ -61,6 +62,12 @@ tensor::Entries Clients::make_entries() {
     for (uint64_t target = 0; target < kScanCells; ++target) {
       entries.append({scanner, {0, target / 24}, {0, target % 24}, {0, now * 3600}}, 1);
     }
+  }
+  if (cluster_.plan().attack_chance > 0 && random.chance(cluster_.plan().attack_chance)) {
+    const Key scanner{0, 200 + random.below(20)};
+    const Key victim{0, 1000 + random.below(4)};
+    for (uint64_t port = 0; port < kAttackPorts; ++port)
+      entries.append({scanner, victim, {0, port}, {0, now * 3600}}, 1);
   }
   for (uint64_t left = 1 + random.below(16); left > 0; --left) {
     const uint64_t service = random.below(2);
@@ -183,6 +190,7 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
     read.staleness_seconds = view->staleness().seconds;
     read.ended = cluster_.now();
     history_.reads.push_back(read);
+    if (service.ledger().state().findings.lists(read.info.version)) note_events(read, *view);
     use(*view);
   });
   if (!error) return read.info;
@@ -204,6 +212,14 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
         "a read failed oddly: {}", error->what());
   }
   return std::nullopt;
+}
+
+void Clients::note_events(const Read& read, const serve::View& view) {
+  const findings::Book& book = view.findings();
+  EventsRead events{read.began, read.ended, read.query.allow_stale, read.info.version,
+                    book.events()};
+  book.for_each_in(events.version, [&](const auto& it) { events.listed.insert(it.id); });
+  history_.events.push_back(std::move(events));
 }
 
 void Clients::read_factor(const serve::View& view, int mode) {

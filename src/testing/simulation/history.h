@@ -3,6 +3,7 @@
 // What the clients sent and what they got, with true times.
 
 #include <deque>
+#include <set>
 
 #include "serve/services.h"
 
@@ -72,12 +73,23 @@ struct Loss {
   Time began;  // The read that found it gone.
 };
 
+// The events that a node had as it served a version.
+struct EventsRead {
+  Time began;
+  Time ended;
+  bool is_stale = false;
+  Version version = 0;
+  findings::Events events;
+  std::set<uint64_t> listed;  // The ids of that version's findings.
+};
+
 struct History {
   std::map<ledger::BatchId, Batch> batches;
   std::vector<Read> reads;  // In the order in which they ended.
   std::vector<FactorRead> factors;
   std::vector<RowRead> rows;
   std::vector<Loss> losses;
+  std::vector<EventsRead> events;  // In the order in which they ended.
 };
 
 }  // namespace tidecp::simulation

@@ -21,6 +21,10 @@ void check_versions_stay(const History& history, std::span<const Time> stops, bo
 // A refusal has no effect and never answers an admitted batch. Staleness is never understated.
 void check_backpressure(const History& history);
 
+// An id names one event for ever and on every node, no event that was served goes missing, and the
+// events add up to each version's findings.
+void check_events(const History& history);
+
 // The summed count of each cell that `version` should hold.
 using CellCounts = std::map<std::vector<Key>, double>;
 CellCounts expected_cells(const History& history, const Document& version);

@@ -149,6 +149,7 @@ void Trial::check_promises() {
   check_identical_factors(history);
   check_versions_stay(history, cluster.world().stops(), fewest_workers_ > 1);
   check_backpressure(history);
+  check_events(history);
 }
 
 }  // namespace tidecp::simulation

@@ -50,6 +50,8 @@ std::string target_of(const FindingsOptions& options) {
                                    client::percent_encode(options.version), fmt::join(hide, ","));
   if (!options.kind.empty()) target += "&kind=" + client::percent_encode(options.kind);
   for (const std::string& host : options.hosts) target += "&host=" + client::percent_encode(host);
+  // A page holds 1,000 at most, and the document is that of a whole one.
+  if (!options.json) target += fmt::format("&limit={}", std::clamp<size_t>(options.limit, 1, 1000));
   if (options.offset > 0) target += fmt::format("&offset={}", options.offset);
   if (options.since) target += fmt::format("&since={}", *options.since);
   return target;
@@ -97,14 +99,22 @@ json::value await_survey(client::Cluster& cluster, const std::string& target) {
   return document;
 }
 
+void warn_if_full(const json::object& document) {
+  if (!document.contains("is_full")) return;
+  fmt::print(stderr, "The version's list is full, so weaker findings may be missing.\n");
+  if (!document.contains("unlisted")) return;
+  for (const auto& [kind, count] : document.at("unlisted").as_object()) {
+    if (count != 0) fmt::print(stderr, "It has no room for {} of kind {}.\n", plain(count), kind);
+  }
+}
+
 void run(const FindingsOptions& options) {
   const std::string target = target_of(options);
   client::Cluster cluster = options.client.cluster();
   const bool latest = options.version == "latest";
   if (latest) await_acknowledged(cluster);
   const json::value document = latest ? await_survey(cluster, target) : cluster.get_json(target);
-  if (document.as_object().contains("is_full"))
-    fmt::print(stderr, "The version's list is full, so weaker findings may be missing.\n");
+  warn_if_full(document.as_object());
   if (options.json) {
     fmt::print("{}", serve::to_text(document));
     return;

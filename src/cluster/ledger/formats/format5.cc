@@ -57,8 +57,8 @@ void pair_fields(auto& old, auto& state, auto pair) {
   pair(old.later.window_is_short, state.retention.window_is_short);
   pair(old.later.opened_windows, state.retention.opened_windows);
 
-  pair(old.findings, state.findings.book);
-  pair(old.later.finding_details, state.findings.details);
+  pair(old.findings, state.findings.old);
+  pair(old.later.finding_details, state.findings.old_details);
   pair(old.later.unlisted, state.findings.unlisted);
   pair(old.known_good, state.findings.known_good);
   pair(old.known_good_changes, state.findings.known_good_changes);
@@ -71,7 +71,7 @@ Record from_format5(const format5::Record& old) { return convert_record<Record>(
 State from_format5(const format5::Snapshot& old) {
   State state;
   pair_fields(old, state, [](const auto& then, auto& now) { convert(then, now); });
-  state.findings.attach_details();
+  state.findings.restore_old();
   return state;
 }
 

@@ -374,7 +374,7 @@ struct Findings {
 struct Later {
   bool window_is_short = false;
   std::map<Version, std::vector<Bundle>> kept;
-  Shared<Details> finding_details;
+  Details finding_details;
   std::map<Version, uint64_t> opened_windows;
   std::vector<fragments::ObjectId> freed;
   fragments::NodeSet spared;
@@ -412,7 +412,7 @@ struct Snapshot {
   std::string refusing;
   uint64_t retained_bins = 0;
   Version least_version = 0;
-  Shared<Findings> findings;
+  Findings findings;
   std::set<std::string> known_good;
   uint64_t known_good_changes = 0;
   std::map<NodeId, uint8_t> relieved;

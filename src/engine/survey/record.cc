@@ -1,0 +1,75 @@
+#include "engine/survey/record.h"
+
+#include <spdlog/spdlog.h>
+
+#include "findings/components.h"
+
+namespace tidecp::engine {
+namespace {
+
+// The strongest labels of the latest version's components.
+std::vector<findings::Component> read_components(const Attempt& attempt) {
+  if (attempt.state().latest() == nullptr) return {};
+  const ledger::Published latest = *attempt.state().latest();
+  const auto tops = attempt.site.reader.tops(latest.location(), findings::kTopLabels);
+  std::vector<findings::Component> components;
+  for (const ledger::Column& column : latest.figures.columns) {
+    findings::Component& component = components.emplace_back(findings::Component{column.id});
+    for (size_t mode = 0; mode < component.top.size(); ++mode) {
+      for (const auto [key, value] : tops.at(column.place).at(mode)) {
+        component.top[mode].emplace_back(key, value * column.scales[mode]);
+      }
+    }
+  }
+  return components;
+}
+
+void attribute(const Attempt& attempt, std::span<findings::Packed> found) {
+  try {
+    findings::attribute(found, locked(attempt.env(), [&] { return read_components(attempt); }));
+  } catch (const Error& error) {
+    // As after a restart of all nodes. Findings need no component, so they do not wait for one.
+    spdlog::debug("could not read the components: {}", error.what());
+  }
+}
+
+ledger::Record record_of_format5(const Attempt& attempt, const findings::Update& update) {
+  auto old = findings::format5::Update::of(update);
+  findings::format5::Details details = findings::format5::details_of(old.put);
+  return ledger::DetailedSurvey{{attempt.number, std::move(old)}, std::move(details)};
+}
+
+}  // namespace
+
+findings::Networks known_good(const ledger::State& state) {
+  const std::set<std::string>& hosts = state.findings.known_good;
+  return findings::Networks(std::vector(hosts.begin(), hosts.end()), state.sites.known);
+}
+
+void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
+                     findings::Circumstances now) {
+  if (surveyed.scope.is_full() && !surveyed.findings.empty()) attribute(attempt, surveyed.findings);
+  const auto [book, is_format5] = locked(attempt.env(), [&] {
+    now.known_good = known_good(attempt.state());
+    return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
+  });
+  if (is_format5) {
+    // That format cannot say that a finding was dropped, so none is.
+    now.most_current = findings::format5::kMostCurrent;
+    now.may_drop = false;
+  }
+  findings::Update update = findings::compare(*book, std::move(surveyed), now);
+  const findings::Extent before = book->extent();
+  const bool is_as_complete =
+      is_format5 ? update.extent.batches == before.batches : update.extent == before;
+  // A record would bring one more version.
+  if (update.put.empty() && update.ended.empty() && is_as_complete) return;
+  for (findings::Update& part : findings::split(std::move(update), before)) {
+    const ledger::Record record = is_format5
+                                      ? record_of_format5(attempt, part)
+                                      : ledger::PackedSurvey{attempt.number, std::move(part)};
+    attempt.env().locked([&] { attempt.site.ledger.propose(record); });
+  }
+}
+
+}  // namespace tidecp::engine

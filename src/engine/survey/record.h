@@ -1,0 +1,15 @@
+#pragma once
+
+#include "engine/attempt/site.h"
+#include "findings/compare.h"
+
+namespace tidecp::engine {
+
+findings::Networks known_good(const ledger::State& state);
+
+// Puts a survey's result into the ledger, if that changes anything. The root calls it without the
+// lock. It fills in what the ledger knows of the circumstances.
+void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
+                     findings::Circumstances now);
+
+}  // namespace tidecp::engine

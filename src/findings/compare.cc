@@ -1,0 +1,211 @@
+#include "findings/compare.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "findings/beacons.h"
+#include "findings/growth.h"
+#include "findings/room.h"
+
+namespace tidecp::findings {
+namespace {
+
+// A finding that would be on the next list, if there is room.
+struct Candidate {
+  Packed finding;
+  const Revision* before = nullptr;  // Of the same activity.
+  Blob growth;
+
+  bool is_listed() const { return before != nullptr && before->is_current(); }
+};
+
+// Cells expire only after later ones have come. So a finding may for a moment hold two activities
+// with a whole window of silence between them, and this is the first bin of the last. A silence is
+// one bin shorter than the distance between the starts of the bins around it.
+Key start_of(const Finding& finding, uint64_t retained_seconds) {
+  for (size_t i = finding.hours.size(); retained_seconds > 0 && i-- > 1;) {
+    if (finding.hours[i].low - finding.hours[i - 1].low > retained_seconds) return finding.hours[i];
+  }
+  return finding.first_seen;
+}
+
+// Whether a change is recorded at once. A scan that only goes on where it was waits until it has
+// grown by a share, so that a long one does not fill the log.
+bool is_urgent(const Finding& before, const Finding& now, const Growth& growth) {
+  const auto size = [](const Finding& it) { return it.sources * it.destinations * it.ports; };
+  const bool has_moved = now.kind == Kind::kHostScan
+                             ? growth.port.count > 0 || growth.dst.count >= kPolicy.hosts_in_network
+                             : growth.src.count > 0 || growth.dst.count > 0;
+  return has_moved || size(now) >= kPolicy.least_growth * size(before) ||
+         now.sources < before.sources || now.hours != before.hours;
+}
+
+// Makes a candidate the next revision of a finding, if it is more of the same activity.
+void carry_on(const Revision& known, Candidate& candidate, bool is_full, const Circumstances& now) {
+  Packed& packed = candidate.finding;
+  if (packed.summary == known.finding.summary &&
+      (known.finding.whole.empty() || packed.whole == known.finding.whole)) {
+    candidate.before = &known;
+    packed.id = known.finding.id;
+    packed.born = known.finding.born;
+    return;
+  }
+  const Finding before = known.finding.unpack();
+  Finding next = packed.unpack();
+  if (start_of(next, now.retained_seconds) > before.hours.back()) return;
+  candidate.before = &known;
+  const Growth growth = Growth::between(before, next);
+  if (!is_full && known.is_current() && !is_urgent(before, next, growth)) {
+    packed = known.finding;
+    return;
+  }
+  next.id = before.id;
+  next.born = before.born;
+  if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good))
+    next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
+  if (!is_full) next.components = before.components;
+  packed = Packed::of(next);
+  if (!growth.empty()) candidate.growth = Blob(wire::encode(growth));
+}
+
+// Why a survey no longer finds it.
+Cause cause_of_end(const Packed& packed, const Circumstances& now) {
+  Finding finding = packed.unpack();
+  if (finding.hours.back() < now.window_start) return Cause::kExpired;
+  return hide(finding, now.known_good) ? Cause::kUnmatched : Cause::kKnownGood;
+}
+
+// The list may have grown during the survey.
+std::vector<Candidate> without_known_good(std::vector<Packed> found, const Networks& known_good) {
+  std::vector<Candidate> candidates;
+  candidates.reserve(found.size());
+  for (Packed& packed : found) {
+    if (!may_hide(packed, known_good)) {
+      candidates.push_back({std::move(packed)});
+    } else if (Finding rest = packed.unpack(); hide(rest, known_good) && !rest.src.empty()) {
+      candidates.push_back({Packed::of(rest)});
+    }
+  }
+  return candidates;
+}
+
+// Pairs the candidates with the book's findings, and adds those that the survey says nothing of.
+void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
+           std::vector<Candidate>& candidates, Update& update) {
+  absl::flat_hash_map<Subject, size_t> places;
+  places.reserve(candidates.size());
+  for (const Candidate& it : candidates) places.emplace(it.finding.subject(), places.size());
+  const absl::flat_hash_set<Subject> crowded_out(surveyed.crowded_out.begin(),
+                                                 surveyed.crowded_out.end());
+  std::vector<const Revision*> known(candidates.size());
+  for (const Revision& revision : book.history().all()) {
+    const Subject subject = revision.finding.subject();
+    if (const auto place = places.find(subject); place != places.end()) {
+      const Revision*& last = known[place->second];
+      if (last == nullptr || !last->is_current()) last = &revision;
+    } else if (!revision.is_current()) {
+      continue;
+    } else if (!surveyed.scope.contains(subject) ||
+               (!now.may_drop && crowded_out.contains(subject))) {
+      candidates.push_back({revision.finding, &revision});
+    } else {
+      update.ended.push_back({revision.id(), crowded_out.contains(subject)
+                                                 ? Cause::kNoRoom
+                                                 : cause_of_end(revision.finding, now)});
+    }
+  }
+  for (size_t i = 0; i < known.size(); ++i) {
+    if (known[i] == nullptr) continue;
+    carry_on(*known[i], candidates[i], surveyed.scope.is_full(), now);
+    if (candidates[i].before == nullptr && known[i]->is_current())
+      update.ended.push_back({known[i]->id(), Cause::kExpired});
+  }
+}
+
+// The worthiest first. Among equals a listed finding keeps its place.
+std::vector<Candidate> ranked(std::vector<Candidate> candidates) {
+  using Rank = std::tuple<float, uint64_t, Subject, size_t>;
+  std::vector<Rank> ranks;
+  ranks.reserve(candidates.size());
+  for (const Candidate& it : candidates) {
+    ranks.emplace_back(-it.finding.score, it.is_listed() ? it.finding.id : UINT64_MAX,
+                       it.is_listed() ? Subject() : it.finding.subject(), ranks.size());
+  }
+  std::ranges::sort(ranks);
+  std::vector<Candidate> sorted;
+  sorted.reserve(ranks.size());
+  for (const Rank& rank : ranks) sorted.push_back(std::move(candidates[std::get<3>(rank)]));
+  return sorted;
+}
+
+std::vector<const Packed*> findings_of(std::span<const Candidate> candidates) {
+  std::vector<const Packed*> findings(candidates.size());
+  std::ranges::transform(candidates, findings.begin(), [](const auto& it) { return &it.finding; });
+  return findings;
+}
+
+// Leaves the candidates that get a place.
+void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& update) {
+  const std::vector has_place = share_places(findings_of(candidates), now.most_current);
+  std::vector<Candidate> seated;
+  seated.reserve(std::min(candidates.size(), now.most_current));
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    Candidate& it = candidates[i];
+    if (has_place[i] || (it.is_listed() && !now.may_drop)) {
+      seated.push_back(std::move(it));
+      continue;
+    }
+    ++update.extent.unlisted[it.finding.kind];
+    if (it.is_listed()) update.ended.push_back({it.finding.id, Cause::kNoRoom});
+  }
+  candidates = std::move(seated);
+}
+
+}  // namespace
+
+bool Scope::contains(const Subject& subject) const {
+  return subject.kind == Kind::kBeacon
+             ? beacons && !std::ranges::binary_search(passed_over, subject.host)
+             : !sources || std::ranges::binary_search(*sources, subject.host);
+}
+
+void Surveyed::update(const Surveyed& later) {
+  if (later.scope.sources->empty()) return;
+  std::erase_if(findings, [&](const Packed& it) { return later.scope.contains(it.subject()); });
+  std::erase_if(crowded_out, [&](const Subject& it) { return later.scope.contains(it); });
+  std::ranges::copy(later.findings, std::back_inserter(findings));
+  std::ranges::copy(later.crowded_out, std::back_inserter(crowded_out));
+  if (scope.is_full()) return;
+  std::vector<Key> both;
+  std::ranges::set_union(*scope.sources, *later.scope.sources, std::back_inserter(both));
+  scope.sources = std::move(both);
+}
+
+Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
+  Update update;
+  std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good);
+  match(book, surveyed, now, candidates, update);
+  candidates = ranked(std::move(candidates));
+  seat(candidates, now, update);
+  const std::vector stays_whole = share_bytes(findings_of(candidates), kPolicy.most_current_bytes);
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    Candidate& it = candidates[i];
+    if (!stays_whole[i]) it.finding.whole = {};
+    if (!it.is_listed() || it.finding != it.before->finding)
+      update.put.push_back({std::move(it.finding), std::move(it.growth)});
+  }
+
+  // Only a full survey accounts for its batches, and sees all that has no place.
+  const Extent before = book.extent();
+  const bool is_full = surveyed.scope.is_full();
+  update.extent.batches = std::max(is_full ? now.batches : 0, before.batches);
+  update.extent.is_of_format5 = before.is_of_format5 && !is_full;
+  for (const Subject& it : surveyed.crowded_out) ++update.extent.unlisted[it.kind];
+  for (size_t kind = 0; kind < kKindNames.size() && !is_full; ++kind) {
+    uint64_t& unlisted = update.extent.unlisted.counts[kind];
+    unlisted = std::max(unlisted, before.unlisted.counts[kind]);
+  }
+  return update;
+}
+
+}  // namespace tidecp::findings

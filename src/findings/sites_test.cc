@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "findings/traffic_test.h"
+
+namespace tidecp::findings {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Key kServer = ipv4(0xcb007109);
+
+TEST(Sites, TargetsAtSeveralDoNotAddUpToAScan) {
+  Traffic traffic;
+  for (const char* site : {"a", "b", "c", "d"}) {
+    for (uint32_t host = 0; host < 25; ++host) {
+      const Key target = host_at(site, 100 + 25 * (*site - 'a') + host);
+      traffic.add(kAttacker, target, 445, 0);
+      traffic.add(host_at(site, 1), target, 445, 0);
+    }
+  }
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+  for (uint32_t host = 1; host < 40; ++host)
+    traffic.add(kAttacker, host_at("a", host << 8), 445, 0);
+  EXPECT_EQ(traffic.survey().size(), 1);
+}
+
+TEST(Sites, OnesTrafficDoesNotEndAnothersBeacon) {
+  Traffic traffic;
+  traffic.add_calls(host_at("a", 1), kServer, {12, 12, 12});
+  traffic.add_calls(host_at("a", 1), host_at("a", 9), {12, 12, 12});
+  traffic.add_calls(host_at("b", 200), kServer, {12, 12, 12});
+  for (uint32_t host = 1; host < 100; ++host) {
+    traffic.add(host_at("b", host), kServer, 8443, host % 3);
+    traffic.add(host_at("b", host), host_at("b", 9), 8443, host % 3);
+    traffic.add(ipv4(mix(host)), kServer, 8443, host % 3);
+  }
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 2);
+  for (const Finding& it : found) EXPECT_THAT(it.src, ElementsAre(host_at("a", 1)));
+
+  // A site's own hosts do count, and so does anyone who reaches one of its private ones.
+  for (uint32_t host = 2; host < 5; ++host) {
+    traffic.add(host_at("a", host), kServer, 80, 0);
+    traffic.add(ipv4(mix(host)), host_at("a", 9), 80, 0);
+  }
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+}
+
+TEST(Sites, ACallerIsNoMonitorByItsCallsToOthers) {
+  Traffic traffic;
+  traffic.add_calls(kAttacker, host_at("a", 1), {12, 12, 12});
+  for (uint32_t host = 0; host < 64; ++host)
+    traffic.add_calls(kAttacker, host_at("b", host << 8), {12, 12, 12});
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(found[0].dst, ElementsAre(host_at("a", 1)));
+}
+
+TEST(Sites, AKnownGoodHostIsOfOne) {
+  Traffic traffic;
+  for (const char* site : {"a", "b"}) traffic.add_calls(host_at(site, 1), kServer, {12, 12, 12});
+  EXPECT_EQ(traffic.survey({networks("10.0.0.0/8")}).at(0).sources, 2);
+  EXPECT_THAT(traffic.survey({networks("10.0.0.0/8@b")}).at(0).src, ElementsAre(host_at("a", 1)));
+}
+
+}  // namespace
+}  // namespace tidecp::findings

@@ -1,0 +1,96 @@
+#include "serve/finding_documents.h"
+
+#include "findings/growth.h"
+#include "findings/policy.h"
+
+namespace tidecp::serve {
+namespace {
+
+using findings::Finding;
+
+// The lists that lack some of a finding's labels.
+json::array cut_lists(const Finding& finding, size_t top) {
+  json::array names;
+  if (std::min(top, finding.src.size()) < finding.sources) names.emplace_back("src");
+  if (std::min(top, finding.dst.size()) < finding.destinations) names.emplace_back("dst");
+  if (std::min(top, finding.port.size()) < finding.ports) names.emplace_back("port");
+  if (finding.first_seen < finding.hours.front()) names.emplace_back("hours");
+  return names;
+}
+
+// Whether filters know all that a finding counted.
+bool filters_are_exact(const Finding& finding) {
+  return finding.detail.hosts.is_exact && finding.sources <= findings::kPolicy.kept_callers;
+}
+
+}  // namespace
+
+json::array FindingWriter::labels(int mode, std::span<const Key> keys, size_t most) const {
+  return labels_json(notation, mode, keys.first(std::min(most, keys.size())));
+}
+
+json::object FindingWriter::listed(const Finding& finding) const {
+  json::array components;
+  for (const uint64_t id : finding.components) {
+    if (version == nullptr || std::ranges::count(version->components, id, &Component::id) > 0)
+      components.push_back(id);
+  }
+  json::object item{{"id", finding.id},
+                    {"kind", findings::name_of(finding.kind)},
+                    {"component", components.empty() ? json::value() : components.front()},
+                    {"components", components},
+                    {"born", finding.born},
+                    {"score", float_json(finding.score)},
+                    {"reason", finding.reason},
+                    {"src", labels(flows::kSrc, finding.src, top)},
+                    {"dst", labels(flows::kDst, finding.dst, top)},
+                    {"port", labels(flows::kPort, finding.port, top)},
+                    {"counts", json::object{{"sources", finding.sources},
+                                            {"destinations", finding.destinations},
+                                            {"ports", finding.ports},
+                                            {"flows", finding.flows}}},
+                    {"hours", labels(flows::kHour, finding.hours)},
+                    {"first_seen", finding.first_seen.low},
+                    {"last_seen", finding.hours.back().low}};
+  if (!finding.detail.is_missing()) {
+    item["cut"] = cut_lists(finding, top);
+    item["filters_exact"] = filters_are_exact(finding);
+  }
+  return item;
+}
+
+json::object FindingWriter::in_history(const findings::Revision& revision,
+                                       const Finding& finding) const {
+  json::object item = listed(finding);
+  item["ended"] = revision.is_current() ? json::value() : json::value(revision.until);
+  if (revision.cause != findings::Cause::kUnknown) item["cause"] = name_of(revision.cause);
+  return item;
+}
+
+json::object FindingWriter::event(const findings::Event& event, const Finding& finding) const {
+  using findings::Event;
+  json::object item{{"id", event.number},
+                    {"type", Event::kTypeNames.at(static_cast<size_t>(event.type))},
+                    {"version", event.version}};
+  if (event.type == Event::Type::kGrew) {
+    const auto growth = wire::decode<findings::Growth>(event.growth.view());
+    item["new"] = json::object{{"src", labels(flows::kSrc, growth.src.first)},
+                               {"dst", labels(flows::kDst, growth.dst.first)},
+                               {"port", labels(flows::kPort, growth.port.first)},
+                               {"counts", json::object{{"sources", growth.src.count},
+                                                       {"destinations", growth.dst.count},
+                                                       {"ports", growth.port.count}}}};
+  }
+  if (event.type == Event::Type::kEnded) item["cause"] = name_of(event.cause);
+  item["finding"] = listed(finding);
+  return item;
+}
+
+json::object kinds_json(const findings::ByKind& counts) {
+  json::object kinds;
+  for (size_t kind = 0; kind < findings::kKindNames.size(); ++kind)
+    kinds[findings::kKindNames[kind]] = counts.counts[kind];
+  return kinds;
+}
+
+}  // namespace tidecp::serve

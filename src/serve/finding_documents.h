@@ -1,0 +1,29 @@
+#pragma once
+
+// Findings and events as replies show them.
+
+#include "findings/book.h"
+#include "serve/documents.h"
+
+namespace tidecp::serve {
+
+// Writes the findings of one reply.
+struct FindingWriter {
+  flows::Notation notation;
+  size_t top = SIZE_MAX;  // How many labels to list for each mode.
+
+  // Components that this version has retired are left out. An event has none, and never changes.
+  const VersionInfo* version = nullptr;
+
+  json::object listed(const findings::Finding& finding) const;
+  json::object in_history(const findings::Revision& revision,
+                          const findings::Finding& finding) const;
+  json::object event(const findings::Event& event, const findings::Finding& finding) const;
+
+ private:
+  json::array labels(int mode, std::span<const Key> keys, size_t most = SIZE_MAX) const;
+};
+
+json::object kinds_json(const findings::ByKind& counts);
+
+}  // namespace tidecp::serve

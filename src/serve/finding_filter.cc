@@ -1,0 +1,83 @@
+#include "serve/finding_filter.h"
+
+#include <fmt/ranges.h>
+
+#include "findings/beacons.h"
+
+namespace tidecp::serve {
+namespace {
+
+using findings::Finding;
+using findings::kKindNames;
+using findings::Packed;
+
+std::optional<findings::Kind> kind_of(const Call& call) {
+  const std::optional<std::string> name = call.text("kind");
+  if (!name) return std::nullopt;
+  const auto* const known = std::ranges::find(kKindNames, *name);
+  if (known == kKindNames.end()) {
+    throw Error(Code::kInvalid, "kind must be one of {}, not '{:.40}'", fmt::join(kKindNames, ", "),
+                *name);
+  }
+  return static_cast<findings::Kind>(known - kKindNames.begin());
+}
+
+std::optional<findings::Networks> hosts_of(const Call& call, const flows::Sites& sites) {
+  const std::vector<std::string> hosts = call.list("host");
+  return hosts.empty() ? std::nullopt : std::optional(findings::Networks(hosts, sites));
+}
+
+bool names_any(const Finding& finding, const findings::Networks& hosts) {
+  const auto has = [&](Key host) { return hosts.contains(host); };
+  return std::ranges::any_of(finding.src, has) || std::ranges::any_of(finding.dst, has) ||
+         std::ranges::any_of(finding.detail.hosts.ranges(),
+                             [&](findings::KeyRange it) { return hosts.meets(it); });
+}
+
+}  // namespace
+
+Arguments FindingFilter::arguments(std::string_view paging) {
+  return of_a_read({{"kind"},
+                    {"host", Argument::kList},
+                    {"port"},
+                    {"since"},
+                    {"component"},
+                    {"hide", Argument::kListOrNone},
+                    {"top"},
+                    {"limit"},
+                    {paging}});
+}
+
+FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites)
+    : hidden_(call.list("hide"), sites),
+      hosts_(hosts_of(call, sites)),
+      kind_(kind_of(call)),
+      port_(call.integer("port", 0, UINT16_MAX)),
+      since_(call.integer("since")),
+      wants_any_component_(call.text("component") == "any"),
+      component_(wants_any_component_ ? std::nullopt : call.integer("component")) {}
+
+bool FindingFilter::has_component(const Packed& finding) const {
+  if (wants_any_component_) return !finding.components().empty();
+  return !component_ || std::ranges::count(finding.components(), *component_) > 0;
+}
+
+std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) const {
+  if ((since_ && finding.born <= *since_) || (port_ && !finding.has_port({0, *port_})) ||
+      (hosts_ && !finding.names_any(*hosts_)) || !has_component(finding)) {
+    return std::nullopt;
+  }
+  if (!findings::may_hide(finding, hidden_)) return Passed{finding.score, &finding};
+  if (hidden_.contains(finding.subject().host)) return std::nullopt;
+  Finding rest = finding.unpack();
+  if (!findings::hide(rest, hidden_) || (hosts_ && !names_any(rest, *hosts_))) return std::nullopt;
+  return Passed{rest.score, &finding};
+}
+
+Finding FindingFilter::shown(const Packed& finding) const {
+  Finding rest = finding.unpack();
+  if (findings::may_hide(finding, hidden_)) findings::hide(rest, hidden_);
+  return rest;
+}
+
+}  // namespace tidecp::serve

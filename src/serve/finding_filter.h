@@ -1,0 +1,48 @@
+#pragma once
+
+#include "findings/packed.h"
+#include "serve/call.h"
+
+namespace tidecp::serve {
+
+// Which findings a request asks for. It unpacks only those that hidden hosts may change.
+class FindingFilter {
+ public:
+  // A finding that has passed.
+  struct Passed {
+    float score = 0;
+    const findings::Packed* finding = nullptr;
+  };
+
+  // What it reads, and these.
+  static Arguments arguments(std::string_view paging);
+
+  // Throws kInvalid.
+  FindingFilter(const Call& call, const flows::Sites& sites);
+
+  // Throws the same, before any wait for a version.
+  static void check(const Call& call) { static_cast<void>(FindingFilter(call, {})); }
+
+  bool has_kind(const findings::Packed& finding) const { return !kind_ || *kind_ == finding.kind; }
+
+  // Whether the finding passes every filter but that of kind. To hide a caller may lower its score.
+  std::optional<Passed> pass(const findings::Packed& finding) const;
+
+  bool passes(const findings::Packed& finding) const { return has_kind(finding) && pass(finding); }
+
+  // A finding that has passed, less the hidden hosts.
+  findings::Finding shown(const findings::Packed& finding) const;
+
+ private:
+  bool has_component(const findings::Packed& finding) const;
+
+  findings::Networks hidden_;
+  std::optional<findings::Networks> hosts_;
+  std::optional<findings::Kind> kind_;
+  std::optional<uint64_t> port_;
+  std::optional<Version> since_;
+  bool wants_any_component_;
+  std::optional<uint64_t> component_;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,81 @@
+// Events under faults. Every trial checks them, and these have attacks to find.
+
+#include "findings/growth.h"
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+using findings::Event;
+
+TEST(Events, KeepTheirPromisesUnderRandomFaults) {
+  std::set<Event::Type> types;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Plan plan(seed);
+    plan.attack_chance = 0.2;
+    Trial trial(plan);
+    EXPECT_NO_THROW(trial.play()) << seed;
+    for (const Event& event : trial.clients.history().events.back().events.kept().all())
+      types.insert(event.type);
+  }
+  EXPECT_EQ(types.size(), Event::kTypeNames.size());
+}
+
+// A slow network makes a refresh last far longer than a survey.
+class LateScans : public Scenario {
+ protected:
+  static Plan slow_plan() {
+    Plan plan = calm_plan(3);
+    plan.options.engine.refresh_effort = 1;
+    plan.network.latency = 50ms;
+    return plan;
+  }
+
+  // Returns once it is acknowledged.
+  void scan_from(uint64_t source, double flows) {
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t port = 0; port < 64; ++port)
+      entries.append({{0, source}, {0, source}, {0, port}, {0, 499'010ULL * 3600}}, flows);
+    const auto put = [&](node::Node& node) { node.batches().put("scans", source, entries); };
+    ASSERT_TRUE(world().run_until([&] { return !cluster().ask(1, put); }, 120s));
+  }
+
+  bool has_event_within(Duration limit, uint64_t source) {
+    const auto is_its = [&](const Event& it) { return it.finding.subject().host.low == source; };
+    return world().run_until(
+        [&] { return std::ranges::any_of(state().findings.book->events().kept().all(), is_its); },
+        limit, 100ms);
+  }
+
+  void TearDown() override {}  // The clients' record lacks these batches.
+};
+
+TEST_F(LateScans, AreEventsWhileTheGateIsClosed) {
+  found(slow_plan());
+  scan_from(7000, 1e9);
+  const Version before = state().latest_version();
+  EXPECT_TRUE(has_event_within(10s, 7000));
+  EXPECT_EQ(state().latest_version(), before);
+}
+
+TEST_F(LateScans, AreEventsBeforeTheFirstVersion) {
+  Plan plan = slow_plan();
+  plan.network.latency = 150ms;
+  trial_.emplace(plan, false);
+  scan_from(7000, 1);
+  EXPECT_TRUE(has_event_within(10s, 7000));
+  EXPECT_EQ(state().latest_version(), 0);
+}
+
+TEST_F(LateScans, AreEventsThoughTheRootFailsBeforeItHasLooked) {
+  found(3);
+  // Its next survey then has to wait.
+  scan_from(7000, 1);
+  ASSERT_TRUE(has_event_within(10s, 7000));
+  scan_from(7001, 1);
+  cluster().stop(state().work.workers->front());
+  EXPECT_TRUE(has_event_within(10s, 7001));
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
