@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What many producers, many pins and old batch ids cost on three local nodes. See docs/performance.md."""
+"""What many producers, many pins, old batch ids and millions of logs cost on three local nodes. See docs/performance.md."""
 
 import argparse
 import asyncio
@@ -14,16 +14,22 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
+from typing import Protocol
 from urllib.parse import urlsplit
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from promises.nemesis import Cluster
+from promises.nemesis import Cluster, eventually
 from promises.transport import Transport
 
 BODY = "src,dst,port,ts\n10.0.0.1,10.0.0.2,443,1700000000\n"
-Request = Callable[[str], Awaitable[int]]
+SENSORS, FILE_SECONDS, RETAINED_HOURS, FIRST_SECOND = 100, 300, 24, 1_700_002_800
+
+
+class Request(Protocol):
+    async def __call__(self, line: str, body: str = ...) -> int: ...
 
 
 def run_clients(urls: list[str], count: int, client: Callable[[int, Request], Awaitable[None]]) -> None:
@@ -33,8 +39,7 @@ def run_clients(urls: list[str], count: int, client: Callable[[int, Request], Aw
         url = urlsplit(urls[number % len(urls)])
         reader, writer = await asyncio.open_connection(url.hostname, url.port, limit=1 << 22)
 
-        async def request(line: str) -> int:
-            body = BODY if line.startswith("PUT") else ""
+        async def request(line: str, body: str = "") -> int:
             writer.write(f"{line} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
             head = await reader.readuntil(b"\r\n\r\n")
             await reader.readexactly(int(head.lower().split(b"content-length:")[1].split()[0]))
@@ -56,7 +61,7 @@ def send(urls: list[str], connections: int, ids: list[str], seconds: float = 1e9
     async def client(_: int, request: Request) -> None:
         while ids and time.monotonic() < end:
             batch = ids.pop()
-            while await request(f"PUT /v1/batches/{batch}") != 200:
+            while await request(f"PUT /v1/batches/{batch}", BODY) != 200:
                 await asyncio.sleep(0.1)
 
     run_clients(urls, connections, client)
@@ -131,14 +136,68 @@ def reused_ids(cluster: Cluster) -> None:
             print(f"{batch} with {kind} rows: {reply.status} {json.dumps(reply.json())}")
 
 
+def time_of(file: int) -> int:
+    return FIRST_SECOND + file // SENSORS * FILE_SECONDS
+
+
+def send_files(urls: list[str], numbers: range) -> None:
+    """Each file is one batch with a cursor of the size that `tidecp ingest` writes, and has a cell of its own."""
+    left = iter(numbers)
+
+    async def client(_: int, request: Request) -> None:
+        for file in left:
+            name, seconds = f"sensor-{file % SENSORS}:{random.getrandbits(64):016x}:0", time_of(file)
+            line = f"PUT /v1/batches/{name}/0?time={seconds}&cursor={random.getrandbits(400):0100x}"
+            while (status := await request(line, f"src,dst,port,ts\n10.0.0.1,10.0.0.2,{file % 1200},{seconds}")) != 200:
+                assert status in (429, 503), status
+                await asyncio.sleep(0.1)
+
+    run_clients(urls, 900, client)
+
+
+def files(cluster: Cluster, count: int) -> None:
+    """A hundred sensors send five-minute files, as fast as the cluster takes them."""
+    url, transport, step = cluster.urls[0], cluster.transport, count // 20
+
+    def report(sent: int, seconds: float) -> bool:
+        reply = transport.get(f"{url}/v1/versions/latest")
+        if reply.status != 200 or reply.json()["staleness"]["batches_behind"]:
+            return False
+        version = reply.json()
+        stored = sent - max(0, version["window_start"] - FIRST_SECOND) // FILE_SECONDS * SENSORS
+        assert version["nonzeros"] == stored, (version["nonzeros"], stored)
+        known = len(transport.get(f"{url}/v1/producers").json()["producers"])
+        control = max(path.stat().st_size for path in cluster.folder.glob("*/control-*"))
+        print(
+            f"{sent} files, {step / seconds:.0f} a second: {stored} stored, {len(version['covers'])} in covers, "
+            f"{known} cursors, {control / 1e6:.0f} MB of control file, "
+            f"{total(cluster, 'memory_bytes') / len(cluster.nodes) / 1e6:.0f} MB of memory a node",
+            flush=True,
+        )
+        return True
+
+    with ProcessPoolExecutor(3) as pool:
+        for first in range(0, count, step):
+            began = time.monotonic()
+            list(pool.map(send_files, [cluster.urls] * 3, [range(first + k, first + step, 3) for k in range(3)]))
+            eventually("a version with all files", partial(report, first + step, time.monotonic() - began))
+    print("From here on, one empty batch a second.")
+    for seq in range(60):
+        transport.request("PUT", f"{url}/v1/batches/idle/{seq}", "src,dst,port,ts")
+        time.sleep(1)
+    eventually("the last version", partial(report, count, float("inf")))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=("producers", "pins", "reused-ids"))
+    parser.add_argument("what", choices=("producers", "pins", "reused-ids", "files"))
+    parser.add_argument("--files", type=int, default=5_000_000)
     parser.add_argument("--pins", type=int, default=400)
     parser.add_argument("--server", type=Path, help="another build of tidecp to run the nodes")
     options = parser.parse_args()
     binary = Path(__file__).resolve().parents[1] / "build" / "tidecp"
-    flags = ("--rank", 32, "--threads", 1)
+    model = ("--rank", 1, "--retain-hours", RETAINED_HOURS) if options.what == "files" else ("--rank", 32)
+    flags = (*model, "--threads", 1)
     with (
         tempfile.TemporaryDirectory() as folder,
         closing(Cluster(options.server or binary, Path(folder), 3, flags, Transport())) as cluster,
@@ -146,6 +205,8 @@ def main() -> None:
         cluster.up()
         if options.what == "pins":
             pins(cluster, binary, options.pins)
+        elif options.what == "files":
+            files(cluster, options.files)
         else:
             (producers if options.what == "producers" else reused_ids)(cluster)
 

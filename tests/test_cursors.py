@@ -54,7 +54,7 @@ def test_a_batch_and_its_cursor_are_stored_together_or_not_at_all(machines: Mach
     assert put(machines, first, "log/0", rows(0), cursor="1", previous="0").status == 409
     acknowledged = put(machines, first, "log/0", rows(0), cursor="1").json()
     assert put(machines, second, "log/0", rows(0), cursor="1").json() == acknowledged
-    for batch, body, arguments in [
+    conflicts: list[tuple[str, str, dict[str, str]]] = [
         ("log/0", rows(0), {"cursor": "other"}),
         ("log/0", rows(0), {}),
         ("log/0", rows(9), {"cursor": "1"}),
@@ -62,7 +62,8 @@ def test_a_batch_and_its_cursor_are_stored_together_or_not_at_all(machines: Mach
         ("log/1", rows(9), {"cursor": "2"}),
         ("log/1", rows(9), {"cursor": "2", "previous": "0"}),
         ("log/2", rows(9), {"cursor": "2", "previous": "1"}),
-    ]:
+    ]
+    for batch, body, arguments in conflicts:
         reply = put(machines, third, batch, body, **arguments)
         assert (reply.status, "needs seq 1 and previous=1" in reply.text) == (409, True), (batch, arguments)
     for arguments in ({"previous": "1"}, {"cursor": "a b"}, {"cursor": "a" * 1025}, {"cursor": "2", "time": "x"}):
@@ -98,7 +99,8 @@ def test_collectors_that_race_for_one_log_store_each_row_once(machines: Machines
     assert sum(receipt["entries"] for receipt in get(machines, nodes[0], "producers/log")["receipts"]) == length
     raced = version_from(machines, nodes[0], put(machines, nodes[0], "last/0", HEADER))
     (lone,) = machines.found(1)
-    assert raced["cell_digest"] == version_from(machines, lone, put(machines, lone, "a/0", rows(0, length)))["cell_digest"]
+    whole = version_from(machines, lone, put(machines, lone, "whole/0", rows(0, length)))
+    assert raced["cell_digest"] == whole["cell_digest"]
 
 
 def test_a_restore_takes_the_cursor_back_with_the_rows(machines: Machines) -> None:

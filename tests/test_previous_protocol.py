@@ -34,6 +34,12 @@ def found(machines: Machines, programs: list[Path], rank: int = 4, flags: Sequen
     return nodes
 
 
+def test_a_founder_of_this_release_leaves_the_cluster_at_the_level_of_the_others(machines: Machines) -> None:
+    nodes = found(machines, [TIDECP, PREVIOUS, PREVIOUS])
+    machines.publish(nodes[1], "early")
+    assert machines.describe(nodes[0])["protocol"] == 5
+
+
 def upgrade(machines: Machines, nodes: list[Node], node: Node) -> None:
     kill([node], signal.SIGTERM)
     node.argv[0] = str(TIDECP)

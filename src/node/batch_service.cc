@@ -22,7 +22,10 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
                                          std::optional<ledger::CursorMove> move, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&] {
     readiness_.await_arrival();
-    if (move) insist_on_level6();
+    if (move) {
+      insist_on_level6();
+      move->taken_after = ledger_.state().latest_version();
+    }
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
   // A sender may bin the times itself, in one form of a batch and not in the other.

@@ -125,7 +125,7 @@ void Presence::register_once() {
     mark_boot(env_, boot_, self->boot);
     ledger.propose(ledger::Boot{options_.self, boot_, options_.url, options_.protocol});
   }
-  if (has_arrived() && state.roster.can_be_raised()) ledger.propose(ledger::Raise{});
+  if (has_arrived() && state.roster.can_be_raised(state)) ledger.propose(ledger::Raise{});
   ledger.record_birth();
   if (has_arrived()) audit_disk();
 }

@@ -19,7 +19,9 @@ struct CursorMove {
   uint64_t time = 0;
   bool keep = false;
 
+  // The node that takes the batch sets these.
   std::optional<uint64_t> last_row;  // The latest time among the rows that the batch stores.
+  Version taken_after = 0;           // The latest version when it came.
 };
 
 struct CursorQuery {

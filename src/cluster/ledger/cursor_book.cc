@@ -113,6 +113,7 @@ void CursorBook::forget(const VersionBook& versions, uint64_t stored_from, const
     by_time.erase(time_key(cursor.time, producer));
     cursors.erase(producer);
     first_seq = count;
+    forgotten_through = std::max(forgotten_through, cursor.last.version);
   }
   for (const std::string& producer : due_before(Stage::kExpired, oldest, most)) {
     Cursor cursor = find(producer).value();

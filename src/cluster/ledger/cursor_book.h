@@ -53,6 +53,7 @@ struct CursorBook {
   Senders senders;
   uint64_t count = 0;      // Of all their batches ever. Its value after a creation is the serial.
   uint64_t first_seq = 0;  // The count when one was last deleted.
+  Version forgotten_through = 0;  // No later version was the first to cover a batch of those.
 
   std::optional<Cursor> find(std::string_view producer) const;
   CursorPage list(const CursorQuery& query, const Policy& policy = kPolicy) const;

@@ -47,7 +47,8 @@ TEST_F(Cursors, AMarkerClosesTheOldNamesOfItsSensorEvenWithinOneStripe) {
   const std::string log = "s-1-0123456789abcdef";
   EXPECT_EQ(offer({{{log, 0}}, {{"s-1:", 0}, {{"m"}}}, {{log, 1}}, {{log + "-12", 0}}}), 2);
   EXPECT_FALSE(Producers(state).has({log, 1}));
-  for (const char* open : {"s-0123456789abcdef", "s-1-0123", "s-1", "s-1-0123456789abcdef-x", "7"}) {
+  for (const char* open :
+       {"s-0123456789abcdef", "s-1-0123", "s-1", "s-1-0123456789abcdef-x", "7"}) {
     EXPECT_TRUE(send({open, 0})) << open;
   }
 }
@@ -63,7 +64,8 @@ TEST_F(Cursors, AProducerGoesWithItsLastRowAndNotBefore) {
   publish_a_while(300);
   EXPECT_EQ(latest_coverage().size(), 6);
   publish_a_while(301);
-  EXPECT_EQ(Producers(state).names("", "", 9), (std::vector<std::string>{"kept", "marker", "plain"}));
+  EXPECT_EQ(Producers(state).names("", "", 9),
+            (std::vector<std::string>{"kept", "marker", "plain"}));
   EXPECT_EQ(latest_coverage().size(), 3);
   EXPECT_FALSE(send({"log", 2}, {{"c", "b"}}));
   EXPECT_GE(state.cursors.list({}).first_seq, 2);
@@ -89,6 +91,14 @@ TEST_F(Cursors, APinnedVersionNamesItsProducersToTheEnd) {
   apply(Unpin{"desk"});
   publish_a_while(200);
   EXPECT_TRUE(listed().empty());
+}
+
+TEST_F(Cursors, AFirstBatchThatIsOfferedAgainAfterItsCursorHasGoneDoesNotCount) {
+  const CursorMove move{.cursor = "a", .last_row = 100, .taken_after = publish()};
+  ASSERT_TRUE(send({"log", 0}, move));
+  publish_a_while(200);
+  ASSERT_TRUE(listed().empty());
+  EXPECT_FALSE(send({"log", 0}, move));
 }
 
 TEST_F(Cursors, AVersionThatAResumeSkippedIsNotNamedToAResend) {

@@ -28,7 +28,10 @@ class LoneLedger {
   uint64_t offer(const std::vector<Sent>& batches) {
     Offer offer{.receipt = receipt()};
     for (const auto& [id, move] : batches) {
-      if (move) offer.moves.value[offer.batches.size()] = *move;
+      if (move) {
+        CursorMove& stamped = offer.moves.value[offer.batches.size()] = *move;
+        if (stamped.taken_after == 0) stamped.taken_after = state.latest_version();
+      }
       offer.batches.push_back({id, mix(index_ + offer.batches.size()), 1});
     }
     const uint64_t before = state.backlog.pending_entries;
@@ -47,7 +50,8 @@ class LoneLedger {
       advance.expire.push_back(version);
     }
     apply(advance);
-    apply(Checkpoint{.attempt = next.attempt, .through = next.through, .writers = {0}, .receipts = {receipt()}});
+    apply(Checkpoint{
+        .attempt = next.attempt, .through = next.through, .writers = {0}, .receipts = {receipt()}});
     return next.version;
   }
 

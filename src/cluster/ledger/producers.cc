@@ -73,7 +73,11 @@ std::optional<Error> Producers::objection(const BatchId& id,
     return Error(Code::kConflict, "{} has sent batches with no cursor, so it cannot have one",
                  id.producer);
   }
-  if (move->previous.empty()) return {};
+  if (move->previous.empty()) {
+    // Its node may have slept through all the life of a cursor, which this very batch began.
+    if (move->taken_after >= cursors_.forgotten_through) return {};
+    return Error(Code::kUnavailable, "the first batch of {} was held up for too long", id.producer);
+  }
   return Error(Code::kConflict,
                "{} has no cursor: it never had one, its rows have expired, or a restore undid them",
                id.producer);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/ledger/state.h"
+
 namespace tidecp::ledger {
 
 void Roster::apply(const Entry& entry, const Boot& boot) {
@@ -33,15 +35,16 @@ void Roster::apply(const Entry& /*entry*/, const Relieve& relieve) {
   if (Relief& relief = relieved[relieve.node]; relief != Relief::kStopping) relief = relieve.relief;
 }
 
-void Roster::apply(const Entry& /*entry*/, const Raise& /*raise*/) {
-  if (!can_be_raised()) return;
+void Roster::apply(const Entry& entry, const Raise& /*raise*/) {
+  if (!can_be_raised(entry.state)) return;
   for (Member& member : std::views::values(members)) {
     member.protocol = std::max(member.protocol, kLevel6);
   }
 }
 
-bool Roster::can_be_raised() const {
-  return is_of_first_releases() &&
+// A new cluster has no level either, until its Charter gives it that of its founders.
+bool Roster::can_be_raised(const State& state) const {
+  return state.founding.settings && is_of_first_releases() &&
          std::ranges::count(std::views::values(members), kLevel6 - 1, &Member::protocol) == 0;
 }
 

@@ -77,7 +77,7 @@ struct Roster {
   // Whether the log is still as a release up to 0.4.0 left it. Its records must have the effect
   // that they had then, and nothing is computed until a Raise or the members' boots end that.
   bool is_of_first_releases() const { return protocol() < 5; }
-  bool can_be_raised() const;
+  bool can_be_raised(const State& state) const;
 
   // The voters, then the voters after the change if one is being prepared.
   std::vector<fragments::NodeSet> configurations() const;

@@ -443,6 +443,8 @@ TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
 TEST(Roster, AnOldFolderIsRaisedWithoutItsAbsentMembersUnlessOneRunsTheLastRelease) {
   State state;
   state.set_members({{0, "a:1"}, {1, "b:1"}, {2, "c:1"}});
+  EXPECT_FALSE(state.roster.can_be_raised(state)) << "its founders may be of the last release";
+  state.apply(1, Found{});
   for (NodeId node = 0; node < 3; ++node) state.apply(1 + node, Boot{node, 1, "", 4U + node});
   state.apply(4, Raise{});
   EXPECT_EQ(state.roster.protocol(), 4);

@@ -109,11 +109,17 @@ std::vector<Bytes> recorded_records() {
       }
     }
   }
+  records.push_back(ledger::encode_record(ledger::Raise{}, kLevel6));
   records.push_back("\2" + absl::HexStringToBytes(ledger::kRecordOfFormat2));
   return records;
 }
 
-void read_snapshot(BytesView bytes) { ledger::encode_snapshot(ledger::decode_snapshot(bytes)); }
+// Cursors stay encoded until they are used.
+void read_snapshot(BytesView bytes) {
+  const ledger::State state = ledger::decode_snapshot(bytes);
+  ledger::encode_snapshot(state);
+  state.cursors.list({});
+}
 
 std::vector<Bytes> sample_snapshots() {
   ledger::State held = recording().state;

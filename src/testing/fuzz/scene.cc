@@ -107,7 +107,11 @@ void Scene::act() {
 void Scene::put_and_read(NodeId id, const tensor::Entries& entries) {
   const uint64_t seq = batches_++;
   Version version = 0;
-  eventually(id, [&] { version = nodes_[id]->batches().put("fuzz", seq, entries).version; });
+  // Every second batch begins a cursor of its own.
+  const auto move = seq % 2 == 0 ? std::nullopt : std::optional(ledger::CursorMove{"end", "", seq});
+  const std::string producer = move ? fmt::format("log-{}", seq) : "fuzz";
+  eventually(id,
+             [&] { version = nodes_[id]->batches().put(producer, seq, entries, move).version; });
   eventually(id, [&] {
     if (nodes_[id]->versions().view({})->info().version < version)
       throw Error(Code::kBusy, "not yet");

@@ -32,6 +32,7 @@ void Clients::start() {
   for (int i = 0; i < cluster_.plan().producers; ++i) {
     spawn([this, i] { produce(fmt::format("sensor-{}", i)); });
   }
+  for (int i = 0; i < cluster_.plan().collectors; ++i) spawn([this] { collect(); });
   for (int i = 0; i < kReaders; ++i) spawn([this] { browse(); });
 }
 
@@ -139,6 +140,15 @@ void Clients::produce(const std::string& producer) {
     }
     send(id, 0);
     cluster_.world().run_for(random.between(0s, 2 * cluster_.plan().pause));
+  }
+}
+
+void Clients::collect() {
+  while (!finishing_) {
+    const std::string& producer = collectors_.grow(make_entries());
+    while (!collectors_.advance(producer))
+      cluster_.world().run_for(cluster_.random().around(100ms));
+    cluster_.world().run_for(cluster_.random().between(0s, 4 * cluster_.plan().pause));
   }
 }
 

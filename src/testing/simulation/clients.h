@@ -1,7 +1,7 @@
 #pragma once
 
 #include "testing/simulation/cluster.h"
-#include "testing/simulation/history.h"
+#include "testing/simulation/collectors.h"
 
 namespace tidecp::simulation {
 
@@ -38,6 +38,7 @@ class Clients {
   tensor::Entries make_entries();
   void send(const ledger::BatchId& id, size_t content);
   void produce(const std::string& producer);
+  void collect();
   void browse();
 
   std::optional<Document> open(NodeId node, Read read, Use use);
@@ -47,6 +48,7 @@ class Clients {
 
   Cluster& cluster_;
   History history_;
+  Collectors collectors_{cluster_, history_.logs};
   std::map<std::string, uint64_t> next_seq_;
   int running_ = 0;
   uint64_t pins_ = 0;

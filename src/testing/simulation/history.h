@@ -6,6 +6,7 @@
 #include <set>
 
 #include "serve/services.h"
+#include "testing/simulation/verdict.h"
 
 namespace tidecp::simulation {
 
@@ -31,6 +32,23 @@ struct Batch {
       if (!put.error && (first == nullptr || put.ended < first->ended)) first = &put;
     }
     return first;
+  }
+};
+
+// Rows that are sent by a cursor.
+struct Log {
+  tensor::Entries rows{flows::kFlowModes};
+  std::map<uint64_t, size_t> ends;  // By seq: where each admitted batch ended.
+  std::vector<std::pair<uint64_t, Version>> acknowledged;  // Each seq, and its version.
+
+  std::vector<Key> keys_of(size_t row) const {
+    std::vector<Key> keys;
+    for (const std::vector<Key>& mode : rows.keys) keys.push_back(mode[row]);
+    return keys;
+  }
+
+  void note_end(uint64_t seq, size_t end) {
+    require(ends.try_emplace(seq, end).first->second == end, "batch {} of a log has two ends", seq);
   }
 };
 
@@ -85,7 +103,8 @@ struct EventsRead {
 
 struct History {
   std::map<ledger::BatchId, Batch> batches;
-  std::vector<Read> reads;  // In the order in which they ended.
+  std::map<std::string, Log> logs;  // By producer.
+  std::vector<Read> reads;          // In the order in which they ended.
   std::vector<FactorRead> factors;
   std::vector<RowRead> rows;
   std::vector<Loss> losses;

@@ -62,6 +62,9 @@ std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History
       sources.insert(entries.keys[0].begin(), entries.keys[0].end());
     }
   }
+  for (const auto& [producer, log] : history.logs) {
+    sources.insert(log.rows.keys[0].begin(), log.rows.keys[0].end());
+  }
   return cluster.ask(asked, [&](node::Node& service) {
     const auto [view, cells] = service.versions().view({})->cells(
         {{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt);

@@ -60,6 +60,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
   if (random.chance(0.7)) options.engine.least_cells_in_arrears = 0;
   network.refusals = random.chance(0.5);
+  collectors = one_of(random, {0, 0, 2});
 }
 
 }  // namespace tidecp::simulation

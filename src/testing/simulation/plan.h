@@ -17,6 +17,7 @@ struct Plan {
   Duration compute;
 
   int producers;
+  int collectors;            // They send logs by their cursors.
   Duration pause;            // Typical, between a client's requests.
   double scan_chance;        // That a batch is a scan, large enough to split a tile.
   double attack_chance = 0;  // That a batch has a port scan, which the surveys find.

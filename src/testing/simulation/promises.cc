@@ -89,11 +89,44 @@ void check_labels(const FactorRead& factor, const CellCounts& cells, bool window
           factor.version, factor.labels.size(), labels.size());
 }
 
+// How many of a log's first rows a version accounts for.
+size_t rows_covered(const std::string& producer, const Log& log, const Document& version) {
+  const auto ranges = version.covers.find(producer);
+  if (ranges == version.covers.end()) return 0;
+  const auto end = log.ends.find(ranges->second.back().second);
+  require(ranges->second.size() == 1 && end != log.ends.end(),
+          "version {} covers batches of {} that its cursor never had", version.version, producer);
+  return end->second;
+}
+
+// A version may leave out a batch of a log only once all its rows have expired.
+void check_log_is_included(const std::string& producer, const Log& log, const Document& version) {
+  size_t acknowledged = 0;
+  for (const auto& [seq, first_version] : log.acknowledged) {
+    const bool is_due = version.version >= first_version;
+    require(is_due || !ledger::covers(version.covers, {producer, seq}),
+            "{}/{} was acknowledged for version {}, but version {} covers it", producer, seq,
+            first_version, version.version);
+    if (is_due) acknowledged = std::max(acknowledged, log.ends.at(seq));
+  }
+  for (size_t row = rows_covered(producer, log, version); row < acknowledged; ++row) {
+    require(log.rows.keys.back()[row] < version.window_start, "version {} lacks row {} of {}",
+            version.version, row, producer);
+  }
+}
+
 }  // namespace
 
 CellCounts expected_cells(const History& history, const Document& version) {
   CellCounts cells;
+  for (const auto& [producer, log] : history.logs) {
+    for (size_t row = 0, end = rows_covered(producer, log, version); row < end; ++row) {
+      const std::vector<Key> keys = log.keys_of(row);
+      if (keys.back() >= version.window_start) cells[keys] += log.rows.counts[row];
+    }
+  }
   for (const auto& [producer, ranges] : version.covers) {
+    if (history.logs.contains(producer)) continue;
     for (const auto& [first, last] : ranges) {
       for (ledger::BatchId id{producer, first}; id.seq <= last; ++id.seq) {
         const auto batch = history.batches.find(id);
@@ -113,6 +146,9 @@ CellCounts expected_cells(const History& history, const Document& version) {
 }
 
 void check_acknowledged_means_included(const History& history) {
+  for (const auto& [number, version] : versions_of(history)) {
+    for (const auto& [producer, log] : history.logs) check_log_is_included(producer, log, *version);
+  }
   for (const auto& [id, batch] : history.batches) {
     for (const Put& put : batch.puts) {
       if (put.error) continue;

@@ -19,6 +19,7 @@ class Scenario : public testing::Test {
     plan.drive = {};
     plan.compute = 200us;
     plan.producers = 2;
+    plan.collectors = 0;
     plan.pause = 1s;
     plan.scan_chance = 0;
     return plan;

@@ -1,0 +1,31 @@
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Cursors : public Scenario {
+ protected:
+  void found_with_retention() {
+    Plan plan = calm_plan(3);
+    plan.collectors = 3;
+    plan.options.retain_seconds = uint64_t{2} * 3600;
+    plan.options.control.least_log_bytes = 1 << 13;
+    found(plan);
+  }
+};
+
+TEST_F(Cursors, LogsThatExpireAndGrowAgainCountOnceWhileNodesCrash) {
+  found_with_retention();
+  clients().start();
+  for (NodeId turn = 0; turn < 12; ++turn) {
+    world().run_for(17s);
+    cluster().stop(turn % 3);
+    world().run_for(3s);
+    cluster().start(turn % 3);
+  }
+  EXPECT_TRUE(cluster().marks().contains("a collector lost a race"));
+  EXPECT_TRUE(cluster().marks().contains("a log was sent again after it was forgotten"));
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
