@@ -209,9 +209,12 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
     **{time: (AT_TIME.format(time), [entry()], []) for time in ("1.7672256E9", "1.7672256e+09")},
     "a first field that ends with a line break": (f'note,src,dst,port,ts\n"a\n",{A},{B},443,{T}\n', [entry()], []),
     "titles, units and a footer": (
-        2 * text("A,title,of,words", "src,dst,port,ts", "client,server,number,seconds", f"{A},{B},443,{T}")
+        "".join(
+            text("A,title,of,words", "src,dst,port,ts", "client,server,number,seconds", f"{A},{B},{port},{T}")
+            for port in (443, 22)
+        )
         + "End,of,the,report\n",
-        [entry()] * 2,
+        [entry(), entry(22)],
         [],
     ),
     "names like those of other records": (

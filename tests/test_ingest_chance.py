@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster, eventually
+from promises.nemesis import Cluster
 from sensor import HEADER, Site
 
 
@@ -192,7 +192,6 @@ def test_a_follower_is_stopped_before_it_has_read_the_end_of_a_sent_log(site: Si
         site.await_rows([1, 2, 3, 4, 123, 6, 7])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a log that repeats its busy flows")
 def test_a_short_log_is_joined_to_one_that_begins_alike(site: Site) -> None:
     logs = [1, *range(10, 20)], [1, 2, 3]
     for name, ports in zip("ab", logs, strict=True):
@@ -201,8 +200,10 @@ def test_a_short_log_is_joined_to_one_that_begins_alike(site: Site) -> None:
     site.await_rows(*logs)
 
 
-@pytest.mark.xfail(strict=True, reason="it is also an earlier state of the longer log")
-def test_a_short_log_equals_the_start_of_another(site: Site) -> None:
+def test_a_short_log_that_equals_the_start_of_another_is_refused_until_it_goes_by_name(site: Site) -> None:
     site.ingest(site.log("a.csv", [1, 2, 3]))
-    site.ingest(site.log("b.csv", [1]))
-    assert eventually("a version", site.held)[1] == 2
+    assert "older copy" in site.ingest(site.log("b.csv", [1]), status=1)
+    site.await_rows([1, 2, 3])
+    for _ in range(2):
+        site.ingest("--by-name", site.folder)
+        site.await_rows([1, 2, 3, 1])

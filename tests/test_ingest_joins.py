@@ -34,19 +34,21 @@ def one_way(site: Site, above: Iterable[int], part: Iterable[int], below: Iterab
 
 @pytest.mark.parametrize(("size", "step"), [(2, 1), (12, 0)], ids=["two seconds", "one second"])
 @pytest.mark.parametrize("below", [BELOW, ()], ids=["inside", "at the end"])
-def test_a_join_is_left_while_its_part_waits(site: Site, size: int, step: int, below: Iterable[int]) -> None:
+def test_a_join_sends_the_part_that_waits_in_its_own_file(
+    site: Site, size: int, step: int, below: Iterable[int]
+) -> None:
     part = range(1, size + 1)
     site.write("all.json", one_way(site, ABOVE, part, below, step))
     with site.write("live.json", one_way(site, (), part, (), step)).open("a"):
-        assert "all.json: error: it has the rows of a log that" in site.ingest("--one-way", site.folder, status=1)
-        site.await_rows(ABOVE)
+        assert site.ingest("--one-way", site.folder) == ""
+        site.await_rows(ABOVE, part, below)
     for _ in range(2):
         assert site.ingest("--one-way", site.folder) == ""
         site.await_rows(ABOVE, part, below)
 
 
 @pytest.mark.parametrize("is_quiet", [False, True], ids=["fresh", "long quiet"])
-def test_a_follower_sends_a_waiting_part_before_its_join(site: Site, is_quiet: bool) -> None:
+def test_a_follower_sends_a_waiting_part_once_beside_its_join(site: Site, is_quiet: bool) -> None:
     site.command.append("--one-way")
     part = range(1, 13)
     live = site.write("live.json", one_way(site, (), part))
@@ -57,24 +59,23 @@ def test_a_follower_sends_a_waiting_part_before_its_join(site: Site, is_quiet: b
         site.await_rows([200])
         with site.between_two_looks():
             os.utime(site.write("all.json", one_way(site, ABOVE, part, BELOW)), LONG_AGO)
-        site.await_rows([200], ABOVE)
-        site.append(first, one_way(site, [201], ()))  # A later pass shows that the join's has ended.
-        site.await_rows([200, 201], ABOVE)
+        site.await_rows([200], ABOVE, part, BELOW)
         writer.close()
         os.utime(live, LONG_AGO)
+        site.append(first, one_way(site, [201], ()))
         site.await_rows([200, 201], ABOVE, part, BELOW)
     assert site.ingest(site.folder) == ""
     site.await_rows([200, 201], ABOVE, part, BELOW)
 
 
-def test_a_join_waits_for_the_bare_rows_of_a_zeek_log(site: Site) -> None:
+def test_a_join_has_the_waiting_bare_rows_of_a_zeek_log(site: Site) -> None:
     def bare(ports: Iterable[int]) -> str:
         ends = {"uid": "C1", "id.orig_h": site.host, "id.orig_p": 40000, "id.resp_h": "::1"}
         return "".join(json.dumps({"ts": 1767225600 + it, **ends, "id.resp_p": it}) + "\n" for it in ports)
 
     site.write("all.json", bare([*ABOVE, 1, 2, 3]))
     with site.write("live.json", bare([1, 2, 3])).open("a"):
-        site.ingest(site.folder, status=1)
+        site.ingest(site.folder)
     site.ingest(site.folder)
     site.await_rows(ABOVE, [1, 2, 3])
 
@@ -98,8 +99,8 @@ def array(site: Site, ports: Iterable[int], indent: int | None = None, end: str 
 def test_an_array_of_one_row_comes_after_the_grown_one(site: Site, indent: int | None, end: str) -> None:
     site.ingest(site.write("grown.json", array(site, range(1, 20), indent, end)))
     early = site.write("early.json", array(site, [1], indent, end))
-    for path in (early, site.folder):
-        assert "early.json: error: it may be an older copy" in site.ingest(path, status=1)
+    assert "may be an older copy" in site.ingest(early, status=1)
+    assert site.ingest(site.folder) == ""
     site.await_rows(range(1, 20))
 
 
@@ -110,7 +111,6 @@ def test_an_array_that_was_refused_with_one_row_is_sent_whole_once_it_differs(si
     site.await_rows([1, 2, 3, 1, 4, 5])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a log that was rotated between equal flows")
 def test_a_join_that_is_named_as_a_rotation_ends_with_the_short_live_log(site: Site) -> None:
     site.write("flows.json.1", lines(site, ABOVE))
     site.write("flows.json", lines(site, [1, 2]))
@@ -119,7 +119,6 @@ def test_a_join_that_is_named_as_a_rotation_ends_with_the_short_live_log(site: S
     site.await_rows(ABOVE, [1, 2])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a log that ends with the flows that another begins with")
 def test_a_join_ends_with_a_short_log_that_has_grown_since(site: Site) -> None:
     site.write("old.json", lines(site, ABOVE))
     live = site.write("live.json", lines(site, [1, 2]))
@@ -130,10 +129,9 @@ def test_a_join_ends_with_a_short_log_that_has_grown_since(site: Site) -> None:
     site.await_rows(ABOVE, [1, 2, 3, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a log that ends with the flows that another begins with")
-def test_a_join_ends_with_a_short_log_that_waits(site: Site) -> None:
+def test_a_file_that_ends_with_the_one_row_of_a_waiting_log_fails(site: Site) -> None:
     with site.write("live.json", one_way(site, (), [1])).open("a"):
         site.write("all.json", one_way(site, ABOVE, [1]))
-        site.ingest("--one-way", site.folder)
-    site.ingest("--one-way", site.folder)
+        assert "it equals a short log" in site.ingest("--one-way", site.folder, status=1)
+    site.ingest("--one-way", site.folder, status=1)
     site.await_rows(ABOVE, [1])

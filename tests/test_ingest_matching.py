@@ -8,7 +8,7 @@ import pytest
 
 from promises.nemesis import Cluster, eventually
 from sensor import HEADER, Site
-from trial import StartCluster, run, tidecp
+from trial import StartCluster, tidecp
 
 
 @pytest.fixture
@@ -29,7 +29,7 @@ def test_a_rerun_with_portless_changed(site: Site, portless: tuple[int, ...], fl
 
 @pytest.mark.parametrize(
     "flags",
-    [["--one-way"], ["--time-zone", "Asia/Tokyo"], ["--column", "src=dst,dst=src"], ["--column", "count=bytes"]],
+    [["--two-way"], ["--time-zone", "Asia/Tokyo"], ["--column", "src=dst,dst=src"], ["--column", "count=bytes"]],
     ids=" ".join,
 )
 def test_a_rerun_that_reads_the_rows_in_another_way(site: Site, flags: list[str]) -> None:
@@ -151,39 +151,30 @@ def test_tensor_files_that_begin_at_one_index(start_cluster: StartCluster, tmp_p
         assert "10 sent" in tidecp("ingest", "--url", url, tmp_path / "day.tns")
 
 
-def test_a_log_with_a_gap_in_its_batches_is_not_sent_again(site: Site) -> None:
-    """A follower of release 0.4.0 left such a gap when the cluster was restored under it."""
-    url, transport = site.cluster.urls[0], site.cluster.transport
-    site.ingest("--sensor", "gap", site.log("a.csv", [1, 2, 3]))
-    (producer,) = transport.get(f"{url}/v1/producers?prefix=gap").json()["producers"]
-    assert transport.request("PUT", f"{url}/v1/batches/{producer}/9", HEADER + site.rows([6])).status == 200
-    assert "a restore lost its rows" in site.ingest("--sensor", "gap", site.log("a.csv", range(1, 7)), status=1)
-    site.await_rows([1, 2, 3, 6])
-
-
 def json_rows(site: Site, ports: Iterable[int], step: int = 0) -> str:
     flows = ({"ts": 1767225600 + step * port, "src": site.host, "dst": "::1", "port": port} for port in ports)
     return "".join(json.dumps(flow) + "\n" for flow in flows)
 
 
-@pytest.mark.parametrize(("step", "sent"), [(0, 40), (1, 40), (1, 20), (1, 1)])
-def test_a_log_that_is_joined_to_its_own_copy(site: Site, step: int, sent: int) -> None:
-    site.ingest(site.write("a.json", json_rows(site, range(1, sent), step)))
-    later = site.write("b.json", json_rows(site, range(40, 60), step))
-    joined = site.write("all.json", 3 * json_rows(site, range(1, 40), step) + later.read_text())
+@pytest.mark.parametrize("sent", [40, 20, 1])
+def test_a_log_that_is_joined_to_its_own_copy(site: Site, sent: int) -> None:
+    site.ingest(site.write("a.json", json_rows(site, range(1, sent), step=1)))
+    later = site.write("b.json", json_rows(site, range(40, 60), step=1))
+    site.write("all.json", 3 * json_rows(site, range(1, 40), step=1) + later.read_text())
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(range(1, 60))
+
+
+def test_a_sent_log_of_one_time_that_is_joined_to_its_own_copy(site: Site) -> None:
+    site.ingest(site.write("a.json", json_rows(site, range(1, 40))))
+    later = site.write("b.json", json_rows(site, range(40, 60)))
+    joined = site.write("all.json", 3 * json_rows(site, range(1, 40)) + later.read_text())
     for _ in range(2):
         assert "from line 40 on it repeats itself from line 1" in site.ingest(joined, status=1)
         site.await_rows(range(1, 40))
     site.ingest(later)
     site.await_rows(range(1, 60))
-
-
-@pytest.mark.xfail(strict=True, reason="it is also a log whose flows repeat, or a piece from the middle of one")
-@pytest.mark.parametrize(("step", "first"), [(0, 1), (1, 20)], ids=["of one time", "after another new log"])
-def test_a_copy_of_a_new_log_that_nothing_marks(site: Site, step: int, first: int) -> None:
-    joined = json_rows(site, range(1, 40), step) + json_rows(site, range(first, 40), step)
-    run(*site.command, site.write("all.json", joined))
-    site.await_rows(range(1, 40))
 
 
 def test_flows_that_repeat_around_one_of_another_time_all_count(site: Site) -> None:
@@ -211,7 +202,7 @@ def test_printed_objects_are_told_apart_by_all_their_lines(site: Site) -> None:
 
 
 def test_a_rerun_with_another_time_column(site: Site) -> None:
-    log = site.write("a.csv", f"ts,end,src,dst,port\n1767225600,1767225607,{site.host},::1,1\n")
+    log = site.write("a.csv", f"ts,end,src,dst,port\n1767225600,1767229207,{site.host},::1,1\n")
     site.ingest(log, "--column", "ts=end")
     assert "other flags" in site.ingest(log, status=1)
 
@@ -241,22 +232,3 @@ def test_hourly_logs_may_begin_with_the_same_caller(site: Site) -> None:
     for hour in range(3):
         site.ingest(site.write("a.csv", f"src,dst,port,ts\n{site.host},::1,1,{1767225600 + 3600 * hour}\n"))
     site.await_rows([1, 1, 1])
-
-
-@pytest.mark.xfail(strict=True, reason="a receipt sums a whole batch, and so cannot show a piece of it")
-def test_a_piece_of_a_sent_log_is_not_sent_again_by_itself(site: Site) -> None:
-    site.ingest(site.write("a.json", json_rows(site, range(1, 40))))
-    (site.folder / "a.json").unlink()
-    run(*site.command, site.write("tail.json", json_rows(site, range(20, 40))))
-    assert eventually("the rows", site.held).total() == 39
-
-
-@pytest.mark.xfail(strict=True, reason="a log must give the same entries whichever files are beside it")
-def test_a_reply_that_rotation_parts_from_its_request_is_left_out(site: Site) -> None:
-    header = "ts,sa,da,sp,dp,pr\n"
-    site.write("flows.csv.1", f"{header}1767225600.1,::1,{site.host},123,123,udp\n")
-    site.write(
-        "flows.csv", f"{header}1767225600.2,{site.host},::1,123,123,udp\n1767225601,{site.host},::1,40000,1,udp\n"
-    )
-    site.ingest(site.folder)
-    site.await_rows([1])

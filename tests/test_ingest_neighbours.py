@@ -47,12 +47,11 @@ def test_every_log_begins_with_a_banner(site: Site) -> None:
     site.await_rows([1, 2])
 
 
-def test_a_log_was_sent_with_a_first_row_that_is_now_broken(site: Site) -> None:
-    """With --column, that row is read as release 0.4.0 read it."""
+def test_a_log_was_sent_with_a_first_row_that_other_flags_break(site: Site) -> None:
     rows = [f"{year}-01-01 00:00:00,{site.host},198.51.100.7,50000,{year},TCP\n" for year in (1970, 2026)]
     log = site.write("a.csv", "ts,sa,da,sp,dp,pr\n" + "".join(rows))
     site.ingest("--column", "ts=ts", log)
-    assert "an earlier release" in site.ingest(log, status=1)
+    assert "other flags" in site.ingest(log, status=1)
 
 
 def test_many_logs_share_few_descriptors(site: Site) -> None:

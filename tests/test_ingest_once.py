@@ -55,7 +55,7 @@ def test_a_run_ends_between_a_reply_and_its_request(site: Site) -> None:
     log = site.write("a.csv", "ts,sa,da,sp,dp,pr\n" + flows(1, 2, 3) + reply + flows(4))
     site.ingest(log)
     site.append(log, request + flows(5))
-    assert "line 7 is not sent, since an earlier run sent its reply" in site.ingest(log)
+    assert "above line 7 now give other flows than were sent" in site.ingest(log)
     site.await_rows(range(1, 6), [50000])
 
 
@@ -99,39 +99,21 @@ def test_a_whole_first_line_is_not_taken_for_a_cut_one(site: Site) -> None:
     site.await_rows([44, 80, 443])
 
 
-def test_a_second_log_that_begins_like_the_first(site: Site) -> None:
+def test_a_second_log_that_begins_like_the_first_is_refused_until_it_is_parted(site: Site) -> None:
     site.ingest(site.log("a.csv", range(1, 901)))
     site.ingest(site.log("a.csv", range(1, 911)))
-    assert "is sent from line 902" in site.ingest(site.log("b.csv", range(1, 901), range(2001, 2006)))
+    assert "a file of their own" in site.ingest(site.log("b.csv", range(1, 901), range(2001, 2006)), status=1)
+    site.await_rows(range(1, 911))
+    site.log("b.csv", range(2001, 2006))
     assert site.ingest(site.folder) == ""
     site.await_rows(range(1, 911), range(2001, 2006))
 
 
-def test_logs_of_release_0_3_0_are_not_sent_again(site: Site) -> None:
-    """The names and batches are those that 0.3.0 gives these logs. It sent the joined one as one log."""
-    site.host = "192.0.2.1"
-    batches = {
-        "log-68175914bd668987/0": range(1, 7),
-        "log-68175914bd668987/1": range(7, 10),
-        "log-68175914bd668987-1/0": [1, 2, 21, 22],
-        "log-d205ddfe606f8c15/0": range(31, 37),
-    }
-    for batch, ports in batches.items():
-        url = f"{site.cluster.urls[0]}/v1/batches/{batch}"
-        assert site.cluster.transport.request("PUT", url, HEADER + site.rows(ports)).status == 200
-    site.log("grown.csv", range(1, 12))
-    site.log("alike.csv", [1, 2, 21, 22, 23])
-    site.write("joined.csv", HEADER + site.rows(range(31, 34)) + HEADER + site.rows(range(34, 37)))
-    assert site.ingest(site.folder) == site.ingest(site.folder) == ""
-    site.await_rows(range(1, 12), [1, 2, 21, 22, 23], range(31, 37))
-
-
 def test_a_log_that_was_read_in_another_way_is_refused(site: Site) -> None:
-    """Release 0.3.0 took Suricata's time of logging, which gives the log another name."""
     flow = {"timestamp": "2026-01-01T02:01:10Z", "event_type": "flow", "src_ip": site.host, "dest_ip": "198.51.100.7"}
     log = site.write("eve.json", json.dumps(flow | {"dest_port": 1, "flow": {"start": "2026-01-01T00:00:05Z"}}) + "\n")
     tidecp(*site.command, "--column", "ts=timestamp", log)
-    assert "sent by an earlier release or with other flags" in site.ingest(log, status=1)
+    assert "sent with other flags" in site.ingest(log, status=1)
     site.await_rows([1])
 
 

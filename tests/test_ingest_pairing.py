@@ -25,9 +25,13 @@ def test_a_pipe_pairs_flows_across_a_line_that_a_known_log_begins_with(site: Sit
     site.await_rows([1, 2, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, reason="a receipt of one entry cannot tell two flows of one cell apart")
-def test_an_older_state_is_joined_to_a_log_that_begins_in_the_cell_that_it_went_on_with(site: Site) -> None:
+@pytest.mark.parametrize(("given", "status"), [("all.csv", 1), ("", 0)], ids=["alone", "with the log"])
+def test_an_older_state_is_joined_to_a_log_that_begins_in_the_cell_that_it_went_on_with(
+    site: Site, given: str, status: int
+) -> None:
     older, other = site.rows([1, 2, 3]), site.rows([4, 7, 8]).replace("1767225600", "1767225660")
-    for name, text in (("a", older), ("a", older + site.rows([4, 5, 6])), ("b", other), ("all", older + other)):
+    for name, text in (("a", older), ("a", older + site.rows([4, 5, 6])), ("b", other)):
         site.ingest(site.write(f"{name}.csv", HEADER + text))
+    site.write("all.csv", HEADER + older + other)
+    site.ingest(site.folder / given, status=status)
     site.await_rows(range(1, 9), [4])

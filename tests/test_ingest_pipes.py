@@ -9,8 +9,9 @@ import socketserver
 import subprocess
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -190,10 +191,10 @@ def test_a_refusal_under_a_writer_ends_the_follower(site: Site, pipe: Path) -> N
     for end in 21, 41:
         site.ingest(site.write("sent.json", lines(site, range(1, end))))
     with site.following(pipe, status=1), pipe.open("wb", buffering=0) as writer:
-        writer.write(lines(site, [*range(1, 12), *range(13, 31)]).encode())
+        writer.write(lines(site, [*range(1, 12), *range(13, 42)]).encode())
         site.follower.wait(30)
         with pytest.raises(BrokenPipeError):
-            writer.write(lines(site, range(31, 41)).encode())
+            writer.write(lines(site, range(42, 50)).encode())
     site.await_rows(range(1, 41))
 
 
@@ -226,27 +227,81 @@ def slow_batches(url: str) -> Iterator[str]:
 
 
 def test_a_stopped_follower_goes_on_while_batches_are_acknowledged(site: Site, pipe: Path) -> None:
-    """Two logs take three batches each, and with one job they go in turn."""
+    """With one job, the six logs go in turn."""
     with slow_batches(site.cluster.urls[0]) as url:
         site.command = ["ingest", "--url", url, "--jobs", "1"]
         with site.following(pipe):
             with pipe.open("w") as writer, site.between_two_looks():
-                writer.write(HEADER + site.rows([1, 2, 3]) + HEADER + site.rows([4, 5, 6]))
+                writer.write("".join(HEADER + site.rows([port]) for port in range(1, 7)))
                 writer.close()
                 site.follower.terminate()
             site.follower.wait(60)
     site.await_rows(range(1, 7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in a pipe shows where a writer's bytes end")
-def test_a_log_that_was_read_behind_another_writers_is_not_sent_again(site: Site, pipe: Path) -> None:
+def spools_of(follower: subprocess.Popen[bytes]) -> int:
+    links = []
+    for descriptor in Path(f"/proc/{follower.pid}/fd").iterdir():
+        with suppress(OSError):
+            links.append(str(descriptor.readlink()))
+    return sum("tidecp-spool" in link for link in links)
+
+
+def await_writers_end(site: Site, pipe: Path, write_to_it: Callable[[], object]) -> None:
+    """The follower opens a pipe anew once it has seen a writer leave, and then has another descriptor of it."""
+
+    def descriptors() -> set[str]:
+        found = set()
+        for descriptor in Path(f"/proc/{site.follower.pid}/fd").iterdir():
+            with suppress(OSError):
+                found |= {descriptor.name} if descriptor.readlink() == pipe else set()
+        return found
+
+    before = eventually("the follower to open the pipe", lambda: len(found := descriptors()) == 1 and found)
+    write_to_it()
+    eventually("the writer's end", lambda: not descriptors() & before)
+
+
+def test_writers_that_come_in_an_outage_stay_apart(site: Site, pipe: Path) -> None:
     first, second = lines(site, range(1, 11)), lines(site, range(11, 21))
+    kill(site.cluster.nodes)
     with site.following(pipe):
-        with pipe.open("w"), site.between_two_looks():
-            write(pipe, first)
-            write(pipe, second)
+        for log in (first, second):
+            await_writers_end(site, pipe, partial(write, pipe, log))
+        start(site.cluster.nodes)
         site.await_rows(range(1, 21))
-    with site.following(pipe):
         write(pipe, second + lines(site, [21]))
-        eventually("the last row", lambda: 21 in (site.held() or {}))
-    site.await_rows(range(1, 22))
+        site.await_rows(range(1, 22))
+
+
+def test_pipes_that_are_made_and_removed_in_an_outage_are_read(site: Site, pipe: Path) -> None:
+    kill(site.cluster.nodes)
+    with site.following(pipe):
+        for job in range(3):
+            descriptor = os.open(pipe, os.O_RDWR)
+            os.write(descriptor, lines(site, range(10 * job, 10 * job + 10)).encode())
+            eventually("the job's spool", lambda count=job + 1: spools_of(site.follower) == count)  # type: ignore[misc]
+            os.close(descriptor)
+            pipe.unlink()
+            os.mkfifo(pipe)
+        start(site.cluster.nodes)
+        site.await_rows(range(30))
+
+
+def test_a_large_damaged_log_holds_up_no_later_writer(site: Site, pipe: Path) -> None:
+    packed = bytearray(gzip.compress((HEADER + site.rows(range(1000, 60000))).encode(), 0))
+    packed[-6] ^= 1
+    with site.following(pipe, status=1):
+        await_writers_end(site, pipe, partial(write, pipe, bytes(2 * packed)))
+        write(pipe, HEADER + site.rows([1, 2]))
+        eventually("the later writer's rows", lambda: 2 in (site.held() or ()))
+
+
+def test_a_lasting_pipe_knows_a_log_that_another_run_has_sent_since_it_began(site: Site) -> None:
+    with subprocess.Popen([TIDECP, *site.command], stdin=subprocess.PIPE, text=True) as sender:
+        print(lines(site, range(1, 11)), end="", file=sender.stdin, flush=True)
+        site.await_rows(range(1, 11))
+        site.ingest(other := site.write("other.json", lines(site, range(20, 40))))
+        sender.communicate(other.read_text() + lines(site, [40]))
+    assert sender.returncode == 0
+    site.await_rows(range(1, 11), range(20, 41))

@@ -1,4 +1,4 @@
-"""A row is read the same way whenever it arrives, whichever release met it first, and in a copy of its log."""
+"""A row is read the same way whenever it arrives and in a copy of its log."""
 
 import json
 from collections.abc import Iterable
@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import Cluster
-from sensor import HEADER, Site
+from sensor import Site
 from test_ingest_matching import json_rows
-from trial import run
 
 START = 1767225600
 ONE_WAY = ["--fields", "ts,src,dst,port,sport,proto", "--one-way"]
@@ -18,27 +17,6 @@ ONE_WAY = ["--fields", "ts,src,dst,port,sport,proto", "--one-way"]
 @pytest.fixture
 def site(cluster: Cluster, tmp_path: Path) -> Site:
     return Site(cluster, tmp_path)
-
-
-def test_a_log_with_null_counts_that_release_0_4_0_sent(site: Site) -> None:
-    """That release left those rows out, and so made the same batches as of a log without them."""
-
-    def flows(ports: Iterable[int]) -> str:
-        rows = json_rows(site, ports, step=1).splitlines()
-        return "".join(
-            json.dumps(it | {"count": None if it["port"] in (2, 9) else 1}) + "\n" for it in map(json.loads, rows)
-        )
-
-    site.ingest(site.write("a.json", flows([1, *range(3, 9), *range(10, 20)])))
-    assert site.ingest(site.write("a.json", flows(range(1, 30)))) == ""
-    site.await_rows([1], range(3, 9), range(10, 30))
-
-
-def test_a_log_with_rows_that_release_0_4_0_took_for_comments(site: Site) -> None:
-    rows = {port: f"{'#N/A' if port in (2, 9) else 'a'},{site.rows([port])}" for port in range(1, 20)}
-    site.ingest(site.write("a.csv", f"note,{HEADER}" + "".join(it for it in rows.values() if it[0] != "#")))
-    assert "could count twice" in site.ingest(site.write("a.csv", f"note,{HEADER}" + "".join(rows.values())), status=1)
-    site.await_rows([1], range(3, 9), range(10, 20))
 
 
 def zeek_rows(site: Site, ports: Iterable[int], **more: str) -> str:
@@ -65,14 +43,9 @@ def test_a_closed_stream_of_zeek_grows_after_its_bare_rows(site: Site, bare: int
     log = site.write("zeek.json", zeek_rows(site, range(1, bare + 1)))
     site.ingest(log)
     site.append(log, zeek_rows(site, [9]) + zeek_rows(site, range(10, 30), proto="tcp"))
-    assert f"sent rows down to line {bare} that are now left out" in site.ingest(log)
+    assert f"above line {bare + 1} now give other flows than were sent" in site.ingest(log)
     assert site.ingest(log) == ""
     site.await_rows(range(1, bare + 1), range(10, 30))
-
-
-@pytest.mark.xfail(strict=True, reason="closed with only that row, it is also a short log that was cut down")
-def test_the_bare_row_of_a_closed_stream_of_zeek_is_left_out(site: Site) -> None:
-    assert run("ingest", "--dry-run", site.write("zeek.json", zeek_rows(site, [1]))).stdout.splitlines()[1:] == []
 
 
 def test_a_stream_of_zeek_that_was_sent_past_its_bare_rows_is_refused(site: Site) -> None:
@@ -93,7 +66,7 @@ def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, st
     text = "".join(pairs(range(port, port + at_once)) for port in range(1, 41, at_once))
     if was_sent:
         site.ingest(*ONE_WAY, site.write("a.csv", text))
-    assert "repeats itself" in site.ingest(*ONE_WAY, site.write("all.csv", 2 * text), status=1)
+    site.ingest(*ONE_WAY, site.write("all.csv", 2 * text), status=0 if step else 1)
     site.await_rows(range(1, 41))
 
 
@@ -115,50 +88,27 @@ def test_replies_are_known_below_a_second_record_of_the_first_flow(site: Site) -
     site.await_rows([443, 443])
 
 
+# What follows rows 1 to 39, and the rows that are then stored if the file does not fail.
 BEHIND_A_LOG = {
-    "its copy": [*range(1, 40), *range(60, 80)],
-    "a part of its copy": [*range(1, 12), *range(60, 80)],
-    "its copy with late flows": [*range(1, 12), *range(60, 80), *range(12, 40)],
-    "two later states": [*range(1, 50), *range(1, 60)],
+    "its copy": ([*range(1, 40), *range(60, 80)], range(60, 80)),
+    "a part of its copy": ([*range(1, 12), *range(60, 80)], None),
+    "its copy with late flows": ([*range(1, 12), *range(60, 80), *range(12, 40)], None),
+    "two later states": ([*range(1, 50), *range(1, 60)], range(40, 60)),
 }
 
 
 @pytest.mark.parametrize("name", BEHIND_A_LOG)
-def test_a_join_stops_at_a_copy(site: Site, name: str) -> None:
-    joined = site.write("all.json", json_rows(site, [*range(1, 40), *BEHIND_A_LOG[name]], step=1))
+def test_a_copy_in_a_join_is_not_sent_again(site: Site, name: str) -> None:
+    behind, more = BEHIND_A_LOG[name]
+    joined = site.write("all.json", json_rows(site, [*range(1, 40), *behind], step=1))
     for _ in range(2):
-        said = site.ingest(joined, status=1)
-        assert "from line 40 on it repeats itself from line 1" in said
-        assert "The rest is not sent" in said
-        site.await_rows(range(1, 40))
-    site.ingest(site.write("a.json", json_rows(site, range(1, 80), step=1)))
-    site.await_rows(range(1, 80))
+        said = site.ingest(joined, status=0 if more else 1)
+        assert ("from line 40 on it begins as a log that was sent" in said) == (not more)
+        site.await_rows(range(1, 40), more or ())
 
 
 def test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent(site: Site) -> None:
     new, sent = json_rows(site, range(1, 20), step=1), json_rows(site, range(20, 40), step=1)
     site.ingest(site.write("b.json", sent))
-    assert "repeats itself" in site.ingest(site.write("all.json", new + sent + new), status=1)
+    assert site.ingest(site.write("all.json", new + sent + new)) == ""
     site.await_rows(range(1, 40))
-
-
-# released/send_logs.py says how they were made.
-SENT_LOGS = json.loads((Path(__file__).parent / "released" / "sent_logs.json").read_text())
-
-
-@pytest.mark.parametrize("name", SENT_LOGS)
-def test_a_log_that_release_0_4_0_read_in_another_way(site: Site, name: str) -> None:
-    url, transport = site.cluster.urls[0], site.cluster.transport
-    header, *rows = SENT_LOGS[name]["rows"]
-    for producer, receipts in SENT_LOGS[name]["receipts"].items():
-        for receipt in receipts:
-            body = "\n".join([header, *(rows.pop(0) for _ in range(receipt["entries"]))])
-            assert transport.request("PUT", f"{url}/v1/batches/{producer}/{receipt['first']}", body).status == 200
-        held = transport.get(f"{url}/v1/producers/{producer}").json()["receipts"]
-        assert [it["digest"] for it in held] == [it["digest"] for it in receipts]
-
-    done = run(*site.command, "--sensor", name, site.write("a.log", SENT_LOGS[name]["log"]))
-    assert (done.returncode, "could count twice" in done.stderr) == (1, True)
-    # Only a first row that was left out is certain to be new.
-    is_first_new = name in {f"{it}_first" for it in ("empty", "hash", "dash", "pmacct", "silk", "gateway", "1969")}
-    assert int(done.stdout.split(": ")[1].split()[0]) <= is_first_new

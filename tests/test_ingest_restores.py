@@ -101,9 +101,9 @@ def teeing(site: Site, log: Path, *flags: str, status: int) -> Iterator[Callable
 
 @pytest.mark.parametrize("is_sending", [False, True], ids=["idle", "sending"])
 @pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["plain", "followed"])
-def test_a_rerun_completes_a_pipe_that_a_restore_stopped(site: Site, flags: list[str], is_sending: bool) -> None:
+def test_a_pipe_sends_again_what_a_restore_lost(site: Site, flags: list[str], is_sending: bool) -> None:
     log = site.folder / "flows.csv"
-    with teeing(site, log, *flags, status=1) as write:
+    with teeing(site, log, *flags, status=0) as write:
         write(HEADER + site.rows([1, 2, 3]))
         site.await_rows([1, 2, 3])
         back_up(site)
@@ -116,14 +116,15 @@ def test_a_rerun_completes_a_pipe_that_a_restore_stopped(site: Site, flags: list
                 time.sleep(PAUSE_SECONDS)
         if not is_sending:
             write(site.rows([6]))
+    site.await_rows(range(1, 7))
     site.ingest(log)
     site.await_rows(range(1, 7))
 
 
-def test_a_rerun_completes_a_pipe_that_never_paused(site: Site) -> None:
+def test_a_pipe_that_never_pauses_sends_again_what_a_restore_lost(site: Site) -> None:
     log, done = site.folder / "flows.csv", threading.Event()
     back_up(site)
-    with teeing(site, log, status=1) as write, ThreadPoolExecutor() as pool:
+    with teeing(site, log, status=0) as write, ThreadPoolExecutor() as pool:
 
         def trickle() -> int:
             port = 4
@@ -140,43 +141,60 @@ def test_a_rerun_completes_a_pipe_that_never_paused(site: Site) -> None:
             pass
         done.set()
         write(site.rows([last := writer.result()]))
-    site.ingest(log)
     site.await_rows(range(1, last + 1))
 
 
-@pytest.mark.xfail(strict=True, reason="a rerun could not tell them from the lost ones")
-def test_a_pipe_stores_the_rows_behind_those_that_a_restore_lost(site: Site) -> None:
+def test_a_pipe_that_cannot_be_read_again_stops_at_a_restore(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    """With no folder for its spool, a short pipe fares as a long one does."""
     back_up(site)
-    with teeing(site, site.folder / "flows.csv", "--follow", status=1) as write:
-        write(HEADER + site.rows([1, 2, 3]))
-        site.await_rows([1, 2, 3])
-        time.sleep(PAUSE_SECONDS)
-        with restoring(site):
-            pass
-        write(site.rows([4]))
-    site.ingest(site.log("other.csv", [5]))
-    assert 4 in eventually("a version", site.held)
+    log = site.folder / "flows.csv"
+    with monkeypatch.context() as patch:
+        patch.setenv("TMPDIR", str(site.folder / "missing"))
+        with teeing(site, log, "--follow", status=1) as write:
+            patch.undo()
+            write(HEADER + site.rows([1, 2, 3]))
+            site.await_rows([1, 2, 3])
+            with restoring(site):
+                pass
+            write(site.rows([4]))
+            site.follower.wait(60)
+    site.ingest(log)
+    site.await_rows(range(1, 5))
 
 
-def test_a_follower_of_a_named_pipe_ends_if_a_restore_lost_its_rows(site: Site) -> None:
+def test_a_follower_fails_if_a_restore_lost_the_rows_of_an_earlier_writer(site: Site) -> None:
     os.mkfifo(pipe := site.folder / "flows.pipe")
     back_up(site)
-    with site.following(pipe, status=1), pipe.open("w", buffering=1) as writer:
+    with site.following(pipe, status=1):
+        pipe.write_text(json_rows(site, [1, 2, 3]))
+        site.await_rows([1, 2, 3])
+        pipe.write_text(json_rows(site, [4]))
+        site.await_rows([1, 2, 3, 4])
+        with restoring(site):
+            pass
+        pipe.write_text(json_rows(site, [5]))
+        eventually("the last writer's row", lambda: 5 in (site.held() or ()))
+
+
+def test_a_follower_of_a_named_pipe_sends_again_what_a_restore_lost(site: Site) -> None:
+    os.mkfifo(pipe := site.folder / "flows.pipe")
+    back_up(site)
+    with site.following(pipe), pipe.open("w", buffering=1) as writer:
         writer.write(json_rows(site, [1, 2, 3]))
         site.await_rows([1, 2, 3])
         time.sleep(PAUSE_SECONDS)
         with restoring(site):
             pass
         writer.write(json_rows(site, [4]))
-        eventually("the follower's end", lambda: site.follower.poll() is not None)
+        site.await_rows(range(1, 5))
     site.ingest(site.write("flows.json", json_rows(site, range(1, 5))))
     site.await_rows(range(1, 5))
 
 
-def test_a_join_completes_a_pipe_that_began_after_the_backup(site: Site) -> None:
+def test_a_join_adds_nothing_to_a_pipe_that_began_after_the_backup(site: Site) -> None:
     site.ingest(site.write("monday.json", json_rows(site, range(1, 11))))
     back_up(site)
-    with teeing(site, site.folder / "tuesday.json", "--follow", status=1) as write:
+    with teeing(site, site.folder / "tuesday.json", "--follow", status=0) as write:
         write(json_rows(site, range(11, 21)))
         site.await_rows(range(1, 21))
         time.sleep(PAUSE_SECONDS)
@@ -208,7 +226,7 @@ def test_a_pipe_goes_on_if_a_rerun_has_sent_its_lost_rows(site: Site, lots: list
 
 def test_a_pipe_doubles_no_rows_that_a_rerun_has_sent_ahead_of_it(site: Site) -> None:
     log = site.folder / "flows.csv"
-    with teeing(site, log, "--follow", status=1) as write:
+    with teeing(site, log, "--follow", status=0) as write:
         write(HEADER + site.rows([1, 2, 3]))
         site.await_rows([1, 2, 3])
         back_up(site)
@@ -235,18 +253,3 @@ def test_a_pipe_goes_on_after_a_restore_that_lost_none_of_its_rows(site: Site, i
                 time.sleep(PAUSE_SECONDS)
         write(site.rows([5]))
     site.await_rows([1, 2, 3, 5], [4] * is_sending)
-
-
-def test_a_joined_log_that_lacks_its_first_batch_is_not_sent_again(site: Site) -> None:
-    """A follower of release 0.4.0 left such a gap when the backup was older than its log."""
-    url, transport = site.cluster.urls[0], site.cluster.transport
-    back_up(site)
-    site.ingest(site.write("tuesday.json", json_rows(site, range(11, 21))))
-    (producer,) = transport.get(f"{url}/v1/producers?prefix=log").json()["producers"]
-    with restoring(site):
-        pass
-    site.ingest(site.write("monday.json", json_rows(site, range(1, 11))))
-    assert transport.request("PUT", f"{url}/v1/batches/{producer}/3", HEADER + site.rows([21])).status == 200
-    both = site.write("both.json", json_rows(site, range(1, 22)))
-    assert "a restore lost its rows from line 11 on" in site.ingest(both, status=1)
-    site.await_rows(range(1, 11), [21])

@@ -192,8 +192,8 @@ def test_the_end_of_a_split_line_is_no_row_once_its_start_has_expired(
     site.append(site.folder / "flows.csv", lines[0].replace(",1\n", ",21\n"))
     assert cause in site.ingest(*flags, site.folder, status=status)
     site.await_rows(range(1 if was_sent else 12, 22))
-    url, get = f"{site.cluster.urls[0]}/v1/producers", site.cluster.transport.get
-    assert len(get(f"{url}?prefix={site.host}-").json()["producers"]) == 1 + was_sent
+    url, get = f"{site.cluster.urls[0]}/v1/cursors", site.cluster.transport.get
+    assert len(get(f"{url}?prefix={site.host}:&from=1").json()["cursors"]) == 1 + was_sent
 
 
 def test_files_with_dates_in_their_names_are_not_taken_for_halves(site: Site) -> None:

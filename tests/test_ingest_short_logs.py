@@ -107,8 +107,8 @@ def test_two_logs_part_after_their_first_two_flows(site: Site, first: int) -> No
     site.log("a.csv", [1, 2, 3])
     site.log("b.csv", [1, 2], ABOVE)
     for _ in range(2):
-        assert "b.csv: error: above line 4" in site.ingest(site.folder, status=1)
-    site.await_rows([1, 2, 3, first], BELOW)
+        assert site.ingest(site.folder) == ""
+    site.await_rows([1, 2, 3, first], [1, 2], ABOVE, BELOW)
 
 
 def test_the_rest_of_a_join_is_not_sent_again_when_a_later_log_begins_like_its_part(site: Site) -> None:
@@ -173,9 +173,7 @@ def test_a_joined_part_has_the_cells_of_a_short_log_at_other_times(site: Site) -
     write_with_times(site, 2, "all.csv", (10, 0), *part)
     write_with_times(site, 3, "more.csv", (11, 0), *part)
     site.ingest(site.folder)
-    held = eventually("a version", site.held)
-    assert held[10] == held[11] == 1
-    assert held[2] in (1, 2), "a.csv and b.csv have one each, and the joins add none"
+    site.await_rows([1, 2, 1, 2, 10, 11])
 
 
 def has_port(site: Site, port: int) -> bool:
@@ -208,7 +206,7 @@ def test_a_follower_has_finished_a_joined_part_and_another_log_with_its_cells(si
         for port in 10, 11, 12:
             move_in(site, port, f"join{port}.csv", (port, 0), *part)
             eventually("the join", partial(has_port, site, port))
-    assert eventually("a version", site.held)[2] in (1, 2), "a.csv and b.csv have one each, and joins add none"
+    site.await_rows([1, 2, 1, 2, 10, 11, 12])
 
 
 @pytest.mark.parametrize("first_late", [2, 4, 5, 6, None])
@@ -223,15 +221,16 @@ def test_a_log_has_the_cells_of_a_short_one_that_was_sent_in_several_runs(site: 
         site.await_rows([10], ports, ports if first_late else [])
 
 
-@pytest.mark.parametrize("order", [(0, 1, 2), (1, 2, 0, 1)], ids=["first", "amid"])
-def test_a_join_has_a_log_of_one_row_that_another_begins_with(site: Site, order: tuple[int, ...]) -> None:
+@pytest.mark.parametrize(("order", "status"), [((0, 1, 2), 0), ((1, 2, 0, 1), 1)], ids=["first", "amid"])
+def test_a_join_has_a_log_of_one_row_that_another_begins_with(site: Site, order: tuple[int, ...], status: int) -> None:
+    """The first log reads as an earlier state of the third, and below the third as a row of that."""
     logs = [1], [4, 5, 6], [1, 2, 3]
     for minute, (name, ports) in enumerate(zip(DATED, logs, strict=True)):
         site.ingest(write(site, minute, name, ports))
     write(site, 3, "flows.csv", *(logs[i] for i in order))
     for _ in range(2):
-        site.ingest(site.folder)
-        site.await_rows(*logs)
+        site.ingest(site.folder, status=status)
+        site.await_rows(*logs[1:], [1] * status)
 
 
 def test_new_rows_above_a_short_log_only_end_like_another(site: Site) -> None:
@@ -242,7 +241,6 @@ def test_new_rows_above_a_short_log_only_end_like_another(site: Site) -> None:
     site.await_rows(*logs)
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a rotated log that ends with the flows of a later one")
 def test_a_join_is_named_as_rotated_from_its_short_part(site: Site) -> None:
     write(site, 0, DATED[0], ABOVE)
     write(site, 1, "flows.csv", [1, 2])
@@ -251,14 +249,12 @@ def test_a_join_is_named_as_rotated_from_its_short_part(site: Site) -> None:
     site.await_rows(ABOVE, [1, 2])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a new log with the short one joined to it")
 def test_a_log_ends_with_all_of_one_that_was_written_earlier(site: Site) -> None:
     write(site, 0, "a.csv", [1])
     write(site, 1, "b.csv", ABOVE, [1])
     assert site.ingest(site.folder, status=1)
 
 
-@pytest.mark.xfail(strict=True, reason="its rest went on the short log's chain, where a rerun no longer finds it")
 def test_a_log_that_was_taken_for_a_join_is_sent_again(site: Site) -> None:
     logs = [site.log(f"{i}.csv", ports) for i, ports in enumerate([[1], [7, 1, 20, 1], [2, 7, 1, 8]])]
     for log in [*logs, logs[1]]:
@@ -266,24 +262,21 @@ def test_a_log_that_was_taken_for_a_join_is_sent_again(site: Site) -> None:
     assert eventually("a version", site.held)[20] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a receipt has no seconds, and a log's start is judged by receipts alone")
 def test_a_log_begins_with_the_cells_of_a_short_one_at_other_times(site: Site) -> None:
     write_with_times(site, 0, "a.csv", (1, 0), (2, 0))
     write_with_times(site, 1, "b.csv", (1, 0), (2, 1), (3, 1))
-    done = run(*site.command, site.folder)
-    assert done.returncode == 1 or eventually("a version", site.held)[2] == 2
+    site.ingest(site.folder)
+    site.await_rows([1, 2, 1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, reason="only the short log's file has its seconds")
 def test_a_log_ends_with_the_cells_of_a_short_one_that_is_not_at_hand_at_other_times(site: Site) -> None:
     write_with_times(site, 0, "a.csv", (1, 0), (2, 0))
     write_with_times(site, 1, "b.csv", (10, 0), (1, 0), (2, 1))
     site.ingest(site.folder / "a.csv")
-    done = run(*site.command, site.folder / "b.csv")
-    assert done.returncode == 1 or eventually("a version", site.held)[2] == 2
+    site.ingest(site.folder / "b.csv")
+    site.await_rows([1, 2, 10, 1, 2])
 
 
-@pytest.mark.xfail(strict=True, reason="receipts do not show which of the two logs was sent")
 def test_a_joined_part_is_not_at_hand_but_a_log_with_its_cells_at_other_times_is(site: Site) -> None:
     part = (1, 0), (2, 1)
     write_with_times(site, 0, "a.csv", *part)
@@ -293,10 +286,9 @@ def test_a_joined_part_is_not_at_hand_but_a_log_with_its_cells_at_other_times_is
     for port in 10, 11:
         write_with_times(site, port, f"join{port}.csv", (port, 0), *part)
     site.ingest(site.folder)
-    assert eventually("a version", site.held)[2] in (1, 2)
+    site.await_rows([1, 2, 1, 2, 10, 11])
 
 
-@pytest.mark.xfail(strict=True, reason="the rows are taken for a join before the one with another time is written")
 def test_a_log_grows_into_the_cells_of_a_short_one_that_was_sent_in_two_runs(site: Site) -> None:
     (logs := site.folder / "logs").mkdir()
     flows = [(port, 0) for port in range(1, 6)]
@@ -312,7 +304,6 @@ def test_a_log_grows_into_the_cells_of_a_short_one_that_was_sent_in_two_runs(sit
     assert eventually("a version", site.held)[5] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="the last row went on the short log's chain, where the rerun does not look")
 def test_a_log_with_the_cells_of_a_short_one_is_sent_alone_and_then_with_it(site: Site) -> None:
     flows = [(port, 0) for port in range(1, 5)]
     write_with_times(site, 0, "a.csv", *flows)

@@ -126,15 +126,15 @@ def test_a_row_of_another_kind_that_was_sent_cut_does_not_block_its_log(site: Si
     site.await_rows(range(1, 6))
 
 
-@pytest.mark.parametrize(("port", "sent_cut"), [(443, []), (613, [61])], ids=["seen to be cut", "not seen"])
-def test_a_cut_first_line_does_not_hide_its_log_in_a_join(site: Site, port: int, sent_cut: list[int]) -> None:
+@pytest.mark.parametrize(("port", "stored"), [(443, 443), (613, 61)], ids=["seen to be cut", "not seen"])
+def test_a_cut_first_line_does_not_hide_its_log_in_a_join(site: Site, port: int, stored: int) -> None:
     def flows(*ports: int) -> str:
         return "".join(f"1767225600,{site.host},198.51.100.7,{port}\n" for port in ports)
 
     site.ingest(site.write("b.csv", HEADER + flows(port)[:-2]))
     site.ingest(site.write("b.csv", HEADER + flows(port, 3, 4)))
     site.ingest(site.write("all.csv", HEADER + flows(1, 2, port, 3, 4)))
-    site.await_rows([1, 2, 3, 4, port], sent_cut)
+    site.await_rows([1, 2, 3, 4, stored])
 
 
 def test_a_last_line_that_was_sent_may_be_left_by_a_later_run(site: Site) -> None:

@@ -177,16 +177,19 @@ def point(link: Path, target: Path) -> None:
     new.rename(link)
 
 
-@pytest.mark.xfail(strict=True, reason="another sensor's file has such a name too", raises=AssertionError)
-def test_a_link_that_moves_on_between_two_looks_skips_no_file(site: Site, tmp_path: Path) -> None:
+def test_a_link_that_moves_twice_between_two_looks_names_the_file_between(
+    site: Site, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
     point(link := tmp_path / "current.csv", site.log("flows-20260101.csv", [1]))
-    with site.following(link):
+    with site.following(link, status=1):
         site.await_rows([1])
         with site.between_two_looks():
             point(link, site.log("flows-20260102.csv", [2]))
             point(link, site.log("flows-20260103.csv", [3]))
         eventually("the new target", lambda: 3 in (site.held() or ()))
-    assert eventually("the cells", site.held) == Counter([1, 2, 3])
+    assert "flows-20260102.csv, which is not sent" in capfd.readouterr().err
+    site.ingest(site.folder)
+    site.await_rows([1, 2, 3])
 
 
 def test_a_link_that_moves_on_brings_no_other_sensors_file(site: Site, tmp_path: Path) -> None:
@@ -228,7 +231,6 @@ def link_two_days(site: Site, links: Path) -> Path:
     return links
 
 
-@pytest.mark.xfail(strict=True, reason="two sensors' files have such names too", raises=AssertionError)
 def test_links_to_dated_files_are_joined(site: Site, tmp_path: Path) -> None:
     site.ingest(link_two_days(site, tmp_path / "links"))
     eventually("both files", lambda: {1, 3} <= set(site.held() or ()))
@@ -270,12 +272,13 @@ def test_links_that_are_named_as_one_log_stay_joined(site: Site, tmp_path: Path)
     site.await_rows([1, 2, 3, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also another log, or a file made from this one", raises=AssertionError)
 @pytest.mark.parametrize("ending", [".bak", "_last"])
-def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: str) -> None:
+def test_a_log_with_no_rows_is_copied_under_an_unusual_name(
+    site: Site, ending: str, capfd: pytest.CaptureFixture[str]
+) -> None:
     log, other = site.log("flows.csv"), Site(site.cluster, site.folder)
     site.command += [str(other.log("other.csv", [1]))]
-    with site.following(log):
+    with site.following(log, status=1):
         other.await_rows([1])
         with site.between_two_looks():
             site.append(log, site.rows([1, 2]))
@@ -284,7 +287,9 @@ def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: 
         eventually("the new log", lambda: 3 in (site.held() or ()))
         site.append(log, site.rows([4]))
         eventually("a later pass", lambda: 4 in (site.held() or ()))
-    assert eventually("the cells", site.held) == Counter([1, 2, 3, 4])
+    assert f"{log}{ending} has come up beside it with rows that it lacks" in capfd.readouterr().err
+    site.ingest(f"{log}{ending}")
+    site.await_rows([1, 2, 3, 4])
 
 
 def test_a_backup_beside_a_followed_log_is_not_sent(site: Site) -> None:
@@ -347,20 +352,26 @@ def test_a_log_that_is_put_in_a_subfolder_passes_its_header_on(site: Site, name:
         site.await_rows([1, 2, 3, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="a later run did not see the move", raises=AssertionError)
-def test_a_later_run_finds_the_header_in_a_subfolder(site: Site) -> None:
+def test_a_later_run_asks_for_the_header_that_went_into_a_subfolder(site: Site) -> None:
     (site.folder / "old").mkdir()
     site.log("old/flows.csv.1", [1, 2])
-    site.write("flows.csv", site.rows([3, 4]))
-    site.ingest(site.folder)
+    log = site.write("flows.csv", site.rows([3, 4]))
+    assert "--fields" in site.ingest(site.folder, status=1)
+    site.ingest("--fields", HEADER.strip(), log)
+    site.await_rows([1, 2, 3, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also a log that was truncated under its writer", raises=AssertionError)
-def test_a_download_waits_long_for_its_first_part(site: Site) -> None:
-    with (path := site.folder / "flows.csv").open("wb", buffering=0) as file:
-        os.pwrite(file.fileno(), (HEADER + site.rows([1, 2])).encode(), 1 << 16)
-        time.sleep(12)
-        assert "holes" in run("ingest", "--dry-run", path).stderr
+def test_a_follower_sends_the_first_part_of_a_download_however_late_it_comes(site: Site) -> None:
+    """After ten seconds the hole is taken for one that a truncation left."""
+    rows = [
+        json.dumps({"ts": LONG_AGO[0], "src": site.host, "dst": "::1", "port": port}).ljust(127) + "\n"
+        for port in range(600)
+    ]
+    with (site.folder / "flows.json").open("wb", buffering=0) as file, site.following(site.folder):
+        os.pwrite(file.fileno(), "".join(rows[512:]).encode(), 512 * 128)
+        site.await_rows(range(512, 600))
+        os.pwrite(file.fileno(), "".join(rows[:512]).encode(), 0)
+        site.await_rows(range(600))
 
 
 def test_a_socket_among_the_paths_stops_no_follower(site: Site) -> None:
@@ -376,7 +387,7 @@ def test_a_follower_of_a_pipe_of_parts_goes_on_after_a_restore(start_cluster: St
     site, pipe = Site(start_cluster(1), tmp_path), tmp_path / "flows.pipe"
     (node,) = site.cluster.nodes
     os.mkfifo(pipe)
-    with site.following(pipe, status=1), pipe.open("w", buffering=1) as writer:
+    with site.following(pipe), pipe.open("w", buffering=1) as writer:
         writer.write(HEADER + site.rows([1, 2, 3]))
         site.await_rows([1, 2, 3])
         kill([node], signal.SIGTERM)
@@ -390,7 +401,7 @@ def test_a_follower_of_a_pipe_of_parts_goes_on_after_a_restore(start_cluster: St
         start([node])
         eventually("the resume", lambda: run("resume", "--url", node.url).returncode == 0)
         writer.write(HEADER + site.rows([7, 8, 9]))
-        site.await_rows([1, 2, 3, 7, 8, 9])
+        site.await_rows(range(1, 10))
 
 
 def test_a_follower_of_a_named_pipe_waits_past_its_patience(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -37,7 +37,7 @@ def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_
     for _ in range(2):
         tidecp("ingest", "--url", cluster.urls[0], log)
     get = cluster.transport.get
-    (producer,) = (name for name in get(f"{cluster.urls[0]}/v1/producers").json()["producers"] if name != "now")
+    (producer,) = (name for name in get(f"{cluster.urls[0]}/v1/producers").json()["producers"] if name[-2:] == ":0")
     receipts = get(f"{cluster.urls[0]}/v1/producers/{producer}").json()["receipts"]
     assert sum(receipt["entries"] for receipt in receipts) == 150_000
 

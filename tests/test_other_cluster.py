@@ -94,4 +94,4 @@ def test_a_follower_goes_on_after_the_restore_of_a_backup_from_before_a_resume(
         old.unlink()
         restore()
         site.log("logs/new.csv", [2])
-        site.await_rows([2])
+        site.await_rows([1, 2])  # The follower still has the deleted file open.

@@ -10,7 +10,7 @@
 #include "serve/message.h"
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
-#include "tools/ingest/log.h"
+#include "tools/ingest/scanner.h"
 
 namespace tidecp::fuzz {
 namespace {
@@ -95,9 +95,11 @@ void read_log(BytesView bytes) {
   const int file = memfd_create("log", 0);
   const absl::Cleanup close_file = [file] { close(file); };
   check(write(file, bytes.data(), bytes.size()) == bytes.size(), "there is memory for the log");
-  ingest::Input input(fmt::format("/proc/self/fd/{}", file));
-  ingest::Log log(input, options, [](uint64_t, std::string_view) {});
-  while (const ingest::Entry* const entry = log.next(true)) log.cut_forms(*entry);
+  ingest::Input input(
+      std::make_shared<const ingest::Handle>(fmt::format("/proc/self/fd/{}", file)));
+  ingest::Scanner scanner(input, options,
+                          {.reader = {.complain = [](uint64_t, std::string_view) {}}});
+  while (scanner.read(ingest::Scanner::End::kAny)) scanner.drop(scanner.window().size());
 }
 
 std::vector<Bytes> sample_logs() {

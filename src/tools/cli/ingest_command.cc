@@ -1,11 +1,15 @@
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
 #include <future>
 
+#include "flows/sites.h"
 #include "tools/cli/client_options.h"
-#include "tools/ingest/watcher.h"
+#include "tools/ingest/dry_run.h"
+#include "tools/ingest/ingest.h"
 
 namespace tidecp::cli {
 namespace {
@@ -18,7 +22,7 @@ struct Flags {
   std::string time_zone = "UTC";
   double patience_seconds = 600;
   int modes = 0;
-  bool follows_pipe = false;
+  bool waits_for_ever = false;
   bool strict = false;
   bool dry_run = false;
   bool progress = isatty(STDERR_FILENO) != 0;
@@ -27,28 +31,34 @@ struct Flags {
 // How long a follower that is told to stop waits for an acknowledgement, and for all of them.
 constexpr Duration kGrace = 5s;
 constexpr Duration kLongestStop = 60s;
+constexpr Duration kForEver = 1'000'000'000s;
 
 std::atomic<bool> stop = false;
 std::atomic<bool> was_acknowledged = false;
 
 // A second signal ends the process at once, which loses nothing.
 void stop_at_signals() {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = [](int) { stop = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
   for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
 }
 
-// A follower waits for the cluster, however long it is away.
+Duration patience_of(const Flags& flags) {
+  return flags.waits_for_ever ? kForEver : from_seconds(flags.patience_seconds);
+}
+
+// It also waits for the end of an upgrade from release 0.5.0, which keeps no cursors.
 client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::Report& report) {
-  const Time deadline = std::chrono::steady_clock::now() + from_seconds(flags.patience_seconds);
+  const Time deadline = std::chrono::steady_clock::now() + patience_of(flags);
   for (bool is_first = true;; is_first = false) {
     try {
-      const Duration left = deadline - std::chrono::steady_clock::now();
-      return cluster.discover(true, flags.plan.follow ? 10s : std::min<Duration>(left, 10s));
+      const Duration round = std::min<Duration>(deadline - std::chrono::steady_clock::now(), 10s);
+      const client::Settings settings = cluster.discover(true, round);
+      if (!flags.dry_run) ingest::require_cursors(cluster, round);
+      return settings;
     } catch (const Error& error) {
-      const bool is_late = !flags.plan.follow && std::chrono::steady_clock::now() >= deadline;
-      if (error.code() != Code::kUnavailable || is_late) throw;
+      if (error.code() != Code::kUnavailable || std::chrono::steady_clock::now() >= deadline) throw;
       if (is_first) report.say(fmt::format("waiting: {}", error.what()));
     }
   }
@@ -66,19 +76,22 @@ ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& repo
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;
   }
+  if (!flags.plan.site.empty() && !options.schema.is_flows()) {
+    throw Error(Code::kInvalid, "--site is for flows, and this cluster holds a generic tensor");
+  }
   const auto destination =
       flags.dry_run
-          ? ingest::to_standard_output(options.schema)
-          : ingest::to_cluster(*cluster, options.schema, from_seconds(flags.patience_seconds),
-                               ingest::kLookUpRound, [] { was_acknowledged = true; });
-  if (flags.follows_pipe) destination->wait_for_ever();
+          ? std::make_unique<ingest::DryRun>(ingest::printer(options.schema))
+          : ingest::to_cluster(*cluster, {.schema = options.schema,
+                                          .site = flags.plan.site,
+                                          .patience = patience_of(flags),
+                                          .acknowledged = [] { was_acknowledged = true; }});
   return ingest::ingest(flags.plan, watcher, *destination, report, stop);
 }
 
-// Ends the process if a follower is still waiting some time after a signal. The receipts tell the
+// Ends the process if a follower is still waiting some time after a signal. The cursors tell the
 // next run what became of the batches in flight.
 ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
-  stop_at_signals();
   auto totals = std::async(std::launch::async, [&] { return send(flags, watcher, report); });
   while (!stop && totals.wait_for(100ms) != std::future_status::ready) {
   }
@@ -101,19 +114,39 @@ bool is_pipe(const std::string& path) {
          std::filesystem::is_character_file(path, ignored);
 }
 
-void run(Flags& flags) {
-  ingest::Plan& plan = flags.plan;
-  parsers::Options& options = plan.options;
+// Clusters store a hash of `plan.flags`. A change to its form only costs a comparison of entries.
+void complete_options(Flags& flags) {
+  parsers::Options& options = flags.plan.options;
   options.mapping = parsers::parse_mapping(flags.columns);
   absl::TimeZone zone;
   if (!absl::LoadTimeZone(flags.time_zone, &zone)) {
     throw Error(Code::kInvalid, "{} is not a time zone, such as Europe/Prague", flags.time_zone);
   }
   options.times = flows::TimeReader(flags.time_format, zone);
+  const std::string& year = options.year;
+  if (!year.empty() && year != parsers::kRecentYear &&
+      !(year.size() == 4 && std::ranges::all_of(year, absl::ascii_isdigit))) {
+    throw Error(Code::kInvalid, "--year takes four digits or 'recent', and not {}", year);
+  }
+  flags.plan.flags = fmt::format("{}|{}|{}|{}|{}|{:d}{:d}{:d}{:d}", fmt::join(options.mapping, ","),
+                                 fmt::join(options.fields, ","), flags.time_format, flags.time_zone,
+                                 year, options.portless, options.all_records,
+                                 options.one_way == true, options.one_way == false);
+}
+
+void run(Flags& flags) {
+  ingest::Plan& plan = flags.plan;
+  const parsers::Options& options = plan.options;
+  complete_options(flags);
+  if (!plan.site.empty()) flows::check_site_name(plan.site);
   if (plan.paths.empty()) {
     if (isatty(STDIN_FILENO))
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
     plan.paths = {"-"};
+  }
+  flags.waits_for_ever = plan.follow;
+  if (plan.by_name && std::ranges::any_of(plan.paths, is_pipe)) {
+    throw Error(Code::kInvalid, "--by-name needs files, since a pipe's logs have no names");
   }
   // A pipe is read until it closes, which would hold up the following of files.
   if (plan.follow && std::ranges::any_of(plan.paths, is_pipe)) {
@@ -122,21 +155,23 @@ void run(Flags& flags) {
                   "--follow takes either files or one pipe, such as standard input");
     }
     plan.follow = plan.paths[0] != "-";  // A named pipe may get another writer.
-    flags.follows_pipe = true;
   }
 
   if (flags.client.urls.empty() && !flags.dry_run) {
     throw Error(Code::kInvalid, "--url is required, except with --dry-run");
   }
   constexpr size_t kDescriptorsOfJob = 10;  // Its file, and connections with their event loops.
-  plan.upload.jobs = std::clamp<size_t>(ingest::half_of_file_limit() / kDescriptorsOfJob, 1,
-                                        std::max<size_t>(plan.upload.jobs, 1));
+  plan.jobs = std::clamp<size_t>(ingest::half_of_file_limit() / kDescriptorsOfJob, 1,
+                                 std::max<size_t>(plan.jobs, 1));
   if (flags.dry_run) {
-    plan.upload.jobs = 1;
+    plan.jobs = 1;
     std::signal(SIGPIPE, SIG_DFL);  // As other programs do whose output goes to `head`.
   }
 
+  std::signal(SIGXFSZ, SIG_IGN);  // A spool does without its file if that may not grow.
+
   ingest::Report report(stderr, flags.progress && !flags.dry_run);
+  if (plan.follow) stop_at_signals();
   ingest::Watcher watcher(plan, report);
   const ingest::Totals totals =
       plan.follow ? follow(flags, watcher, report) : send(flags, watcher, report);
@@ -171,17 +206,20 @@ void add_ingest_command(CLI::App& app) {
   command.add_option("--time-format", flags->time_format, "Such as '%d/%m/%Y %H:%M:%S'");
   command.add_option("--time-zone", flags->time_zone, "Of times that name none")
       ->capture_default_str();
+  command.add_option("--year", plan.options.year,
+                     "Of syslog's dates that name none: a number, or 'recent' for the last year in "
+                     "which the date has come");
   command.add_flag("--portless", plan.options.portless, "Send ICMP and the like too, as port 0");
   command.add_flag("--all-records", plan.options.all_records,
-                   "Send Zeek's other logs and Suricata's other events too");
+                   "Send every record: other logs and events, and a connection's further records");
   command.add_flag_function(
       "--one-way,!--two-way", [flags](int64_t votes) { flags->plan.options.one_way = votes > 0; },
       "Whether replies have rows of their own, to be left out; by default the columns tell");
-  command
-      .add_option("--sensor", plan.upload.sensor,
-                  "Begins producer names, and tells equal logs apart")
+  command.add_option("--sensor", plan.sensor, "Begins producer names, and tells equal logs apart")
       ->capture_default_str();
-  command.add_option("--jobs", plan.upload.jobs, "Logs in flight at once")
+  command.add_flag("--by-name", plan.by_name, "Take files with different paths for different logs");
+  command.add_option("--site", plan.site, "The site of these logs' private addresses");
+  command.add_option("--jobs", plan.jobs, "Logs in flight at once")
       ->check(CLI::Range(1, 4096))
       ->capture_default_str();
   command.add_option("--patience", flags->patience_seconds, "Seconds for which a batch is retried")

@@ -38,11 +38,12 @@ Ack ack_of(const Response& response, const std::string& url) {
 }  // namespace
 
 Sender::Sender(Cluster& cluster, SenderOptions options)
-    : cluster_(cluster), options_(std::move(options)) {}
+    : cluster_(cluster), options_(options) {}
 
 Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view content_type,
-                 BytesView body) {
-  const std::string target = fmt::format("/v1/batches/{}/{}", percent_encode(producer), seq);
+                 BytesView body, std::string_view query) {
+  const std::string target = fmt::format("/v1/batches/{}/{}{}{}", percent_encode(producer), seq,
+                                         query.empty() ? "" : "?", query);
   const Time deadline = Clock::now() + options_.patience;
   for (Duration backoff = 5ms;; backoff = std::min<Duration>(2 * backoff, 400ms)) {
     if (!connection_)
@@ -64,7 +65,6 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
       const Duration pause = refused ? retry_after(response) : backoff;
       if (Clock::now() + pause > deadline) throw;
       std::this_thread::sleep_for(jittered(pause));
-      if (!refused && options_.after_failure) options_.after_failure();
     }
   }
 }

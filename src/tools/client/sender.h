@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -22,9 +21,6 @@ struct SenderOptions {
 
   // Whether to throw kTooLarge at once if a node has memory only for smaller batches.
   bool can_split = false;
-
-  // If set, it is called before the attempt that follows a 503 or no answer. It may throw.
-  std::function<void()> after_failure;
 };
 
 // Sends batches, one at a time, until each is acknowledged. Use one per thread. It borrows the
@@ -41,8 +37,9 @@ class Sender {
   // Waits out refusals, and moves to another node after a 503 or no answer. Throws the last
   // failure once patience runs out. Throws at once if trying again cannot help: kInvalid for a bad
   // batch, kConflict if its id has other content, and kGone if the id is taken by content that the
-  // cluster can no longer compare.
-  Ack send(std::string_view producer, uint64_t seq, std::string_view content_type, BytesView body);
+  // cluster can no longer compare. `query` has further arguments, already percent-encoded.
+  Ack send(std::string_view producer, uint64_t seq, std::string_view content_type, BytesView body,
+           std::string_view query = {});
 
   const Counters& counters() const { return counters_; }
 

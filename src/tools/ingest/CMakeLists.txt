@@ -1,3 +1,2 @@
 find_package(ZLIB REQUIRED)
-tidecp_folder(ingest USES client parsers ZLIB::ZLIB)
-target_compile_definitions(ingest_test PRIVATE TIDECP_SAMPLES="${PROJECT_SOURCE_DIR}/../shared/data")
+tidecp_folder(ingest USES client parsers ZLIB::ZLIB PkgConfig::zstd)

@@ -1,10 +1,7 @@
 #include "tools/ingest/destination.h"
 
-#include <absl/strings/str_join.h>
-
-#include <atomic>
 #include <boost/json.hpp>
-#include <mutex>
+#include <thread>
 
 #include "flows/batch.h"
 #include "tools/client/sender.h"
@@ -12,35 +9,96 @@
 namespace tidecp::ingest {
 namespace {
 
-constexpr Duration kForEver = 1'000'000'000s;
+namespace json = boost::json;
+using client::percent_encode;
+
+constexpr std::string_view kNoCursors = "/v1/cursors?prefix=::";
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kQuickPatience = 1s;
+
+// A node of release 0.5.0 knows no such path.
+json::value get_once(client::Cluster& cluster, std::string_view target, Duration patience) try {
+  return cluster.get_json(target, patience);
+} catch (const Error& error) {
+  if (error.code() != Code::kNotFound || !target.starts_with("/v1/cursors")) throw;
+  std::this_thread::sleep_for(kRetryPause);
+  throw Error(Code::kUnavailable, "the cluster keeps no cursors until all its nodes are upgraded");
+}
+
+// Returns where the next page begins, or empty.
+std::string read_page(const json::value& document, Slots& into) try {
+  for (const json::value& slot : document.at("cursors").as_array()) {
+    into.slots.push_back({json::value_to<std::string>(slot.at("producer")),
+                          json::value_to<std::string>(slot.at("cursor")),
+                          slot.at("next_seq").to_number<uint64_t>()});
+  }
+  if (into.epoch.empty()) into.serial = document.at("serial").to_number<uint64_t>();
+  into.epoch = json::serialize(document.at("epoch"));
+  if (const json::value* const first = document.as_object().if_contains("first_seq")) {
+    into.first_seq = first->to_number<uint64_t>();
+  }
+  const json::value* const next = document.as_object().if_contains("next");
+  return next == nullptr || next->is_null() ? "" : json::value_to<std::string>(*next);
+} catch (const std::exception&) {
+  throw Error(Code::kCorrupt, "the cluster's list of cursors is malformed");
+}
 
 class ToCluster final : public Destination {
  public:
-  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience, Duration round,
-            std::function<void()> acknowledged)
-      : cluster_(cluster),
-        schema_(schema),
-        patience_(patience),
-        round_(std::min(round, patience)),
-        acknowledged_(std::move(acknowledged)),
-        ids_(cluster.credentials().cluster) {}
+  ToCluster(client::Cluster& cluster, ClusterSettings settings)
+      : cluster_(cluster), settings_(std::move(settings)) {}
 
-  void wait_for_ever() override { patience_ = kForEver; }
+  Slots cursors(const std::string& prefix, std::optional<Period> period) override {
+    std::string target = "/v1/cursors?prefix=" + percent_encode(prefix);
+    if (period) target += fmt::format("&from={}&to={}", period->from, period->to);
+    if (period && period->since) target += fmt::format("&since={}", *period->since);
+    Slots slots;
+    for (std::string next = read_page(get(target), slots); !next.empty();) {
+      next = read_page(get(fmt::format("{}&after={}", target, percent_encode(next))), slots);
+    }
+    return slots;
+  }
+
+  std::optional<std::string> quick_epoch() override try {
+    Slots slots;
+    read_page(get_once(cluster_, kNoCursors, kQuickPatience), slots);
+    return slots.epoch;
+  } catch (const Error&) {
+    return {};
+  }
+
+  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override try {
+    std::string query = "cursor=" + cursor;
+    if (!slot.cursor.empty()) query += "&previous=" + slot.cursor;
+    if (time) query += fmt::format("&time={}", *time);
+    if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
+    const tensor::Entries none(settings_.schema.modes());
+    const client::Ack ack =
+        client::Sender(cluster_, {.patience = settings_.patience, .can_split = can_split})
+            .send(slot.producer, slot.next_seq, flows::kBinaryType,
+                  flows::encode_binary(settings_.schema, entries.empty() ? none : entries), query);
+    if (settings_.acknowledged) settings_.acknowledged();
+    return ack.outside_window;
+  } catch (const Error& error) {
+    if (error.code() != Code::kGone) throw;
+    throw Error(Code::kConflict, "{}", error.what());
+  }
 
   std::vector<std::string> producers(const std::string& prefix) override {
-    const auto document = get("/v1/producers?prefix=" + client::percent_encode(prefix));
+    const json::value document = get("/v1/producers?prefix=" + percent_encode(prefix));
     try {
-      return boost::json::value_to<std::vector<std::string>>(document.at("producers"));
+      return json::value_to<std::vector<std::string>>(document.at("producers"));
     } catch (const std::exception&) {
       throw Error(Code::kCorrupt, "the cluster's list of producers is malformed");
     }
   }
 
   std::vector<Receipt> receipts(const std::string& producer) override {
-    const auto document = get("/v1/producers/" + client::percent_encode(producer));
+    const json::value document = get("/v1/producers/" + percent_encode(producer));
     std::vector<Receipt> receipts;
     try {
-      for (const boost::json::value& receipt : document.at("receipts").as_array()) {
+      for (const json::value& receipt : document.at("receipts").as_array()) {
         const auto number = [&](const char* name) {
           return receipt.at(name).to_number<uint64_t>();
         };
@@ -53,113 +111,34 @@ class ToCluster final : public Destination {
     return receipts;
   }
 
-  void require_all_before(const std::string& producer, uint64_t seq) override {
-    if (seq == 0) return;
-    const auto document =
-        get(fmt::format("/v1/producers/{}?receipts=false", client::percent_encode(producer)));
-    boost::json::error_code absent;
-    const boost::json::value* const last = document.find_pointer("/admitted/0/1", absent);
-    if (last == nullptr || last->to_number<uint64_t>(absent) < seq - 1) {
-      throw Error(Code::kConflict, "the cluster no longer has the batches of {}", producer);
-    }
-  }
-
-  std::string known_ids() override {
-    const std::lock_guard lock(mutex_);
-    return ids_;
-  }
-
-  std::string current_ids() override {
-    const auto document = get("/v1/cluster");
-    std::vector<std::string> ids;
-    try {
-      if (const boost::json::value* const list = document.as_object().if_contains("ids")) {
-        ids = boost::json::value_to<std::vector<std::string>>(*list);
-      }
-    } catch (const std::exception&) {
-      throw Error(Code::kCorrupt, "the cluster's list of ids is malformed");
-    }
-    const std::lock_guard lock(mutex_);
-    if (!ids.empty()) ids_ = absl::StrJoin(ids, ",");
-    return ids_;
-  }
-
-  // The cluster may be restored from a backup between two attempts.
-  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    const auto after_failure = [&, ids = known_ids()] {
-      require_all_before(producer, seq);
-      if (seq > 0 && current_ids() != ids) {
-        throw Error(Code::kConflict, "the cluster may have been restored from a backup");
-      }
-    };
-    const uint64_t outside_window =
-        client::Sender(cluster_, {.patience = patience_,
-                                  .can_split = entries.size() >= kParts,
-                                  .after_failure = after_failure})
-            .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
-            .outside_window;
-    if (acknowledged_) acknowledged_();
-    return outside_window;
-  }
-
  private:
   // One attempt may take all the time that it is given, on a connection that has gone dead.
-  boost::json::value get(std::string_view target) {
-    const Time deadline = std::chrono::steady_clock::now() + patience_.load();
-    for (Duration left = patience_;;) {
+  json::value get(std::string_view target) {
+    const Time deadline = std::chrono::steady_clock::now() + settings_.patience;
+    for (Duration left = settings_.patience;;) {
       try {
-        return cluster_.get_json(target, std::min(left, round_));
+        return get_once(cluster_, target, std::min(left, settings_.round));
       } catch (const Error& error) {
         left = deadline - std::chrono::steady_clock::now();
-        if (error.code() != Code::kUnavailable || left <= 0s) throw;
+        const bool may_pass = error.code() == Code::kUnavailable || error.code() == Code::kBusy;
+        if (!may_pass || left <= 0s) throw;
+        std::this_thread::sleep_for(kRetryPause);
       }
     }
   }
 
   client::Cluster& cluster_;
-  const flows::Schema schema_;
-  std::atomic<Duration> patience_;
-  const Duration round_;
-  const std::function<void()> acknowledged_;
-  std::mutex mutex_;
-  std::string ids_;
-};
-
-class ToStandardOutput final : public Destination {
- public:
-  explicit ToStandardOutput(flows::Schema schema) : schema_(schema) {}
-
-  std::vector<std::string> producers(const std::string& /*prefix*/) override { return {}; }
-
-  std::vector<Receipt> receipts(const std::string& /*producer*/) override { return {}; }
-
-  uint64_t put(const std::string& /*producer*/, uint64_t /*seq*/,
-               const tensor::Entries& entries) override {
-    const std::lock_guard lock(mutex_);
-    const std::string csv = flows::encode_csv(schema_, entries, std::exchange(is_first_, false));
-    if (std::fwrite(csv.data(), 1, csv.size(), stdout) != csv.size() || std::fflush(stdout) != 0) {
-      throw Error(Code::kFull, "cannot print its entries: {}",
-                  std::generic_category().message(errno));
-    }
-    return 0;
-  }
-
- private:
-  const flows::Schema schema_;
-  std::mutex mutex_;
-  bool is_first_ = true;
+  const ClusterSettings settings_;
 };
 
 }  // namespace
 
-std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience, Duration round,
-                                        std::function<void()> acknowledged) {
-  return std::make_unique<ToCluster>(cluster, schema, patience, round, std::move(acknowledged));
+std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, ClusterSettings settings) {
+  return std::make_unique<ToCluster>(cluster, std::move(settings));
 }
 
-std::unique_ptr<Destination> to_standard_output(flows::Schema schema) {
-  return std::make_unique<ToStandardOutput>(schema);
+void require_cursors(client::Cluster& cluster, Duration patience) {
+  get_once(cluster, kNoCursors, patience);
 }
 
 }  // namespace tidecp::ingest

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,27 @@
 #include "tools/client/cluster.h"
 
 namespace tidecp::ingest {
+
+// A producer that has a cursor, or is about to get one.
+struct Slot {
+  std::string producer;
+  std::string cursor;  // Empty if it has none yet.
+  uint64_t next_seq = 0;
+};
+
+struct Slots {
+  std::vector<Slot> slots;
+  uint64_t serial = 0;     // For the `since` of a later Period.
+  uint64_t first_seq = 0;  // That of a new producer.
+  std::string epoch;       // It changes when the cluster resumes, as it must after a restore.
+};
+
+// Picks the cursors with a time from `from` up to `to`, that were made after the serial `since`.
+struct Period {
+  uint64_t from = 0;
+  uint64_t to = 0;
+  std::optional<uint64_t> since;
+};
 
 // What a cluster remembers of one batch, or of several in a row.
 struct Receipt {
@@ -21,45 +43,37 @@ struct Receipt {
 // Where batches go. Thread-safe, and calls block.
 class Destination {
  public:
-  // A batch that gets kTooLarge goes in this many parts. Halves of one that would not fit an empty
-  // cluster would seldom fit the actual one.
-  static constexpr size_t kParts = 8;
-
   virtual ~Destination() = default;
 
-  // No later request is given up, since the rows of a pipe cannot be read again.
-  virtual void wait_for_ever() {}
+  // The cursors of the producers whose names begin with `prefix`.
+  virtual Slots cursors(const std::string& prefix, std::optional<Period> period = {}) = 0;
 
-  // The producers whose names begin with `prefix`.
-  virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+  // The epoch, or nothing if the cluster does not answer at once.
+  virtual std::optional<std::string> quick_epoch() = 0;
 
-  // In order of seq. The newest may be missing.
-  virtual std::vector<Receipt> receipts(const std::string& producer) = 0;
+  // Stores the entries and moves the slot's cursor to `cursor`, both or neither. Returns how many
+  // of the entries retention leaves out. Throws kConflict unless the cluster had the slot as it is
+  // given, and kTooLarge if `can_split` and there is room only for a smaller batch.
+  virtual uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+                       const tensor::Entries& entries, bool can_split) = 0;
 
-  // Throws kConflict unless the producer has the batch before `seq`, as after a restore.
-  virtual void require_all_before(const std::string& /*producer*/, uint64_t /*seq*/) {}
-
-  // The cluster's ids, which change when it resumes, as it must after a restore: as they were last
-  // seen, and as they are now. Release 0.4.0 has none.
-  virtual std::string known_ids() { return {}; }
-  virtual std::string current_ids() { return {}; }
-
-  // Returns, once the batch is acknowledged, how many of its entries retention leaves out.
-  // Throws kConflict if its id has other content or the cluster may have been restored meanwhile,
-  // and kGone if the id is taken and its content can no longer be compared.
-  virtual uint64_t put(const std::string& producer, uint64_t seq,
-                       const tensor::Entries& entries) = 0;
+  // For the logs that release 0.5.0 sent. Receipts come in order of seq.
+  virtual std::vector<std::string> producers(const std::string& /*prefix*/) { return {}; }
+  virtual std::vector<Receipt> receipts(const std::string& /*producer*/) { return {}; }
 };
 
-inline constexpr Duration kLookUpRound = 30s;
+struct ClusterSettings {
+  flows::Schema schema;
+  std::string site;
+  Duration patience = 10min;  // For each request.
+  Duration round = 30s;       // A look-up that has had no answer for this long is made again.
+  std::function<void()> acknowledged;  // If set, it is called after each batch, from any thread.
+};
 
-// Borrows `cluster`, and tries each request for up to `patience`. A look-up that has had no
-// answer for `round` is made again. `acknowledged` is called after each batch, from any thread.
-std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience, Duration round = kLookUpRound,
-                                        std::function<void()> acknowledged = nullptr);
+// Borrows `cluster`.
+std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, ClusterSettings settings);
 
-// Prints the batches as one CSV table.
-std::unique_ptr<Destination> to_standard_output(flows::Schema schema);
+// Throws kUnavailable unless the cluster answers within `patience`, and keeps cursors.
+void require_cursors(client::Cluster& cluster, Duration patience);
 
 }  // namespace tidecp::ingest

@@ -15,17 +15,19 @@ class RefusedIngest : public IngestTest {
     write("flows.csv", log);
     std::vector<size_t> sizes;
     const FakeNode node([&](const FakeNode::Request& request) -> FakeNode::Reply {
-      if (request.body().empty()) return {200, R"({"producers": [], "receipts": []})"};
+      if (request.body().empty())
+        return {200, R"({"producers": [], "cursors": [], "serial": 0, "epoch": "a"})"};
       const size_t size =
           flows::decode_batch({}, tensor::Values::kLog1p, flows::kBinaryType, request.body())
               .size();
+      if (size == 0) return {200, R"({"entries": 0, "version": 1})"};
       if (size > 100 && refusals-- > 0) return {429, fmt::format(R"({{"error": "{}"}})", cause)};
-      EXPECT_TRUE(request.target().ends_with(fmt::format("/{}", sizes.size())));
+      EXPECT_NE(request.target().find(fmt::format("/{}?", sizes.size())), std::string::npos);
       sizes.push_back(size);
       return {200, R"({"entries": 0, "version": 1})"};
     });
     client::Cluster cluster({node.url()}, {});
-    EXPECT_EQ(run(*to_cluster(cluster, {}, 60s)).sent, 1000) << messages_;
+    EXPECT_EQ(run(*to_cluster(cluster, {.patience = 60s})).sent, 1000) << messages_;
     return sizes;
   }
 };
@@ -37,25 +39,21 @@ TEST_F(RefusedIngest, SplitsABatchIfANodeHasMemoryOnlyForSmallerOnes) {
 
 TEST_F(RefusedIngest, WaitsOutOtherRefusals) {
   EXPECT_EQ(sizes_taken("node 0 has no memory for more batches now", 3),
-            (std::vector<size_t>{1, 1, 998}));
+            (std::vector<size_t>{1000}));
 }
 
 // Asks for one batch in parts, and then admits an earlier attempt at it that got no answer.
-class LateCluster final : public Destination {
+class LateCluster final : public FakeCluster {
  public:
-  std::vector<std::string> producers(const std::string& prefix) override {
-    return cluster.producers(prefix);
-  }
-  std::vector<Receipt> receipts(const std::string& producer) override {
-    return cluster.receipts(producer);
-  }
-  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    cluster.put(producer, seq, entries);
-    if (seq == 3 && !std::exchange(has_refused, true)) throw Error(Code::kTooLarge, "no room");
+  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override {
+    FakeCluster::put(slot, cursor, time, entries, can_split);
+    if (slot.next_seq == 1 && !std::exchange(has_refused, true)) {
+      throw Error(Code::kTooLarge, "no room");
+    }
     return 0;
   }
 
-  FakeCluster cluster;
   bool has_refused = false;
 };
 
@@ -67,11 +65,12 @@ TEST_F(RefusedIngest, APipeGoesOnIfTheBatchThatItSplitsWasAdmittedAfterAll) {
   ASSERT_EQ(::write(ends[1], log.data(), log.size()), log.size());
   close(ends[1]);
   plan_.paths = {fmt::format("/dev/fd/{}", ends[0])};
-  plan_.upload.batch_entries = 100;
+  plan_.batch_entries = 100;
+  plan_.growth_entries = plan_.pipes.disk_bytes = 0;
   LateCluster late;
   EXPECT_EQ(run(late).summary(), "300 rows in 1 file: 300 sent") << messages_;
   EXPECT_TRUE(late.has_refused);
-  EXPECT_EQ(late.cluster.all().size(), 300);
+  EXPECT_EQ(late.all().size(), 300);
   close(ends[0]);
 }
 

@@ -5,19 +5,31 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <regex>
 #include <set>
 
-#include "tools/ingest/parsing.h"
+#include "tools/parsers/flow.h"
 
 namespace tidecp::ingest {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kDateDigits = 6;
+
+Found found_at(const std::string& path, const struct stat& status) {
+  const bool is_partly_read = path == "-" && lseek(STDIN_FILENO, 0, SEEK_CUR) > 0;
+  return {.path = path,
+          .id = FileId::of(status),
+          .stamp = Stamp::of(status),
+          .is_regular = S_ISREG(status.st_mode) && !is_partly_read,
+          .is_fifo = S_ISFIFO(status.st_mode)};
+}
+
 class Finder {
  public:
   void visit(const std::string& path, bool in_folder) {
-    struct stat status {};
+    struct stat status{};
     int result = path == "-" ? fstat(STDIN_FILENO, &status) : lstat(path.c_str(), &status);
     const bool is_link = result == 0 && S_ISLNK(status.st_mode);
     if (is_link) result = stat(path.c_str(), &status);
@@ -31,7 +43,8 @@ class Finder {
     if (S_ISDIR(status.st_mode)) {
       visit_folder(path);
     } else if (S_ISREG(status.st_mode) || !in_folder) {
-      found.push_back({path, in_folder, id, Stamp::of(status), S_ISREG(status.st_mode)});
+      found.push_back(found_at(path, status));
+      found.back().in_folder = in_folder;
       std::error_code ignored;
       if (is_link) found.back().target = fs::canonical(path, ignored);
     }
@@ -62,7 +75,7 @@ std::string_view without_number(std::string_view name) {
   const size_t start = name.find_first_of(".-_", name.find_last_not_of("0123456789.-_:T") + 1);
   if (start == 0 || start == name.npos) return name;
   const auto digits = std::ranges::count_if(name.substr(start), absl::ascii_isdigit);
-  if (digits >= 6) return name.substr(0, start);
+  if (digits >= kDateDigits) return name.substr(0, start);
   const size_t dot = name.find_last_not_of("0123456789");
   return dot + 1 < name.size() && name[dot] == '.' ? name.substr(0, dot) : name;
 }
@@ -83,10 +96,10 @@ std::vector<Found> find_files(std::span<const std::string> paths) {
 }
 
 std::optional<Found> find_file(const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return {};
   if (S_ISDIR(status.st_mode)) return {};
-  return Found{path, false, FileId::of(status), Stamp::of(status), S_ISREG(status.st_mode)};
+  return found_at(path, status);
 }
 
 std::vector<std::string> paths_beside(const std::string& path) {
@@ -104,9 +117,13 @@ std::string plain_path(const std::string& path) {
   return fs::path(path).parent_path() / fs::path(path).filename();
 }
 
+std::string_view unpacked(std::string_view path) {
+  const bool is_packed = path.ends_with(".gz") || path.ends_with(".zst");
+  return is_packed ? path.substr(0, path.rfind('.')) : path;
+}
+
 std::string log_of(const std::string& path) {
-  fs::path name = fs::path(path).filename();
-  if (name.extension() == ".gz") name = name.stem();
+  const fs::path name = fs::path(unpacked(path)).filename();
   std::string log(name.extension() == ".old" ? name.stem().native()
                                              : without_number(name.native()));
   if (log == name.native()) {
@@ -115,24 +132,17 @@ std::string log_of(const std::string& path) {
   return fs::path(path).parent_path() / log;
 }
 
-bool is_other_zeek_log(std::string_view path) {
-  constexpr std::string_view kOthers =
-      " analyzer analyzer_debug broker capture_loss cluster config conn-summary dce_rpc dhcp "
-      "dnp3 dns dpd files ftp http intel irc kerberos known_certs known_hosts known_modbus "
-      "known_services ldap ldap_search loaded_scripts modbus modbus_register_change mysql "
-      "netcontrol netcontrol_catch_release netcontrol_drop netcontrol_shunt notice notice_alarm "
-      "ntlm ntp ocsp openflow packet_filter pe postgresql print prof quic radius rdp redis "
-      "reporter rfb signatures sip smb_cmd smb_files smb_mapping smtp snmp socks software ssh "
-      "ssl stats stderr stdout syslog telemetry traceroute tunnel unknown_protocols websocket "
-      "weird weird_stats x509 ";
-  const std::string name = fs::path(path).filename();
-  const std::string stem = name.substr(0, name.find('.'));
-  return (contains(name, ".log") || contains(name, ".json")) && !contains(stem, " ") &&
-         contains(kOthers, ' ' + stem + ' ');
+bool is_dated(const std::string& path) {
+  return unpacked(plain_path(path)).size() > log_of(path).size() + kDateDigits;
+}
+
+bool has_calendar_date(const std::string& path) {
+  static const std::regex kDate("20[0-9]{2}[-_]?[01][0-9][-_]?[0-3][0-9]");
+  return !path.empty() && std::regex_search(fs::path(path).filename().native(), kDate);
 }
 
 bool is_long_connections(std::string_view path) {
-  return repeats_connections(fs::path(path).filename().string());
+  return parsers::repeats_connections(fs::path(path).filename().string());
 }
 
 }  // namespace tidecp::ingest

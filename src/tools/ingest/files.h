@@ -35,7 +35,8 @@ struct Found {
   bool in_folder = false;  // The user named a folder above it, and not the file itself.
   FileId id;
   Stamp stamp;
-  bool is_regular = false;
+  bool is_regular = false;  // Standard input is not, if another program has read a part of it.
+  bool is_fifo = false;
   std::string target;  // If the path is a symbolic link, where it leads in the end.
   std::string fault;   // Why the path cannot be looked at, if so.
 };
@@ -51,16 +52,21 @@ std::optional<Found> find_file(const std::string& path);
 std::vector<std::string> paths_beside(const std::string& path);
 std::string plain_path(const std::string& path);
 
+// The path without the ending of a packed file.
+std::string_view unpacked(std::string_view path);
+
 // The log that a file is named as rotated from, or else the file itself. flows.csv.2.gz,
 // flows.csv-20260101, flows.1.csv and flows-2026-01-01.csv are all of flows.csv.
 std::string log_of(const std::string& path);
 
-// Whether the file is named as a Zeek log other than conn. That excuses only its being unreadable,
-// as Zeek's stderr.log is. Rows that can be read are judged by what they hold.
-bool is_other_zeek_log(std::string_view path);
+// Whether what sets a rotated file's name apart from its log's is a date, which it keeps.
+bool is_dated(const std::string& path);
 
-// Whether it is named as Zeek's log of long connections. That repeats the rows of conn, and as JSON
-// it differs from conn in nothing but its name.
+// Whether the file's name has a date such as 20260101 or 2026-01-01, which no address is.
+bool has_calendar_date(const std::string& path);
+
+// Whether a file is named as Zeek's log of long connections. That repeats the rows of conn, and as
+// JSON it differs from conn in nothing but its name.
 bool is_long_connections(std::string_view path);
 
 }  // namespace tidecp::ingest

@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <poll.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <ctime>
 #include <system_error>
@@ -30,11 +28,6 @@ bool is_remote(int fd) {
           system.f_type == SMB2_SUPER_MAGIC);
 }
 
-bool shows(int fd, int event) {
-  pollfd state{fd, POLLIN, 0};
-  return poll(&state, 1, 0) > 0 && (state.revents & event) != 0;
-}
-
 }  // namespace
 
 size_t checked(ssize_t result, std::string_view doing) {
@@ -44,8 +37,7 @@ size_t checked(ssize_t result, std::string_view doing) {
 
 Handle::Handle(const std::string& path, int flags)
     : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | flags),
-                  "open it")),
-      is_pipe_(!S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0) {}
+                  "open it")) {}
 
 Handle::~Handle() { close(fd_); }
 
@@ -87,22 +79,9 @@ Writer Handle::writer() const {
   return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;
 }
 
-bool Handle::has_unread_bytes() const { return shows(fd_, POLLIN); }
-
-bool Handle::has_lost_writer() const { return shows(fd_, POLLHUP); }
-
-// poll() does not tell an idle writer from none so far. tee() does, and takes no bytes.
-bool Handle::is_spent() const {
-  std::array<int, 2> ends{};
-  if (pipe(ends.data()) != 0) return false;
-  const bool is_spent = tee(fd_, ends[1], 1, SPLICE_F_NONBLOCK) == 0;
-  for (const int end : ends) close(end);
-  return is_spent;
-}
-
 bool Handle::is_being_filled(bool from_start) const {
   struct statx file{};
-  if (is_pipe_ || statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_SIZE, &file) != 0 ||
+  if (statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_SIZE, &file) != 0 ||
       std::time(nullptr) - file.stx_btime.tv_sec > kFillingSeconds) {
     return false;
   }

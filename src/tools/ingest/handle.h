@@ -30,7 +30,6 @@ class Handle {
 
   int fd() const { return fd_; }
   struct stat status() const;
-  bool is_pipe() const { return is_pipe_; }  // Or a file that was partly read by another program.
   Bytes read(uint64_t offset, size_t size) const;  // Fewer bytes if the file ends first.
 
   Mark mark(uint64_t end) const;
@@ -38,18 +37,12 @@ class Handle {
 
   Writer writer() const;
 
-  // Of a pipe.
-  bool has_unread_bytes() const;
-  bool has_lost_writer() const;
-  bool is_spent() const;  // It has neither bytes nor a writer.
-
   // Whether it is a new file with a hole that its writer may yet fill, as a download in parallel
   // parts is. A hole before all of its data counts only `from_start`, in its first seconds.
   bool is_being_filled(bool from_start) const;
 
  private:
   const int fd_;
-  const bool is_pipe_;
 };
 
 using SharedHandle = std::shared_ptr<const Handle>;

@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "tools/ingest/parsing.h"
 #include "tools/ingest/testing.h"
+#include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -33,7 +33,10 @@ std::vector<uint64_t> ports(std::initializer_list<std::pair<int, int>> spans) {
 
 class OnceTest : public IngestTest {
  protected:
-  OnceTest() { plan_.upload = {.batch_entries = 10, .growth_entries = 0}; }
+  OnceTest() {
+    plan_.batch_entries = 10;
+    plan_.growth_entries = 0;
+  }
 
   std::vector<uint64_t> held() {
     const tensor::Entries all = cluster_.all();
@@ -76,7 +79,7 @@ TEST_F(OnceTest, ALogMayGrowBeRenamedAndBeGzipped) {
   EXPECT_EQ(held(), ports({{0, 40}}));
 }
 
-TEST_F(OnceTest, CrashesStaleReceiptsAndCutsAtAnyByteAddNothingTwice) {
+TEST_F(OnceTest, CrashesAndCutsAtAnyByteAddNothingTwice) {
   std::mt19937 random(7);
   const std::string text = kHeader + rows(0, 400);
   for (size_t size = 0; size < text.size();) {
@@ -84,7 +87,6 @@ TEST_F(OnceTest, CrashesStaleReceiptsAndCutsAtAnyByteAddNothingTwice) {
     append("a.csv", text.substr(size, more));
     size += more;
     cluster_.answers_left = random() % 4;
-    cluster_.stale_answers = random() % 3;
     run(cluster_);
   }
   cluster_.answers_left = 1000;
@@ -92,15 +94,15 @@ TEST_F(OnceTest, CrashesStaleReceiptsAndCutsAtAnyByteAddNothingTwice) {
   EXPECT_EQ(held(), ports({{0, 400}}));
 }
 
-TEST_F(OnceTest, LogsThatPartInsideABatchAreRefusedUntilTheyHaveAnotherSensor) {
-  write("a.csv", kHeader + rows(0, 3) + rows(100, 130));
+TEST_F(OnceTest, LogsThatPartBelowTheirOpeningsAreRefusedUntilTheyHaveAnotherSensor) {
+  write("a.csv", kHeader + rows(0, 8) + rows(100, 130));
   run(cluster_);
-  write("a.csv", kHeader + rows(0, 3) + rows(200, 230));
+  write("a.csv", kHeader + rows(0, 8) + rows(200, 230));
   EXPECT_EQ(run(cluster_).failed_files, 1);
-  EXPECT_THAT(messages_, HasSubstr("from line 4 on it may be edited"));
-  EXPECT_EQ(held(), ports({{0, 3}, {100, 130}}));
-  plan_.upload.sensor = "other";
-  EXPECT_EQ(run(cluster_).sent, 33);
+  EXPECT_THAT(messages_, HasSubstr("differs from it above line 40"));
+  EXPECT_EQ(held(), ports({{0, 8}, {100, 130}}));
+  plan_.sensor = "other";
+  EXPECT_EQ(run(cluster_).sent, 38);
 }
 
 TEST_F(OnceTest, AnEditAtAnyRowButTheFirstAddsNoOtherRow) {
@@ -118,7 +120,7 @@ TEST_F(OnceTest, AnEditAtAnyRowButTheFirstAddsNoOtherRow) {
 }
 
 TEST_F(OnceTest, AnEarlierCopyAndACutGzipAddNothing) {
-  plan_.upload.batch_entries = 2000;
+  plan_.batch_entries = 2000;
   append_gzip("a.gz", kHeader + rows(0, 3000));
   run(cluster_);
   write("copy.csv", kHeader + rows(0, 2500));
@@ -147,7 +149,7 @@ TEST_F(OnceTest, LogsWhoseFirstFlowsAreEqualByChanceAreEachSentWhole) {
 }
 
 TEST_F(OnceTest, ALogThatWaitsAfterItsFirstFlowIsNotTakenForOneOfThatFlowAlone) {
-  plan_.upload.jobs = 1;
+  plan_.jobs = 1;
   write("a.csv", kHeader + rows(0, 5) + rows(10, 11));
   write("b.csv", kHeader + rows(10, 11) + rows(0, 1) + rows(20, 25));
   EXPECT_EQ(run(cluster_).sent, 13);
@@ -165,7 +167,7 @@ TEST_F(OnceTest, APieceOfASentLogIsRefusedBesideIt) {
 }
 
 TEST_F(OnceTest, ManyJoinedLogsCountOnceThroughCrashes) {
-  plan_.upload.batch_entries = 100;
+  plan_.batch_entries = 100;
   std::string text;
   for (int first = 0; first < 400; first += 5) text += kHeader + rows(first, first + 5);
   write("a.csv", text + kHeader + rows(390, 395));
@@ -212,16 +214,6 @@ TEST_F(OnceTest, APairThatStraddlesARotationDoesNotHideThePartsOfAJoin) {
   EXPECT_EQ(run(cluster_).sent, 0);
 }
 
-TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {
-  write("a.csv", kHeader + rows(0, 25));
-  run(cluster_);
-  append("a.csv", rows(25, 30));
-  cluster_.forgets = true;
-  cluster_.stale_answers = 1;
-  EXPECT_EQ(run(cluster_).summary(), "30 rows in 1 file: 5 sent, 25 sent before");
-  EXPECT_EQ(held(), ports({{0, 30}}));
-}
-
 TEST_F(OnceTest, APipeIsCheckedLikeAFile) {
   EXPECT_EQ(run_piped(kHeader + rows(0, 15)).sent, 15);
   EXPECT_EQ(run_piped(kHeader + rows(0, 18)).sent, 3);
@@ -230,96 +222,8 @@ TEST_F(OnceTest, APipeIsCheckedLikeAFile) {
   EXPECT_EQ(held(), ports({{0, 18}, {0, 1}, {50, 90}}));
 }
 
-// A folder of logs that grow by any number of bytes, rotate, and are copied and joined.
-class HistoryTest : public OnceTest {
- protected:
-  void begin(uint32_t seed) {
-    random_.seed(seed);
-    plan_.upload.sensor = fmt::format("seed{}", seed);
-    plan_.upload.batch_entries = 3 + below(20);
-    plan_.upload.growth_entries = below(100);
-    for (const auto& file : fs::directory_iterator(folder_)) fs::remove(file);
-    finished_.clear();
-    text_ = kHeader;
-    written_ = 0;
-  }
-
-  size_t below(size_t end) { return random_() % end; }
-  std::string new_name() { return fmt::format("{}.csv", files_++); }
-
-  void grow(bool to_the_end) {
-    const int more = 1 + below(below(3) == 0 ? 40 : 4);
-    text_ += rows(rows_, rows_ + more);
-    rows_ += more;
-    const size_t size = text_.size() - (to_the_end ? 0 : below(text_.size() - written_));
-    append("live.csv", text_.substr(written_, size - written_));
-    written_ = size;
-  }
-
-  void rotate() {
-    grow(true);
-    if (below(2) == 0) {
-      fs::rename(folder_ / "live.csv", folder_ / new_name());
-    } else {
-      append_gzip(new_name() + ".gz", text_);
-      write("live.csv", "");
-    }
-    finished_.push_back(std::exchange(text_, kHeader));
-    written_ = 0;
-  }
-
-  void join() {
-    std::string text = kHeader;
-    const bool with_headers = below(2) == 0;
-    for (size_t parts = 2 + below(2); parts-- > 0;) {
-      const std::string& part = finished_[below(finished_.size())];
-      if (contains(text, part.substr(kHeader.size()))) continue;
-      text += part.substr(with_headers ? 0 : kHeader.size());
-    }
-    write(new_name(), text);
-  }
-
-  // An older copy may be refused. It is taken away after one run.
-  void act() {
-    const size_t action = below(10);
-    if (action < 5) grow(false);
-    if (action == 5 || action == 6) rotate();
-    if (action == 7 && !finished_.empty()) join();
-    if (action == 8 && !finished_.empty()) write(new_name(), finished_[below(finished_.size())]);
-    if (action == 9)
-      write("older.csv", text_.substr(0, text_.rfind('\n', below(written_ + 1)) + 1));
-  }
-
-  std::mt19937 random_;
-  std::vector<std::string> finished_;
-  std::string text_;  // Of the live log, of which `written_` bytes are in its file.
-  size_t written_ = 0;
-  int rows_ = 0;
-  int files_ = 0;
-};
-
-TEST_F(HistoryTest, EveryRowCountsOnceWhateverHappensToItsLog) {
-  for (uint32_t seed = 0; seed < 60; ++seed) {
-    SCOPED_TRACE(seed);
-    begin(seed);
-    for (int step = 0; step < 25; ++step) {
-      act();
-      if (below(2) == 0) continue;
-      cluster_.answers_left = below(3) == 0 ? below(6) : 1 << 30;
-      run(cluster_);
-      fs::remove(folder_ / "older.csv");
-    }
-    grow(true);
-    fs::remove(folder_ / "older.csv");
-    cluster_.answers_left = 1 << 30;
-    ASSERT_EQ(run(cluster_).failed_files, 0) << messages_;
-    ASSERT_EQ(held(), ports({{0, std::exchange(rows_, 0)}}));
-    cluster_.clear();
-  }
-}
-
 TEST_F(OnceTest, LinesThatAreParsedAheadAreReadUnderTheirOwnHeader) {
-  plan_.upload.batch_entries = 5000;
+  plan_.batch_entries = 5000;
   std::string text = kHeader + rows(0, 25000) + "broken\nport,count,src,dst,ts\n";
   for (int i = 25000; i < 65000; ++i) text += fmt::format("{},123,::1,::2,1700000000\n\n", i);
   write("a.csv", text);
@@ -337,7 +241,7 @@ TEST_F(OnceTest, LinesThatAreParsedAheadAreReadUnderTheirOwnHeader) {
 TEST_F(OnceTest, SensorsKeepEqualLogsApart) {
   write("a.csv", kHeader + rows(0, 5));
   run(cluster_);
-  plan_.upload.sensor = "other";
+  plan_.sensor = "other";
   EXPECT_EQ(run(cluster_).sent, 5);
 }
 

@@ -4,11 +4,12 @@
 #include <map>
 #include <tuple>
 
-#include "tools/ingest/parsing.h"
+#include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
 namespace {
 
+using namespace parsers;  // NOLINT(google-build-using-namespace)
 using Kind = Row::Kind;
 
 // Values that a log may well have for the first time on its last line.
@@ -20,8 +21,8 @@ std::string_view last_field(std::string_view line) {
 }
 
 auto meaning(const Row& row) {
-  const Direction way = row.direction.value_or(Direction());
-  return std::tuple(row.kind, row.cell, row.count, way.src_port, way.protocol, way.tcp_flags);
+  const Sighting way = row.sighting.value_or(Sighting());
+  return std::tuple(row.kind, row.cell, row.count, way.src_port, way.protocol, way.flags);
 }
 
 }  // namespace
@@ -30,7 +31,8 @@ bool seems_cut(std::string_view line, std::string_view before, const Format& for
                bool is_suspect) {
   const std::unique_ptr<Format> reader = format.clone();
   const Row row = reader->parse(line);
-  if (row.kind == Kind::kNothing || row.kind == Kind::kBroken || row.kind == Kind::kUnclosed) {
+  if (row.kind == Kind::kNothing || row.kind == Kind::kBroken || row.kind == Kind::kUnclosed ||
+      row.kind == Kind::kSeveral) {
     return false;
   }
   const std::string_view field = last_field(line);

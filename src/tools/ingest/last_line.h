@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/ingest/parsing.h"
+#include "tools/parsers/format.h"
 
 namespace tidecp::ingest {
 
@@ -10,7 +10,7 @@ namespace tidecp::ingest {
 // The line seems cut if its last field is more often the start of a longer value than a whole one,
 // in `before`, the lines above it. With `is_suspect` it must be shown to be whole instead. A field
 // that has no bearing on the row does not matter.
-bool seems_cut(std::string_view line, std::string_view before, const Format& format,
+bool seems_cut(std::string_view line, std::string_view before, const parsers::Format& format,
                bool is_suspect);
 
 }  // namespace tidecp::ingest

@@ -1,5 +1,6 @@
 #include "tools/ingest/lines.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -7,18 +8,14 @@
 namespace tidecp::ingest {
 namespace {
 
-using namespace std::string_view_literals;
-
-constexpr size_t kBlockBytes = 512 << 10;
-constexpr size_t kRecentBytes = 32 << 10;
-constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv;
+constexpr size_t kMaxBlockBytes = 4 << 20;
+constexpr size_t kAboveBytes = 32 << 10;
 
 void refuse_other_than_text(std::string_view start) {
   static constexpr std::pair<std::string_view, std::string_view> kKnown[] = {
       {"\xff\xfe", "UTF-16 text; convert it with iconv -f utf-16 -t utf-8"},
       {"\xfe\xff", "UTF-16 text; convert it with iconv -f utf-16 -t utf-8"},
       {"PK\x03\x04", "a zip archive or a workbook; unpack it, or save it as CSV"},
-      {"\x28\xb5\x2f\xfd", "packed with zstd; pipe it through zstdcat"},
       {"\xfd\x37zXZ", "packed with xz; pipe it through xzcat"},
       {"BZh", "packed with bzip2; pipe it through bzcat"},
       {"\x0c\xa5", "an nfcapd file; pipe it through nfdump -r FILE -o csv"},
@@ -34,55 +31,35 @@ void refuse_other_than_text(std::string_view start) {
 
 }  // namespace
 
-std::string_view Block::without_mark(std::string_view line) {
-  return line.substr(line.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-}
-
-std::string_view Block::take_line(size_t& start) const {
-  const size_t size = std::min(text.find(ending, start), text.size()) - start;
-  std::string_view line = std::string_view(text).substr(start, std::min(size, Lines::kMaxBytes));
-  start += size + 1;
-  line = without_mark(line);
-  while (line.ends_with('\r')) line.remove_suffix(1);
-  return line;
-}
-
-std::optional<Block> Lines::next(bool complete, bool wait) {
-  size_t size = 0;
-  while (size == 0) {
+std::string_view Lines::next() {
+  text_.erase(0, std::exchange(given_, 0));
+  while (given_ == 0 || text_.size() < block_bytes_) {
     if (text_.size() > kMaxBytes) text_.resize(kMaxBytes);
-    if (!input_->read(text_, wait)) break;
-    if (!input_->is_gzip() && text_.size() > kBlockBytes / 8) {
-      text_.reserve(kBlockBytes + kBlockBytes / 2);
-      while (text_.size() < kBlockBytes && input_->read(text_, false)) {
-      }
-    }
-    size = whole_bytes();
+    const size_t old = text_.size();
+    if (!input_.read(text_, /*wait=*/given_ == 0)) break;
+    if (given_ == 0 && above_.empty()) refuse_other_than_text(text_);
+    given_ = std::max(given_, whole_bytes(old));
   }
-  const bool is_unended = size == 0;
-  if (is_unended) {
-    if (text_.empty() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
-    if (input_->was_rewritten()) return {};  // The rest of this line is lost.
-    size = text_.size();
-  }
-  Block block{std::exchange(text_, text_.substr(size)), ending_ == 0 ? '\n' : ending_};
-  block.text.resize(size);
-  if (is_unended) block.before = recent_;
-  recent_.append(block.text, size - std::min(size, kRecentBytes));
-  recent_.erase(0, recent_.size() - std::min(recent_.size(), kRecentBytes));
+  if (given_ == 0) text_.shrink_to_fit();  // A followed file may be idle for long.
+  block_bytes_ = std::min(4 * block_bytes_, kMaxBlockBytes);
+  const std::string_view block(text_.data(), given_);
+  above_ += block.substr(given_ - std::min(given_, kAboveBytes));
+  above_.erase(0, above_.size() - std::min(above_.size(), kAboveBytes));
   return block;
 }
 
-// The length of the lines that have an ending.
-size_t Lines::whole_bytes() {
-  if (ending_ == 0) {
-    refuse_other_than_text(text_);
-    // Only old Mac files end their lines with a bare CR.
-    const size_t first = text_.find_first_of("\r\n");
-    const size_t other = text_.find_first_not_of('\r', first);
-    if (other != text_.npos) ending_ = text_[other] == '\n' ? '\n' : '\r';
+// The end of the last line that ends from `from` on, or 0. Only old Mac files end their lines with
+// a bare CR, which shows once something other than a line feed follows it.
+size_t Lines::whole_bytes(size_t from) {
+  from -= from > 0;
+  const std::string_view text = std::string_view(text_).substr(from);
+  size_t end = text.rfind('\n');
+  has_line_feeds_ |= end != std::string_view::npos;
+  if (!has_line_feeds_) {
+    const bool has_bare_returns = given_ > 0 || !above_.empty();
+    end = (has_bare_returns ? text : text.substr(0, text.find_last_not_of('\r') + 1)).rfind('\r');
   }
-  return ending_ == 0 ? 0 : text_.rfind(ending_) + 1;
+  return end == std::string_view::npos ? 0 : from + end + 1;
 }
 
 }  // namespace tidecp::ingest

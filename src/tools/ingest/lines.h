@@ -1,44 +1,34 @@
 #pragma once
 
-#include <optional>
-
 #include "tools/ingest/input.h"
 
 namespace tidecp::ingest {
 
-// Some lines in a row.
-struct Block {
-  Bytes text;
-  char ending = '\n';
-  Bytes before;  // If `text` is a last line with no ending: some of the lines above it.
-
-  static std::string_view without_mark(std::string_view line);  // Of byte order.
-
-  // The line that begins at `start`, without its ending or a byte order mark. Moves `start` to the
-  // next line, or one past the end of `text` if this line has no ending.
-  std::string_view take_line(size_t& start) const;
-};
-
-// Cuts an Input, which it borrows, into blocks of lines.
+// Cuts an Input, which it borrows, into blocks of whole lines.
 class Lines {
  public:
   // A longer line is cut to this length, and so fails to parse.
-  static constexpr size_t kMaxBytes = 1 << 20;
+  static constexpr size_t kMaxBytes = 64 << 20;
 
-  explicit Lines(Input& input) : input_(&input) {}
+  explicit Lines(Input& input) : input_(input) {}
 
-  // The next lines, or nothing for now. A last line with no ending may still be growing, so it is
-  // given only once the input is `complete`, or is a closed pipe. `wait` is as for Input::read().
-  // Throws kInvalid if the input is not text.
-  std::optional<Block> next(bool complete, bool wait);
+  // The next lines that have an ending, or none for now. They last until the next call. Blocks
+  // begin small, for those who want only the first lines. Throws kInvalid if the input is not text.
+  std::string_view next();
+
+  // Once next() has given none: the last line so far, and some of the lines above it.
+  std::string_view rest() const { return std::string_view(text_).substr(given_); }
+  std::string_view above() const { return above_; }
 
  private:
-  size_t whole_bytes();
+  size_t whole_bytes(size_t from);
 
-  Input* input_;
+  Input& input_;
   Bytes text_;
-  Bytes recent_;     // The end of what has been given.
-  char ending_ = 0;  // Known once the first line is.
+  size_t given_ = 0;  // Of `text_`.
+  Bytes above_;
+  size_t block_bytes_ = 8 << 10;
+  bool has_line_feeds_ = false;
 };
 
 }  // namespace tidecp::ingest

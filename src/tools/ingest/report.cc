@@ -1,5 +1,7 @@
 #include "tools/ingest/report.h"
 
+#include <fmt/format.h>
+
 #include <boost/pfr/core.hpp>
 
 namespace tidecp::ingest {
@@ -36,12 +38,7 @@ std::string Totals::summary() const {
   mention(outside_window, "of them outside the window that the cluster retains");
   mention(safe - std::min(sent, safe), "sent before");
   mention(tally.entries - safe, "not acknowledged");
-  mention(tally.portless, "left out for having no port (ICMP and the like)");
-  mention(tally.replies, "left out as replies");
-  mention(tally.zeros, "left out for a count of zero");
-  mention(tally.others, "left out as records other than connections");
-  mention(tally.broken, "broken");
-  mention(tally.left, "left for a later run, since the log may be unfinished");
+  text += describe(tally);
   if (other_logs > 0) {
     text += "; passed over " + counted(other_logs, "file", "files") + " of Zeek's other than conn";
   }

@@ -3,12 +3,13 @@
 #include <cstdio>
 #include <mutex>
 
-#include "tools/ingest/log.h"
+#include "base/types.h"
+#include "tools/parsers/tally.h"
 
 namespace tidecp::ingest {
 
 struct Totals {
-  Tally tally;
+  parsers::Tally tally;
   uint64_t safe = 0;            // Of the tally's entries, those that the cluster has.
   uint64_t sent = 0;            // Of those, the ones that it has from this run.
   uint64_t outside_window = 0;  // Of those, the ones that retention leaves out of the tensor.

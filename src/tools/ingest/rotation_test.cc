@@ -29,19 +29,19 @@ class Gate final : public Destination {
  public:
   explicit Gate(Destination& behind) : behind_(behind) {}
 
-  std::vector<std::string> producers(const std::string& prefix) override {
-    return pass().producers(prefix);
+  Slots cursors(const std::string& prefix, std::optional<Period> period) override {
+    ++look_ups;
+    return pass().cursors(prefix, period);
   }
-  std::vector<Receipt> receipts(const std::string& producer) override {
-    return pass().receipts(producer);
+  std::optional<std::string> quick_epoch() override {
+    return is_away_ ? std::nullopt : behind_.quick_epoch();
   }
-  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    return pass().put(producer, seq, entries);
+  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override {
+    return pass().put(slot, cursor, time, entries, can_split);
   }
 
-  void require_all_before(const std::string& /*producer*/, uint64_t /*seq*/) override { ++checks; }
-
-  std::atomic<size_t> checks = 0;
+  std::atomic<size_t> look_ups = 0;
 
   void set_away(bool is_away) {
     is_away_ = is_away;
@@ -70,7 +70,8 @@ class RotationTest : public IngestTest {
     ending_ = below(4) == 0 ? "\r\n" : "\n";
     flags_ = below(4) == 0 ? 0 : O_APPEND;
     rows_ = rotations_ = 0;
-    plan_.upload = {.batch_entries = 3 + below(20), .growth_entries = 0};
+    plan_.batch_entries = 3 + below(20);
+    plan_.growth_entries = 0;
     plan_.poll = 2ms;
     open_log();
   }
@@ -248,7 +249,7 @@ TEST_F(RotationTest, AFileThatIsMovedAwayIsFollowedForAsLongAsItsWriterHasIt) {
   EXPECT_EQ(difference(), "") << messages_;
 }
 
-TEST_F(RotationTest, AFollowerLooksForARestoreInAFewOfALogsParts) {
+TEST_F(RotationTest, AFollowerDoesNotLookUpTheEarlierPartsOfALogAgain) {
   constexpr size_t kParts = 500;
   const auto part = [](size_t i) { return fmt::format("port,src,dst,ts\n{},::1,::2,0\n", i); };
   for (size_t i = 0; i < kParts; ++i) append("flows.log", part(i));
@@ -258,12 +259,13 @@ TEST_F(RotationTest, AFollowerLooksForARestoreInAFewOfALogsParts) {
   std::thread follower([&] { run(gate); });
   await_rows(kParts);
   std::this_thread::sleep_for(50 * plan_.poll);
+  gate.look_ups = 0;
   append("flows.log", part(kParts));
   await_rows(kParts + 1);
   stop_ = true;
   follower.join();
   EXPECT_EQ(cluster_.all().size(), kParts + 1);
-  EXPECT_LT(gate.checks, kParts / 10);
+  EXPECT_LT(gate.look_ups, kParts / 10);
 }
 
 TEST_F(RotationTest, AJoinMayHaveMoreLogsThanAProcessHasThreads) {

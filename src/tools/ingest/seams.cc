@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
-#include "tools/ingest/parsing.h"
-#include "tools/ingest/readings.h"
+#include "tools/ingest/lines.h"
+#include "tools/parsers/detect.h"
+#include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
 namespace {
+
+using namespace parsers;  // NOLINT(google-build-using-namespace)
 
 constexpr size_t kRememberedParts = 4;
 constexpr std::string_view kEndings = "\r\n";
@@ -83,7 +86,7 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
   std::map<Parts::key_type, Stamp> stamps;
   for (const Watched& file : files) {
     stamps[{file.id, file.life}] = file.stamp;
-    if (!file.is_regular || (file.head.empty() && !file.is_live)) continue;
+    if (file.head.empty() && !file.is_live) continue;
     Part& part = logs_[file.log][{file.id, file.life}];
     if (part.file.stamp != file.stamp || file.is_lost) part = {};
     part.file = file;

@@ -6,6 +6,14 @@
 
 namespace tidecp::ingest {
 
+// How a file that rotation has made goes on from the one before it.
+struct Lead {
+  std::string header;
+  bool skips_line = false;  // Its first line is the end of one that began there.
+
+  friend bool operator==(const Lead&, const Lead&) = default;
+};
+
 // What a file needs from those before and after it.
 struct Edges {
   Lead lead;
@@ -27,7 +35,7 @@ struct Edges {
 // `options`.
 class Seams {
  public:
-  explicit Seams(const Options& options) : options_(options) {}
+  explicit Seams(const parsers::Options& options) : options_(options) {}
 
   // Files with nothing to join are left out.
   std::map<FileId, Edges> join(std::span<const Watched> files);
@@ -63,7 +71,7 @@ class Seams {
   End read_end(const Watched& file, const std::string& header) const;
   bool is_sound(std::string_view line, const End& before) const;
 
-  const Options& options_;
+  const parsers::Options& options_;
   std::map<std::string, Parts> logs_;
 };
 

@@ -11,42 +11,22 @@
 #include <thread>
 
 #include "flows/batch.h"
-#include "tools/ingest/watcher.h"
+#include "tools/ingest/dry_run.h"
+#include "tools/ingest/ingest.h"
 
 namespace tidecp::ingest {
 
-// Admits batches by the cluster's rules.
-class FakeCluster final : public Destination {
+// A cluster that can lose its answers, and be restored from a backup.
+class FakeCluster : public DryRun {
  public:
-  std::vector<std::string> producers(const std::string& prefix) override {
-    const std::lock_guard lock(mutex_);
-    std::vector<std::string> names;
-    for (const auto& [name, batches] : batches_) {
-      if (name.starts_with(prefix) && !batches.empty()) names.push_back(name);
-    }
-    return names;
-  }
+  FakeCluster() : DryRun([this](const tensor::Entries& entries) { all_.append(entries); }) {}
 
-  std::vector<Receipt> receipts(const std::string& producer) override {
-    const std::lock_guard lock(mutex_);
-    std::vector<Receipt> receipts;
-    for (const auto& [seq, batch] : batches_[producer]) {
-      receipts.push_back({seq, seq, batch.size(), batch.digest()});
+  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override {
+    DryRun::put(slot, cursor, time, entries, can_split);
+    if (!entries.empty() && --answers_left < 0) {
+      throw Error(Code::kUnavailable, "stored, but the answer was lost");
     }
-    if (stale_answers > 0 && !receipts.empty()) {
-      --stale_answers;
-      receipts.pop_back();
-    }
-    return receipts;
-  }
-
-  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    const std::lock_guard lock(mutex_);
-    const auto [stored, is_new] = batches_[producer].emplace(seq, entries);
-    if (!is_new && forgets) throw Error(Code::kGone, "it can no longer be compared");
-    if (stored->second != entries) throw Error(Code::kConflict, "other content");
-    if (is_new) all_.append(entries);
-    if (--answers_left < 0) throw Error(Code::kUnavailable, "stored, but the answer was lost");
     return 0;
   }
 
@@ -55,19 +35,27 @@ class FakeCluster final : public Destination {
     return all_;
   }
 
-  void clear() {
-    batches_.clear();
-    all_ = {};
+  void back_up() {
+    const std::lock_guard lock(mutex_);
+    backup_ = {kept_, all_};
   }
 
-  bool forgets = false;
-  int stale_answers = 0;
-  int answers_left = 1 << 30;
+  void restore() {
+    const std::lock_guard lock(mutex_);
+    std::tie(kept_, all_) = backup_;
+    epoch_ += '+';
+  }
+
+  void clear() {
+    backup_ = {};
+    restore();
+  }
+
+  std::atomic<int> answers_left = 1 << 30;
 
  private:
-  std::mutex mutex_;
-  std::map<std::string, std::map<uint64_t, tensor::Entries>> batches_;
   tensor::Entries all_;
+  std::pair<std::map<std::string, Kept>, tensor::Entries> backup_;
 };
 
 class IngestTest : public testing::Test {

@@ -1,11 +1,15 @@
 #include "tools/ingest/watcher.h"
 
+#include <absl/strings/ascii.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <filesystem>
 
-#include "tools/ingest/parsing.h"
+#include "tools/ingest/input.h"
+#include "tools/parsers/detect.h"
+#include "tools/parsers/flow.h"
+#include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -13,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kHeadBytes = 1 << 10;
+constexpr size_t kMaxHeadBytes = 1 << 20;
 constexpr int kMaxListings = 4;           // In one look.
 constexpr Duration kTimeStampSlack = 2s;  // Some file systems and packers round a file's time.
 
@@ -24,7 +29,7 @@ size_t head_bytes(std::string_view text) {
 }
 
 bool is_whole_head(std::string_view head) {
-  return head.size() >= std::min<size_t>(Lines::kMaxBytes, head_bytes(head));
+  return head.size() >= std::min<size_t>(kMaxHeadBytes, head_bytes(head));
 }
 
 // A file's head may lie behind a hole of zeros, so the limit grows until it is reached.
@@ -41,14 +46,22 @@ void read_head(const SharedHandle& handle, Watched& file) {
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;  // Its reader reports the damage.
   }
-  text.erase(0, text.size() - Block::without_mark(text).size());
+  text.erase(0, text.size() - parsers::without_mark(text).size());
   file.head = text.substr(0, head_bytes(text));
-  file.text_bytes = input.is_gzip() ? input.text_bytes() : file.stamp.bytes;
+  file.text_bytes = input.packing().empty() ? file.stamp.bytes : input.text_bytes();
+}
+
+// Whether the head has more than a header and comments.
+bool has_rows(std::string_view head) {
+  std::vector<std::string_view> lines;
+  parsers::split_into(lines, head, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  std::erase_if(lines, [](std::string_view line) { return line.starts_with('#'); });
+  return lines.size() > 1 || (lines.size() == 1 && parsers::starts_json(lines.front()));
 }
 
 // A JSON array grows in front of its closing bracket.
 std::string_view lasting_part(std::string_view head) {
-  const std::string_view text = trimmed(head);
+  const std::string_view text = parsers::trimmed(head);
   if (!text.starts_with('[') || !text.ends_with(']')) return head;
   return head.substr(0, head.find_last_not_of(" \t\r\n", head.rfind(']') - 1) + 1);
 }
@@ -141,6 +154,11 @@ std::vector<Watched> Watcher::files(bool is_last) {
   return files;
 }
 
+std::vector<std::shared_ptr<Pipe>> Watcher::take_pipes() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(new_pipes_, {});
+}
+
 void Watcher::caught_up(const Watched& file, bool is_closed) {
   const std::lock_guard lock(mutex_);
   const auto item = items_.find(file.id);
@@ -155,6 +173,7 @@ std::vector<std::string> Watcher::behind() {
   for (const auto& [id, item] : items_) {
     if (item.is_wanted && item.caught_up_at != item.stamp) paths.push_back(item.path);
   }
+  for (const auto& [id, pipe] : pipes_) paths.push_back(pipe->path());
   return paths;
 }
 
@@ -186,6 +205,8 @@ bool Watcher::list() {
       if (!plan_.follow) report_.add({.files = 1});
     }
   }
+  open_pipes(listed);
+  std::erase_if(listed, [](const Found& file) { return !file.is_regular; });
   for (auto& [id, item] : items_) {
     item.is_live = false;
     item.is_rotated = true;
@@ -197,7 +218,9 @@ bool Watcher::list() {
     item.order = i;
     item.is_wanted = true;
     item.is_rotated = false;
+    if (plan_.follow && !item.target.empty()) check_link(item);
   }
+  join_dated_targets(listed);
 
   std::map<std::string, size_t> members;
   std::vector<Item*> newest_first;
@@ -231,7 +254,7 @@ std::vector<Found> Watcher::find_siblings(const std::vector<Found>& listed) cons
     for (const std::string& path : plan_.paths) add(plain_path(path));
   }
   for (const Found& file : listed) {
-    if (file.in_folder || !file.is_regular || file.path == "-") continue;
+    if (file.in_folder || file.path == "-") continue;
     add(plain_path(file.path));
     if (const std::string log = log_of(file.path); find_file(log)) add(log);
   }
@@ -251,7 +274,7 @@ void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
   std::map<std::string, std::string> logs;  // By target.
   std::map<fs::path, std::string> one_in_each_folder;
   for (const Found& file : listed) {
-    if (file.target.empty() || !file.is_regular) continue;
+    if (file.target.empty()) continue;
     const fs::path folder = fs::path(file.target).parent_path();
     logs[file.target] = plain_path(file.path);
     one_in_each_folder.emplace(folder, file.target);
@@ -282,6 +305,76 @@ void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
   }
 }
 
+// Links to several days of one log are joined as those files would be.
+void Watcher::join_dated_targets(const std::vector<Found>& listed) {
+  std::map<std::string, std::vector<Item*>> logs;
+  for (const Found& file : listed) {
+    Item& item = items_.at(file.id);
+    if (has_calendar_date(file.target) && item.log == plain_path(file.path)) {
+      logs[log_of(file.target)].push_back(&item);
+    }
+  }
+  for (const auto& [log, items] : logs) {
+    if (items.size() == 1) continue;
+    for (Item* const item : items) item->log = log;
+  }
+}
+
+// Names do not tell the files that a link has passed from another sensor's, so they are not sent.
+void Watcher::check_link(const Found& link) {
+  if (!link_moves_) link_moves_.emplace();
+  const size_t moves = link_moves_->take(link.path);
+  const std::string before = std::exchange(targets_[link.path], link.target);
+  if (moves < 2 || before == link.target) return;
+  for (const std::string& path : paths_beside(link.target)) {
+    const std::optional<Found> file =
+        before < path && path < link.target ? find_file(path) : std::nullopt;
+    if (file && !(items_.contains(file->id) && items_.at(file->id).is_wanted)) {
+      fail(link.path, fmt::format("it moved {} times between two looks, and may have led to {}, "
+                                  "which is not sent",
+                                  moves, path));
+    }
+  }
+}
+
+// A log with no rows may get some, be copied and be truncated between two looks, and show nothing
+// of that. A copy that is named as rotated is sent. One with any other ending may as well have been
+// made from rows that the log still has.
+void Watcher::check_for_unseen_life(const Item& log, const Watched& next) {
+  const std::string own = log.target.empty() ? plain_path(log.path) : log.target;
+  for (const std::string& path : paths_beside(own)) {
+    if (!path.starts_with(own) || path == own || absl::ascii_isalnum(path[own.size()])) continue;
+    const std::optional<Found> file = find_file(path);
+    if (!file || !file->is_regular || items_.contains(file->id) || log_of(path) == log_of(own) ||
+        file->stamp.written < std::max(log.stamp.written, began_ - kTimeStampSlack)) {
+      continue;
+    }
+    Watched other{*file};
+    read_head(other.open(), other);
+    if (other.head.starts_with(log.head) && !next.head.starts_with(other.head)) {
+      fail(log.path, fmt::format("{} has come up beside it with rows that it lacks. If that is its "
+                                 "copy, send it too",
+                                 path));
+    }
+  }
+}
+
+// A pipe keeps its inode for as long as it is read, so no other gets that id.
+void Watcher::open_pipes(const std::vector<Found>& listed) {
+  std::erase_if(pipes_, [](const auto& it) { return it.second->was_removed(); });
+  for (const Found& file : listed) {
+    if (file.is_regular || pipes_.contains(file.id)) continue;
+    try {
+      new_pipes_.push_back(std::make_shared<Pipe>(file, plan_.follow, plan_.pipes));
+      pipes_.emplace(file.id, new_pipes_.back());
+    } catch (const Error& error) {
+      if (!refused_pipes_.insert(file.id).second) continue;
+      report_.add({.files = 1});
+      fail(file.path, error.what());
+    }
+  }
+}
+
 Watcher::Item& Watcher::note(const Found& file) {
   const auto [place, is_new] = items_.try_emplace(file.id);
   Item& item = place->second;
@@ -289,7 +382,7 @@ Watcher::Item& Watcher::note(const Found& file) {
     item.is_adopted |= !is_new && is_put_away(item.path, file.path);
     if (!item.is_adopted) item.log = log_of(file.path);
   }
-  const Stamp seen = is_new || !file.is_regular ? file.stamp : item.stamp;
+  const Stamp seen = is_new ? file.stamp : item.stamp;
   const bool has_changed = seen != file.stamp;
   static_cast<Found&>(item) = file;
   item.stamp = seen;
@@ -300,7 +393,6 @@ Watcher::Item& Watcher::note(const Found& file) {
 
 // Brings the stamp, the mark and the head up to date. Returns as list() does.
 bool Watcher::refresh(Item& item) try {
-  if (!item.is_regular) return false;
   if (item.handle && item.listed_in != listings_) {
     item.is_seen &= Stamp::of(item.handle->status()) == item.stamp;
   }
@@ -322,6 +414,10 @@ bool Watcher::refresh(Item& item) try {
   if (was_truncated || !is_plain || !is_whole_head(next.head)) read_head(handle, next);
   if (!handle->holds(next.mark)) return true;
 
+  const bool had_no_rows = item.changed_at != Time() && !has_rows(item.head);
+  if (plan_.follow && item.is_live && item.is_wanted && had_no_rows && next.stamp != item.stamp) {
+    check_for_unseen_life(item, next);
+  }
   const bool is_news = was_truncated || (item.head.empty() && !next.head.empty());
   if (last_marks_ && item.handle && item.is_live) {
     Mark last = last_marks_->exchange(handle, next.mark);
@@ -338,7 +434,7 @@ bool Watcher::refresh(Item& item) try {
     const bool may_have_had_more =
         !is_other_file && (item.is_live || item.caught_up_at != item.stamp);
     if (item.is_wanted && may_have_had_more && !item.head.empty() &&
-        !is_other_zeek_log(item.path)) {
+        !parsers::is_named_as_other_zeek_log(item.path)) {
       truncated_.push_back({static_cast<const Watched&>(item), now()});
     }
     ++next.life;
@@ -449,9 +545,9 @@ void Watcher::let_go() {
     };
     if (!is_listed && (!item.handle || (is_done && (!item.is_wanted || is_left_alone())))) {
       const auto is_packed_copy = [&](const auto& other) {
-        return other.second.path == item.path + ".gz";
+        return other.first != item.id && unpacked(other.second.path) == item.path;
       };
-      if (item.is_regular && !is_done && item.caught_up_at != item.stamp &&
+      if (!is_done && item.caught_up_at != item.stamp &&
           std::ranges::none_of(items_, is_packed_copy)) {
         fail(item.path, "it went away before it could be read, so rows may be missing");
       }
@@ -475,7 +571,7 @@ void Watcher::release_handles() {
   std::ranges::sort(done, {},
                     [](const Item* it) { return std::pair(it->has_grown, it->stamp.written); });
   for (Item* const item : done) {
-    const bool is_archive = item->is_wanted && item->path.ends_with(".gz") &&
+    const bool is_archive = item->is_wanted && unpacked(item->path) != item->path &&
                             item->stamp.written < last_written.at(item->log);
     const bool is_short = handles_ > max_handles_ - max_handles_ / 16;
     if (!(is_archive || is_short) || item->has_writer()) continue;

@@ -6,9 +6,10 @@
 #include <set>
 #include <thread>
 
-#include "tools/ingest/files.h"
-#include "tools/ingest/ingest.h"
 #include "tools/ingest/last_marks.h"
+#include "tools/ingest/link_moves.h"
+#include "tools/ingest/plan.h"
+#include "tools/ingest/report.h"
 
 namespace tidecp::ingest {
 
@@ -17,7 +18,7 @@ size_t half_of_file_limit();
 
 // A file as it was at the last look.
 struct Watched : Found {
-  SharedHandle handle;  // Null for a pipe, and where descriptors are short.
+  SharedHandle handle;  // Null where descriptors are short.
   Mark mark;            // Of its end.
   uint64_t life = 0;    // How often it has been truncated.
   std::string head;     // The start of its text, with the first line, if rotation may matter.
@@ -46,10 +47,13 @@ class Watcher {
   // In order of name. A follower's are as of now, and a lost life is among them once.
   std::vector<Watched> files(bool is_last = false);
 
+  // The pipes that it has found since the last call. It has begun to empty each.
+  std::vector<std::shared_ptr<Pipe>> take_pipes();
+
   // Notes that all of `file` has been dealt with. If `is_closed`, it need not be kept open.
   void caught_up(const Watched& file, bool is_closed);
 
-  // The paths of the wanted files that have more than that.
+  // The paths of the wanted files that have more than that, and of the pipes.
   std::vector<std::string> behind();
 
  private:
@@ -78,6 +82,10 @@ class Watcher {
   bool list();
   std::vector<Found> find_siblings(const std::vector<Found>& listed) const;
   void note_siblings_of_targets(const std::vector<Found>& listed);
+  void join_dated_targets(const std::vector<Found>& listed);
+  void check_link(const Found& link);
+  void check_for_unseen_life(const Item& log, const Watched& next);
+  void open_pipes(const std::vector<Found>& listed);
   Item& note(const Found& file);
   bool refresh(Item& item);
   bool is_being_filled(Item& item, const Handle& handle);
@@ -100,7 +108,12 @@ class Watcher {
   std::vector<Truncated> truncated_;
   std::vector<Watched> lost_;
   std::set<std::string> unreadable_;
+  std::map<FileId, std::shared_ptr<Pipe>> pipes_;
+  std::vector<std::shared_ptr<Pipe>> new_pipes_;
+  std::set<FileId> refused_pipes_;
   std::optional<LastMarks> last_marks_;
+  std::optional<LinkMoves> link_moves_;
+  std::map<std::string, std::string> targets_;  // Of the followed links, at the last listing.
   std::jthread thread_;
 };
 

@@ -143,8 +143,11 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   const uint64_t index = records_;
   if (!row.is_torn) {
     out.records.push_back({text, lines_, row.seconds});
-    if (std::exchange(follows_header_, false))
+    if (std::exchange(follows_header_, false)) {
       out.records.back().header = joined_.emplace_front(header_);
+    } else if (std::exchange(opens_array_, false) || (text.starts_with('[') && starts_json(text))) {
+      out.records.back().header = "[";
+    }
     ++records_;
   }
   if (row.kind == Kind::kBroken) {
@@ -178,6 +181,8 @@ void Reader::take_nothing(std::string_view line) {
   if (line == header_ || is_header(line, options_)) {
     header_ = line;
     follows_header_ = true;
+  } else if (trimmed(line) == "[") {
+    opens_array_ = true;
   } else if (line.starts_with('#')) {
     unread_line_ = line;
   }

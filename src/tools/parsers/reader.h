@@ -13,7 +13,8 @@ struct Record {
                             // until the next call.
   uint64_t line = 0;        // The last of its lines.
   uint64_t seconds = 0;     // Its time if it names a flow, and otherwise zero.
-  std::string_view header;  // Only for the first record under a header. It lasts as `text` does.
+  std::string_view header;  // Only for the first record under a header, or "[" in an array. It
+                            // lasts as `text` does.
 };
 
 struct Output {
@@ -100,6 +101,7 @@ class Reader {
   std::string unread_line_;                // The line above, if it is broken or a comment.
   bool has_format_ = false;                // A row has shown that `format_` is right.
   bool follows_header_ = false;
+  bool opens_array_ = false;
   bool bare_rows_are_others_;  // Zeek's bare rows are of a log other than conn.
 };
 

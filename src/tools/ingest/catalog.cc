@@ -1,0 +1,128 @@
+#include "tools/ingest/catalog.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr uint64_t kHourSeconds = 3600;
+constexpr uint64_t kGapHours = 24;  // Hours that lie further apart are listed apart.
+constexpr size_t kMaxListings = 16;
+constexpr Duration kFreshness = 1s;
+constexpr size_t kOldNameDigits = 16;
+constexpr Period kTimeless{0, 1};  // It has the marker, and no log.
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+// The hours beside them count too, for a log whose first records have no time.
+std::vector<uint64_t> hours_of(std::span<const Record> records) {
+  absl::flat_hash_set<uint64_t> hours;
+  uint64_t last = UINT64_MAX;
+  for (const Record& record : records) {
+    const uint64_t hour = record.seconds / kHourSeconds;
+    if (std::exchange(last, hour) != hour) hours.insert({hour - (hour > 0), hour, hour + 1});
+  }
+  std::vector<uint64_t> sorted(hours.begin(), hours.end());
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
+}  // namespace
+
+Catalog::Catalog(Destination& destination, std::string sensor)
+    : destination_(destination), sensor_(std::move(sensor)) {}
+
+// Once the sensor has a cursor, the cluster refuses release 0.5.0. So the marker comes before the
+// list of what that release has sent.
+bool Catalog::refresh() {
+  refreshed_at_ = now();
+  const Slots found = destination_.cursors(marker(), kTimeless);
+  if (found.epoch == epoch_) return false;
+  try {
+    if (std::ranges::count(found.slots, marker(), &Slot::producer) == 0)
+      destination_.put({marker(), "", found.first_seq}, "1", {}, {}, false);
+  } catch (const Error& error) {
+    if (error.code() != Code::kConflict) throw;  // Another run has made it.
+  }
+  list_old_producers();
+  hours_.clear();
+  first_marks_.clear();
+  return !std::exchange(epoch_, found.epoch).empty();
+}
+
+std::optional<bool> Catalog::is_current() {
+  const std::optional<std::string> epoch = destination_.quick_epoch();
+  return epoch ? std::optional(epoch == epoch_) : std::nullopt;
+}
+
+void Catalog::list_old_producers() {
+  old_producers_.clear();
+  for (std::string& producer : destination_.producers(sensor_ + '-')) {
+    const std::string_view rest = std::string_view(producer).substr(sensor_.size() + 1);
+    uint64_t name = 0;
+    const auto parsed = std::from_chars(rest.data(), rest.data() + rest.size(), name, 16);
+    if (parsed.ptr == rest.data() + kOldNameDigits && rest.find(':') == std::string_view::npos) {
+      old_producers_[name].push_back(std::move(producer));
+    }
+  }
+}
+
+Family Catalog::family(uint64_t key) {
+  const std::string prefix = fmt::format("{}{:016x}:", marker(), key);
+  Slots found = destination_.cursors(prefix);
+  Family family;
+  uint64_t free = 0;
+  for (Slot& slot : found.slots) {
+    free = std::max<uint64_t>(free, std::strtoull(&slot.producer[prefix.size()], nullptr, 10) + 1);
+    Cursor cursor = Cursor::decode(slot.cursor);
+    family.logs.push_back({std::move(slot), std::move(cursor)});
+  }
+  family.free = {fmt::format("{}{}", prefix, free), "", found.first_seq};
+  return family;
+}
+
+Catalog::Lease Catalog::lease(uint64_t key) {
+  std::unique_lock lock(leases_mutex_);
+  lease_ended_.wait(lock, [&] { return leased_.insert(key).second; });
+  return {this, [this, key](void* /*catalog*/) {
+            const std::lock_guard lock(leases_mutex_);
+            leased_.erase(key);
+            lease_ended_.notify_all();
+          }};
+}
+
+void Catalog::flag(std::span<Record> records) {
+  std::vector<uint64_t> hours = hours_of(records);
+  const std::lock_guard lock(marks_mutex_);
+  const Time fresh = std::max(refreshed_at_, now() - kFreshness);
+  std::erase_if(hours, [&](uint64_t hour) { return hours_[hour].at >= fresh; });
+  size_t listings = 0;
+  for (std::span<const uint64_t> rest = hours; !rest.empty();) {
+    const auto gap = std::ranges::adjacent_find(
+        rest, [](uint64_t hour, uint64_t next) { return next > hour + kGapHours; });
+    const bool is_last = gap == rest.end() || ++listings == kMaxListings;
+    const size_t count = is_last ? rest.size() : gap - rest.begin() + 1;
+    list(rest.first(count));
+    rest = rest.subspan(count);
+  }
+  for (Record& record : records) record.may_be_known = first_marks_.contains(record.mark());
+}
+
+void Catalog::list(std::span<const uint64_t> hours) {
+  uint64_t since = UINT64_MAX;
+  for (const uint64_t hour : hours) since = std::min(since, hours_[hour].serial);
+  const Time asked_at = now();
+  const Slots found = destination_.cursors(
+      marker(), Period{hours.front() * kHourSeconds, (hours.back() + 1) * kHourSeconds,
+                       since == 0 ? std::nullopt : std::optional(since)});
+  for (const Slot& slot : found.slots) {
+    try {
+      first_marks_.insert(Cursor::decode(slot.cursor).opening.marks.front());
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the marker, or another program's.
+    }
+  }
+  for (const uint64_t hour : hours) hours_[hour] = {found.serial, asked_at};
+}
+
+}  // namespace tidecp::ingest

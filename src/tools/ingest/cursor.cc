@@ -1,0 +1,84 @@
+#include "tools/ingest/cursor.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/key.h"
+#include "base/wire.h"
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr uint32_t kFormat = 1;
+
+uint64_t chained(uint64_t above, uint64_t record) { return hash(Key{above, record}); }
+
+}  // namespace
+
+size_t Opening::distinct() const {
+  size_t count = 0;
+  for (auto mark = marks.begin(); mark != marks.end(); ++mark) {
+    count += std::find(marks.begin(), mark, *mark) == mark;
+  }
+  return count;
+}
+
+bool Opening::agrees_with(const Opening& other) const {
+  const auto [own, others] = std::ranges::mismatch(marks, other.marks);
+  return own == marks.end() || others == other.marks.end();
+}
+
+size_t Opening::shared_with(Records records, uint32_t cut) const {
+  records = within_log(records, size());
+  size_t shared = 0;
+  for (const Record& record : records) {
+    const uint64_t hash = record.hash_if(shared + 1 == size() ? cut : 0);
+    if (static_cast<uint32_t>(hash) != marks[shared]) break;
+    ++shared;
+  }
+  return shared;
+}
+
+void Place::add(const Record& record) {
+  ++records;
+  hash = chained(hash, record.hash);
+  cut = record.cut();
+  digest += record.digest;
+}
+
+bool Place::reaches(const Place& target, const Record& next) const {
+  return records + 1 == target.records && chained(hash, next.hash_if(target.cut)) == target.hash;
+}
+
+void Cursor::add(const Record& record) {
+  if (place.records == opening.size() && !opening.is_full()) opening.marks.push_back(record.mark());
+  place.add(record);
+}
+
+size_t Cursor::shared_with(Records records) const {
+  return opening.shared_with(records, place.records == opening.size() ? place.cut : 0);
+}
+
+std::string Cursor::encode() const {
+  wire::Writer writer;
+  writer.put(kFormat);
+  writer.put(*this);
+  return absl::WebSafeBase64Escape(writer.take());
+}
+
+Cursor Cursor::decode(std::string_view text) {
+  Bytes bytes;
+  if (!absl::WebSafeBase64Unescape(Bytes(text), &bytes)) {
+    throw Error(Code::kCorrupt, "another program has stored a cursor under this sensor's name");
+  }
+  wire::Reader reader(bytes);
+  reader.format("the cursor of this log", kFormat, kFormat);
+  Cursor cursor = reader.get<Cursor>();
+  if (cursor.opening.marks.empty() || cursor.opening.size() > cursor.place.records) {
+    throw Error(Code::kCorrupt, "the cursor of this log is malformed");
+  }
+  return cursor;
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "tools/ingest/record.h"
+
+namespace tidecp::ingest {
+
+// The first records of a log, by which it is known: down to the eighth that differs from those
+// above it, or to the 32nd in a log that repeats a few lines.
+struct Opening {
+  static constexpr size_t kVaried = 8;
+  static constexpr size_t kMaxSize = 32;
+
+  std::vector<uint32_t> marks;  // A short hash of each record.
+
+  size_t size() const { return marks.size(); }
+  size_t distinct() const;
+  bool is_full() const { return size() == kMaxSize || distinct() == kVaried; }
+  bool has_repeats() const { return distinct() < size(); }
+
+  // Whether no other run of records is likely to equal it.
+  bool is_telling() const { return is_full() && distinct() > 1; }
+
+  // Whether one of the two is the start of the other.
+  bool agrees_with(const Opening& other) const;
+
+  // How many of `records` it begins with. `cut` is that of its last record.
+  size_t shared_with(Records records, uint32_t cut = 0) const;
+
+  friend bool operator==(const Opening&, const Opening&) = default;
+};
+
+// How far into a log some record lies, and what lies above it.
+struct Place {
+  uint64_t records = 0;
+  uint64_t hash = 0;    // Of those records, in order.
+  uint64_t digest = 0;  // Of their flows, as in a receipt.
+
+  // If the last record had no line end, one more than the length of its last field. Otherwise 0.
+  uint32_t cut = 0;
+
+  void add(const Record& record);
+
+  // Whether this place, with `next` added, is `target`, whose last line may have been cut short.
+  bool reaches(const Place& target, const Record& next) const;
+};
+
+// Which logs a cursor can stand for. Each field is a hash, or 0 for none.
+struct Scope {
+  uint64_t site = 0;
+  uint64_t path = 0;    // For --by-name.
+  uint64_t series = 0;  // For --by-name, the live log's path, if rotation may change this one.
+
+  friend bool operator==(const Scope&, const Scope&) = default;
+};
+
+// What the cluster keeps of a log with each batch. Its fields are a stored format.
+struct Cursor {
+  Place place;  // The cluster has the flows of all the records above it.
+  Opening opening;
+  Scope scope;
+  uint32_t reading = 0;  // A hash of the flags and the header under which the rows were read.
+
+  // The first run of records that was not sent, since it equals all of a short log.
+  uint64_t doubted_from = 0;
+  uint32_t doubted = 0;
+
+  void add(const Record& record);
+
+  // How many of `records` its log begins with, as far as the opening shows.
+  size_t shared_with(Records records) const;
+
+  std::string encode() const;
+  static Cursor decode(std::string_view text);  // Throws kCorrupt.
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,87 @@
+#include "tools/ingest/identity.h"
+
+#include <algorithm>
+
+namespace tidecp::ingest {
+namespace {
+
+// Two logs may have fewer than this many of their first flows in common by chance.
+constexpr size_t kTellingRecords = 3;
+
+// Whether the records have all of the opening but for one line, or several of its lines that are of
+// different times. Logs that repeat a few lines all have the same ones, so those show nothing.
+bool is_edited(const Opening& opening, Records records) {
+  Cursor own;
+  for (const Record& record : records) own.add(record);
+  if (opening.has_repeats() || own.opening.has_repeats()) return false;
+  std::vector<Record> common;
+  auto next = opening.marks.begin();
+  for (const Record& record : records) {
+    const auto mark = std::find(next, opening.marks.end(), record.mark());
+    if (mark == opening.marks.end()) continue;
+    common.push_back(record);
+    next = mark + 1;
+  }
+  return common.size() >= kTellingRecords &&
+         (common.size() + 1 >= opening.size() || spans_times(common));
+}
+
+// With --by-name: whether rotation has given the cursor's log the name of `file`.
+bool has_moved_to(const Cursor& cursor, const LogFile& file, uint64_t part, const Run& run) {
+  const auto still_has_it = [&](const LogFile* other) {
+    return other->path_hash(part) == cursor.scope.path &&
+           (part > 0 || other->opening.agrees_with(cursor.opening));
+  };
+  return cursor.scope.series == file.series_hash(part) && !file.file.is_live &&
+         std::ranges::none_of(run.neighbours.beginning_with(file.opening.marks.at(0)),
+                              still_has_it);
+}
+
+}  // namespace
+
+bool may_be_same(const Scope& scope, const Scope& other) {
+  return scope.site == other.site || scope.site == 0 || other.site == 0;
+}
+
+Identity identify(Records records, bool is_all, const Scope& scope, const LogFile* file,
+                  uint64_t part, Run& run) {
+  Family family = run.catalog.family(records.front().key);
+  const Records own = within_log(records, Opening::kMaxSize);
+  const bool may_go_on = !is_all && own.size() == records.size();
+  std::ranges::stable_partition(family.logs, [&](const SentLog& it) {
+    return it.cursor.scope.site == scope.site && it.cursor.scope.path == scope.path;
+  });
+
+  Identity identity{.free = family.free};
+  for (SentLog& log : family.logs) {
+    const Cursor& cursor = log.cursor;
+    const size_t shared = cursor.shared_with(own);
+    const bool is_whole = shared == cursor.opening.size();
+    if (!may_be_same(scope, cursor.scope)) {
+      identity.has_other_site |= is_whole && cursor.opening.is_telling();
+      continue;
+    }
+    // With --by-name, a log takes over a cursor of no path or of its former path if it has all of
+    // it.
+    if (scope.path != 0 && cursor.scope.path != scope.path) {
+      if (!is_whole || (cursor.scope.path != 0 && !has_moved_to(cursor, *file, part, run)))
+        continue;
+    }
+    if (is_whole) return {Identity::Kind::kKnown, std::move(log), shared};
+    const bool may_be_edited = shared >= kTellingRecords && own.size() < cursor.opening.size() &&
+                               !cursor.opening.has_repeats();
+    if ((shared == own.size() || may_be_edited) && may_go_on)
+      return {Identity::Kind::kOpen, std::move(log), shared};
+    if (shared > 0 && shared < own.size() && scope.path == 0 && is_edited(cursor.opening, own)) {
+      identity.kind = Identity::Kind::kEdited;
+    }
+    if (shared > identity.shared) {
+      identity.shared = shared;
+      identity.log = std::move(log);
+    }
+  }
+  if (identity.shared == own.size()) identity.kind = Identity::Kind::kUnknown;
+  return identity;
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "tools/ingest/run.h"
+
+namespace tidecp::ingest {
+
+// Which of the cluster's logs some first records belong to.
+struct Identity {
+  enum class Kind : uint8_t {
+    kKnown,    // They begin with the whole opening of `log`.
+    kOpen,     // They begin as `log` does, and those that tell have yet to come.
+    kEdited,   // They have nearly all of the opening of `log`, and yet part from it.
+    kUnknown,  // They begin a new log, unless that ends within the `shared` records of `log`.
+  };
+
+  Kind kind = Kind::kUnknown;
+  std::optional<SentLog> log;
+  size_t shared = 0;
+  Slot free;                    // For a new log.
+  bool has_other_site = false;  // A log of another site has the same opening.
+};
+
+// Whether a log of `scope` may be the one that has a cursor of `other`. Two sites' logs are never
+// the same, but one may have been sent with no site.
+bool may_be_same(const Scope& scope, const Scope& other);
+
+// `records` begin a log, and with `is_all` no more will follow them. `file` is null for a pipe, and
+// `part` counts the logs above this one.
+Identity identify(Records records, bool is_all, const Scope& scope, const LogFile* file,
+                  uint64_t part, Run& run);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tools/ingest/cursor.h"
+#include "tools/ingest/scanner.h"
+#include "tools/ingest/seams.h"
+
+namespace tidecp::ingest {
+
+// A file of this run, as it was at the last look, with what it needs from those around it.
+struct LogFile {
+  Watched file;
+  Edges edges;
+
+  // Its first records, or none. They have no flows to rely on.
+  std::vector<Record> first_records;
+  Opening opening;
+  bool has_past = false;  // Those records may bear on the rows of a later file.
+
+  // Brings the three fields above up to date.
+  void glance(const parsers::Options& options);
+
+  // Makes `input`, which reads this file, end where the file did.
+  void bound(Input& input) const;
+
+  Scanner::Setup setup() const;
+
+  // Hands its records to `visit` until that returns false, and says nothing of any fault. With
+  // `reads_on` it includes those that were written since the last look. Returns its past.
+  std::shared_ptr<parsers::Past> scan(const parsers::Options& options, bool reads_on,
+                                      absl::FunctionRef<bool(const Record&)> visit,
+                                      std::shared_ptr<parsers::Past> past = nullptr) const;
+
+  // The hashes of a Scope, for --by-name. `part` counts the headers above a log.
+  uint64_t path_hash(uint64_t part) const;
+  uint64_t series_hash(uint64_t part) const;
+};
+
+// Whether both their names and their times show that `file` was rotated before `next`.
+bool is_rotated_before(const Watched& file, const Watched& next);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,180 @@
+#include "tools/ingest/old_logs.h"
+
+#include <algorithm>
+
+#include "tools/ingest/old_names.h"
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr size_t kTrialFlows = 64;
+constexpr uint64_t kFewFlows = 8;         // Fewer, of one second, may be in another log by chance.
+constexpr uint64_t kLoneEntries = 2;      // A log's first entries had a batch each.
+constexpr uint64_t kMaxRowsAbove = 1000;  // Of those left out above the first flow, that are named.
+
+}  // namespace
+
+size_t OldLogs::mark(std::span<Record> records, bool is_all) {
+  if (run_.catalog.old_producers().empty()) return records.size();
+  size_t marked = 0;
+  try {
+    while (marked < records.size() && mark_one(records.subspan(marked), is_all)) ++marked;
+  } catch (const Error& error) {
+    if (marked == 0 || error.code() != Code::kInvalid) throw;
+    return marked;  // The next call meets the same fault.
+  }
+  if (is_all && records.empty() && checked_.entries > 0) {
+    throw Error(
+        Code::kInvalid,
+        "from line {} on it begins as a log that an earlier release sent, and ends amid one "
+        "of its batches. It may be an older copy, so no more of it is sent",
+        first_line_);
+  }
+  return marked;
+}
+
+// Returns false if only more records can tell.
+bool OldLogs::mark_one(std::span<Record> records, bool is_all) {
+  Record& record = records.front();
+  if (record.header) {
+    header_ = *record.header;
+    records_ = flows_ = 0;
+    other_names_.clear();
+  }
+  if (flows_ == 0 && (record.flow || records_ < kMaxRowsAbove)) {
+    std::ranges::copy_if(other_names(record, header_, run_.plan.options),
+                         std::back_inserter(other_names_),
+                         [&](uint64_t it) { return is_known(it); });
+  }
+  if (record.flow) {
+    if (!unchecked_.empty() && may_leave_at(record)) unchecked_.clear();
+    if (unchecked_.empty() && !begin(records, is_all)) return false;
+    follows_old_log_ = !unchecked_.empty();
+    if (follows_old_log_) check(record);
+    ++flows_;
+  }
+  ++records_;
+  return true;
+}
+
+// Where a run had ended, another log may follow an older state of this one.
+bool OldLogs::may_leave_at(const Record& record) const {
+  const Receipt& next = unchecked_.front();
+  return checked_.entries == 0 &&
+         (next.entries == 1 ? next.digest != record.digest : flows_ == 0) &&
+         is_known(old_name(record, run_.plan.options));
+}
+
+void OldLogs::check(Record& record) {
+  const Receipt& next = unchecked_.front();
+  if (next.first != next_seq_) {
+    throw Error(Code::kInvalid,
+                "a restore lost its rows from line {} on, and an earlier release then sent later "
+                "ones. No more of it is sent, since those could count twice",
+                record.line);
+  }
+  record.was_sent_before = true;
+  if (checked_.entries + 1 < next.entries) {
+    ++checked_.entries;
+    checked_.digest += record.digest;
+    return;
+  }
+  if (checked_.digest + record.digest != next.digest) refuse(first_line_);
+  checked_ = {};
+  next_seq_ = next.last + 1;
+  unchecked_.pop_front();
+}
+
+// Takes up the receipts of the log that begins with the first record, if there is one. Returns as
+// mark_one() does.
+bool OldLogs::begin(std::span<Record> records, bool is_all) {
+  Record& first = records.front();
+  std::vector<uint64_t> names = flows_ == 0 ? other_names_ : std::vector<uint64_t>();
+  if (const uint64_t name = old_name(first, run_.plan.options); is_known(name))
+    names.push_back(name);
+  if (names.empty()) return true;
+  const std::optional<Trial> trial = best_trial(names, records, is_all);
+  if (!trial) return false;
+  const bool is_amid_new_rows = flows_ > 0 && !follows_old_log_;
+  const auto is_few = [&](size_t size) {
+    return size < kFewFlows && !spans_times(records.first(std::min(size, records.size())));
+  };
+  if (trial->outcome == Trial::Outcome::kDiffers) {
+    // Near the start, the rows above may be ones that the earlier release left out.
+    if (flows_ >= kFewFlows && trial->matched < kLoneEntries) return true;
+    refuse(first.line);
+  }
+  if (trial->outcome == Trial::Outcome::kOpen && is_amid_new_rows && is_few(records.size())) {
+    return true;
+  }
+  if (!run_.plan.site.empty()) {
+    throw Error(Code::kInvalid,
+                "from line {} on it was sent without --site, and its rows could count twice. If it "
+                "is another log, give another --sensor",
+                first.line);
+  }
+  if (trial->outcome == Trial::Outcome::kSame && is_amid_new_rows && is_few(trial->matched)) {
+    listener_.fail(fmt::format(
+        "from line {} on it has the {} flows of a short log that an earlier release sent, and "
+        "those "
+        "are not sent again. If that log is not joined into this file, send them under another "
+        "--sensor",
+        first.line, trial->matched));
+  }
+  unchecked_.assign(trial->receipts->begin(), trial->receipts->end());
+  next_seq_ = 0;
+  first_line_ = first.line;
+  first.begins_old_log = flows_ > 0;
+  return true;
+}
+
+// Nothing if only more records can tell.
+std::optional<OldLogs::Trial> OldLogs::best_trial(std::span<const uint64_t> names, Records records,
+                                                  bool is_all) {
+  std::vector<uint64_t> sums = {0};  // Of the digests of the first flows.
+  for (const Record& record : records) {
+    if (record.flow) sums.push_back(sums.back() + record.digest);
+    if (sums.size() > kTrialFlows) break;
+  }
+  Trial best{.outcome = Trial::Outcome::kDiffers};
+  for (const uint64_t name : names) {
+    for (const std::string& producer : run_.catalog.old_producers().at(name)) {
+      Trial trial{.outcome = Trial::Outcome::kSame, .receipts = &receipts_of(producer)};
+      uint64_t seq = 0;
+      for (const Receipt& receipt : *trial.receipts) {
+        const uint64_t end = trial.matched + receipt.entries;
+        if (end >= sums.size() || std::exchange(seq, receipt.last + 1) != receipt.first) {
+          trial.outcome = Trial::Outcome::kOpen;
+        } else if (sums[end] - sums[trial.matched] != receipt.digest) {
+          trial.outcome = Trial::Outcome::kDiffers;
+        }
+        if (trial.outcome != Trial::Outcome::kSame) break;
+        trial.matched = end;
+      }
+      if (trial.outcome == Trial::Outcome::kOpen && !is_all && sums.size() <= kTrialFlows)
+        return {};
+      if (std::tie(trial.matched, trial.outcome) > std::tie(best.matched, best.outcome))
+        best = trial;
+    }
+  }
+  return best;
+}
+
+const std::vector<Receipt>& OldLogs::receipts_of(const std::string& producer) {
+  auto kept = receipts_.find(producer);
+  if (kept == receipts_.end()) {
+    kept = receipts_.emplace(producer, run_.catalog.destination().receipts(producer)).first;
+  }
+  return kept->second;
+}
+
+void OldLogs::refuse(uint64_t line) const {
+  throw Error(
+      Code::kInvalid,
+      "from line {} on it begins as a log that was sent by an earlier release or with other "
+      "flags, but its entries differ. No more of it is sent, since its rows could count "
+      "twice. If it is another log, give another --sensor",
+      line);
+}
+
+}  // namespace tidecp::ingest

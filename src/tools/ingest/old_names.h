@@ -1,0 +1,18 @@
+#pragma once
+
+// The names by which release 0.5.0 and earlier ones knew a log. Clusters hold them, so their
+// formulas cannot change. The records must have kept their rows.
+
+#include "tools/ingest/record.h"
+
+namespace tidecp::ingest {
+
+// That of a log whose first entry is the record's flow.
+uint64_t old_name(const Record& record, const parsers::Options& options);
+
+// Those that the record may have had as a first entry: when it was not left out, under other flags,
+// or as an earlier release read it.
+std::vector<uint64_t> other_names(const Record& record, std::string_view header,
+                                  const parsers::Options& options);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "tools/parsers/reader.h"
+
+namespace tidecp::ingest {
+
+// One row of a log, as its bytes. Headers, comments and torn lines are no records. A line's ending,
+// and the brackets and commas of a JSON array, are no part of one.
+//
+// Clusters store these hashes, so their formulas cannot change.
+struct Record {
+  uint64_t key = 0;   // The hash of all but the last field, which a cut line may lack a part of.
+  uint64_t hash = 0;  // The hash of all of it.
+  uint64_t line = 0;
+  uint64_t seconds = 0;  // The row's time, or 0 if it has none.
+
+  std::string text;  // The last field, or for the check against 0.5.0's receipts, the whole row.
+  std::shared_ptr<const std::string> header;  // Set only on the first record below a header.
+  std::optional<parsers::Flow> flow;          // Unset if the row is left out.
+  uint64_t digest = 0;                        // The flow's part of a receipt's digest.
+
+  bool is_unended = false;       // Its line has no ending, and so may have been cut short.
+  bool may_be_half = false;      // It is a table's row on line 1, so it may end a split line.
+  bool may_be_known = false;     // The cluster has a log that begins with such a record.
+  bool begins_old_log = false;   // Release 0.5.0 sent a log that begins here.
+  bool was_sent_before = false;  // Release 0.5.0 sent its flow.
+
+  Record(std::string_view row, bool keeps_row);
+
+  bool begins_log() const { return header || begins_old_log; }
+  uint32_t mark() const { return static_cast<uint32_t>(hash); }
+
+  // What `cut` is for this record in a Cursor.
+  uint32_t cut() const;
+
+  // The hash that it had when its line was cut as `cut` says.
+  uint64_t hash_if(uint32_t cut) const;
+};
+
+// Records that follow one another.
+using Records = std::span<const Record>;
+
+// The sum over a cell's modes from which a receipt's digest is made.
+uint64_t name_of(std::span<const Key> cell);
+
+// Those of `records` that lie above the next header, and at most `limit` of them.
+Records within_log(Records records, size_t limit);
+
+// Whether the records have two different times. Equal flows of one second are common, so only such
+// a run of them is unlikely to come again by chance.
+bool spans_times(Records records);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "tools/ingest/outbox.h"
+#include "tools/ingest/report.h"
+#include "tools/ingest/series.h"
+
+namespace tidecp::ingest {
+
+// What all the files and pipes of one run share. Borrows what it is given.
+struct Run {
+  Run(const Plan& plan, Destination& destination, Report& report)
+      : plan(plan),
+        report(report),
+        catalog(destination, plan.sensor),
+        neighbours(plan.options),
+        series(plan.options, neighbours),
+        traffic(destination, plan.jobs) {}
+
+  const Plan& plan;
+  Report& report;
+  Catalog catalog;
+  Neighbours neighbours;
+  Series series;
+  Traffic traffic;
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,145 @@
+#include "tools/ingest/scanner.h"
+
+#include <algorithm>
+
+#include "tensor/entries.h"
+#include "tools/ingest/last_line.h"
+#include "tools/parsers/text.h"
+
+namespace tidecp::ingest {
+namespace {
+
+using parsers::Row;
+
+bool is_usual_time(uint64_t seconds) { return seconds >= 1'000'000'000 && seconds <= UINT32_MAX; }
+
+bool starts_with_time(const parsers::Record& record) {
+  return std::strtoull(std::string(record.text.substr(0, 10)).c_str(), nullptr, 10) ==
+         record.seconds;
+}
+
+}  // namespace
+
+Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
+    : input_(input),
+      options_(options),
+      complain_(setup.reader.complain),
+      keeps_rows_(setup.keeps_rows),
+      skips_line_(setup.skips_line),
+      lines_(input),
+      reader_(options, std::move(setup.reader)) {}
+
+bool Scanner::read(End end) {
+  if (has_ended_) return false;
+  records_.erase(records_.begin(), records_.begin() + (first_ - std::exchange(base_, first_)));
+  if (const std::string_view text = lines_.next(); !text.empty()) {
+    parse(text);
+    return true;
+  }
+  records_.shrink_to_fit();
+  output_ = {};
+  if (end == End::kPause || input_.was_rewritten()) return false;
+  const Writer writer = input_.writer();
+  const bool is_open = writer == Writer::kLikely;
+  if (is_open && input_.is_pipe()) return false;
+  if (!skips_line_) read_last_line(lines_.rest(), end, writer);
+  if (end != End::kAny && (is_open || input_.is_cut_off())) return false;
+  has_ended_ = true;
+  reader_.finish(output_);
+  collect();
+  // Were it sent as it is, the flow that it may yet become would be passed over.
+  if (!records_.empty() && records_.back().is_unended && !records_.back().flow) records_.pop_back();
+  return false;
+}
+
+std::span<Record> Scanner::window() {
+  const uint64_t end = std::min<uint64_t>(reader_.settled() - base_, records_.size());
+  if (may_have_half_ && !has_ended_) return {};
+  return std::span(records_).first(end).subspan(first_ - base_);
+}
+
+void Scanner::require_a_row() {
+  if (!has_ended_ && reader_.tally().broken == reader_.tally().rows()) reader_.finish(output_);
+}
+
+parsers::Tally Scanner::tally() const {
+  parsers::Tally tally = reader_.tally();
+  tally.left += lines_left_;
+  tally.entries -= halves_;
+  tally.broken += halves_;
+  return tally;
+}
+
+void Scanner::parse(std::string_view text) {
+  if (std::exchange(skips_line_, false)) text.remove_prefix(text.find_first_of("\r\n"));
+  lines_left_ = 0;
+  reader_.read(text, output_);
+  collect();
+}
+
+void Scanner::read_last_line(std::string_view line, End end, Writer writer) {
+  if (parsers::trimmed(line).empty()) return;
+  const bool is_unended = !line.ends_with('\r');
+  const std::string_view doubt =
+      is_unended && end != End::kAny ? doubt_about(line, end, writer) : "";
+  if (!doubt.empty()) {
+    lines_left_ = 1;
+    complain_(reader_.lines() + 1, doubt);
+    return;
+  }
+  const size_t above = records_.size();
+  parse(line);
+  if (records_.size() > above) records_.back().is_unended = is_unended;
+}
+
+// Why a last line that has no ending is not sent, or empty. Zeek ends every line.
+std::string_view Scanner::doubt_about(std::string_view line, End end, Writer writer) const {
+  const Row row = reader_.peek(line);
+  const bool has_lost_digits = row.kind == Row::Kind::kEntry && is_usual_time(last_seconds_) &&
+                               row.seconds < last_seconds_ / 5;
+  if (input_.is_cut_off() || end == End::kCut || has_lost_digits ||
+      (reader_.header().starts_with("#fields") && line[0] != '#')) {
+    return "it is cut short, and is left for a run that finds it whole";
+  }
+  if (writer == Writer::kLikely) return "it is still being written, and is left for the next run";
+  if (seems_cut(line, lines_.above(), reader_.format(), writer == Writer::kUnknown)) {
+    return "it may be cut short, and is left for a run that finds a line end after it";
+  }
+  return {};
+}
+
+void Scanner::collect() {
+  for (const parsers::Record& read : output_.records) {
+    Record& record = records_.emplace_back(read.text, keeps_rows_);
+    record.line = read.line;
+    record.seconds = read.seconds;
+    if (!read.header.empty()) record.header = std::make_shared<const std::string>(read.header);
+    record.may_be_half &= read.line == 1 && options_.schema.is_flows();
+    may_have_half_ |= record.may_be_half && !is_usual_time(read.seconds) && starts_with_time(read);
+  }
+  const size_t modes = options_.schema.modes();
+  for (const parsers::Flow& flow : output_.flows) {
+    Record& record = records_.at(flow.record - base_);
+    check(!record.flow, "a record begins at most one flow");
+    record.flow = flow;
+    record.digest = tensor::cell_digest(name_of(std::span(flow.cell).first(modes)), flow.count);
+    last_seconds_ = flow.seconds;
+  }
+  output_.records.clear();
+  output_.flows.clear();
+  if (may_have_half_ && reader_.settled() >= 2) drop_half_line();
+}
+
+// An epoch time that has lost digits is still a number. What is left of one in finer units may be
+// too large.
+void Scanner::drop_half_line() {
+  may_have_half_ = false;
+  const uint64_t first = records_[0].seconds;
+  const uint64_t second = records_[1].seconds;
+  if (!is_usual_time(second) || (first >= second / 2 && first <= second + second / 4)) return;
+  complain_(1, "its time has lost digits, as when rotation splits a line");
+  halves_ = records_[0].flow.has_value();
+  first_ = 1;
+}
+
+}  // namespace tidecp::ingest

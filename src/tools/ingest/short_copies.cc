@@ -1,0 +1,83 @@
+#include "tools/ingest/short_copies.h"
+
+#include <algorithm>
+
+namespace tidecp::ingest {
+
+void ShortCopies::collect(Feed& feed, const Source* source, bool is_last) {
+  for (ShortCopy& copy : feed.take_short_copies(is_last)) {
+    cases_.push_back({std::move(copy), &feed, source});
+  }
+}
+
+// A file may be its own witness: it may have grown, or end with rows that this run has held back.
+void ShortCopies::settle(std::span<Source* const> sources) {
+  if (cases_.empty()) return;
+  std::map<std::string_view, std::vector<Case*>> by_producer;
+  for (Case& it : cases_) {
+    by_producer[it.copy.of.slot.producer].push_back(&it);
+    if (it.source != nullptr) examine(*it.source, it.copy.first_record, std::array{&it});
+  }
+  for (const Source* const source : sources) {
+    for (const Stream::Part& part : source->parts()) {
+      const auto cases = by_producer.find(part.producer);
+      if (cases == by_producer.end()) continue;
+      std::vector<Case*> open;
+      std::ranges::copy_if(cases->second, std::back_inserter(open), [&](const Case* it) {
+        return it->witness == nullptr && it->copy.end.records < part.records;
+      });
+      if (!open.empty()) examine(*source, part.first_record, open);
+    }
+  }
+  for (const Case& it : std::exchange(cases_, {})) judge(it);
+}
+
+void ShortCopies::examine(const Source& witness, uint64_t first_record,
+                          std::span<Case* const> cases) const {
+  std::multimap<uint64_t, std::pair<const Place*, Case*>> wanted;  // By the number of records.
+  for (Case* const it : cases) {
+    for (const Place* const place :
+         {&std::as_const(it->copy.end), &std::as_const(it->copy.of.cursor.place)}) {
+      wanted.emplace(place->records, std::pair(place, it));
+    }
+  }
+  std::set<const Case*> begun;
+  Place place;
+  uint64_t number = 0;
+  witness.log_file().scan(plan_.options, true, [&](const Record& record) {
+    if (number++ < first_record) return true;
+    for (; !wanted.empty() && wanted.begin()->first == place.records + 1;
+         wanted.erase(wanted.begin())) {
+      const auto [target, it] = wanted.begin()->second;
+      if (place.reaches(*target, record) && !begun.insert(it).second) it->witness = &witness;
+    }
+    place.add(record);
+    return !wanted.empty();
+  });
+}
+
+// A log has no old copy of a file that was rotated before it.
+void ShortCopies::judge(const Case& it) const {
+  const auto& [copy, feed, source, witness] = it;
+  const bool follows_witness = witness != nullptr && source != nullptr &&
+                               source->parts().size() <= 1 &&
+                               is_rotated_before(witness->file(), source->file());
+  if (witness != nullptr && !(copy.may_be_chance && follows_witness)) {
+    feed->count_as_sent(copy);
+  } else if (copy.may_be_chance && copy.is_unfinished && !plan_.follow) {
+    feed->count_as_left(copy.flows);
+  } else if (witness != nullptr) {
+    feed->fail(fmt::format(
+        "its rows equal the first of {}, and count only once. If it is no old copy of that, give "
+        "--by-name",
+        witness->file().path));
+  } else {
+    feed->fail(fmt::format(
+        "from line {} on it begins as a log that was sent, and is shorter. It may be an older copy "
+        "or an edited one, so none of it is sent. Give the longer file too, or put any new rows in "
+        "a file of their own",
+        copy.first_line));
+  }
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,215 @@
+#include "tools/ingest/stream.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace tidecp::ingest {
+namespace {
+
+// A record is judged with this many below it, if the input has them.
+constexpr size_t kLookAhead = 2 * Opening::kMaxSize;
+
+// A pipe may last for ever, and no longer file is looked for in it.
+constexpr size_t kMaxPipeParts = 64;
+
+uint64_t flows_in(Records records) {
+  return std::ranges::count_if(records, [](const Record& it) { return it.flow.has_value(); });
+}
+
+Scanner::Setup completed(Scanner::Setup setup, const Catalog& catalog, const Memory& memory) {
+  setup.reader.past = memory.past;
+  setup.keeps_rows = !catalog.old_producers().empty();
+  return setup;
+}
+
+}  // namespace
+
+Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* file, Run& run,
+               Sent& sent, Log::Listener& listener)
+    : run_(run),
+      file_(file),
+      listener_(listener),
+      header_(setup.reader.header),
+      memory_(std::move(memory)),
+      input_(std::move(input)),
+      scanner_(input_, run.plan.options, completed(std::move(setup), run.catalog, memory_)),
+      old_logs_(run, header_, listener),
+      joins_(run, file),
+      outbox_(run.traffic, sent) {}
+
+void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
+  joins_.forget_answers();
+  if (file_ != nullptr) run_.series.resume(*file_);
+  try {
+    for (bool has_more = true; has_more;) {
+      has_more = scanner_.read(end);
+      for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
+      consume(has_more);
+      if (log_) log_->send_if_due();
+      has_more &= go_on();
+    }
+  } catch (const Error& error) {
+    if (error.code() == Code::kInvalid) flush();  // The rows above the fault are sound.
+    throw;
+  }
+  if (scanner_.has_ended() && log_) end_log(true);
+  memory_.past = scanner_.reader().past();
+  if (file_ != nullptr) run_.series.leave(*file_, memory_, scanner_.has_ended());
+  flush();
+}
+
+void Stream::remember(const Record& record) {
+  const uint32_t mark = record.mark();
+  if (!run_.neighbours.beginning_with(mark).empty() && memory_.marks.insert(mark).second) {
+    own_marks_.insert(mark);
+  }
+}
+
+void Stream::send_all() {
+  log_->send_all();
+  parts_.back().records = log_->cursor().place.records;
+  parts_.back().stored_records = log_->stored_records();
+}
+
+void Stream::flush() {
+  if (log_) send_all();
+  outbox_.flush();
+}
+
+void Stream::consume(bool has_more) {
+  if (!run_.plan.by_name) run_.catalog.flag(scanner_.window().subspan(flagged_));
+  flagged_ = scanner_.window().size();
+  for (size_t before = SIZE_MAX; before != scanner_.window().size() - marked_;) {
+    const std::span<Record> window = scanner_.window();
+    before = window.size() - marked_;
+    marked_ += old_logs_.mark(window.subspan(marked_), scanner_.has_ended());
+    const bool is_marked = marked_ == window.size();
+    const size_t count = has_more && is_marked ? marked_ - std::min(marked_, kLookAhead) : marked_;
+    const size_t placed = place(window.first(marked_), count, scanner_.has_ended() && is_marked);
+    scanner_.drop(placed);
+    flagged_ -= placed;
+    marked_ -= placed;
+  }
+}
+
+// Gives up to `count` of the records to their logs, and returns how many.
+size_t Stream::place(Records records, size_t count, bool is_all) {
+  for (size_t i = 0; i < count; ++i) {
+    const Records rest = records.subspan(i);
+    const Record& record = rest.front();
+    const uint64_t position = scanner_.position() + i;
+    if (log_ && record.begins_log()) end_log(record.header != nullptr);
+    if (log_ && !run_.plan.by_name && joins_.may_begin_at(record, *log_)) {
+      remember(record);
+      const bool was_sent = log_->state() == Log::State::kChecking || record.was_sent_before;
+      if (was_sent && file_ != nullptr) run_.neighbours.note_excerpts(rest, *file_);
+      const bool is_judged = !record.was_sent_before && position >= doubted_until_;
+      if (is_judged && !follow_verdict(rest, is_all, position)) return i;
+    }
+    if (!log_ && !begin_log(rest, is_all, position)) return i;
+    log_->take(record);
+  }
+  return count;
+}
+
+// Returns false if the records must wait.
+bool Stream::follow_verdict(Records records, bool is_all, uint64_t position) {
+  using Kind = Joins::Verdict::Kind;
+  const auto [kind, size] = joins_.judge(records, is_all, *log_);
+  if (kind == Kind::kCopy) {
+    throw Error(Code::kInvalid,
+                "from line {} on it repeats itself from line {}, as if it were joined to its copy. "
+                "The rest is not sent",
+                records.front().line, log_->first_line());
+  }
+  if (kind == Kind::kDoubt && log_->short_copy()) {
+    log_->refuse(fmt::format(
+        "from line {} on it equals the start of one log that was sent, and from line {} on all of "
+        "another. Those rows are not sent again. If it is no join, give another --sensor",
+        log_->first_line(), records.front().line));
+    end_log(false);
+  } else if (kind == Kind::kDoubt) {
+    log_->doubt(records.first(size));
+    doubted_until_ = position + size;
+  } else if (kind == Kind::kJoin) {
+    end_log(false);
+  }
+  return kind != Kind::kWait;
+}
+
+// Returns false if the records must wait.
+bool Stream::begin_log(Records records, bool is_all, uint64_t position) {
+  const Plan& plan = run_.plan;
+  const Record& first = records.front();
+  if (first.header) header_ = *first.header;
+  Cursor start{.reading = static_cast<uint32_t>(checksum(header_, checksum(plan.flags)))};
+  if (!plan.site.empty()) start.scope.site = checksum(plan.site);
+  if (plan.by_name) {
+    start.scope.path = file_->path_hash(parts_.size());
+    if (!is_dated(file_->file.path)) start.scope.series = file_->series_hash(parts_.size());
+  }
+  remember(first);
+  was_misled_ = memory_.marks.contains(first.mark()) && !own_marks_.contains(first.mark());
+  if (was_misled_) throw Error(Code::kConflict, "it has a file that was read before it");
+  Catalog::Lease lease = run_.catalog.lease(first.key);
+  Identity identity = identify(records, is_all, start.scope, file_, parts_.size(), run_);
+  const Identity::Kind kind = identity.kind;
+  open_copy_.reset();
+  if (kind == Identity::Kind::kOpen) {
+    for (const Record& record : records) start.add(record);
+    open_copy_ = {*identity.log, start.place, first.line, flows_in(records), !spans_times(records)};
+    return false;
+  }
+  if (identity.has_other_site) listener_.note("it begins as a log that was sent for another site");
+  log_.emplace(std::move(identity), std::move(start), std::move(lease), run_, outbox_, listener_);
+  if (file_ == nullptr && parts_.size() == kMaxPipeParts) parts_.erase(parts_.begin());
+  parts_.push_back({log_->producer(), position});
+
+  if (kind == Identity::Kind::kKnown || first.was_sent_before) return true;
+  const std::string whole = plan.by_name ? "" : run_.neighbours.excerpted_from(records);
+  if (!whole.empty()) {
+    log_->refuse(fmt::format(
+        "from line {} on it repeats rows that were sent with {}, and those are not sent again. Put "
+        "any new rows in a file of their own",
+        first.line, whole));
+  } else if (kind == Identity::Kind::kEdited) {
+    log_->refuse(
+        fmt::format("from line {} on it begins nearly as a log that was sent. It may be an edited "
+                    "copy, so none "
+                    "of it is sent. If it is another log, give --by-name or another --sensor",
+                    first.line));
+  }
+  return true;
+}
+
+void Stream::end_log(bool is_at_header) {
+  if (!is_at_header && log_->is_half_line() &&
+      !run_.neighbours.has_file_of(log_->cursor(), file_)) {
+    log_->refuse(
+        "line 1 is not sent. The log was sent without it, so it may be the end of a line that "
+        "rotation split. If it is a whole row, put it in a file of its own");
+  }
+  send_all();
+  if (auto copy = log_->short_copy()) {
+    copy->first_record = parts_.back().first_record;
+    short_copies_.push_back(std::move(*copy));
+  }
+  sent_before_ += log_->sent_before();
+  joins_.add(*log_, is_at_header);
+  log_.reset();
+}
+
+std::vector<ShortCopy> Stream::take_short_copies(bool is_last) {
+  if (auto copy = !is_last ? std::nullopt : log_ ? log_->short_copy() : open_copy_) {
+    copy->is_unfinished = true;
+    copy->first_record = log_ ? parts_.back().first_record : scanner_.position();
+    if (copy->flows > 0) short_copies_.push_back(std::move(*copy));
+    if (!log_) scanner_.drop(scanner_.window().size());
+  }
+  return std::exchange(short_copies_, {});
+}
+
+uint64_t Stream::held_flows() { return flows_in(scanner_.window()); }
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "tools/ingest/joins.h"
+#include "tools/ingest/old_logs.h"
+
+namespace tidecp::ingest {
+
+// One reading of a file or a pipe from its start. It cuts the records into logs, and sends each.
+// Borrows what it is given. One thread at a time.
+class Stream {
+ public:
+  // A log that this stream has, from the record with the number `first_record` on.
+  struct Part {
+    std::string producer;
+    uint64_t first_record = 0;
+    uint64_t records = 0;  // This and the next are as of the last advance().
+    uint64_t stored_records = 0;
+  };
+
+  // `file` is null for a pipe.
+  Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* file, Run& run,
+         Sent& sent, Log::Listener& listener);
+
+  // Sends what there is for now, unless `go_on` returns false, which is asked after each block.
+  // When it returns, all that it sent is acknowledged. After a throw the stream is of no more use,
+  // and kConflict means that another one may succeed. That one must begin with no memory if this
+  // one was_misled().
+  void advance(Scanner::End end, absl::FunctionRef<bool()> go_on);
+
+  // The logs that ended too early to be checked. With `is_last`, that includes the one in hand.
+  std::vector<ShortCopy> take_short_copies(bool is_last);
+
+  // The flows that wait, since their records may begin another log.
+  uint64_t held_flows();
+
+  uint64_t sent_before() const { return sent_before_ + (log_ ? log_->sent_before() : 0); }
+  bool was_misled() const { return was_misled_; }
+  bool is_refused() const { return log_ && log_->state() == Log::State::kRefused; }
+  bool is_short() const { return log_ && !log_->cursor().opening.is_full(); }
+  const std::vector<Part>& parts() const { return parts_; }
+  Input& input() { return input_; }
+  Scanner& scanner() { return scanner_; }
+
+ private:
+  void consume(bool has_more);
+  size_t place(Records records, size_t count, bool is_all);
+  bool follow_verdict(Records records, bool is_all, uint64_t position);
+  bool begin_log(Records records, bool is_all, uint64_t position);
+  void end_log(bool is_at_header);
+  void remember(const Record& record);
+  void send_all();
+  void flush();
+
+  Run& run_;
+  const LogFile* const file_;
+  Log::Listener& listener_;
+  std::string header_;
+  Memory memory_;
+  absl::flat_hash_set<uint32_t> own_marks_;  // Those that it has added to `memory_`.
+  Input input_;
+  Scanner scanner_;
+  OldLogs old_logs_;
+  Joins joins_;
+  Outbox outbox_;
+
+  std::optional<Log> log_;
+  std::optional<ShortCopy> open_copy_;  // While the first records of a log do not yet tell which.
+  size_t flagged_ = 0;                  // Of the window, by the catalog.
+  size_t marked_ = 0;                   // Of the window, by `old_logs_`.
+  uint64_t doubted_until_ = 0;
+  uint64_t sent_before_ = 0;
+  bool was_misled_ = false;  // It has a log that had gone into its memory.
+  std::vector<Part> parts_;
+  std::vector<ShortCopy> short_copies_;
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,66 @@
+"""A log of each format, of any length.
+
+`growing_logs.py PROGRAM URL`, with release 0.5.0 and a new cluster, writes to released/growing_logs.json the batches
+that it makes of their first 20 flows.
+"""
+
+import json
+import subprocess
+import sys
+import urllib.request
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+HOST, START = "192.0.2.1", 1767225600
+SENT_IN_RUNS = (range(1, 13), range(1, 21))
+
+
+def table(header: str, row: Callable[[int], str]) -> Callable[[Iterable[int]], str]:
+    return lambda ports: header + "".join(row(port) + "\n" for port in ports)
+
+
+def flow(port: int) -> dict[str, object]:
+    return {"ts": START + port, "src": HOST, "dst": "::1", "port": port}
+
+
+def call(port: int) -> str:
+    """The first answer comes before its request."""
+    request, reply = f"{START + port}.1,{HOST},::1,999,{port},udp", f"{START + port}.5,::1,{HOST},{port},999,udp"
+    return f"{reply}\n{request}" if port == 1 else f"{request}\n{reply}"
+
+
+# Flow i goes to port i.
+LOGS = {
+    "csv": table("ts,src,dst,port\n", lambda port: f"{START + port},{HOST},::1,{port}"),
+    "lines": table("", lambda port: json.dumps(flow(port))),
+    "array": lambda ports: json.dumps(list(map(flow, ports)), indent=1) + "\n",
+    "zeek": table(
+        "#separator \\x09\n#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\tid.resp_p\tproto\n",
+        lambda port: f"{START}\t{HOST}\t::{port}\t0\ticmp\n{START + port}\t{HOST}\t::1\t{port}\ttcp",
+    ),
+    "nfdump": table("ts,sa,da,sp,dp,pr\n", call),
+    "dates": table("ts,src,dst,port\n", lambda port: f"2026-01-01 00:00:{port:02},{HOST},::1,{port}"),
+}
+
+
+def main(program: str, url: str) -> None:
+    def get(path: str) -> Any:
+        with urllib.request.urlopen(f"{url}/v1/producers{path}") as reply:
+            return json.load(reply)
+
+    sent = {}
+    for name, log in LOGS.items():
+        for ports in SENT_IN_RUNS:
+            subprocess.run([program, "ingest", "--url", url, "--sensor", name], input=log(ports), text=True, check=True)
+        rows = subprocess.check_output([program, "ingest", "--dry-run"], input=log(ports), text=True).splitlines()
+        sent[name] = {
+            "rows": rows,
+            "receipts": {it: get(f"/{it}")["receipts"] for it in get(f"?prefix={name}-")["producers"]},
+        }
+    lines = (f"{json.dumps(name)}: {json.dumps(it)}" for name, it in sent.items())
+    Path(__file__).parent.joinpath("released", "growing_logs.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
