@@ -76,7 +76,7 @@ class Scene:
         self._hour = rng.randint(1, 15)
         self._unsent: list[list[Flow]] = []  # Of the newest hour.
         self.nodes = rng.choice([1, 3])
-        self.rank = rng.choice([4, 8] if self.cells >= MANY_CELLS else [1, 2, 4, 4, 8, 8, 16, 16, 32])
+        self.rank = rng.choice([4, 8] if self.cells > 100_000 else [1, 2, 4, 4, 8, 8, 16, 16, 32])
         self.values = rng.choice(["log1p", "log1p", "count", "binary"])
         self.restarts_after = rng.randrange(3 * self._events)
         self.flags: list[object] = ["--rank", self.rank, "--values", self.values, "--threads", rng.randint(1, 3)]

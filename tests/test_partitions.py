@@ -397,6 +397,7 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
         cluster.up()
         trial = Trial(cluster, load)
         stack.callback(trial.stop)
+        trial.recorder.start_sensors()
         trial.await_progress("at the start", batches=20)
         yield Storm(cluster, trial, scale, seed)
 

@@ -29,6 +29,8 @@ def record(options: argparse.Namespace) -> int:
     recorder = Recorder(client, load)
     recorder.note(f"started at {time.time():.3f} by the wall clock")
     recorder.start()
+    if options.sensors:
+        recorder.start_sensors()
     with contextlib.suppress(KeyboardInterrupt):
         time.sleep(options.seconds)
     recorder.finish(options.patience).save(options.out)
@@ -71,6 +73,7 @@ def main() -> int:
     add("--batches-per-second", type=float, default=20)
     add("--batch-entries", type=int, default=100)
     add("--bulk", type=int, metavar="N", help="send binary batches, N entries to an hour; needs NumPy")
+    add("--no-sensors", dest="sensors", action="store_false", help="no sites, cursors or events, as before protocol 6")
     add("--future-rows", action="store_true", help="date some rows 2100, for a cluster with retention")
     add("--preload", type=int, default=0, help="batches to send first, as fast as they are taken")
     add("--polls-per-second", type=float, default=180, help="reads of the latest version, over all nodes")

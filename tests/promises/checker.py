@@ -6,7 +6,7 @@ import statistics
 from collections import Counter
 from dataclasses import dataclass
 
-from . import findings, model, protocol
+from . import cursors, events, findings, model, protocol
 from .history import History
 from .record import Record
 
@@ -26,6 +26,16 @@ PROTOCOL_CHECKS = (
     protocol.identical_bytes,
     protocol.staleness_is_never_understated,
     protocol.batches_behind_is_never_understated,
+)
+SENSOR_CHECKS = (
+    cursors.cursor_writes_are_conditional,
+    cursors.cursors_move_with_their_batches,
+    cursors.forgotten_logs_store_nothing,
+    cursors.lookups_answer_or_fail_cleanly,
+    events.events_form_one_stream,
+    events.events_follow_a_findings_life,
+    events.scans_reach_the_events,
+    events.sites_are_not_merged,
 )
 MODEL_CHECKS = (
     model.Models.nonzeros_are_exact,
@@ -70,6 +80,12 @@ class Report:
         if delays := self.freshness:
             p50, p99 = (delays[math.ceil(share * len(delays)) - 1] for share in (0.5, 0.99))
             lines.append(f"freshness: p50 {p50:.2f} s, p99 {p99:.2f} s, worst {delays[-1]:.2f} s")
+        if delays := events.scan_delays(self.history):
+            lines.append(
+                f"from a scan to its event: median {statistics.median(delays):.2f} s, worst {delays[-1]:.2f} s"
+            )
+        if record.lookups:
+            lines.append(f"producers that were forgotten: {cursors.forgotten(self.history)}")
         if ratios := [refit.promised_ratio for refit in self.refits]:
             lines.append(f"fit over the best refit's: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
         if record.notes:
@@ -92,7 +108,7 @@ def check(
     history = History(record)
     models = model.Models(history)
     refitted = models.refit(refits, jobs)
-    verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS}
+    verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS + SENSOR_CHECKS}
     verdicts["reads_answer_or_fail_cleanly"] = list(protocol.reads_answer_or_fail_cleanly(history, only_planned_stops))
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
     verdicts["staleness_is_known"] = list(protocol.staleness_is_known(history, versions_may_be_lost))

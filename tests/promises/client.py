@@ -3,12 +3,15 @@
 import json
 import math
 import random
+import re
 import time
+from urllib.parse import urlencode
 
-from .record import MODES, NO_ANSWER, RECIPE, BatchId, Json, Put, Read, Record, Settings, digest, factor_part
+from .record import MODES, NO_ANSWER, RECIPE, BatchId, Json, Lookup, Put, Read, Record, Settings, digest, factor_part
 from .transport import Reply, Transport
 
 RETRY_SECONDS = 0.1
+SITE = re.compile(r"@([^,]+)")
 
 
 def fetch_settings(transport: Transport, nodes: list[str], patience: float = 60) -> Settings:
@@ -40,9 +43,18 @@ class Client:
         return random.choice([node for node in self.nodes if not self._failing.get(node)] or self.nodes)
 
     def put(
-        self, node: str, batch: BatchId, body: str, due: float | None = None, malformed_line: int | None = None
+        self,
+        node: str,
+        batch: BatchId,
+        body: str,
+        due: float | None = None,
+        malformed_line: int | None = None,
+        cursor: str | None = None,
+        previous: str | None = None,
     ) -> Put:
-        reply = self._request("PUT", node, f"/v1/batches/{batch[0]}/{batch[1]}", _as_sent(body))
+        arguments = {"site": (site := SITE.search(body)) and site[1], "cursor": cursor, "previous": previous}
+        query = urlencode({name: value for name, value in arguments.items() if value})
+        reply = self._request("PUT", node, f"/v1/batches/{batch[0]}/{batch[1]}?{query}", _as_sent(body))
         put = Put(
             node,
             reply.start,
@@ -54,9 +66,17 @@ class Client:
             malformed_line=malformed_line,
             reply=_json_or_error(reply),
             retry_after="retry-after" in reply.headers,
+            cursor=cursor,
+            previous=previous,
         )
         self.record.puts.append(put)
         return put
+
+    def look_up(self, node: str, path: str) -> Lookup:
+        reply = self._request("GET", node, f"/v1{path}")
+        lookup = Lookup(node, reply.start, reply.end, reply.status, path, _json_or_error(reply))
+        self.record.lookups.append(lookup)
+        return lookup
 
     def read(
         self,
@@ -120,7 +140,7 @@ class Client:
 
 def _as_sent(body: str) -> str | bytes:
     if not body.startswith(RECIPE):
-        return body
+        return SITE.sub("", body)
     from . import bulk  # Imported late, so that other loads need no NumPy.
 
     return bulk.body(body)

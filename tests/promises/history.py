@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from .record import NO_ANSWER, BatchId, Json, Put, Record
+from .record import NO_ANSWER, WRONG_CURSOR, BatchId, Json, Put, Record
 
 
 def covers(document: Json, batch: BatchId) -> bool:
@@ -15,7 +15,8 @@ def covers(document: Json, batch: BatchId) -> bool:
 
 
 def may_have_stored(put: Put) -> bool:
-    return put.malformed_line is None and (put.status in (200, NO_ANSWER) or put.status >= 500)
+    is_sound = put.malformed_line is None and put.previous != WRONG_CURSOR
+    return is_sound and (put.status in (200, NO_ANSWER) or put.status >= 500)
 
 
 class RunningMax:
@@ -35,13 +36,6 @@ class History:
         self.record = record
         self.answers = sorted((read for read in record.reads if read.status == 200), key=lambda read: read.end)
 
-        self.attempts: dict[BatchId, list[Put]] = defaultdict(list)
-        self.acks: dict[BatchId, Put] = {}  # The first to arrive.
-        for put in sorted(record.puts, key=lambda put: put.end):
-            self.attempts[put.batch].append(put)
-            if put.status == 200:
-                self.acks.setdefault(put.batch, put)
-
         self.documents: dict[int, Json] = {}
         self.first_seen: dict[int, float] = {}
         for read in self.answers:
@@ -49,16 +43,55 @@ class History:
                 self.documents[read.version] = json.loads(record.texts[read.content])
                 self.first_seen[read.version] = read.end
         self.versions = sorted(self.documents)
+        self._earliest_sight = RunningMax((-version, -seen) for version, seen in self.first_seen.items())
+        self._lowest_later = RunningMax(
+            (-read.start, -read.version) for read in self.answers if read.wants_current and read.version is not None
+        )
+
+        self._newest_rows: dict[str, float] = {}  # The time of the newest row of each producer that has a cursor.
+        for put in record.puts:
+            if put.cursor:
+                times = (float(line.split(",")[3]) for line in record.texts[put.body].splitlines()[1:])
+                self._newest_rows[put.producer] = max([self._newest_rows.get(put.producer, 0), *times])
+        # A forgotten producer's ids are free again, so batches that may have met it so are judged apart.
+        self.puts = [put for put in record.puts if not self.may_be_forgotten(put.producer, put.end)]
+        self.late_puts = [put for put in record.puts if self.may_be_forgotten(put.producer, put.end)]
+
+        self.attempts: dict[BatchId, list[Put]] = defaultdict(list)
+        self.acks: dict[BatchId, Put] = {}  # The first to arrive.
+        for put in sorted(self.puts, key=lambda put: put.end):
+            self.attempts[put.batch].append(put)
+            if put.status == 200:
+                self.acks.setdefault(put.batch, put)
+        self.named_at_last = set(self.documents[self.versions[-1]]["covers"] if self.versions else ())
+        self._recall_forgotten_producers()
 
         # Bisection is sound only if coverage grows, which has its own check.
         self._first_index = {
             batch: bisect.bisect_left(self.versions, True, key=lambda v: covers(self.documents[v], batch))
             for batch in self.attempts
         }
-        self._earliest_sight = RunningMax((-version, -seen) for version, seen in self.first_seen.items())
-        self._lowest_later = RunningMax(
-            (-read.start, -read.version) for read in self.answers if read.wants_current and read.version is not None
-        )
+
+    def _recall_forgotten_producers(self) -> None:
+        """Puts back into `covers` what a version may leave out. Any other loss then shows as coverage that shrank."""
+        acks: dict[str, list[Put]] = defaultdict(list)
+        for ack in self.acks.values():
+            acks[ack.producer].append(ack)
+        for producer in self._newest_rows:
+            ranges: list[list[int]] = []
+            for version in self.versions:
+                named = self.documents[version]["covers"]
+                if self.has_expired(producer, version):
+                    ends = [ack.seq for ack in acks[producer] if ack.reply["version"] <= version]
+                    named[producer] = [[0, max(ends + [last for _, last in ranges])]] if ends or ranges else []
+                ranges = named.get(producer, [])
+
+    def has_expired(self, producer: str, version: float) -> bool:
+        """Whether the producer has a cursor, and all its rows are older than that version's window."""
+        return self._newest_rows.get(producer, math.inf) < self.window_start(version)
+
+    def may_be_forgotten(self, producer: str, moment: float) -> bool:
+        return producer in self._newest_rows and self.has_expired(producer, self.first_asked_after(moment) + 1)
 
     def first_asked_after(self, moment: float) -> float:
         """The lowest version that `latest` gave to a read begun after that moment, or infinity."""
@@ -94,5 +127,5 @@ class History:
         return self.record.texts[bodies.pop()] if len(bodies) == 1 else None
 
     def has_other_producers(self) -> bool:
-        ours = {producer for producer, _ in self.attempts}
+        ours = {put.producer for put in self.record.puts}
         return any(set(document["covers"]) - ours for document in self.documents.values())

@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import FULL_DISKS, NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
+from .record import FULL_DISKS, NO_ANSWER, NO_LONGER_ALONE, WRONG_CURSOR, Put, Read, entries_in
 
 Verdicts = Iterator[str | None]
 
@@ -39,7 +39,7 @@ def acknowledged_is_published(history: History) -> Verdicts:
 
 def acknowledgement_is_true(history: History) -> Verdicts:
     """It repeats the id, counts the entries, and names the first version that covers the batch."""
-    for put in history.record.puts:
+    for put in history.puts:
         if put.status == 200:
             entries = entries_in(history.record.texts[put.body])
             lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
@@ -78,14 +78,14 @@ def one_content_per_id(history: History) -> Verdicts:
             winner = history.acks.get(batch)
             if put.status == 200:
                 yield unless(winner is not None and put.body == winner.body, "two contents got 200:", winner, put)
-            elif put.status == 409:
+            elif put.status == 409 and put.previous != WRONG_CURSOR:
                 rivals = {other.body for other in attempts if may_have_stored(other) and other.start < put.end}
                 held = bool(rivals - {put.body}) and (winner is None or winner.body != put.body)
                 yield unless(held, "409 though no other content was stored:", put)
 
 
 def malformed_batches_get_400(history: History) -> Verdicts:
-    for put in history.record.puts:
+    for put in history.puts:
         if put.malformed_line is not None and put.status not in (NO_ANSWER, 429, 503):
             held = put.status == 400 and f"line {put.malformed_line}" in put.reply.get("error", "")
             yield unless(held, "expected 400 with the line:", put)
@@ -95,7 +95,7 @@ def malformed_batches_get_400(history: History) -> Verdicts:
 
 def refusals_are_explicit(history: History) -> Verdicts:
     """A 429 has Retry-After and a cause, and never answers a batch that was already admitted."""
-    for put in history.record.puts:
+    for put in history.puts:
         if put.status == 429:
             ack = history.acks.get(put.batch)
             admitted = min(ack.end if ack else math.inf, history.seen_covered_at(put.batch))
@@ -125,7 +125,7 @@ def cut_off_nodes_do_not_guess(history: History) -> Verdicts:
             nodes = set(note.split()[2].split(","))
             until = min((at for at, text in record.notes if at > since and text.strip() == "healing"), default=math.inf)
             requests: list[Read | Put] = [read for read in record.reads if read.wants_current and read.start > since]
-            requests += [put for put in record.puts if all(it.start > since for it in history.attempts[put.batch])]
+            requests += [put for put in history.puts if all(it.start > since for it in history.attempts[put.batch])]
             for request in requests:
                 if request.node in nodes and request.end < until:
                     yield unless(request.status != 200, f"{request.start - since:.3f} s into a cut:", request)

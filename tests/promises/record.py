@@ -14,6 +14,7 @@ JOINED = "joined: "  # A note, which goes on with the URL of a node that has jus
 NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
 FULL_DISKS = "disks may be full"  # A note: from here on, a pin may be refused for want of room.
 RECIPE = "bulk\n"  # Begins a text that stands for a large batch. Its next line starts with the number of entries.
+WRONG_CURSOR = "wrong"  # No batch sets it, so one that names it as the previous must be refused.
 
 BatchId = tuple[str, int]
 Json = dict[str, Any]
@@ -34,6 +35,8 @@ class Put:
     malformed_line: int | None = None
     reply: Json = field(default_factory=dict)
     retry_after: bool = False
+    cursor: str | None = None
+    previous: str | None = None
 
     @property
     def batch(self) -> BatchId:
@@ -61,6 +64,18 @@ class Read:
     @property
     def wants_current(self) -> bool:
         return self.asked is None and self.min_version is None
+
+
+@dataclass(frozen=True)
+class Lookup:
+    """One read of cursors or events, which belong to no version."""
+
+    node: str
+    start: float
+    end: float
+    status: int
+    path: str  # After /v1.
+    reply: Json
 
 
 @dataclass(frozen=True)
@@ -100,6 +115,7 @@ class Record:
     settings: Settings
     puts: list[Put] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
+    lookups: list[Lookup] = field(default_factory=list)
     texts: dict[str, str] = field(default_factory=dict)
     notes: list[tuple[float, str]] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)  # Empty if the recorder was not told of them.
@@ -115,6 +131,7 @@ class Record:
         events += [("fault", vars(fault)) for fault in self.faults]
         events += [("put", vars(put)) for put in self.puts]
         events += [("read", vars(read)) for read in self.reads]
+        events += [("lookup", vars(lookup)) for lookup in self.lookups]
         events += [("text", text) for text in self.texts.values()]
         with gzip.open(path, "wt", compresslevel=4) as file:
             file.writelines(json.dumps(event, separators=(",", ":")) + "\n" for event in events)
@@ -131,6 +148,8 @@ class Record:
                     record.puts.append(Put(**value))
                 elif kind == "read":
                     record.reads.append(Read(**value))
+                elif kind == "lookup":
+                    record.lookups.append(Lookup(**value))
                 elif kind == "fault":
                     record.faults.append(Fault(**value))
                 elif kind == "text":

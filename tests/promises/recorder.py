@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 
 from .client import RETRY_SECONDS, Client
 from .record import JOINED, MODES, BatchId, Read, Record, factor_part
-from .workload import Workload
+from .sensors import Sensors
+from .workload import FIRST_HOUR, SITES, Workload, at_site
 
 UNSEEN_HOST = "198.51.100.1"
 HOST_PAGES = 2
@@ -39,6 +40,9 @@ class Recorder:
         self.newest_version = 0
         self._load = load
         self._name = f"check-{random.getrandbits(24):06x}"
+        self._sites: list[str | None] = [None]
+        self._number = 0  # Of the batch that last fell due.
+        self._sensing: list[Future[None]] = []
         self._samples: list[list[str]] = []
         self._samples_offered = 0
         self._stop_sending = threading.Event()
@@ -53,6 +57,18 @@ class Recorder:
         self._scheduler.start()
         self._reading += [self._readers.submit(self._watch, node) for node in self.client.nodes]
         self._reading += [self._readers.submit(task) for task in (self._audit, self._browse, self._browse)]
+
+    def start_sensors(self) -> None:
+        """From now on the load also has sites, cursors, scans and pollers of events. It needs protocol 6."""
+
+        def now() -> int:
+            return FIRST_HOUR + 3600 * self._load.workload.hour_of(self._number)
+
+        sensors = Sensors(self.client, self._name, now, self._stop_sending, self._stop)
+        sensors.enrol_sites()
+        self._sites = [None, *SITES]
+        self._sensing = [self._readers.submit(task) for task in sensors.senders()]
+        self._reading += [self._readers.submit(task) for task in sensors.readers()]
 
     def add_node(self, node: str) -> None:
         self.note(JOINED + node)
@@ -69,10 +85,11 @@ class Recorder:
         self._scheduler.join()
         for batch in self._sending:
             batch.cancel()
-        _wait(lambda: all(batch.done() for batch in self._sending), deadline)
-        _wait(lambda: self.newest_version >= max(self.acknowledged.copy().values(), default=0), deadline)
+        _wait(lambda: all(batch.done() for batch in self._sending + self._sensing), deadline)
+        promised = max((put.reply["version"] for put in self.client.record.puts if put.status == 200), default=0)
+        _wait(lambda: self.newest_version >= promised, deadline)
         self.stop()
-        for task in self._sending + self._reading:
+        for task in self._sending + self._sensing + self._reading:
             if not task.cancelled():
                 task.result()
         _wait(lambda: keep_latest(self.client), deadline)
@@ -96,6 +113,7 @@ class Recorder:
             due = start + (number - first) / self._load.batches_per_second
             if self._stop_sending.wait(max(0, due - time.monotonic())):
                 return
+            self._number = number
             self._sending.append(self._senders.submit(self._produce, number, due))
 
     def _preload(self, number: int) -> None:
@@ -107,7 +125,8 @@ class Recorder:
         workload, client = self._load.workload, self.client
         seq, producer = divmod(number, self._load.producers)
         batch = (f"{self._name}-{producer}", seq)
-        body, other = workload.batch(number), workload.batch(number, variant=1)
+        site = self._sites[producer % len(self._sites)]
+        body, other = at_site(workload.batch(number), site), at_site(workload.batch(number, variant=1), site)
         rng = random.Random(f"{workload.seed}/habit/{number}")
         habit = rng.random()
         if habit < 0.04:
@@ -152,7 +171,9 @@ class Recorder:
                 client.read(node, random.choice(("", factor_part("hour"))), version)
             elif client.record.puts and (old := random.choice(client.record.puts)).status == 200:
                 body = client.record.texts[old.body]
-                client.put(node, old.batch, body if choice < 0.9 else body.rstrip("\n").rpartition("\n")[0] + "\n")
+                if choice >= 0.9:
+                    body = body.rstrip("\n").rpartition("\n")[0] + "\n"
+                client.put(node, old.batch, body, cursor=old.cursor, previous=old.previous)
 
     def _audit(self) -> None:
         """Pins versions, reads each whole through two nodes, and comes back to them later."""

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from . import bulk
 from .bulk import Numbers
 from .record import RECIPE, Settings
+from .workload import SITES
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -26,6 +27,7 @@ Rows = tuple[Numbers, Floats]  # Modes x entries, and each entry's count.
 THREADS = 4  # That sort.
 IPV4_HOSTS = 1 << 32  # An IPv4 host's number is its address. The others are numbered on from here.
 IPV4_MAPPED = 0xFFFF << 32
+SITE_MARK = 0xFFF0_71DE
 
 
 @dataclass(frozen=True)
@@ -47,8 +49,10 @@ class Bin:
 
 @functools.cache
 def address_of(host: str) -> int:
-    """An IPv4 host is ::ffff:a.b.c.d."""
-    return int(ipaddress.IPv6Address(host if ":" in host else f"::ffff:{host}"))
+    """An IPv4 host is ::ffff:a.b.c.d. A site's host has the site's number, and the recorder uses one IPv6 subnet."""
+    plain, _, site = host.partition("@")
+    address = int(ipaddress.IPv6Address(plain if ":" in plain else f"::ffff:{plain}"))
+    return (SITE_MARK << 32 | SITES.index(site) + 1 << 16 | (":" in plain)) << 64 | address % 2**64 if site else address
 
 
 def _mix(x: Words) -> Words:
@@ -71,6 +75,7 @@ class Entries:
     def __init__(self, batches: Iterable[tuple[float, str]], settings: Settings) -> None:
         self._settings = settings
         self._ipv6: dict[int, int] = {}  # From each address to its number.
+        self._sited: dict[int, str] = {}  # From the address of each site's host to its label.
         self._parse = functools.cache(self._parse_csv)
         self._batches = sorted(batches, key=lambda batch: batch[0])
         for _, body in self._batches:
@@ -110,6 +115,8 @@ class Entries:
         address = address_of(host)
         if 0 <= address - IPV4_MAPPED < IPV4_HOSTS:
             return address - IPV4_MAPPED
+        if "@" in host:
+            self._sited[address] = host
         return self._ipv6.setdefault(address, IPV4_HOSTS + len(self._ipv6))
 
     def text(self, mode: int, number: int) -> str:
@@ -117,7 +124,8 @@ class Entries:
             return str(number)
         if number < IPV4_HOSTS:
             return str(ipaddress.IPv4Address(number))
-        return str(ipaddress.IPv6Address(self._addresses[number - IPV4_HOSTS]))
+        address = self._addresses[number - IPV4_HOSTS]
+        return self._sited.get(address) or str(ipaddress.IPv6Address(address))
 
     def nonzeros(self, version: int, window_start: int | None) -> int:
         return sum(it.nonzeros[place] for it, place in self._live(version, window_start))

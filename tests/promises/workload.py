@@ -3,6 +3,7 @@
 import functools
 import itertools
 import random
+import re
 from dataclasses import dataclass
 
 HEADER = "src,dst,port,ts,count"
@@ -12,6 +13,8 @@ STANDING_PATTERNS = 6
 CAMPAIGN_HOURS = 4
 NOISE_SHARE = 0.1
 LATE_SHARE = 0.02
+SITES = ("site-1", "site-2", "site-3")  # In the order in which the cluster first hears of them.
+PRIVATE_HOST = re.compile(r"(?<![^,\n])(10\.|172\.1[67]\.|192\.168\.|fd00::)[^,]*")
 
 BROKEN_LINES = (
     "10.0.0.256,10.0.0.1,80,1700002800,1",
@@ -28,6 +31,11 @@ def host(number: int) -> str:
     if number % 5 == 0:
         return f"2001:db8::{1 + (number >> 12):x}:{number & 0xFFF:x}"
     return f"10.{number >> 16 & 255}.{number >> 8 & 255}.{number & 255}"
+
+
+def at_site(body: str, site: str | None) -> str:
+    """A batch with its hosts as the cluster should label them. The client sends it plain, with the site's name."""
+    return PRIVATE_HOST.sub(rf"\g<0>@{site}", body) if site else body
 
 
 @dataclass(frozen=True)
@@ -66,10 +74,13 @@ class Workload:
     hour_entries: int = 6000
     has_future_rows: bool = False  # For a cluster with retention, which must leave them out.
 
+    def hour_of(self, number: int) -> int:
+        return number * self.batch_entries // self.hour_entries
+
     def batch(self, number: int, variant: int = 0) -> str:
         """The stream's batch of that number. Each variant has other content."""
         rng = random.Random(f"{self.seed}/batch/{number}/{variant}")
-        hour = number * self.batch_entries // self.hour_entries
+        hour = self.hour_of(number)
         lines = [self._line(rng, hour) for _ in range(self.batch_entries)]
         if self.has_future_rows and hour > 8 and number % 11 == 0:
             lines[0] = f"{host(1)},{host(2)},80,{YEAR_2100},1"
