@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -21,16 +22,17 @@ OPENED = {"id": 1, "type": "opened", "finding": {"id": 1, "kind": "port_scan", "
 ENDED = OPENED | {"id": 2, "type": "ended", "cause": "expired"}
 
 
-def put(record: Record, start: float, producer: str, seq: int, body: str, version: int, **changes: object) -> None:
+def put(record: Record, start: float, producer: str, seq: int, body: str, version: int, **changes: Any) -> None:
     ack = {"producer": producer, "seq": seq, "entries": 1, "version": version, "outside_window": 0, "ahead_of_clock": 0}
     event = Put("a", start, start + 0.1, 200, producer, seq, record.keep(body), start, reply=ack)
-    record.puts.append(replace(event, **changes))  # type: ignore[arg-type]
+    record.puts.append(replace(event, **changes))
 
 
 def read(record: Record, version: int, covers: Json, window_start: int | None = None, scan: str = SCAN) -> None:
     """Version n is read at 10n s."""
     entries = Entries([(1, LOG[0]), (2, LOG[1]), (3, scan)], SETTINGS)
-    document = {"covers": covers, "window_start": window_start, "nonzeros": entries.nonzeros(version, window_start)}
+    document: Json = {"covers": covers, "window_start": window_start}
+    document["nonzeros"] = entries.nonzeros(version, window_start)
     document["cell_digest"] = f"{entries.digests({version: window_start or 0})[version]:016x}"
     content, start = record.keep(json.dumps(document)), 10 * version
     record.reads.append(Read("b", start, start, 200, version=version, staleness=60, batches_behind=9, content=content))

@@ -200,7 +200,8 @@ class Storm:
         unaware, rest = self.sides(with_leader=False)
         cut(unaware, rest)
         self.expect_progress(f"{unaware} cut off")
-        forgetful, keepers = rest[:2], rest[2:]
+        count = min(2, len(unaware))
+        forgetful, keepers = rest[:count], rest[count:]
         kill(forgetful)
         self.cluster.heal()
         cut(keepers, unaware + forgetful)
@@ -284,7 +285,7 @@ class Storm:
 
     def failed_disks(self) -> None:
         """Their nodes must stop by themselves. They return with the disks as they were before."""
-        few, _ = self.sides(2)
+        few = self.sides()[0][:2]
         for host in few:
             assert host.disk
             host.snapshot("past")
@@ -386,6 +387,7 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
         pytest.skip(reason)
     seed = pytestconfig.getoption("soak_seed")
     scale = SCALES[pytestconfig.getoption("soak_scale")]
+    scale = replace(scale, nodes=pytestconfig.getoption("soak_nodes") or scale.nodes)
     flags = ("--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours)
     workload = replace(scale.workload, seed=seed)
     load = Load(workload, scale.batches_per_second, connections=128, poll_seconds=0.15, factor_bytes=scale.factor_bytes)

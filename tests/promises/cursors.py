@@ -45,7 +45,8 @@ def cursors_move_with_their_batches(history: History) -> Verdicts:
         yield unless(next_seq >= floor, f"the next seq had been {floor}:", lookup)
         if next_seq:
             batch, cursor = (producer, next_seq - 1), lookup.reply["cursors"][0]["cursor"]
-            sent = {it.cursor for it in history.attempts.get(batch, ()) if may_have_stored(it) and it.start < lookup.end}
+            attempts = history.attempts.get(batch, ())
+            sent = {it.cursor for it in attempts if may_have_stored(it) and it.start < lookup.end}
             held = cursor in sent and (batch not in history.acks or history.acks[batch].cursor == cursor)
             yield unless(held, "the batches that may have set it had", sent, lookup)
 
