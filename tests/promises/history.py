@@ -63,6 +63,11 @@ class History:
             self.attempts[put.batch].append(put)
             if put.status == 200:
                 self.acks.setdefault(put.batch, put)
+        self._cursors = {(it.producer, it.seq - 1): it.previous for it in self.acks.values() if it.previous}
+        for lookup in record.lookups:
+            self._cursors |= {
+                (it["producer"], it["next_seq"] - 1): it["cursor"] for it in lookup.reply.get("cursors", ())
+            }
         self.named_at_last = set(self.documents[self.versions[-1]]["covers"] if self.versions else ())
         self._recall_forgotten_producers()
 
@@ -123,7 +128,8 @@ class History:
         """The body that the cluster holds under this id, if the record can tell."""
         if batch in self.acks:
             return self.record.texts[self.acks[batch].body]
-        bodies = {put.body for put in self.attempts[batch] if may_have_stored(put)}
+        stored = (put for put in self.attempts[batch] if may_have_stored(put))
+        bodies = {put.body for put in stored if put.cursor == self._cursors.get(batch, put.cursor)}
         return self.record.texts[bodies.pop()] if len(bodies) == 1 else None
 
     def has_other_producers(self) -> bool:

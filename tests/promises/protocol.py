@@ -72,7 +72,7 @@ def coverage_names_only_what_was_sent(history: History) -> Verdicts:
 
 
 def one_content_per_id(history: History) -> Verdicts:
-    """Only one content is ever acknowledged under an id, and only another gets 409."""
+    """Only one content is ever acknowledged under an id, and only another gets 409, or a batch that its cursor has passed."""
     for batch, attempts in history.attempts.items():
         for put in attempts:
             winner = history.acks.get(batch)
@@ -81,6 +81,8 @@ def one_content_per_id(history: History) -> Verdicts:
             elif put.status == 409 and put.previous != WRONG_CURSOR:
                 rivals = {other.body for other in attempts if may_have_stored(other) and other.start < put.end}
                 held = bool(rivals - {put.body}) and (winner is None or winner.body != put.body)
+                later = history.attempts.get((put.producer, put.seq + 1), ()) if put.cursor else ()
+                held = held or any(may_have_stored(other) and other.start < put.end for other in later)
                 yield unless(held, "409 though no other content was stored:", put)
 
 
