@@ -72,7 +72,7 @@ def coverage_names_only_what_was_sent(history: History) -> Verdicts:
 
 
 def one_content_per_id(history: History) -> Verdicts:
-    """Only one content is ever acknowledged under an id, and only another gets 409, or a batch that its cursor has passed."""
+    """Only one content is ever acknowledged under an id. Only another gets 409, or a batch behind its cursor."""
     for batch, attempts in history.attempts.items():
         for put in attempts:
             winner = history.acks.get(batch)
