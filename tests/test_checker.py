@@ -91,8 +91,10 @@ def read_findings(record: Record, *versions: dict[int, tuple[str, int]], pace: i
         read(record, 40, version, {"findings": findings, "next": None}, part="/findings", asked=version)
 
 
-def read_host(record: Record, batches: int = 3, cells: slice = slice(None), limit: int | None = None) -> None:
-    """With version 3, the busiest source's cells in that many batches."""
+def read_host(
+    record: Record, batches: int = 3, cells: slice = slice(None), limit: int | None = None, version: int = 3
+) -> None:
+    """With that version, the busiest source's cells in that many batches."""
     rows = [[*line.split(","), "1"] for body in BODIES[:batches] for line in body.splitlines()[1:]]
     source = Counter(row[0] for row in rows[:1500]).most_common(1)[0][0]
     counts: Counter[tuple[int, int, str]] = Counter()
@@ -100,7 +102,7 @@ def read_host(record: Record, batches: int = 3, cells: slice = slice(None), limi
         counts[address_of(dst), int(port), dst] += int(count) * (src == source)
     page = [{"dst": d, "port": p, "hour": FIRST_HOUR, "count": n} for (_, p, d), n in sorted((+counts).items())][:limit]
     last = f"{page[-1]['dst']},{page[-1]['port']},{FIRST_HOUR}" if limit else None
-    read(record, 28, 3, {"cells": page[cells], "next": last}, part=f"/hosts/{source}/cells")
+    read(record, 28, version, {"cells": page[cells], "next": last}, part=f"/hosts/{source}/cells")
 
 
 def true_history() -> Record:
@@ -235,6 +237,7 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("finding_ids_last", lambda r: read_findings(r, {}, {1: ("a", 2)})),
     ("finding_ids_last", lambda r: read_findings(r, {1: ("a", 1), 2: ("a", 2)})),
     ("hosts_cells_are_those_sent", lambda r: read_host(r, batches=2)),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, version=2)),
     ("hosts_cells_are_those_sent", lambda r: read_host(r, batches=4)),
     ("hosts_cells_are_those_sent", lambda r: read_host(r, cells=slice(0))),
     ("hosts_cells_are_those_sent", lambda r: read_host(r, cells=slice(1, None), limit=5)),

@@ -22,7 +22,11 @@ def fetch_settings(transport: Transport, nodes: list[str], patience: float = 60)
         time.sleep(RETRY_SECONDS)
     cluster = reply.json()
     return Settings(
-        cluster["rank"], cluster["values"], cluster["bin_seconds"], cluster.get("factors", Settings.factors)
+        cluster["rank"],
+        cluster["values"],
+        cluster["bin_seconds"],
+        cluster.get("factors", Settings.factors),
+        cluster["protocol"] or Settings.protocol,
     )
 
 

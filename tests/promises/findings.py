@@ -84,12 +84,14 @@ def _judge_page(history: History, models: Models, read: Read, entries: Floats) -
     if list(found) != sorted(found) or len(found) != len(reply["cells"]):
         return f"the cells are out of order: {read}"
 
-    # Cells leave before the version that says so is out, so those of the next window are the ones that must be there.
-    later = history.first_asked_after(read.end)
-    window, next_window = history.window_start(version), history.window_start(later + 1)
+    window = next_window = history.window_start(version)
+    may_count = entries[5] <= version
+    if history.record.settings.protocol < 6 or version not in history.documents:
+        # Release 0.5.0 gives the cells as they are now, and they leave before the version that says so is out.
+        next_window, may_count = history.window_start(history.first_asked_after(read.end) + 1), entries[6] < read.end
     least: dict[Cell, float] = defaultdict(float)
     most: dict[Cell, float] = defaultdict(float)
-    sent = entries[:, (entries[3] >= window) & (entries[6] < read.end)]
+    sent = entries[:, (entries[3] >= window) & may_count]
     for _, dst, port, hour, count, covering, _ in sent.T.tolist():
         cell = address_of(models.entries.text(1, int(dst))), int(port), int(hour)
         if first < cell <= last:
@@ -101,7 +103,7 @@ def _judge_page(history: History, models: Models, read: Read, entries: Floats) -
 
 
 def hosts_cells_are_those_sent(history: History, models: Models) -> Verdicts:
-    """A page has at least the counts of the version that it names, and at most those that had been sent."""
+    """A page has exactly the counts of the version that it names, if the record knows what that covers."""
     known = models.versions[-1] if models.versions else 0
     pages = [read for read in history.answers if read.part.startswith("/hosts/") and (read.version or 0) <= known]
     sources = [models.entries.number(read.part.split("/")[2]) for read in pages]

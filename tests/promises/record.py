@@ -94,6 +94,7 @@ class Settings:
     values: str = "log1p"
     bin_seconds: int = 3600
     factors: str = "signed"  # A release that does not say has only this kind.
+    protocol: int = 6  # When the record began.
 
 
 def digest(text: str) -> str:
