@@ -1,5 +1,6 @@
 """Plays what came with protocol 6: sites, collectors that share logs through cursors, attackers, and alert pollers."""
 
+import functools
 import itertools
 import random
 import threading
@@ -39,7 +40,8 @@ class Sensors:
         return [self._collect, self._collect, self._attack]
 
     def readers(self) -> list[Callable[[], None]]:
-        return [self._poll_events, self._poll_events, self._browse_cursors]
+        pollers = (functools.partial(self._poll_events, it) for it in (self._client.good_node, self._client.any_node))
+        return [*pollers, self._browse_cursors]
 
     def _batch(self, flows: list[tuple[str, str, int]], site: str | None, time: int | None = None) -> str:
         lines = (f"{src},{dst},{port},{time or self._now()},1" for src, dst, port in flows)
@@ -62,7 +64,7 @@ class Sensors:
             while log + 1 not in self._log_times:
                 if self._stop_sending.wait(RETRY_SECONDS * random.random()):
                     return
-                found = self._client.look_up(self._client.any_node(), f"/cursors?prefix={producer}")
+                found = self._client.look_up(self._client.good_node(), f"/cursors?prefix={producer}")
                 if found.status != 200:
                     continue
                 place: Json = next(iter(found.reply["cursors"]), {"cursor": None, "next_seq": 0})
@@ -90,11 +92,11 @@ class Sensors:
             usual = [(HARMLESS_HOST, target, 3389) for target in targets]
             self._deliver(f"{self._name}-usual", seq, self._batch(usual, sites[place]))
 
-    def _poll_events(self) -> None:
-        """Follows the events through any node, and now and then reads some again."""
+    def _poll_events(self, choose_node: Callable[[], str]) -> None:
+        """Follows the events, each time through another node, and now and then reads some again."""
         after = 0
         while not self._stop.wait(2 * RETRY_SECONDS):
             start = random.randint(0, after) if random.random() < 0.2 else after
             path = f"/events?after={start}&limit={random.choice((3, 100))}"
-            if (found := self._client.look_up(self._client.any_node(), path)).status == 200:
+            if (found := self._client.look_up(choose_node(), path)).status == 200:
                 after = max(after, found.reply["after"])
