@@ -23,6 +23,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--soak-seconds", type=float, default=0, help="how long to run the soak in test_partitions.py")
     parser.addoption("--soak-seed", type=int, default=1, help="the seed of its faults and its stream")
     parser.addoption("--soak-nodes", type=int, help="an odd number, in place of the scale's")
+    parser.addoption("--soak-factors", help="nonnegative or signed, in place of a new cluster's default")
     parser.addoption("--soak-episodes", help="only these, with commas")
     parser.addoption("--soak-hold", type=float, default=0, help="seconds that a fault stays after publishing resumes")
     parser.addoption("--tempt-seconds", type=float, default=3, help="how long test_histories.py tempts a wrong side")

@@ -388,7 +388,9 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
     seed = pytestconfig.getoption("soak_seed")
     scale = SCALES[pytestconfig.getoption("soak_scale")]
     scale = replace(scale, nodes=pytestconfig.getoption("soak_nodes") or scale.nodes)
-    flags = ("--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours)
+    flags = ["--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours]
+    if factors := pytestconfig.getoption("soak_factors"):
+        flags += ["--factors", factors]
     workload = replace(scale.workload, seed=seed)
     load = Load(workload, scale.batches_per_second, connections=128, poll_seconds=0.15, factor_bytes=scale.factor_bytes)
     with ExitStack() as stack:

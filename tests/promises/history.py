@@ -53,9 +53,8 @@ class History:
             if put.cursor:
                 times = (float(line.split(",")[3]) for line in record.texts[put.body].splitlines()[1:])
                 self._newest_rows[put.producer] = max([self._newest_rows.get(put.producer, 0), *times])
-        # A forgotten producer's ids are free again, so batches that may have met it so are judged apart.
-        self.puts = [put for put in record.puts if not self.may_be_forgotten(put.producer, put.end)]
-        self.late_puts = [put for put in record.puts if self.may_be_forgotten(put.producer, put.end)]
+        self.puts = [put for put in record.puts if not self._is_late(put)]
+        self.late_puts = [put for put in record.puts if self._is_late(put)]
 
         self.attempts: dict[BatchId, list[Put]] = defaultdict(list)
         self.acks: dict[BatchId, Put] = {}  # The first to arrive.
@@ -64,7 +63,7 @@ class History:
             if put.status == 200:
                 self.acks.setdefault(put.batch, put)
         self._cursors = {(it.producer, it.seq - 1): it.previous for it in self.acks.values() if it.previous}
-        for lookup in record.lookups:
+        for lookup in reversed(record.lookups):  # The earliest prevails, since a forgotten log may begin again.
             self._cursors |= {
                 (it["producer"], it["next_seq"] - 1): it["cursor"] for it in lookup.reply.get("cursors", ())
             }
@@ -76,6 +75,12 @@ class History:
             batch: bisect.bisect_left(self.versions, True, key=lambda v: covers(self.documents[v], batch))
             for batch in self.attempts
         }
+
+    def _is_late(self, put: Put) -> bool:
+        """Whether its answer may be that to a forgotten producer, whose ids are free again. Those are judged apart."""
+        if put.status == 200:
+            return self.has_expired(put.producer, put.reply.get("version", 0))
+        return not may_have_stored(put) and self.may_be_forgotten(put.producer, put.end)
 
     def _recall_forgotten_producers(self) -> None:
         """Puts back into `covers` what a version may leave out. Any other loss then shows as coverage that shrank."""
