@@ -343,3 +343,16 @@ def test_tensor_files_as_other_programs_write_them(start_cluster: StartCluster, 
     done = run("ingest", "--url", cluster.urls[0], save(tmp_path, "sptensor\n4\n4 4 4 4\n1\n1 1 1 1 1\n"))
     assert done.returncode == 1
     assert "4 modes" in done.stderr
+
+
+def test_a_long_connection_counts_once_however_its_log_grows_and_is_rotated(holdings: Holdings, tmp_path: Path) -> None:
+    log = tmp_path / "flows.csv"
+    for minute in range(6):
+        if minute == 3:
+            log.rename(tmp_path / "flows.csv.1")
+        header, *rows = table(both_ways("sa da sp dp", ts=T + 60 * minute, td=58, pr="UDP")).splitlines(keepends=True)
+        with log.open("a") as writer:
+            writer.writelines([header, *rows] if minute % 3 == 0 else rows)
+        done = run("ingest", "--url", holdings.url, "--strict", "--sensor", "lasting", tmp_path)
+        assert done.returncode == 0, done.stderr
+    holdings.gained([entry()])

@@ -22,4 +22,7 @@ The tests are `test_a_closed_stream_of_zeek_grows_after_its_bare_rows` and `test
 
 `jq` makes that of a `conn.log` with one connection, which must be sent. Zeek writes it for an `ntlm` record with no member set, which must not be.
 To refuse it would fail every quiet hour of a site that cuts its logs down, and for good, since such a file never grows.
-`test_the_bare_row_of_a_closed_stream_of_zeek_is_left_out` is expected to fail.
+
+**How it ended:** those two histories have the same bytes and different right answers, so this is no longer listed as a bug. The row is a connection, and
+[the manual](../../docs/exporters.md#where-the-bytes-do-not-tell) says so. Since a log is known by its bytes, a later reading that differs cannot block it.
+`BareRowsOfZeekWaitForThoseThatTell` in `src/tools/parsers/reader_test.cc` holds the waiting, and `tests/test_exporters.py` the reading.

@@ -22,4 +22,5 @@ One person has a row tagged `ops`, and commented it out. Another's tags are chan
 To stop with an error is no safer. It would refuse every export whose first column has `#N/A`, a colour or a ticket number, which nobody can mend at the source, and a batch body takes the same line as a row.
 To comment a row out is an edit by hand, and `# ` with a blank is [never sent](hash_id_rows_vanish.md).
 
-**Test:** `test_a_row_that_is_commented_out_at_a_word` in `tests/test_exporters.py`. It is expected to fail.
+**How it ended:** the two histories above have the same bytes and different right answers, so this is no longer listed as a bug. The line is a row, and
+[the manual](../../docs/exporters.md#where-the-bytes-do-not-tell) says so. The test that expected the other answer is gone, and `tests/test_exporters.py` holds this one.

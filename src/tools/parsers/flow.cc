@@ -262,7 +262,6 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     row.count = count.value;
   }
 
-  row.may_be_newly_sent = fields[kProto] == "-" && exporter.only_ip_protocols;
   const bool is_one_way = options.one_way.value_or(exporter.is_one_way());
   const bool may_tie = exporter.unit != Unit::kConnection &&
                        (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent]);
@@ -280,16 +279,6 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   if (record.phase == Phase::kInterim && exporter.unit == Unit::kFlow && !record.has_count &&
       !options.all_records) {
     return {.kind = Kind::kRepeat};
-  }
-  if (is_one_way && protocol) {
-    const uint8_t flags = record.way == Way::kRequest ? kSyn
-                          : record.way == Way::kReply ? kSyn | kAck
-                                                      : record.flags;
-    row.direction = {record.src_port, *protocol, flags, record.way == Way::kReply,
-                     microseconds_of(fields[kTs])};
-    row.may_be_newly_sent |= *protocol == kUdp ? flags != 0
-                                               : !exporter.empty_kinds.empty() &&
-                                                     (flags & (kSyn | kAck)) == (kSyn | kAck);
   }
   return row;
 }

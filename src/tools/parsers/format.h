@@ -27,15 +27,6 @@ struct Options {
   std::optional<bool> one_way;  // Whether to leave out replies. If unset, the columns tell.
 };
 
-// What tells a request from a reply, in a log that has a row for each.
-struct Direction {
-  uint16_t src_port = 0;
-  uint8_t protocol = 0;
-  uint8_t tcp_flags = 0;
-  bool ack_marks_reply = false;
-  uint32_t microseconds = 0;  // Of its start, past Row::seconds.
-};
-
 // What one line holds.
 struct Row {
   enum class Kind : uint8_t {
@@ -58,14 +49,12 @@ struct Row {
   Zeek zeek = Zeek::kNeither;
   std::array<Key, kMaxModes> cell;
   double count = 1;
-  uint64_t seconds = 0;  // A flow's time before it is binned.
-  std::optional<Direction> direction;
+  uint64_t seconds = 0;              // A flow's time before it is binned.
   std::optional<Sighting> sighting;  // If other rows may be of the same connection.
   std::string_view text;             // Its part of the line, if it is one of several.
   std::vector<Row> rows;             // Those of a line that has several.
   std::string fault;
-  bool is_torn = false;            // It is too broken to tell what kind of record it was.
-  bool may_be_newly_sent = false;  // Release 0.4.0 may have left it out, by a rule of its own.
+  bool is_torn = false;  // It is too broken to tell what kind of record it was.
 
   template <class... Args>
   static Row broken(fmt::format_string<Args...> format, Args&&... args) {

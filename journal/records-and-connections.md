@@ -1,0 +1,75 @@
+# Records and connections
+
+## The problem
+
+The tensor counts connections, and release 0.5.0 counted records. Eighteen small logs showed it, most with exit code 0. A firewall's create, update and delete were three connections.
+One SSH session, cut at an active timeout of 60 s, was 240, and was listed as a beacon. Fragments went to port 0, and an unknown exporter's replies made each server a scanner.
+
+0.5.0 could not keep state between records, because it knew a log by its entries: a rerun had to give the same ones with or without the neighbouring files
+([the trial](bugs/rotation_parts_reply_from_request.md)). Now that a log is known by its bytes, a different reading costs a row and no longer blocks a log.
+
+## The design
+
+- **A table says what an exporter's record stands for:** a connection, a session's event, one direction for a time, a packet, or unknown. It names the columns for 27 roles.
+  Formats only cut lines into named values. Adding an exporter that writes CSV, JSON or pairs is one row.
+- **A connection counts at its first record.** Its flow has that record's index, and flows come in that order, so one number is a cursor.
+- **No state is stored.** A resumed log is read again from its start. The memory of connections (`Past`) forgets by row numbers and never by the clock, so the flows follow from the bytes.
+  A test and a fuzz target compare a whole reading with one in pieces.
+- **The memory goes from file to file** of a rotation. Without that, five-minute files turn a long connection into a beacon of five minutes.
+  A file that cannot be handed its predecessor's memory reads the last seven files again.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Which of a session's events counts? | Only the creation, with no memory. Only the end. The first that is seen. | The first seen. Palo Alto and FortiGate log only ends by default, and can add starts, so either fixed rule loses a whole site's log. |
+| And interim reports? | The first seen, or never. | Never, where the exporter marks them. Then a file that is read alone counts a connection at most once more, and not at every report. Azure and Packetbeat mark exactly one record, and need no memory. The cost: Packetbeat's long connections come late, as Zeek's do. |
+| A TCP record with no SYN and no known past | Leave it out, or count it. | Count it. Leaving it out needs no memory, but loses ACK scans, sampled flows, and whatever was open when the exporter started. |
+| A cut flow or a beacon, with no flags | A fixed gap, or one relative to the record's length. | Relative. A fixed gap must be long enough for a slow flow's next packet, and would then join the calls of a quick beacon, which last for a moment each. AWS may give one packet a whole window, so a cut record needs three. |
+| The memory's limit | 0.5.0's slots, where a newer flow overwrites at random. One order by age. Two. | Two: 450,000 open connections and 150,000 others survive each sweep. With one order, a scan of a million probes between two records of a session would push the session out. |
+| A syslog date with no year | The clock's year, the file's, or a refusal. | A refusal that names `--year`. A copied archive would land in the wrong year in silence. |
+
+These were reasoned from the exporters' manuals and checked on made-up records. Only nfdump's CSV and Zeek's logs were at hand as real data.
+
+## What real data corrected
+
+Two real sets of Zeek's connections were written again as CSV under names that no exporter has, with source ports and durations. Nearly every row should then count.
+
+| Rule for an unknown exporter | Of 19,833 rows with ports, left out as replies |
+|---|---|
+| One pair of opposite flows shows that replies have rows | 306 |
+| Most flows from a service's port must have an opposite | 32 |
+
+**The first rule was a wrong guess.** The logs have 7 pairs of ports with rows both ways, where Zeek lost track of a connection. The first of them made every later scan from a low port a reply.
+With the second rule, such a flow always waits, so that a reply which is exported before its request does not count against the log.
+The rules for further records took 3 rows of that set, and 11 of the other's 91,665. Those that were looked at are the late packets of a connection, which Zeek had logged apart.
+
+**A second wrong guess:** a record of one packet with SYN and ACK is a reply. That is so, but a benchmark file that gave every row the flags of a whole connection lost 43,215 of 90,973 flows.
+A log that counts something else as `packets` would too. The rule now holds only without PSH.
+
+The real nfdump log gives the same 2,317 entries as 0.5.0.
+
+**A third:** `type` as a usual name for an event made goflow2's `SFLOW_5` IPFIX's event 5, an update, and every sample was left out. One-way exporters now have a narrow list of their own.
+
+## Speed
+
+`format_speed` on one core of a busy machine, in ns a row, as the best of alternate runs. The last column adds the splitting of lines and the memory of connections.
+
+| Sample | 0.5.0, parsing | Now, parsing | Now, as connections |
+|---|---|---|---|
+| Four columns of CSV | 104 | 114 | 154 |
+| Zeek's table | 123 | 129 | 173 |
+| Zeek's JSON | 281 | 288 | 374 |
+| Suricata | 303 | 339 | 417 |
+| nfdump's CSV | 168 | 190 | 428 |
+| FortiGate | Refused | 638 | 880 |
+
+Parsing is 2% to 13% slower, for 27 roles in place of 12. `ingest --dry-run` of 5 million one-way rows took the same processor time as 0.5.0 (3.4 to 3.8 s) and 205 MB against 190.
+But it took 2.4 to 2.6 s by the clock against 1.7 to 2.0, at a load of 70, so more of it now runs on one thread. The memory's look-up is a likely part: it is a cache miss, and is not prefetched.
+
+## Not done
+
+- A reply between like ports that ends a file is sent before its request is read. The request is then left out, so the count is right and the direction wrong.
+  To mend it, a file would have to be held until the next exists.
+- Cisco's ASA does not say in a teardown which end began, so a log of teardowns alone gives nothing.
+- Check Point's and SonicWall's own forms are refused for their names.

@@ -1,0 +1,504 @@
+"""A record is not a connection: each exporter's log gives every connection once, with no flags."""
+
+import json
+import os
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from test_formats import (
+    AWS,
+    GOFLOW,
+    HOUR,
+    A,
+    B,
+    Logs,
+    Record,
+    T,
+    both_ways,
+    entry,
+    eve,
+    save,
+    table,
+    text,
+    zeek,
+    zeek_table,
+)
+from trial import run
+
+ONE = [entry()]
+POD = "192.0.2.55"
+MINUTES = [T + 60 * minute for minute in range(6)]
+
+
+def iso(time: float, form: str = "%Y-%m-%dT%H:%M:%SZ") -> str:
+    return datetime.fromtimestamp(time, UTC).strftime(form)
+
+
+def ends(names: str, *values: object) -> Record:
+    """A's request to B's port 443, or these values, under the names for src, dst, sport and port."""
+    return dict(zip(names.split(), values or (A, B, 50000, 443), strict=True))
+
+
+def nfdump(start: float, seconds: float, protocol: str, flags: str, packets: int = 9) -> list[Record]:
+    return both_ways("sa da sp dp", ts=start, te=start + seconds, pr=protocol, flg=flags, ipkt=packets)
+
+
+def nsel(event: str, connection: int = 7, port: int = 443) -> Record:
+    named = ends("src4_addr dst4_addr src_port dst_port", A, B, 50000, port)
+    return {"first": iso(T), "proto": 6, **named, "connect_id": str(connection), "event": event}
+
+
+def beat(**more: object) -> Record:
+    return {
+        "@timestamp": iso(T + 7200),
+        "event": {"start": iso(T), "type": ["connection"]},
+        "source": {"ip": A, "port": 50000},
+        "destination": {"ip": B, "port": 443},
+        "network": {"transport": "tcp"},
+        **more,
+    }
+
+
+def palo_alto(subtype: str, session: int, kind: str = "TRAFFIC", protocol: str = "tcp", port: int = 443) -> str:
+    logged, began = iso(T + 4000, "%Y/%m/%d %H:%M:%S"), iso(T, "%Y/%m/%d %H:%M:%S")
+    return (
+        f'<14>Jan  1 01:06:45 fw 1,{logged},001,{kind},{subtype},1,{logged},{A},{B},{POD},{B},"a, b",,,ssl,'
+        f"vsys1,in,out,e1,e2,log,{logged},{session},1,50000,{port},1,443,0x19,{protocol},allow,9,4,5,6,{began},3,any"
+    )
+
+
+def fortigate(log_id: int, action: str, seconds: int, kind: str = "traffic", session: int = 5) -> str:
+    return (
+        f'<189>date=2026-01-01 time=00:00:05 devname="a b" logid="{log_id:010}" type="{kind}" '
+        f"eventtime={(T + seconds) * 10**9} srcip={A} srcport=50000 dstip={B} dstport=443 sessionid={session} "
+        f'proto=6 action="{action}" duration={seconds} msg="dstport=1 \\" x"'
+    )
+
+
+def pf(time: int, action: str, packet: str) -> str:
+    return f"<134>1 {iso(time)} fw filterlog 100 - - 5,,,1,em0,match,{action},in,{packet}"
+
+
+def pf_tcp(flags: str, hosts: str = f"{A},{B},50000,443") -> str:
+    return f"4,0x0,,64,1,0,DF,6,tcp,60,{hosts},0,{flags},1,,64240,,mss"
+
+
+def ufw(time: str, rest: str) -> str:
+    return f"{time} host kernel: [ 12.5] [UFW BLOCK] IN=eth0 OUT= MAC=00:01 SRC={A} DST={B} LEN=60 TTL=50 ID=1 {rest}"
+
+
+def hubble(time: float, l4: Record, is_reply: bool = False) -> Record:
+    hosts = ends("source destination", *((B, A) if is_reply else (A, B)))
+    flow = {"time": iso(time), "verdict": "FORWARDED", "IP": hosts, "l4": l4, "is_reply": is_reply}
+    return {"flow": flow | {"source": {"identity": 2}}, "time": iso(time)}
+
+
+def hubble_tcp(*flags: str, ports: tuple[int, int] = (50000, 443)) -> Record:
+    return {"TCP": ends("source_port destination_port", *ports) | {"flags": dict.fromkeys(flags, True)}}
+
+
+def gcp(connection: Record, reporter: str = "SRC", start: int = T) -> Record:
+    times = {"start_time": iso(start), "end_time": iso(start + 4)}
+    return {"jsonPayload": {"connection": connection | {"protocol": 6}, "reporter": reporter, **times}}
+
+
+def azure(*tuples: str) -> Record:
+    groups = [{"rule": "1 rule", "flowTuples": list(tuples)}]
+    return {"records": [{"time": iso(T), "flowRecords": {"flows": [{"aclID": "0a", "flowGroups": groups}]}}]}
+
+
+GCP_ENDS = both_ways("src_ip dest_ip src_port dest_port")
+USUAL = "src_ip dst_ip src_port dst_port"
+AZURE = azure(
+    *(f"{T + 3600 * n}000,{A},{B},50000,443,6,O,{state},NX,0,0,0,0" for n, state in enumerate("BCE")),
+    f"{T}000,{A},{B},50001,22,6,I,D,NX,0,0,0,0",
+    f"{T}000,{A},{B},0,0,1,I,B,NX,0,0,0,0",
+)
+SFLOW = {"type": "SFLOW_5", "time_flow_start_ns": T * 10**9, "proto": "TCP", "packets": 1}
+ASA = "Jan 01 2026 00:00:05 fw : %ASA-6-"
+
+EVENTS: dict[str, tuple[Logs, list[str]]] = {
+    "nsel": (text(*map(nsel, ("CREATE", "UPDATE", "UPDATE", "DELETE"))), ONE),
+    "nsel with some events only": (
+        text(nsel("UPDATE"), nsel("DELETE"), nsel("CREATE", 8, 22), nsel("DENIED", 0, 23)),
+        [entry(), entry(22), entry(23)],
+    ),
+    "nsel for two connections on the same ports": (
+        text(*(nsel(event, connection) for connection in (7, 8) for event in ("CREATE", "DELETE"))),
+        ONE * 2,
+    ),
+    "nsel with no column of events": (
+        table([ends("sa da sp dp") | {"ts": T, "pr": "UDP", "ibyt": size} for size in (0, 90, 90)]),
+        ONE,
+    ),
+    "firewall events by number": (
+        text(*(beat(netflow={"type": "netflow_flow", "firewall_event": number}) for number in (1, 5, 2))),
+        ONE,
+    ),
+    "palo alto": (
+        text(
+            palo_alto("start", 1),
+            palo_alto("url", 1, "THREAT"),
+            palo_alto("end", 1),
+            palo_alto("end", 2, port=22),
+            palo_alto("end", 3, protocol="icmp", port=0),
+        ),
+        [entry(), entry(22)],
+    ),
+    "fortigate": (
+        text(
+            fortigate(15, "start", 0),
+            fortigate(20, "accept", 120),
+            fortigate(8192, "blocked", 130, "utm"),
+            fortigate(13, "close", 7000),
+            fortigate(13, "client-rst", 4000, session=6),
+        ),
+        ONE * 2,
+    ),
+    "juniper": (
+        text(
+            *(
+                f'<14>1 {iso(T + seconds)} srx RT_FLOW - RT_FLOW_SESSION_{event} [junos@2636 source-address="{A}" '
+                f'source-port="50000" destination-address="{B}" destination-port="443" protocol-id="6" '
+                f'session-id-32="{session}" elapsed-time="{seconds}"]'
+                for event, session, seconds in (("CREATE", 1, 0), ("CLOSE", 1, 9), ("CLOSE", 2, 4000))
+            )
+        ),
+        ONE * 2,
+    ),
+    "cisco asa": (
+        text(
+            f"{ASA}305011: Built dynamic TCP translation from inside:{A}/50000 to outside:{POD}/9",
+            f"{ASA}302013: Built outbound TCP connection 9 for outside:{B}/443 ({B}/443) to inside:{A}/50000 ({POD}/9)",
+            f"{ASA}302014: Teardown TCP connection 9 for outside:{B}/443 to inside:{A}/50000 duration 0:00:01",
+            f"{ASA}302015: Built inbound UDP connection 10 for outside:{A}/53 ({A}/53) to NP Identity Ifc:{B}/5353",
+            f"{ASA}302020: Built inbound ICMP connection for faddr {A}/1 gaddr {B}/0 laddr {B}/0",
+            f'{ASA}106023: Deny tcp src outside:{A}/50001 dst inside:{B}/22 by access-group "a"',
+            f"{ASA}106001: Inbound TCP connection denied from {A}/50002 to {B}/23 flags SYN on interface outside",
+            f"{ASA}106100: access-list a denied udp outside/{A}(50003) -> inside/{B}(161) hit-cnt 1 first hit",
+        ),
+        [entry(port) for port in (443, 5353, 22, 23, 161)],
+    ),
+    "azure": (json.dumps(AZURE), [entry(), entry(22)]),
+    "azure, printed": (json.dumps(AZURE, indent=2), [entry(), entry(22)]),
+    "azure's security groups": (
+        text(azure(f"{T},{A},{B},50000,443,T,I,A", *(f"{T},{A},{B},50001,53,U,O,A,{state},,,," for state in "BE"))),
+        [entry(), entry(53)],
+    ),
+    "packetbeat": (text(*(beat(flow={"id": "AA", "final": final}) for final in (False, False, True))), ONE),
+    "unknown, with events": (
+        table([ends(USUAL) | {"time": T + n, "action": it} for n, it in enumerate(["open", "update", "close"] * 2)]),
+        ONE * 2,
+    ),
+    "unknown, with events and no source port": (
+        text("ts,src,dst,port,event", *(f"{T},{A},{B},443,flow_{it}" for it in ("start", "start", "end", "end"))),
+        ONE * 2,
+    ),
+    "unknown, with ids": (
+        text("ts,src,dst,port,Session ID", *(f"{T + n},{A},{B},443,{n % 2 + 1}" for n in range(6))),
+        ONE * 2,
+    ),
+    "unknown, with the time so far": (
+        table([ends(USUAL) | {"time": T + seconds, "duration": seconds} for seconds in (0, 30, 60, 75)]),
+        ONE,
+    ),
+    "unknown, with growing totals": (
+        table([ends(USUAL) | {"ts": T, "proto": "tcp", "bytes": size} for size in (5, 50, 500)]),
+        ONE,
+    ),
+}
+
+LASTING: dict[str, tuple[Logs, list[str]]] = {
+    "tcp by its flags": (
+        table([row for t in MINUTES for row in nfdump(t, 0, "TCP", "...AP.S." if t == T else "...AP...")]),
+        ONE,
+    ),
+    "tcp that began before the log": (table([row for t in MINUTES for row in nfdump(t, 0, "TCP", "...AP...")]), ONE),
+    "tcp whose flags add up": (table([row for t in MINUTES for row in nfdump(t, 59, "TCP", "...AP.S.")]), ONE),
+    "tcp with no flags": (table([row for t in MINUTES for row in nfdump(t, 55, "TCP", "........")]), ONE),
+    "udp": (table([row for t in MINUTES for row in nfdump(t, 58, "UDP", "........")]), ONE),
+    "in reverse": (table([row for t in MINUTES[::-1] for row in nfdump(t, 58, "UDP", "........")]), ONE),
+    "by durations": (
+        text(
+            "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort",
+            *(f"{t},00:00:59.500,17,{A},50000,{B},443" for t in MINUTES),
+        ),
+        ONE,
+    ),
+    "aws": (text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 9 900 {t} {t + 41} ACCEPT OK" for t in MINUTES)), ONE),
+    "aws with flags": (
+        text(
+            "interface-id srcaddr dstaddr srcport dstport protocol start tcp-flags",
+            *(f"eni-1 {A} {B} 50000 443 6 {t} {flags}" for t, flags in zip(MINUTES, "200012", strict=True)),
+        ),
+        ONE * 2,
+    ),
+    "aws at two interfaces": (
+        text(
+            AWS, *(f"2 0 eni-{n} {A} {B} 50000 443 6 1 60 {t + n} {t + n} ACCEPT OK" for t in MINUTES for n in (1, 2))
+        ),
+        ONE * 6,
+    ),
+    "silk": (
+        text(
+            "sIP|dIP|sPort|dPort|pro|sTime|attribut|", *(f"{A}|{B}|50000|443|17|{T}|{it}|" for it in ("T", "TC", "C"))
+        ),
+        ONE,
+    ),
+    "ipfix by its reasons": (
+        text(
+            *(
+                ends(
+                    "iana:sourceIPv4Address iana:destinationIPv4Address iana:sourceTransportPort "
+                    "iana:destinationTransportPort"
+                )
+                | {"iana:flowStartMilliseconds": t * 1000, "iana:protocolIdentifier": "UDP", "iana:flowEndReason": why}
+                for t, why in zip(MINUTES, (2, 2, 1, 2, 2, 1), strict=True)
+            )
+        ),
+        ONE * 2,
+    ),
+    "argus": (
+        text(
+            "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport",
+            *(f"{t},59.9,tcp,{A},50000,->,{B},443" for t in MINUTES),
+        ),
+        ONE,
+    ),
+    "unknown": (table([ends(USUAL) | {"start": t, "end": t + 60} for t in MINUTES]), ONE),
+    "a tcp beacon from one port": (table([row for t in MINUTES for row in nfdump(t, 50, "TCP", "...AP.SF")]), ONE * 6),
+    "a blocked beacon": (table([nfdump(t, 31, "TCP", "......S.", 6)[0] for t in MINUTES]), ONE * 6),
+    "a beacon with no flags": (table([row for t in MINUTES for row in nfdump(t, 10, "TCP", "........")]), ONE * 6),
+    "a udp beacon": (table([row for t in MINUTES for row in nfdump(t, 20, "UDP", "........")]), ONE * 6),
+    "a beacon in aws's windows": (
+        text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 17 1 90 {t} {t + 59} ACCEPT OK" for t in MINUTES)),
+        ONE * 6,
+    ),
+    "a beacon with durations in milliseconds": (
+        table([ends(USUAL) | {"ts": t, "duration": 300} for t in MINUTES]),
+        ONE * 6,
+    ),
+    "a beacon with one id": (
+        table([ends(USUAL) | {"ts": t, "Flow ID": f"{A}-{B}-50000-443-6"} for t in MINUTES]),
+        ONE * 6,
+    ),
+}
+
+REPLIES: dict[str, tuple[Logs, list[str]]] = {
+    "filebeat": (
+        text(
+            beat(netflow={"type": "netflow_flow"}, flow={"id": "AA"}),
+            beat(netflow={"type": "netflow_flow"}, source={"ip": B, "port": 22}, destination={"ip": A, "port": 50009}),
+        ),
+        ONE,
+    ),
+    "google, reported by both ends": (text(*(gcp(it, who) for it in GCP_ENDS for who in ("SRC", "DEST"))), ONE),
+    "google, with only the reply": (text(gcp(GCP_ENDS[1])), ONE),
+    "sflow, with the reply first": (text(*both_ways(GOFLOW, **SFLOW, tcp_flags=24)[::-1]), ONE),
+    "sflow, with a handshake's answer": (
+        text(ends(GOFLOW, B, A, 50051, 40000) | SFLOW | {"tcp_flags": 18}),
+        [entry(50051)],
+    ),
+    "a sampling rate": (text(both_ways(GOFLOW, time_received_ns=T * 10**9, sampling_rate=100)[1]), ONE),
+    "a sampling rate of one": (text(both_ways(GOFLOW, time_received_ns=T * 10**9, sampling_rate=1)[1]), []),
+    "aws network firewall": (
+        text(
+            *(
+                {"firewall_name": "a", "event": eve("netflow", ends=it)}
+                for it in ((A, 50000, B, 443), (B, 443, A, 50000))
+            )
+        ),
+        ONE,
+    ),
+    "unknown": (table(both_ways(USUAL, ts=T)), ONE),
+    "unknown, with the reply first": (table(both_ways(USUAL, ts=T)[::-1]), ONE),
+    "unknown, with a lone reply before the pair": (
+        table([ends(USUAL, B, A, 22, 50009) | {"ts": T}, *both_ways(USUAL, ts=T)]),
+        ONE,
+    ),
+    "unknown, between like ports": (
+        table([ends(USUAL, B, A, 50051, 40000) | {"ts": T + 0.5}, ends(USUAL, A, B, 40000, 50051) | {"ts": T}]),
+        [entry(50051)],
+    ),
+    "unknown, with one stray pair beside a scan from a low port": (
+        table(
+            [
+                *(ends(USUAL, A, B, 80, 40000 + n) | {"ts": T + 200 * n} for n in range(3)),
+                *both_ways(USUAL, ts=T + 900),
+                ends(USUAL, A, B, 80, 40003) | {"ts": T + 901},
+            ]
+        ),
+        [entry(), *(entry(40000 + n) for n in range(4))],
+    ),
+    "unknown, with no reply": (table([ends(USUAL, A, B, 20, 50000) | {"ts": T}]), [entry(50000)]),
+    "unknown and nested": (text(*({"_source": {"net": it, "timestamp": T}} for it in both_ways(USUAL))), ONE),
+}
+
+PACKETS: dict[str, tuple[Logs, list[str]]] = {
+    "pf": (
+        text(
+            f"<30>1 {iso(T)} fw unbound 1 - - started",
+            *(pf(T + delay, "block", pf_tcp("S")) for delay in (0, 1, 3, 7, 300)),
+            pf(T, "block", pf_tcp("FA", f"{B},{A},80,50001")),
+            pf(T, "pass", f"4,0x0,,64,1,0,none,17,udp,60,{A},{B},500,4500,40"),
+            pf(T, "block", f"4,0x0,,64,1,1480,none,17,udp,60,{A},{B},"),
+            pf(T, "block", f"4,0x0,,64,1,0,none,1,icmp,60,{A},{B},request,1,2"),
+            pf(T, "block", "6,0x00,0x00000,64,UDP,17,40,::1,::2,50001,53,40"),
+        ),
+        [*ONE * 2, entry(4500), f"::1,::2,53,{HOUR},1"],
+    ),
+    "ufw": (
+        text(
+            *[f"{iso(T)} host systemd[1]: Started a job."] * 1100,
+            ufw(iso(T), "DF PROTO=TCP SPT=80 DPT=3389 WINDOW=1 RES=0x00 SYN URGP=0"),
+            ufw(iso(T), "PROTO=TCP SPT=50051 DPT=40000 WINDOW=1 RES=0x00 ACK SYN URGP=0"),
+            ufw(iso(T), "PROTO=UDP SPT=50000 DPT=53 LEN=40"),
+            ufw(iso(T), "FRAG:185 PROTO=UDP"),
+            ufw(iso(T), f"PROTO=ICMP TYPE=3 CODE=3 [SRC={B} DST={A} LEN=60 PROTO=UDP SPT=1 DPT=2 LEN=9 ]"),
+        ),
+        [entry(3389), entry(53)],
+    ),
+    "windows": (
+        text(
+            "#Version: 1.5",
+            "#Fields: date time action protocol src-ip dst-ip src-port dst-port size tcpflags tcpsyn path pid",
+            "",
+            f"2026-01-01 00:00:05 ALLOW TCP {A} {B} 50000 443 0 - 0 SEND 4",
+            f"2026-01-01 00:00:05 DROP TCP {B} {A} 80 50001 40 AR 1 RECEIVE 4",
+            f"2026-01-01 00:00:06 ALLOW ICMP {A} {B} - - 0 - - SEND 4",
+            "2026-01-01 00:00:07 INFO-EVENTS-LOST - - - - - - - - - -",
+        ),
+        ONE,
+    ),
+    "hubble": (
+        text(
+            hubble(T, hubble_tcp("SYN")),
+            hubble(T, hubble_tcp("SYN")),
+            hubble(T, hubble_tcp("SYN", "ACK", ports=(443, 50000)), is_reply=True),
+            *(hubble(t, hubble_tcp("ACK", "PSH")) for t in MINUTES),
+            hubble(T, {"UDP": ends("source_port destination_port", 50000, 53)}),
+            hubble(T, {"ICMPv4": {}}),
+        ),
+        [entry(), entry(53)],
+    ),
+    "tshark": (
+        text(
+            "frame.time_epoch,ip.src,ip.dst,tcp.srcport,tcp.dstport,udp.srcport,udp.dstport,tcp.flags",
+            f"{T}.1,{A},{B},50000,443,,,0x0002",
+            f"{T}.2,{B},{A},443,50000,,,0x0012",
+            f"{T}.3,{A},{B},50000,443,,,0x0010",
+            f"{T}.4,{A},{B},,,50000,53,",
+            f"{T}.5,{A},{B},,,,,",
+        ),
+        [entry(), entry(53)],
+    ),
+}
+
+FIELDS: dict[str, tuple[Logs, list[str]]] = {
+    "a fragment with an offset": (text(ends(GOFLOW, A, B, 7, 9) | SFLOW | {"fragment_offset": 185}), []),
+    "a fragment with no ports": (table([ends("sa da sp dp", A, B, 0, 0) | {"ts": T, "pr": "UDP"}]), []),
+    "a scan of port 0": (table([ends("sa da sp dp", A, B, 50000, 0) | {"ts": T, "pr": "TCP"}]), [entry(0)]),
+    **{
+        f"icmp under {name}": (text(f"src,dst,port,ts,{name}", f"{A},{B},2048,{T},1", f"{A},{B},443,{T},6"), ONE)
+        for name in ("IP Protocol", "l4_proto", "transport", "Protocol Number")
+    },
+    "icmp by its application": (text("src,dst,port,ts,protocol", f"{A},{B},0,{T},ping", f"{A},{B},443,{T},ssl"), ONE),
+    "aws behind a machine": (
+        text(
+            "srcaddr dstaddr pkt-srcaddr pkt-dstaddr srcport dstport start",
+            f"{POD} {B} {A} {B} 50000 443 {T}",
+            f"{A} {B} - - 50000 22 {T}",
+        ),
+        [entry(), entry(22)],
+    ),
+    "zeek's clock from zero": (
+        {"a.log": zeek_table("conn", zeek(ts=40000.25)), "b.json": text(zeek(ts=20260101))},
+        [f"{A},{B},443,39600,1", f"{A},{B},443,20257200,1"],
+    ),
+    "zeros before a row": (
+        text(zeek(22), "\0" * 5000 + json.dumps(zeek()) + "\0" * 9 + json.dumps(zeek(23))),
+        [entry(22), entry(), entry(23)],
+    ),
+    "zeros in a table": (text("src,dst,port,ts", *[f"{A},{B},443,{T}"] * 3, "\0" * 99 + f"{A},{B},443,{T}"), ONE * 4),
+    "a date, a time and a zone": (text("Date,Time,tz,src,dst,port", f"2026-01-01,02:00:05,+0200,{A},{B},443"), ONE),
+    "json behind a time": (f"{iso(T + 7200)} host app: {json.dumps(zeek())}\n", ONE),
+    "cef": (f"CEF:0|a|b|1|2|x y|3|rt=Jan 01 2026 00:00:05 msg=a b src={A} spt=50000 dst={B} dpt=443 proto=TCP\n", ONE),
+    "pairs": (f"time={T} src={A} dst={B} port=443\n", ONE),
+}
+
+GROUPS = {"events": EVENTS, "lasting": LASTING, "replies": REPLIES, "packets": PACKETS, "fields": FIELDS}
+LOGS = {f"{group}: {name}": log for group, logs in GROUPS.items() for name, log in logs.items()}
+
+# A log's text, a part of the cause, and flags.
+REFUSED: dict[str, tuple[str, str, list[str]]] = {
+    "no addresses": (table([ends("sa da sp dp", "::", "::", 50000, 443) | {"ts": T}]), "no addresses", []),
+    "no year": (text(ufw("Jan  1 00:00:05", "PROTO=UDP SPT=50000 DPT=53")), "--year", []),
+    "a line of pf that ends in its port": (text(pf(T, "block", pf_tcp("S")).split("443")[0] + "44"), "port", []),
+    "pairs of unknown names": (f"time={T} a={A} b={B} port=443\n", "no column for src", []),
+    "a damaged kind": (text(palo_alto("end", 1, "TRAFFIC.")), "not a kind of record", []),
+    "a saved model": ("ktensor\n3\n2 2 2\n4\n1 1 1 1\nmatrix\n", "ktensor", ["--modes", "3"]),
+}
+
+
+def entries(*arguments: object) -> list[str]:
+    done = run("ingest", "--dry-run", "--strict", *arguments)
+    assert done.returncode == 0, done.stderr
+    return sorted(done.stdout.splitlines()[1:])
+
+
+@pytest.mark.parametrize("name", LOGS)
+def test_each_connection_counts_once(name: str, tmp_path: Path) -> None:
+    content, rows = LOGS[name]
+    assert entries(save(tmp_path, content)) == sorted(rows)
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_log_is_refused_with_its_cause(name: str, tmp_path: Path) -> None:
+    content, cause, flags = REFUSED[name]
+    done = run("ingest", "--dry-run", *flags, save(tmp_path, content))
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [])
+    assert cause in done.stderr
+
+
+def test_the_summary_names_repeats_and_sampling(tmp_path: Path) -> None:
+    done = run("ingest", "--dry-run", save(tmp_path, REPLIES["google, reported by both ends"][0]))
+    for part in ("2 left out as replies", "1 left out as further records", "the input is sampled"):
+        assert part in done.stderr
+
+
+def test_a_year_is_given_to_syslogs_dates(tmp_path: Path) -> None:
+    assert entries("--year", 2026, save(tmp_path, REFUSED["no year"][0])) == [entry(53)]
+
+
+def test_the_bytes_of_every_record_are_counted(tmp_path: Path) -> None:
+    assert entries("--column", "count=ipkt", save(tmp_path, LASTING["udp"][0])) == [entry(443, 9)] * 6
+
+
+def test_all_records_are_sent_on_request(tmp_path: Path) -> None:
+    assert entries("--all-records", save(tmp_path, EVENTS["nsel"][0])) == ONE * 4
+
+
+def test_replies_far_ahead_of_their_requests_fail_an_unknown_log(tmp_path: Path) -> None:
+    request, reply = both_ways(USUAL, ts=T)
+    log = save(tmp_path, table([reply, ends(USUAL, A, B, 50001, 22) | {"ts": T + 600}, request]))
+    done = run("ingest", "--dry-run", log)
+    assert (done.returncode, "--one-way" in done.stderr) == (1, True)
+    assert entries("--one-way", log) == [entry(22), entry()]
+
+
+@pytest.mark.parametrize("names", ["nfcapd.20260101000{}.csv", "flows.csv.{}"])
+def test_a_connection_lasts_across_files(names: str, tmp_path: Path) -> None:
+    for n, time in enumerate(MINUTES):
+        number = n if names.startswith("nfcapd") else len(MINUTES) - n
+        save(tmp_path, {names.format(number): table(nfdump(time, 58, "UDP", "........"))})
+        os.utime(tmp_path / names.format(number), (time, time))
+    assert entries(tmp_path) == ONE
+
+
+def test_a_reply_that_rotation_parts_from_its_request_is_left_out(tmp_path: Path) -> None:
+    for name, time, hosts in (("flows.csv.1", T, (A, B)), ("flows.csv", T + 1, (B, A))):
+        save(tmp_path, {name: table([ends("sa da sp dp", *hosts, 123, 123) | {"ts": time, "pr": "UDP"}])})
+        os.utime(tmp_path / name, (time, time))
+    assert entries(tmp_path) == [entry(123)]
