@@ -20,7 +20,7 @@ Model check(Context context, Model model, const tensor::Cells& all, const tensor
   const auto clears = [&](const Suspects& suspects) {
     const double debt = team.agree(owed(summary, watch, suspects) + overdue);
     if (!team.agree(debt < allowance(summary))) return false;
-    summary.accounts = team.agree(cleared(summary, watch, suspects, debt));
+    summary.accounts = team.agree(cleared(context.settings, summary, watch, suspects, debt));
     return true;
   };
   const bool probed =

@@ -126,6 +126,7 @@ class Improver {
     double gain = hold_contests();
     gain += hold_fine_contests();
     const bool roomy = has_room();
+    if (roomy && !als_.settings().nonnegative() && !agree(crowded())) search_.unfold();
     if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += hold_split_contests();

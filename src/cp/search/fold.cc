@@ -7,6 +7,7 @@
 
 #include "base/key.h"
 #include "cp/search/prune.h"
+#include "cp/search/tangle.h"
 
 namespace tidecp::cp {
 namespace {
@@ -14,6 +15,11 @@ namespace {
 // Components that cancel are hard to read, so folds must be worth these shares of the allowance.
 constexpr double kLeastLead = 0.3;  // Together.
 constexpr double kLeastLeadOfOne = 0.02;
+
+// A find that outweighs the weakest component gets its own, unless a fold would lead by this share.
+constexpr double kLeastLeadOfRivals = 1;
+
+constexpr double kCancelling = -0.25;  // The congruence of two components.
 
 constexpr double kAlike = 0.75;  // A squared cosine.
 
@@ -91,6 +97,15 @@ Pair best_pair(const PerMode& wide, Triple triple) {
   return best;
 }
 
+PerMode cosines_of(const PerMode& grams) {
+  PerMode cosines;
+  for (const Small& gram : grams) {
+    const Eigen::VectorXd scale = inverse_norms(gram);
+    cosines.emplace_back(scale.asDiagonal() * gram * scale.asDiagonal());
+  }
+  return cosines;
+}
+
 std::optional<Triple> crossing(const PerMode& cosines, std::span<const Eigen::Index> components,
                                Eigen::Index find) {
   for (const Eigen::Index r : components) {
@@ -99,6 +114,48 @@ std::optional<Triple> crossing(const PerMode& cosines, std::span<const Eigen::In
     }
   }
   return std::nullopt;
+}
+
+// Folds the finds from `first` on.
+Folded fold_from(size_t first, const PerMode& grams, const Scouts& scouts, double weakest,
+                 double allowance) {
+  const Eigen::Index rank = grams[0].cols();
+  const PerMode wide = widened(grams, scouts, scouts.finds.size());
+  const PerMode cosines = cosines_of(wide);
+  std::vector<Eigen::Index> unfolded(rank);
+  std::iota(unfolded.begin(), unfolded.end(), 0);
+  Folded folded{PerMode(wide.size(), Small::Identity(wide[0].rows(), rank))};
+  const double least = kLeastLeadOfOne * allowance;
+  for (size_t i = first; i < scouts.finds.size(); ++i) {
+    const double energy = scouts.finds[i].energy;
+    const double at_stake = std::min(energy, weakest);
+    if (at_stake <= least) break;
+    const std::optional<Triple> triple = crossing(cosines, unfolded, rank + i);
+    if (!triple) continue;
+    const Pair pair = best_pair(wide, *triple);
+    if (at_stake - pair.misfit <= least) continue;
+    const std::array both{(*triple)[0], (*triple)[1]};
+    for (size_t mode = 0; mode < wide.size(); ++mode)
+      folded.mix[mode](*triple, both) = pair.mix[mode];
+    for (const Eigen::Index r : both) std::erase(unfolded, r);
+    folded.gain += energy - pair.misfit;
+    folded.lead += at_stake - pair.misfit;
+  }
+  return folded;
+}
+
+// The energy that a pair holds beyond a matrix, which is all that it has if it is alike in all
+// modes but two. What a mode's second direction holds is the lesser eigenvalue of G N.
+double third_pattern(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
+  PerMode pair;
+  for (const Small& gram : grams) pair.emplace_back(gram(std::array{r, s}, std::array{r, s}));
+  std::vector<double> seconds;
+  for (size_t mode = 0; mode < pair.size(); ++mode) {
+    const Eigen::Matrix2d product = pair[mode] * hadamard(pair, mode);
+    seconds.push_back(product.eigenvalues().real().minCoeff());
+  }
+  std::ranges::sort(seconds);
+  return std::reduce(seconds.begin(), seconds.end() - 2);
 }
 
 }  // namespace
@@ -116,36 +173,42 @@ PerMode widened(const PerMode& grams, const Scouts& scouts, size_t count) {
 }
 
 std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance) {
-  if (scouts.finds.empty()) return std::nullopt;
-  const Eigen::Index rank = grams[0].cols();
+  if (scouts.finds.empty() || !(allowance > 0)) return std::nullopt;
   const double weakest = losses(grams).front();
-  const PerMode wide = widened(grams, scouts, scouts.finds.size());
-  PerMode cosines;
-  for (const Small& gram : wide) {
-    const Eigen::VectorXd scale = inverse_norms(gram);
-    cosines.emplace_back(scale.asDiagonal() * gram * scale.asDiagonal());
+  Folded folded = fold_from(0, grams, scouts, weakest, allowance);
+  // Most components of a crowded model cancel in any case.
+  if (folded.lead > (is_crowded(grams) ? kLeastLead : kLeastLeadOfRivals) * allowance)
+    return folded;
+  const size_t rivals = std::ranges::count_if(
+      scouts.finds, [&](const Scouts::Find& find) { return find.energy > weakest; });
+  if (rivals > 0) folded = fold_from(rivals, grams, scouts, weakest, allowance);
+  if (folded.lead > kLeastLead * allowance) return folded;
+  return std::nullopt;
+}
+
+double forgone(const PerMode& grams, double rival, double allowance) {
+  const double lead = std::min(rival, kLeastLeadOfRivals * allowance) - kLeastLead * allowance;
+  if (!(lead > 0) || is_crowded(grams)) return 0;
+  const PerMode cosines = cosines_of(grams);
+  std::vector<Eigen::Index> components(grams[0].cols());
+  std::iota(components.begin(), components.end(), 0);
+  const auto is_crossing = [&](Eigen::Index third) {
+    return crossing(cosines, components, third).has_value();
+  };
+  return std::ranges::any_of(components, is_crossing) ? lead : 0;
+}
+
+std::vector<size_t> spent_pairs(const PerMode& grams, double allowance) {
+  const Small congruence = hadamard(cosines_of(grams));
+  const double weakest = losses(grams).front();
+  std::vector<size_t> spent;
+  for (Eigen::Index r = 0; r < congruence.cols(); ++r) {
+    Eigen::Index s = 0;
+    if (congruence.col(r).minCoeff(&s) < kCancelling &&
+        std::min(third_pattern(grams, r, s), weakest) < kLeastLeadOfOne * allowance)
+      spent.push_back(r);
   }
-  std::vector<Eigen::Index> unfolded(rank);
-  std::iota(unfolded.begin(), unfolded.end(), 0);
-  Folded folded{PerMode(wide.size(), Small::Identity(wide[0].rows(), rank))};
-  const double least = kLeastLeadOfOne * allowance;
-  for (size_t i = 0; i < scouts.finds.size(); ++i) {
-    const double energy = scouts.finds[i].energy;
-    const double at_stake = std::min(energy, weakest);
-    if (at_stake <= least) break;
-    const std::optional<Triple> triple = crossing(cosines, unfolded, rank + i);
-    if (!triple) continue;
-    const Pair pair = best_pair(wide, *triple);
-    if (at_stake - pair.misfit <= least) continue;
-    const std::array both{(*triple)[0], (*triple)[1]};
-    for (size_t mode = 0; mode < wide.size(); ++mode)
-      folded.mix[mode](*triple, both) = pair.mix[mode];
-    for (const Eigen::Index r : both) std::erase(unfolded, r);
-    folded.gain += energy - pair.misfit;
-    folded.lead += at_stake - pair.misfit;
-  }
-  if (folded.lead <= std::max(kLeastLead * allowance, 0.0)) return std::nullopt;
-  return folded;
+  return spent;
 }
 
 std::vector<double> energies_with_fold(const PerMode& grams, const Scouts& scouts,

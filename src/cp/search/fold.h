@@ -23,8 +23,16 @@ struct Folded {
 };
 
 // Folds each find that crosses a pair of components into that pair. The mix is of all finds. There
-// is none unless the lead is a good part of the gate's `allowance`.
+// is none unless the lead is a good part of the gate's `allowance`, or all of it if a find could
+// have a component of its own.
 std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance);
+
+// Where three components cross, a refit could fold them and have room for the strongest `rival`.
+// This is what it would gain beyond the gate's margin.
+double forgone(const PerMode& grams, double rival, double allowance);
+
+// The components that cancel in pairs for no gain, as when the third pattern has expired.
+std::vector<size_t> spent_pairs(const PerMode& grams, double allowance);
 
 // The finds' energies, strongest first. A fold is among them as a find that would gain as much in
 // the place of the weakest component.

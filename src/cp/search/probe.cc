@@ -91,10 +91,14 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
                                                     all_holes(watch, suspects), weakest.size()));
 }
 
-Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& suspects,
-                 double debt) {
+Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
+                 const Suspects& suspects, double debt) {
   Accounts accounts = summary.accounts;
   accounts.checked = accounts.now;
+  if (!settings.nonnegative()) {
+    debt += forgone(unflattened(summary.grams, summary.ids.size()), at_place(watch.rivals, 0),
+                    allowance(summary));
+  }
   // Holes leave less room at the gate, which is booked as more debt.
   const double room = std::max(allowance(summary) - debt, 0.0);
   accounts.owed = debt + (room - lead_for(room, all_holes(watch, suspects), summary.ids.size()));

@@ -35,7 +35,8 @@ struct Suspects {
 double owed(const Summary& summary, const Watch& watch, const Suspects& suspects);
 
 // The accounts once a search has shown that a refit gains no more than `debt` now.
-Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& suspects, double debt);
+Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
+                 const Suspects& suspects, double debt);
 
 // The energies of the finds as a model of this kind could use them, strongest first. Collective.
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,

@@ -171,7 +171,7 @@ class Refresher {
   std::optional<Refreshed> clear(Watch watch, const Suspects& suspects, double most_owed) const {
     const double debt = team_.agree(owed(summary_, watch, suspects));
     if (team_.agree(debt >= most_owed * allowance(summary_))) return std::nullopt;
-    const Accounts accounts = cleared(summary_, watch, suspects, debt);
+    const Accounts accounts = cleared(context_.settings, summary_, watch, suspects, debt);
     return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
   }
 
@@ -323,7 +323,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
         std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
   if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
   reopen_books(summary);
-  accounts = cleared(summary, watch, {}, 0);
+  accounts = cleared(context_.settings, summary, watch, {}, 0);
 }
 
 Refreshed Refresher::sweep(Report report) {

@@ -307,6 +307,24 @@ Factors Search::joined_and_pruned(Shards other) {
   return narrowed(std::move(wide));
 }
 
+void Search::unfold() {
+  Team& team = als_.layout().team();
+  const std::vector<size_t> spent = team.agree(spent_pairs(incumbent_.grams, allowance()));
+  if (spent.empty()) return;
+  Small kept = Small::Identity(incumbent_.width(), incumbent_.width());
+  for (const size_t r : spent) {
+    if (r >= kept.cols()) throw Error(Code::kCorrupt, "there is no such component");
+    kept(r, r) = 0;
+  }
+  Factors start = als_.factors(remixed(PerMode(als_.layout().modes(), kept)));
+  Factors held = std::move(incumbent_);
+  regrow(std::move(start));
+  const double loss = judge(std::move(held), kClearWin * allowance());
+  if (team.is_root())
+    spdlog::debug("unfolding {} components lost {:.2f} of the allowance", spent.size(),
+                  loss / allowance());
+}
+
 double Search::escape(Escape plan) {
   const auto wins = [&](Factors challenger) {
     return judge_settled(std::move(challenger), plan.most_sweeps) > 0;

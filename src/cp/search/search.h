@@ -60,6 +60,10 @@ class Search {
   // Pruning still tells their worth, so it is the judge. Returns whether the incumbent has changed.
   bool faint_contest();
 
+  // A challenger in which the incumbent's spent pairs, as in fold.h, are grown anew. It is easier
+  // to read, so it wins unless it loses clearly.
+  void unfold();
+
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
   // clearly: where the best model is not unique, its components are arbitrary blends of patterns
   // that scouts keep apart.

@@ -1,6 +1,7 @@
 // Optima that contests alone do not reach, in tensors that get no free work.
 
 #include "cp/fixtures_test.h"
+#include "cp/search/tangle.h"
 
 namespace tidecp::cp {
 namespace {
@@ -92,6 +93,69 @@ TEST_P(SearchTest, ScansThatCrossOthersDoNotPassAProbeOrALook) {
   replay.ingest(usual);
   replay.ingest(thirds);
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(strays, replay.summary().energy));
+}
+
+// The clients of one service call the six servers of another.
+tensor::Entries calls_on(uint64_t port, uint64_t from, uint64_t to, uint64_t hour,
+                         uint64_t clients) {
+  tensor::Entries entries(4);
+  for (uint64_t cell = 0; cell < 6 * clients; ++cell) {
+    entries.append({key(1'000'000 + 1000 * from + cell / 6), key(1'000'000 + 1000 * to + cell % 6),
+                    key(port), key(hour)},
+                   1);
+  }
+  return entries;
+}
+
+// Thirty-two services on one port. The first two are the largest, and the last has `fewest`
+// clients.
+tensor::Entries services(uint64_t hour, uint64_t fewest) {
+  tensor::Entries entries = noise(1250, hour, 50'000, hour);
+  for (uint64_t i = 0; i < 32; ++i)
+    entries.append(calls_on(443, i, i, hour, i < 2 ? 120 : i < 31 ? 60 : fewest));
+  return entries;
+}
+
+// Eight hours of those. Then the clients of the first reach the servers of the second on port 445.
+// Returns the ids from before that.
+std::vector<ComponentId> cross_two_services(Replay& replay, uint64_t fewest) {
+  tensor::Entries usual(4);
+  tensor::Entries campaign(4);
+  for (uint64_t hour = 0; hour < 8; ++hour) {
+    usual.append(services(hour, fewest));
+    campaign.append(calls_on(445, 0, 1, hour, 120));
+  }
+  replay.ingest(usual);
+  const std::vector<ComponentId> ids = live_ids(replay.summary());
+  replay.ingest(campaign);
+  return ids;
+}
+
+double inflation_of(const Replay& replay) {
+  return inflation(unflattened(replay.summary().grams, replay.summary().ids.size()));
+}
+
+TEST_P(SearchTest, ACampaignThatCrossesTwoServicesGetsItsOwnComponent) {
+  for (const uint64_t fewest : {6, 12}) {
+    Replay replay({.settings = {.effort = 0.05}, .members = GetParam()});
+    const std::vector<ComponentId> before = cross_two_services(replay, fewest);
+    const auto is_kept = [&](ComponentId id) { return std::ranges::count(before, id) > 0; };
+    EXPECT_EQ(std::ranges::count_if(live_ids(replay.summary()), is_kept), 31) << fewest;
+    EXPECT_LT(inflation_of(replay), 1.01) << fewest;
+    EXPECT_NEAR(predicted(replay, {key(1'000'000), key(1'001'000), key(445), key(0)}), std::log(2),
+                0.01);
+    EXPECT_GE(replay.verify({.random_starts = 0, .contests = 4}).ratio(), kPromisedRatio);
+  }
+}
+
+// Here no service is weak, so a signed model needs the fold for as long as the campaign is there.
+TEST_P(SearchTest, NoComponentsCancelOnceSuchACampaignHasExpired) {
+  Replay replay({.settings = {.effort = 0}, .members = GetParam(), .retained_bins = 8});
+  cross_two_services(replay, 60);
+  EXPECT_EQ(inflation_of(replay) > 1.01, tested_kind() == factors::Kind::kSigned);
+  for (uint64_t hour = 8; hour < 18; ++hour) replay.ingest(services(hour, 60));
+  EXPECT_LT(inflation_of(replay), 1.01);
+  EXPECT_GE(replay.verify({.random_starts = 0, .contests = 4}).ratio(), kPromisedRatio);
 }
 
 // Most seeds fall on the noise, and most components hold single cells of it.
