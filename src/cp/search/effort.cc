@@ -127,13 +127,14 @@ class Improver {
     gain += hold_fine_contests();
     const bool roomy = has_room();
     if (roomy && !als_.settings().nonnegative() && !agree(crowded())) search_.unfold();
-    if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
+    const bool random = roomy && random_contest_is_due(gain);
+ if (random) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += hold_split_contests();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
     const double residual = als_.residual_energy(search_.incumbent());
-    const double freely = roomy ? make_free_escapes() : 0;
+    const double freely = roomy ? spend_free_work(random) : 0;
     if (!roomy || !agree(make_paid_escapes(gain) > 0)) settle(gain + freely);
     for (int held = 0; held < kPolicy.most_faint_contests && search_.faint_contest();) ++held;
     // A crowded model gains most by the later moves, and looks cannot see that coming.
@@ -259,6 +260,25 @@ class Improver {
       if (idle == kPolicy.most_idle_splits ||
           exceeds(losses(search_.incumbent().grams).front(), kPolicy.some_gain))
         break;
+    }
+    return total;
+  }
+
+  double spend_free_work(bool held_random_contests) {
+    const double gain = make_free_escapes();
+    return gain + shake(held_random_contests && !search_.has_miniature());
+  }
+
+  // The contests that only a nonnegative model needs. Free work buys them, and some are held in
+  // any case if they are `due`.
+  double shake(bool due) {
+    if (!als_.settings().nonnegative() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return 0;
+    const int most_idle = std::clamp<double>(sweeps_ / knob("PER", 100), due ? knob("DUE", 2) : 0, knob("MOST", 10));
+    double total = 0;
+    for (int held = 0, idle = 0; held < 30 && idle < most_idle; ++held) {
+      const double gain = held % int(knob("EV", 3)) == knob("EV", 3) - 1 ? search_.regrowing_contest(kPolicy.settling_sweeps) : search_.parting_contest(kPolicy.settling_sweeps);
+      total += gain;
+      idle = agree(gain > 0) ? 0 : idle + 1;
     }
     return total;
   }

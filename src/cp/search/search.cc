@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "cp/gate.h"
@@ -281,10 +282,9 @@ double Search::split_contest() {
   if (splits.empty()) return 0;
 
   const Eigen::Index rank = incumbent_.width();
-  Small copies(rank, rank + splits.size());
-  copies.setIdentity();
-  for (size_t i = 0; i < splits.size(); ++i) copies(splits[i].component, rank + i) = 1;
-  Shards rows = remixed(PerMode(layout.modes(), copies));
+  std::vector<size_t> components(splits.size());
+ std::ranges::transform(splits, components.begin(), &Split::component);
+ Shards rows = with_twins(components);
   const std::span<const Key> times = layout.keys(layout.modes() - 1);
   for (size_t i = 0; i < splits.size(); ++i) {
     for (size_t row = 0; row < times.size(); ++row) {
@@ -311,18 +311,84 @@ void Search::unfold() {
   Team& team = als_.layout().team();
   const std::vector<size_t> spent = team.agree(spent_pairs(incumbent_.grams, allowance()));
   if (spent.empty()) return;
-  Small kept = Small::Identity(incumbent_.width(), incumbent_.width());
-  for (const size_t r : spent) {
-    if (r >= kept.cols()) throw Error(Code::kCorrupt, "there is no such component");
-    kept(r, r) = 0;
-  }
-  Factors start = als_.factors(remixed(PerMode(als_.layout().modes(), kept)));
+  Factors start = without(spent);
   Factors held = std::move(incumbent_);
   regrow(std::move(start));
   const double loss = judge(std::move(held), kClearWin * allowance());
   if (team.is_root())
     spdlog::debug("unfolding {} components lost {:.2f} of the allowance", spent.size(),
                   loss / allowance());
+}
+
+double Search::regrowing_contest(int most_sweeps) {
+  const Eigen::Index rank = incumbent_.width();
+  std::vector<size_t> dropped = drawn_components(rank);
+  const Eigen::VectorXd energies = hadamard(incumbent_.grams).diagonal();
+  if (knob("WK")) std::ranges::sort(dropped, {}, [&](size_t r) { return energies[r]; });
+  dropped.resize(1 + mix(seed_) % ((rank + 1) / 2));
+  dropped = als_.layout().team().agree(dropped);
+  Factors start = without(dropped);
+  if (knob("RC")) {
+    const Shards random = random_rows(als_.layout(), dropped.size(), ++seed_, start.rows.core);
+    const size_t n = knob("RC") == 1 ? dropped.size() : (dropped.size() + 1) / 2;
+    for (size_t mode = 0; mode < random.own.size(); ++mode) {
+      tensor::Matrix& own = start.rows.own[mode];
+      for_each_row(own.rows(), [&](size_t i) { for (size_t k = 0; k < n; ++k) own(i, dropped[k]) = random.own[mode](i, k); });
+    }
+    start = als_.factors(std::move(start.rows));
+    for (int i = 0; i < 4; ++i) als_.quick_sweep(start);
+  }
+  Factors held = std::move(incumbent_);
+  regrow(std::move(start));
+ if (knob("PA")) parting_contest(most_sweeps); std::swap(held, incumbent_); return judge_settled(std::move(held), most_sweeps);
+}
+
+double Search::parting_contest(int most_sweeps) {
+  const Layout& layout = als_.layout();
+  const Eigen::Index rank = incumbent_.width();
+  const std::vector<size_t> parted = drawn_components((rank + 1) / 2);
+  Shards rows = with_twins(parted);
+  const Shards shares = random_rows(layout, parted.size(), ++seed_, rows.core);
+  for (size_t twin = 0; twin < parted.size(); ++twin) {
+   for (size_t mode = 0; mode < layout.modes(); ++mode) {
+    if (!knob("ALLM") && mode != mix(mix(seed_) + twin) % layout.modes()) continue;
+    tensor::Matrix& own = rows.own[mode];
+    for_each_row(own.rows(), [&](size_t i) {
+      own(i, rank + twin) *= shares.own[mode](i, twin);
+      own(i, parted[twin]) -= own(i, rank + twin);
+    });
+   }
+  }
+  Factors wide = als_.factors(std::move(rows));
+  als_.quick_sweep(wide);
+  als_.accelerate(wide, knob("WS", 4), kEscapeTolerance);
+  Factors challenger = narrowed(std::move(wide));
+  als_.quick_sweep(challenger);
+  return judge_settled(std::move(challenger), most_sweeps);
+}
+
+std::vector<size_t> Search::drawn_components(size_t count) {
+  std::vector<size_t> all(incumbent_.width());
+  std::iota(all.begin(), all.end(), 0);
+  std::ranges::sort(all, {}, [seed = mix(++seed_)](size_t r) { return mix(seed + r); });
+  all.resize(count);
+  return all;
+}
+
+Factors Search::without(std::span<const size_t> components) const {
+  Small kept = Small::Identity(incumbent_.width(), incumbent_.width());
+  for (const size_t r : components) {
+    if (r >= kept.cols()) throw Error(Code::kCorrupt, "there is no such component");
+    kept(r, r) = 0;
+  }
+  return als_.factors(remixed(PerMode(als_.layout().modes(), kept)));
+}
+
+Shards Search::with_twins(std::span<const size_t> components) const {
+  const Eigen::Index rank = incumbent_.width();
+  Small copies = Small::Identity(rank, rank + components.size());
+  for (size_t i = 0; i < components.size(); ++i) copies(components[i], rank + i) = 1;
+  return remixed(PerMode(als_.layout().modes(), copies));
 }
 
 double Search::escape(Escape plan) {

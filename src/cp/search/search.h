@@ -26,7 +26,9 @@ class Search {
 
   Factors& incumbent() { return incumbent_; }
 
-  // From now on scouts read this miniature, or with none all cells.
+  bool has_miniature() const { return miniature_.has_value(); }
+
+// From now on scouts read this miniature, or with none all cells.
   void scout_in(std::optional<Miniature> miniature);
 
   // The incumbent's <X, M> is within about `doubt` of `inner`. A quick contest then reads the cells
@@ -63,6 +65,14 @@ class Search {
   // A challenger in which the incumbent's spent pairs, as in fold.h, are grown anew. It is easier
   // to read, so it wins unless it loses clearly.
   void unfold();
+ 
+  // A signed model leaves a local optimum through components that cancel for a while. These two
+  // are for one that cannot. Each ends with up to `most_sweeps`, and must win clearly.
+  // In the first, half of the components are cut in two at random before pruning. That finds
+  // broad patterns which several narrow ones would fit better.
+  double parting_contest(int most_sweeps);
+  // In the second, a quarter of them are dropped and grown anew.
+  double regrowing_contest(int most_sweeps);
 
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
   // clearly: where the best model is not unique, its components are arbitrary blends of patterns
@@ -115,6 +125,9 @@ class Search {
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
   Shards remixed(const PerMode& mix) const;  // The incumbent's rows times that.
+  std::vector<size_t> drawn_components(size_t count);
+  Factors without(std::span<const size_t> components) const;  // The incumbent with zeros for those.
+  Shards with_twins(std::span<const size_t> components) const;  // Its rows, and those again.
   Factors random_start(int sweeps, Signs signs);
   std::optional<Factors> rehearsed_start(int sweeps, Signs signs);
   Factors crossed(Factors other);
