@@ -7,7 +7,6 @@
 
 namespace tidecp::cp {
 
-inline double knob(const char* n, double d = 0) { const char* v = getenv(n); return v ? atof(v) : d; }
 using Small = Eigen::MatrixXd;
 using PerMode = std::vector<Small>;
 

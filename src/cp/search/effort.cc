@@ -57,6 +57,14 @@ struct Policy {
   int most_random_contests = 10;
   int most_idle_after_a_load = 4;  // Of those in a row, in a small tensor.
 
+  // A nonnegative model also gets *shakes*: parting and regrowing contests in turn. They go on
+  // until so many in a row have lost. Two come with its random contests unless it has a miniature,
+  // since they read all cells.
+  double sweeps_for_a_shake = 100;
+  int due_shakes = 2;
+  int most_idle_shakes = 10;
+  int most_shakes = 30;
+
   // A model that fits very poorly and is not crowded
   // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
   // After a load it gets none, since many contests have just been held.
@@ -128,7 +136,7 @@ class Improver {
     const bool roomy = has_room();
     if (roomy && !als_.settings().nonnegative() && !agree(crowded())) search_.unfold();
     const bool random = roomy && random_contest_is_due(gain);
- if (random) gain += hold_random_contests();
+    if (random) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += hold_split_contests();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
@@ -269,14 +277,17 @@ class Improver {
     return gain + shake(held_random_contests && !search_.has_miniature());
   }
 
-  // The contests that only a nonnegative model needs. Free work buys them, and some are held in
-  // any case if they are `due`.
+  // Free work buys shakes, and some are held in any case if they are `due`.
   double shake(bool due) {
-    if (!als_.settings().nonnegative() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return 0;
-    const int most_idle = std::clamp<double>(sweeps_ / knob("PER", 100), due ? knob("DUE", 2) : 0, knob("MOST", 10));
+    if (!als_.settings().nonnegative() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio))
+      return 0;
+    const int most_idle =
+        std::clamp<double>(sweeps_ / kPolicy.sweeps_for_a_shake, due ? kPolicy.due_shakes : 0,
+                           kPolicy.most_idle_shakes);
     double total = 0;
-    for (int held = 0, idle = 0; held < 30 && idle < most_idle; ++held) {
-      const double gain = held % int(knob("EV", 3)) == knob("EV", 3) - 1 ? search_.regrowing_contest(kPolicy.settling_sweeps) : search_.parting_contest(kPolicy.settling_sweeps);
+    for (int held = 0, idle = 0; held < kPolicy.most_shakes && idle < most_idle; ++held) {
+      const double gain = held % 2 == 1 ? search_.regrowing_contest(kPolicy.settling_sweeps)
+                                        : search_.parting_contest(kPolicy.settling_sweeps);
       total += gain;
       idle = agree(gain > 0) ? 0 : idle + 1;
     }

@@ -283,8 +283,8 @@ double Search::split_contest() {
 
   const Eigen::Index rank = incumbent_.width();
   std::vector<size_t> components(splits.size());
- std::ranges::transform(splits, components.begin(), &Split::component);
- Shards rows = with_twins(components);
+  std::ranges::transform(splits, components.begin(), &Split::component);
+  Shards rows = with_twins(components);
   const std::span<const Key> times = layout.keys(layout.modes() - 1);
   for (size_t i = 0; i < splits.size(); ++i) {
     for (size_t row = 0; row < times.size(); ++row) {
@@ -309,9 +309,9 @@ Factors Search::joined_and_pruned(Shards other) {
 
 void Search::unfold() {
   Team& team = als_.layout().team();
-  const std::vector<size_t> spent = team.agree(spent_pairs(incumbent_.grams, allowance()));
+  const std::vector<size_t> spent = agreed(spent_pairs(incumbent_.grams, allowance()));
   if (spent.empty()) return;
-  Factors start = without(spent);
+  Factors start = als_.factors(without(spent));
   Factors held = std::move(incumbent_);
   regrow(std::move(start));
   const double loss = judge(std::move(held), kClearWin * allowance());
@@ -320,68 +320,72 @@ void Search::unfold() {
                   loss / allowance());
 }
 
-double Search::regrowing_contest(int most_sweeps) {
-  const Eigen::Index rank = incumbent_.width();
-  std::vector<size_t> dropped = drawn_components(rank);
-  const Eigen::VectorXd energies = hadamard(incumbent_.grams).diagonal();
-  if (knob("WK")) std::ranges::sort(dropped, {}, [&](size_t r) { return energies[r]; });
-  dropped.resize(1 + mix(seed_) % ((rank + 1) / 2));
-  dropped = als_.layout().team().agree(dropped);
-  Factors start = without(dropped);
-  if (knob("RC")) {
-    const Shards random = random_rows(als_.layout(), dropped.size(), ++seed_, start.rows.core);
-    const size_t n = knob("RC") == 1 ? dropped.size() : (dropped.size() + 1) / 2;
-    for (size_t mode = 0; mode < random.own.size(); ++mode) {
-      tensor::Matrix& own = start.rows.own[mode];
-      for_each_row(own.rows(), [&](size_t i) { for (size_t k = 0; k < n; ++k) own(i, dropped[k]) = random.own[mode](i, k); });
-    }
-    start = als_.factors(std::move(start.rows));
-    for (int i = 0; i < 4; ++i) als_.quick_sweep(start);
-  }
-  Factors held = std::move(incumbent_);
-  regrow(std::move(start));
- if (knob("PA")) parting_contest(most_sweeps); std::swap(held, incumbent_); return judge_settled(std::move(held), most_sweeps);
-}
-
 double Search::parting_contest(int most_sweeps) {
-  const Layout& layout = als_.layout();
   const Eigen::Index rank = incumbent_.width();
-  const std::vector<size_t> parted = drawn_components((rank + 1) / 2);
+  const std::vector<size_t> parted =
+      components_by([seed = mix(++seed_)](size_t r) { return mix(seed + r); }, (rank + 1) / 2);
   Shards rows = with_twins(parted);
-  const Shards shares = random_rows(layout, parted.size(), ++seed_, rows.core);
-  for (size_t twin = 0; twin < parted.size(); ++twin) {
-   for (size_t mode = 0; mode < layout.modes(); ++mode) {
-    if (!knob("ALLM") && mode != mix(mix(seed_) + twin) % layout.modes()) continue;
+  const Shards shares = random_rows(als_.layout(), parted.size(), ++seed_, rows.core);
+  for (size_t mode = 0; mode < rows.own.size(); ++mode) {
     tensor::Matrix& own = rows.own[mode];
     for_each_row(own.rows(), [&](size_t i) {
-      own(i, rank + twin) *= shares.own[mode](i, twin);
-      own(i, parted[twin]) -= own(i, rank + twin);
+      for (size_t twin = 0; twin < parted.size(); ++twin) {
+        own(i, rank + twin) *= shares.own[mode](i, twin);
+        own(i, parted[twin]) -= own(i, rank + twin);
+      }
     });
-   }
   }
   Factors wide = als_.factors(std::move(rows));
   als_.quick_sweep(wide);
-  als_.accelerate(wide, knob("WS", 4), kEscapeTolerance);
+  als_.accelerate(wide, kFirstSweeps, kEscapeTolerance);
   Factors challenger = narrowed(std::move(wide));
   als_.quick_sweep(challenger);
   return judge_settled(std::move(challenger), most_sweeps);
 }
 
-std::vector<size_t> Search::drawn_components(size_t count) {
-  std::vector<size_t> all(incumbent_.width());
-  std::iota(all.begin(), all.end(), 0);
-  std::ranges::sort(all, {}, [seed = mix(++seed_)](size_t r) { return mix(seed + r); });
-  all.resize(count);
-  return all;
+double Search::regrowing_contest(int most_sweeps) {
+  const Eigen::VectorXd energies = hadamard(incumbent_.grams).diagonal();
+  const std::vector<size_t> weakest = components_by(
+      [&](size_t r) { return energies[r]; }, 1 + mix(++seed_) % ((incumbent_.width() + 1) / 2));
+  Shards rows = without(weakest);
+  const Shards random = random_rows(als_.layout(), (weakest.size() + 1) / 2, ++seed_, rows.core);
+  for (size_t mode = 0; mode < rows.own.size(); ++mode) {
+    tensor::Matrix& own = rows.own[mode];
+    for_each_row(own.rows(), [&](size_t i) {
+      for (size_t k = 0; k < random.own[mode].cols(); ++k)
+        own(i, weakest[k]) = random.own[mode](i, k);
+    });
+  }
+  Factors start = als_.factors(std::move(rows));
+  for (int done = 0; done < kFirstSweeps; ++done) als_.quick_sweep(start);
+  Factors held = std::move(incumbent_);
+  regrow(std::move(start));
+  parting_contest(most_sweeps);
+  std::swap(held, incumbent_);
+  return judge_settled(std::move(held), most_sweeps);
 }
 
-Factors Search::without(std::span<const size_t> components) const {
-  Small kept = Small::Identity(incumbent_.width(), incumbent_.width());
+std::vector<size_t> Search::components_by(absl::FunctionRef<double(size_t)> key,
+                                          size_t count) const {
+  std::vector<size_t> all(incumbent_.width());
+  std::iota(all.begin(), all.end(), 0);
+  std::ranges::stable_sort(all, {}, key);
+  all.resize(count);
+  return agreed(std::move(all));
+}
+
+std::vector<size_t> Search::agreed(std::vector<size_t> components) const {
+  components = als_.layout().team().agree(components);
   for (const size_t r : components) {
-    if (r >= kept.cols()) throw Error(Code::kCorrupt, "there is no such component");
-    kept(r, r) = 0;
+    if (r >= incumbent_.width()) throw Error(Code::kCorrupt, "there is no such component");
   }
-  return als_.factors(remixed(PerMode(als_.layout().modes(), kept)));
+  return components;
+}
+
+Shards Search::without(std::span<const size_t> components) const {
+  Small kept = Small::Identity(incumbent_.width(), incumbent_.width());
+  for (const size_t r : components) kept(r, r) = 0;
+  return remixed(PerMode(als_.layout().modes(), kept));
 }
 
 Shards Search::with_twins(std::span<const size_t> components) const {

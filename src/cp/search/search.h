@@ -28,7 +28,7 @@ class Search {
 
   bool has_miniature() const { return miniature_.has_value(); }
 
-// From now on scouts read this miniature, or with none all cells.
+  // From now on scouts read this miniature, or with none all cells.
   void scout_in(std::optional<Miniature> miniature);
 
   // The incumbent's <X, M> is within about `doubt` of `inner`. A quick contest then reads the cells
@@ -65,13 +65,16 @@ class Search {
   // A challenger in which the incumbent's spent pairs, as in fold.h, are grown anew. It is easier
   // to read, so it wins unless it loses clearly.
   void unfold();
- 
-  // A signed model leaves a local optimum through components that cancel for a while. These two
-  // are for one that cannot. Each ends with up to `most_sweeps`, and must win clearly.
-  // In the first, half of the components are cut in two at random before pruning. That finds
-  // broad patterns which several narrow ones would fit better.
+
+  // A signed model leaves a local optimum through components that cancel for a while. The next two
+  // contests are for a model that cannot. Each ends with up to `most_sweeps`, and must win clearly.
+
+  // Half of the components are cut in two at random before pruning. That finds broad patterns which
+  // several narrow ones would fit better.
   double parting_contest(int most_sweeps);
-  // In the second, a quarter of them are dropped and grown anew.
+
+  // Up to half of the components, the weakest, are grown anew, some from random columns. That finds
+  // narrow patterns which one broad one would fit nearly as well.
   double regrowing_contest(int most_sweeps);
 
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
@@ -125,9 +128,12 @@ class Search {
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
   Shards remixed(const PerMode& mix) const;  // The incumbent's rows times that.
-  std::vector<size_t> drawn_components(size_t count);
-  Factors without(std::span<const size_t> components) const;  // The incumbent with zeros for those.
-  Shards with_twins(std::span<const size_t> components) const;  // Its rows, and those again.
+  // The `count` components with the least keys on the root.
+  std::vector<size_t> components_by(absl::FunctionRef<double(size_t)> key, size_t count) const;
+  std::vector<size_t> agreed(std::vector<size_t> components) const;
+  // The incumbent's rows with zeros for some components, and with a second column for each.
+  Shards without(std::span<const size_t> components) const;
+  Shards with_twins(std::span<const size_t> components) const;
   Factors random_start(int sweeps, Signs signs);
   std::optional<Factors> rehearsed_start(int sweeps, Signs signs);
   Factors crossed(Factors other);
