@@ -24,7 +24,7 @@ def flows(lines: list[str]) -> str:
 
 def test_components_that_cancel_are_marked(start_cluster: StartCluster) -> None:
     """Two components fit three scans that cross in one cell only by cancelling there."""
-    cluster = start_cluster(1, rank=3)
+    cluster = start_cluster(1, "--factors", "signed", rank=3)
     lines = [f"10.0.0.0,11.0.{n // 250}.{n % 250},22,{FIRST_HOUR},1" for n in range(1000)]
     lines += [f"10.0.{n // 250}.{n % 250},11.0.0.0,22,{FIRST_HOUR},1" for n in range(1000)]
     lines += [f"10.0.0.0,11.0.0.0,{100 + n},{FIRST_HOUR},1" for n in range(1000)]

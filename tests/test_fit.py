@@ -9,11 +9,17 @@ import pytest
 from promises.client import Client
 from promises.history import History
 from promises.model import Models
-from promises.refit import Refitter
+from promises.refit import REFITTERS, Refitter
 from promises.workload import FIRST_HOUR, HEADER, Workload
 from trial import StartCluster, generated_batches, judge, publish, tidecp
 
 SEED = int(os.environ.get("TIDECP_FIT_SEED", "1"))
+
+
+@pytest.fixture(params=REFITTERS)
+def kind(request: pytest.FixtureRequest) -> tuple[str, str]:
+    """The flag for each kind of factors in turn."""
+    return "--factors", request.param
 
 
 def stream(client: Client, bodies: list[str], stops: int) -> None:
@@ -24,23 +30,23 @@ def stream(client: Client, bodies: list[str], stops: int) -> None:
 
 
 @pytest.mark.parametrize("values", ["log1p", "count", "binary"])
-def test_more_campaigns_than_the_rank(start_cluster: StartCluster, values: str) -> None:
-    cluster = start_cluster(3, "--values", values)
+def test_more_campaigns_than_the_rank(start_cluster: StartCluster, kind: tuple[str, str], values: str) -> None:
+    cluster = start_cluster(3, *kind, "--values", values)
     client = Client(cluster.urls, cluster.transport)
     stream(client, [Workload(SEED, batch_entries=600).batch(n) for n in range(100)], stops=4)
     judge(cluster, client.record, refits=4)
 
 
 @pytest.mark.parametrize("scenario", ["steady", "many-campaigns", "shifting-heavy-hosts", "backfill", "one-off-flood"])
-def test_generated_scenarios(start_cluster: StartCluster, scenario: str) -> None:
-    cluster = start_cluster(2)
+def test_generated_scenarios(start_cluster: StartCluster, kind: tuple[str, str], scenario: str) -> None:
+    cluster = start_cluster(2, *kind)
     client = Client(cluster.urls, cluster.transport)
     stream(client, generated_batches(40_000, 1000, "--scenario", scenario, "--seed", SEED), stops=3)
     judge(cluster, client.record, refits=3)
 
 
-def test_verify_agrees_with_numpy(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(3)
+def test_verify_agrees_with_numpy(start_cluster: StartCluster, kind: tuple[str, str]) -> None:
+    cluster = start_cluster(3, *kind)
     client = Client(cluster.urls, cluster.transport)
     publish(client, "p", map(Workload(SEED, batch_entries=1000).batch, range(30)))
     verified = json.loads(tidecp("verify", "--url", cluster.urls[0], "--json"))
@@ -55,9 +61,9 @@ def test_verify_agrees_with_numpy(start_cluster: StartCluster) -> None:
     assert 0.7 * ours.random < verified["random_fit"] < 1.02 * max(ours.seeded, ours.continued)
 
 
-def test_a_new_host_gets_a_meaningful_row_at_once(start_cluster: StartCluster) -> None:
+def test_a_new_host_gets_a_meaningful_row_at_once(start_cluster: StartCluster, kind: tuple[str, str]) -> None:
     """A newcomer that repeats what a member of a beacon does must get that member's row."""
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, *kind)
     client = Client(cluster.urls, cluster.transport)
 
     def beacon(hosts: list[str]) -> str:
@@ -74,8 +80,8 @@ def test_a_new_host_gets_a_meaningful_row_at_once(start_cluster: StartCluster) -
     assert np.linalg.norm(newcomer - member) < 0.1 * np.linalg.norm(member)
 
 
-def test_components_keep_their_ids_and_signs(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(3)
+def test_components_keep_their_ids_and_signs(start_cluster: StartCluster, kind: tuple[str, str]) -> None:
+    cluster = start_cluster(3, *kind)
     client = Client(cluster.urls, cluster.transport)
     stream(client, [Workload(SEED, batch_entries=600).batch(n) for n in range(60)], stops=12)
     history = History(client.record)

@@ -8,8 +8,9 @@ from trial import StartCluster, generated_batches, judge, publish
 
 
 @pytest.mark.parametrize("size", [3, 5])
-def test_the_fit_survives_a_minority_with_the_leader(start_cluster: StartCluster, size: int) -> None:
-    cluster = start_cluster(size, rank=16)
+@pytest.mark.parametrize("kind", ["signed", "nonnegative"])
+def test_the_fit_survives_a_minority_with_the_leader(start_cluster: StartCluster, size: int, kind: str) -> None:
+    cluster = start_cluster(size, "--factors", kind, rank=16)
     client = Client(cluster.urls, cluster.transport)
     bodies = generated_batches(30_000, 500, "--seed", size)
     publish(client, "p", bodies[:50])

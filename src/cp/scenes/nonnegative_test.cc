@@ -100,6 +100,52 @@ TEST_P(NonnegativeTest, ClientsOfMostOfAServicesServersGetTheirOwnComponent) {
   }
 }
 
+// Two hours of small services in much noise. Those whose clients take turns among the servers, and
+// thin ones, can each be held by one broad component or by several narrow ones.
+Entries small_services() {
+  struct Service {
+    uint64_t clients, servers, tenths;
+    bool take_turns;
+  };
+  constexpr std::array<Service, 11> kServices{{{194, 2, 9, true},
+                                               {267, 3, 6},
+                                               {174, 2, 9},
+                                               {219, 2, 3},
+                                               {1697, 2, 3, true},
+                                               {623, 8, 3, true},
+                                               {450, 3, 3},
+                                               {93, 2, 9},
+                                               {137, 3, 9, true},
+                                               {24, 6, 10},
+                                               {62, 10, 6}}};
+  Entries flows = noise(14'000, 0, 100'000, 1);
+  std::mt19937_64 random(2);
+  uint64_t base = 1'000'000;
+  for (const auto [clients, servers, tenths, take_turns] : kServices) {
+    base += 10'000;
+    for (uint64_t cell = 0; cell < 2 * clients * servers; ++cell) {
+      const uint64_t hour = cell % 2;
+      const uint64_t server = cell / 2 % servers;
+      const uint64_t client = cell / 2 / servers;
+      if ((!take_turns || server == (client + hour) % servers) && random() % 10 < tenths)
+        flows.append({key(base + client), key(base + server), key(443), key(hour)}, 1);
+    }
+  }
+  return flows;
+}
+
+// The best model explains 4,350. No exchange of one component leads there from one of 4,260.
+TEST_P(NonnegativeTest, ComponentsAreMergedAndPartedTogetherIfOnlyThatGains) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    Replay replay({.settings = {.rank = 16},
+                   .values = tensor::Values::kBinary,
+                   .members = GetParam(),
+                   .seed = seed});
+    replay.ingest(small_services());
+    EXPECT_GT(replay.summary().energy - residual_energy(replay.summary()), 4320) << seed;
+  }
+}
+
 // A generic tensor may hold negative values, which such a model can only leave unexplained.
 TEST_P(NonnegativeTest, NegativeCellsHideNoPositivePattern) {
   Replay replay = replay_of(3, 0);
