@@ -1,3 +1,3 @@
-tidecp_folder(sealed USES tensor env)
+tidecp_folder(sealed USES flows env TEST_USES sim)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-target_link_libraries(layout_bench PRIVATE generator PkgConfig::jemalloc)
+target_link_libraries(sealed_bench PRIVATE generator os PkgConfig::jemalloc)

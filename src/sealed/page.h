@@ -1,0 +1,57 @@
+#pragma once
+
+// A page holds the cells of a short range of positions, sorted by their labels' numbers, in blocks
+// of tensor::kBlockCells. A block is the tensor::Coding of each column, and then the columns: one
+// for each mode, and the counts.
+
+#include "sealed/directory.h"
+#include "tensor/column.h"
+#include "tensor/labels.h"
+#include "tensor/table.h"
+
+namespace tidecp::sealed {
+
+using Counts = std::array<double, tensor::kBlockCells>;
+
+// These take the table's new counts. Its old ones are zeros.
+Bytes encode_page(const tensor::Table& table);
+Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels,
+                 tensor::Values values);
+
+// The position of each row.
+std::vector<Position> positions_of(const tensor::Table& table,
+                                   std::span<const tensor::Labels> labels, Atom atom);
+
+// A view of one page at a time. Bytes that would give no valid cell make it throw kCorrupt. It
+// borrows the directory, and is for one thread.
+class Page {
+ public:
+  explicit Page(const Directory& directory) : directory_(directory) {}
+
+  // It borrows the bytes, which tensor::kPackingSlack readable ones must follow.
+  void open(size_t number, BytesView bytes);
+
+  size_t number() const { return number_; }
+  const PageEntry& entry() const { return directory_.pages[number_]; }
+  size_t blocks() const { return blocks_.size(); }
+
+  // Sets the size of `out`, and its indexes in one mode or in all to the labels' numbers.
+  void decode_numbers(size_t block, int mode, tensor::Block& out) const;
+  void decode_numbers(size_t block, tensor::Block& out) const;
+
+  void decode_counts(size_t block, Counts& out) const;
+  void decode_values(size_t block, tensor::Block& out) const;
+
+ private:
+  using Columns = std::array<tensor::Column, kMaxModes + 1>;
+
+  const tensor::Column& counts(size_t block) const {
+    return blocks_[block][directory_.summary.modes];
+  }
+
+  const Directory& directory_;
+  size_t number_ = 0;
+  std::vector<Columns> blocks_;
+};
+
+}  // namespace tidecp::sealed

@@ -1,0 +1,292 @@
+// Seals one hour of the standard stream, or a batch of flows, and measures the file: its size, its
+// memory, an MTTKRP beside one on the store's runs, and searches. All times are of one thread's
+// processor time, and the least of several trials.
+
+#include <fcntl.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <random>
+
+#include "base/malloc_conf.h"
+#include "env/os/descriptor.h"
+#include "env/os/scratch_folder.h"
+#include "flows/batch.h"
+#include "sealed/binding.h"
+#include "sealed/search.h"
+#include "sealed/verify.h"
+#include "sealed/writer.h"
+#include "tensor/adder.h"
+#include "tensor/run_builder.h"
+#include "tools/generator/stream.h"
+
+namespace tidecp::sealed {
+namespace {
+
+using tensor::CellStore;
+
+constexpr size_t kTiles = 32;
+constexpr size_t kRank = 32;
+
+struct Options {
+  uint64_t entries = 60'000'000;
+  uint64_t nodes = 1;
+  std::string csv;
+  std::vector<size_t> page_cells{Policy().page_cells};
+  std::vector<size_t> tier_growth{Policy().tier_growth};
+  int trials = 5;
+};
+
+// A file that stays in the page cache. Those of os::Folder leave it whenever they are read.
+class CachedFile final : public File {
+ public:
+  explicit CachedFile(const std::filesystem::path& path)
+      : fd_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.native()) {}
+
+  uint64_t size() override { return checked(lseek(fd_.get(), 0, SEEK_END)); }
+  Bytes read(uint64_t offset, size_t size) override {
+    Bytes bytes(size, '\0');
+    bytes.resize(checked(pread(fd_.get(), bytes.data(), size, offset)));
+    ++reads;
+    read_bytes += bytes.size();
+    return bytes;
+  }
+  void write(uint64_t offset, BytesView bytes) override {
+    checked(pwrite(fd_.get(), bytes.data(), bytes.size(), offset));
+  }
+  void truncate(uint64_t size) override { checked(ftruncate(fd_.get(), size)); }
+  void reserve(uint64_t /*size*/) override {}
+  void sync() override { checked(fdatasync(fd_.get())); }
+
+  uint64_t reads = 0;
+  uint64_t read_bytes = 0;
+
+ private:
+  static int64_t checked(int64_t result) { return os::checked(result, "use", "the sealed file"); }
+
+  os::Descriptor fd_;
+};
+
+double seconds_of(absl::FunctionRef<void()> work) {
+  const auto now = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+  };
+  const double start = now();
+  work();
+  return now() - start;
+}
+
+// Runs each in turn, several times over, so that all meet the same load on the machine.
+std::vector<double> least_seconds(int trials, const std::vector<std::function<void()>>& works) {
+  std::vector<double> least(works.size(), HUGE_VAL);
+  for (int trial = 0; trial < trials; ++trial) {
+    for (size_t i = 0; i < works.size(); ++i) least[i] = std::min(least[i], seconds_of(works[i]));
+  }
+  return least;
+}
+
+// One node's tiles of the stream's second hour.
+CellStore load(const Options& options) {
+  CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+  if (!options.csv.empty()) {
+    std::ifstream in(options.csv);
+    if (!in) throw Error(Code::kInvalid, "cannot open {}", options.csv);
+    store.apply(flows::decode_csv(flows::Schema::flows(3600), store.values(),
+                                  Bytes(std::istreambuf_iterator(in), {})));
+    return store;
+  }
+  const Position width = ~Position{0} / kTiles / options.nodes;
+  std::vector<Range> tiles;
+  for (size_t i = 0; i < kTiles * options.nodes; i += options.nodes) {
+    tiles.push_back({i * width, (i + 1) * width - 1});
+  }
+  store.recut(tiles);
+  const generator::Stream stream(
+      {.entries = 3 * options.entries, .batch_entries = 500'000, .hours = 3});
+  const Key hour{0, generator::kStartSeconds + 3600};
+  const auto node_of = [&](Position position) { return position / width % options.nodes; };
+  for (uint64_t i = stream.batches() / 3; i < 2 * stream.batches() / 3; ++i) {
+    tensor::Entries batch = stream.batch(i);
+    batch.keep_times(hour, hour);
+    store.apply(batch.scatter(1, store.atom(), node_of)[0]);
+    store.compact(10 * batch.size() / options.nodes);
+  }
+  return store;
+}
+
+// Each tile as the store would keep it once it is sealed.
+tensor::Runs sealed_runs(const CellStore& store) {
+  tensor::Runs runs;
+  for (const tensor::Tile& tile : store.tiles()) {
+    const tensor::Cells cells = tensor::Cells(store.values(), store.labels(), tile.runs()).merged();
+    if (cells.empty()) continue;
+    runs.push_back(tensor::rewrite(*cells.runs()[0],
+                                   {store.modes(), store.values(), tensor::Run::Role::kSealed},
+                                   [](const tensor::Piece& /*piece*/) { return true; }));
+  }
+  return runs;
+}
+
+void report_size(const Directory& directory, Identity identity, double cells) {
+  double pages = 0;
+  for (const PageEntry& page : directory.pages) pages += page.part.bytes;
+  fmt::print("  bytes a cell: {:.2f} in the file, {:.2f} in pages; keys and index by mode:",
+             identity.bytes / cells, pages / cells);
+  const auto bytes = [](const auto& entries) {
+    double sum = 0;
+    for (const auto& entry : entries) sum += entry.part.bytes;
+    return sum;
+  };
+  for (const Mode& mode : directory.modes) {
+    fmt::print(" {:.2f}+{:.2f}", bytes(mode.keys) / cells, bytes(mode.index) / cells);
+  }
+  fmt::print("\n");
+}
+
+using BlockVisitor = absl::FunctionRef<void(tensor::Block&)>;
+
+void scan_runs(const tensor::Runs& runs, BlockVisitor visitor) {
+  tensor::Block block{};
+  for (const tensor::RunPointer& run : runs) {
+    for (size_t i = 0; i < run->blocks(); ++i) {
+      run->read_ahead(i);
+      run->decode(i, block);
+      visitor(block);
+    }
+  }
+}
+
+void report_kernels(const CellStore& store, const tensor::Runs& runs, const Binding& binding,
+                    int trials) {
+  std::vector<tensor::Matrix> factors;
+  tensor::Operands operands{.modes = store.modes(), .stride = kRank};
+  for (const tensor::Labels& labels : store.labels()) {
+    tensor::Matrix& factor = factors.emplace_back(labels.size(), kRank);
+    std::fill_n(factor.data(), labels.size() * kRank, 0.5F);
+  }
+  for (int mode = 0; mode < store.modes(); ++mode) operands.rows[mode] = factors[mode].data();
+  const auto compare = [&](std::string_view name, auto pass) {
+    const auto least = least_seconds(
+        trials, {[&] { pass([&](BlockVisitor visitor) { scan_runs(runs, visitor); }); },
+                 [&] { pass([&](BlockVisitor visitor) { binding.scan({}, visitor); }); }});
+    fmt::print("  {}, ns a cell: runs {:.2f}, file {:.2f}\n", name,
+               1e9 * least[0] / store.nonzeros(), 1e9 * least[1] / store.nonzeros());
+  };
+  compare("decoding", [](auto scan) { scan([](tensor::Block& /*block*/) {}); });
+  for (int mode = 0; mode + 1 < store.modes(); ++mode) {
+    tensor::Matrix out(factors[mode].rows(), kRank);
+    compare(fmt::format("MTTKRP of mode {}", mode), [&](auto scan) {
+      tensor::Adder adder(operands, mode, out.data());
+      scan([&](tensor::Block& block) { adder.add(block); });
+      adder.finish();
+    });
+  }
+}
+
+void report_searches(const Reader& reader, CachedFile& file, int trials) {
+  // Runs each filter once in a trial, and prints the mean.
+  const auto time = [&](std::string_view name, const std::vector<Filter>& filters) {
+    double cells = 0;
+    const auto run = [&] {
+      cells = file.reads = file.read_bytes = 0;
+      for (const Filter& filter : filters) {
+        search(reader, filter, [&](const tensor::Entries& found) {
+          cells += found.size();
+          return true;
+        });
+      }
+    };
+    const double least = least_seconds(trials, {run})[0];
+    const double count = filters.size();
+    fmt::print("  {}: {:.3f} ms, {:.0f} cells, {:.0f} reads, {:.0f} kB\n", name,
+               1e3 * least / count, cells / count, file.reads / count,
+               file.read_bytes / count / 1e3);
+  };
+  std::mt19937_64 random(1);
+  const auto draw = [&](int mode, size_t filters, size_t keys_each) {
+    const std::vector<Key> keys = reader.read_keys(mode);
+    std::vector<Filter> drawn(filters);
+    for (Filter& filter : drawn) {
+      auto& wanted = filter.keys[mode].emplace();
+      for (size_t i = 0; i < keys_each; ++i) {
+        const Key key = keys[random() % keys.size()];
+        wanted.push_back({key, key});
+      }
+    }
+    return drawn;
+  };
+  const auto only = [](int mode, Key key) {
+    Filter filter;
+    filter.keys[mode] = {{key, key}};
+    return std::vector{filter};
+  };
+  time("a source", draw(flows::kSrc, 500, 1));
+  time("a destination", draw(flows::kDst, 500, 1));
+  time("an absent destination", only(flows::kDst, flows::ipv4(0x80000000)));
+  time("the busiest destination", only(flows::kDst, reader.read_keys(flows::kDst, 0)[0]));
+  time("10,000 destinations", draw(flows::kDst, 1, 10'000));
+  time("a port", draw(flows::kPort, 100, 1));
+}
+
+void measure(const CellStore& store, const tensor::Runs& runs, const Policy& policy, int trials) {
+  fmt::print("pages of {} cells, tiers that grow {} times\n", policy.page_cells,
+             policy.tier_growth);
+  const double cells = store.nonzeros();
+  const os::ScratchFolder folder;
+  const auto file = std::make_shared<CachedFile>(folder / "sealed");
+  std::vector<std::shared_ptr<tensor::Dictionary>> dictionaries;
+  for (const tensor::Labels& labels : store.labels()) {
+    dictionaries.emplace_back(std::make_shared<tensor::Dictionary>())->add(labels.to_vector());
+  }
+  Identity identity;
+  std::shared_ptr<const Reader> reader;
+  std::optional<Binding> binding;
+  const double write = seconds_of([&] { identity = write_file(*file, store, {}, policy); });
+  const double open = seconds_of([&] { reader = std::make_shared<Reader>(file, identity); });
+  const double bind = seconds_of([&] { binding.emplace(reader, dictionaries); });
+  const double check = seconds_of([&] { verify(*reader); });
+  report_size(reader->directory(), identity, cells);
+  fmt::print("  heap, bytes a cell: reader {:.3f}, binding {:.3f}\n", reader->bytes() / cells,
+             binding->bytes() / cells);
+  fmt::print("  ns a cell: write {:.0f}, verify {:.0f}; ms: open {:.2f}, bind {:.1f}\n",
+             1e9 * write / cells, 1e9 * check / cells, 1e3 * open, 1e3 * bind);
+  report_kernels(store, runs, *binding, trials);
+  report_searches(*reader, *file, trials);
+  std::fflush(stdout);
+}
+
+void run(const Options& options) {
+  const CellStore store = load(options);
+  const tensor::Runs runs = sealed_runs(store);
+  double bytes = 0;
+  for (const tensor::RunPointer& run : runs) bytes += run->bytes();
+  fmt::print("{} cells and {} labels; sealed runs take {:.2f} bytes a cell\n", store.nonzeros(),
+             store.label_count(), bytes / store.nonzeros());
+  for (const size_t page_cells : options.page_cells) {
+    for (const size_t tier_growth : options.tier_growth) {
+      measure(store, runs, {page_cells, tier_growth}, options.trials);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::sealed
+
+int main(int argc, char** argv) {
+  tidecp::sealed::Options options;
+  CLI::App app("Measures a sealed file");
+  app.add_option("--entries", options.entries, "Of the standard stream in an hour")
+      ->check(CLI::Range(uint64_t{1'000'000}, uint64_t{10'000'000'000}));
+  app.add_option("--nodes", options.nodes, "Keep the share of one of so many nodes")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--csv", options.csv, "A batch of flows to use in place of the stream");
+  app.add_option("--page-cells", options.page_cells, "Each is tried")
+      ->check(CLI::Range(size_t{1}, tidecp::sealed::kMostPageCells));
+  app.add_option("--tier-growth", options.tier_growth, "Each is tried")
+      ->check(CLI::Range(2, 1'000'000));
+  app.add_option("--trials", options.trials)->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+  tidecp::sealed::run(options);
+}

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "sealed/directory.h"
+#include "tensor/cell_store.h"
+
+namespace tidecp::sealed {
+
+// A reader needs none of these. See journal/sealed-files.md for what was measured.
+struct Policy {
+  // Smaller pages make a look-up read less, and the index larger.
+  size_t page_cells = 4096;
+
+  // Destinations and ports are numbered in *tiers*, the commonest first, so that the numbers of
+  // most cells are short. Each tier ends this many times as far on as the one before. Keys ascend
+  // within a tier, so finding one reads a part for each tier.
+  size_t tier_growth = 4;
+
+  // A part of an index ends once it lists this many pages.
+  size_t index_part_pages = 8192;
+};
+
+// Replaces the file's contents by the store's nonzeros of those times. It does not sync. It works
+// on one thread, and holds about 50 bytes for each such cell of one tile, beside the index. Throws
+// what the file throws.
+Identity write_file(File& file, const tensor::CellStore& store, tensor::Times times = {},
+                    const Policy& policy = {});
+
+}  // namespace tidecp::sealed
