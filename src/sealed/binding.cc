@@ -4,6 +4,7 @@
 
 namespace tidecp::sealed {
 
+int variant = 0;
 using tensor::Block;
 using tensor::Index;
 
@@ -40,6 +41,15 @@ void Binding::translate(Block& block) const {
       column.fill(indexes[column[0]]);
       continue;
     }
+    if ((variant & 1) != 0 && size == tensor::kBlockCells) {
+      for (size_t i = 0; i < size; i += 16) {
+        std::array<Index, 16> found;
+#pragma clang loop unroll(full)
+        for (size_t k = 0; k < 16; ++k) found[k] = indexes[column[i + k]];
+        std::ranges::copy(found, &column[i]);
+      }
+      continue;
+    }
 #pragma clang loop vectorize(disable) unroll_count(8)
     for (size_t i = 0; i < size; ++i) column[i] = indexes[column[i]];
   }
@@ -66,7 +76,7 @@ void Binding::scan(Range range, absl::FunctionRef<void(Block&)> visitor) const {
     for (size_t next = 0; next <= page.blocks(); ++next) {
       if (next < page.blocks()) {
         page.decode_numbers(next, blocks[next % 2]);
-        prefetch(blocks[next % 2]);
+        if ((variant & 2) == 0) prefetch(blocks[next % 2]);
         page.decode_values(next, blocks[next % 2]);
       }
       if (next == 0) continue;

@@ -5,6 +5,8 @@
 
 namespace tidecp::sealed {
 
+extern int variant;
+
 // A sealed file as one node's kernels read it. It keeps the node's index for each of the file's
 // numbers, which is four bytes a label. It is immutable, and throws as a Reader does.
 class Binding {
@@ -19,6 +21,8 @@ class Binding {
   // A source's cells in a page are adjacent, and so are a fibre's, but the indexes do not ascend.
   // No block is empty, and the visitor may change it.
   void scan(Range range, absl::FunctionRef<void(tensor::Block&)> visitor) const;
+
+  std::span<const tensor::Index> indexes(int mode) const { return indexes_[mode]; }
 
  private:
   void prefetch(const tensor::Block& block) const;

@@ -185,6 +185,76 @@ void report_kernels(const CellStore& store, const tensor::Runs& runs, const Bind
   }
 }
 
+// Other ways from a file's numbers to a node's rows.
+void report_variants(const CellStore& store, const tensor::Runs& runs, const Reader& reader,
+                     const Binding& binding, int trials) {
+  std::vector<tensor::Matrix> factors, own(4);
+  tensor::Operands operands{.modes = 4, .stride = kRank};
+  for (const tensor::Labels& labels : store.labels()) {
+    tensor::Matrix& factor = factors.emplace_back(labels.size(), kRank);
+    std::fill_n(factor.data(), labels.size() * kRank, 0.5F);
+  }
+  tensor::Operands own_operands = operands;
+  for (int k = 0; k < 4; ++k) {
+    operands.rows[k] = factors[k].data();
+    own[k].reset(binding.indexes(k).size(), kRank);
+    own_operands.rows[k] = own[k].data();
+  }
+  for (int mode = 0; mode < 3; ++mode) {
+    tensor::Matrix out(factors[mode].rows(), kRank);
+    const auto pass = [&](auto scan) {
+      tensor::Adder adder(operands, mode, out.data());
+      scan([&](tensor::Block& block) { adder.add(block); });
+      adder.finish();
+    };
+    std::vector<std::function<void()>> works{
+        [&] { pass([&](BlockVisitor v) { scan_runs(runs, v); }); }};
+    for (int i = 0; i < 4; ++i) {
+      works.push_back([&, i] { variant = i, pass([&](BlockVisitor v) { binding.scan({}, v); }); });
+    }
+    const auto each_row = [&](int k, auto use) {
+      const auto indexes = binding.indexes(k);
+      float* rows = k == mode ? out.data() : factors[k].data();
+      for (size_t i = 0; i < indexes.size(); ++i) {
+        const float* soon = rows + kRank * indexes[std::min(i + 24, indexes.size() - 1)];
+        __builtin_prefetch(soon), __builtin_prefetch(soon + 16);
+        use(rows + kRank * indexes[i], own[k].data() + kRank * i);
+      }
+    };
+    works.push_back([&] {
+      for (int k = 0; k < 4; ++k) {
+        if (k != mode)
+          each_row(k, [](float* node, float* file) { std::memcpy(file, node, 4 * kRank); });
+      }
+      std::fill_n(own[mode].data(), own[mode].rows() * kRank, 0.0F);
+    });
+    works.push_back([&] {
+      tensor::Adder adder(own_operands, mode, own[mode].data());
+      tensor::Block block{};
+      reader.read_pages(reader.pages_meeting({}), [&](const Page& page) {
+        for (size_t i = 0; i < page.blocks(); ++i) {
+          page.decode_numbers(i, block);
+          page.decode_values(i, block);
+          adder.add(block);
+        }
+      });
+      adder.finish();
+    });
+    works.push_back([&] {
+      each_row(mode, [](float* __restrict node, const float* __restrict file) {
+        for (size_t r = 0; r < kRank; ++r) node[r] += file[r];
+      });
+    });
+    works.push_back([&] { reader.read_pages(reader.pages_meeting({}), [](const Page&) {}); });
+    fmt::print(
+        "  mode {}: runs, mapped x4 (1 grouped, 2 unfetched), copy in, own rows, add out, read:",
+        mode);
+    for (const double least : least_seconds(trials, works))
+      fmt::print(" {:.2f}", 1e9 * least / store.nonzeros());
+    fmt::print("\n");
+  }
+}
+
 void report_searches(const Reader& reader, CachedFile& file, int trials) {
   // Runs each filter once in a trial, and prints the mean.
   const auto time = [&](std::string_view name, const std::vector<Filter>& filters) {
@@ -252,8 +322,7 @@ void measure(const CellStore& store, const tensor::Runs& runs, const Policy& pol
              binding->bytes() / cells);
   fmt::print("  ns a cell: write {:.0f}, verify {:.0f}; ms: open {:.2f}, bind {:.1f}\n",
              1e9 * write / cells, 1e9 * check / cells, 1e3 * open, 1e3 * bind);
-  report_kernels(store, runs, *binding, trials);
-  report_searches(*reader, *file, trials);
+  report_variants(store, runs, *reader, *binding, trials);
   std::fflush(stdout);
 }
 
