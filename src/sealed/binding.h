@@ -2,36 +2,32 @@
 
 #include "sealed/reader.h"
 #include "tensor/dictionary.h"
+#include "tensor/matrix.h"
 
 namespace tidecp::sealed {
 
-extern int variant;
-
-// A sealed file as one node's kernels read it. It keeps the node's index for each of the file's
-// numbers, which is four bytes a label. It is immutable, and throws as a Reader does.
+// Ties a sealed file's numbers to one node's indexes, in four bytes a label. It is immutable.
+//
+// A kernel does not translate each cell, which would cost half as much again as an MTTKRP. It copies
+// the node's rows into the file's order, works on the file's own numbers, and adds its result back.
 class Binding {
  public:
-  // Adds the file's keys to the node's dictionaries, of which there is one for each mode.
-  Binding(std::shared_ptr<const Reader> reader,
-          std::span<const std::shared_ptr<tensor::Dictionary>> dictionaries);
+  // Adds the file's keys to the node's dictionaries, of which there is one for each mode. Throws as
+  // the reader does.
+  Binding(const Reader& reader, std::span<const std::shared_ptr<tensor::Dictionary>> dictionaries);
 
-  size_t bytes() const;  // Of memory, without the reader's.
+  size_t bytes() const;  // Of memory.
 
-  // Calls the visitor with the cells of the range, with the node's indexes and with their values.
-  // A source's cells in a page are adjacent, and so are a fibre's, but the indexes do not ascend.
-  // No block is empty, and the visitor may change it.
-  void scan(Range range, absl::FunctionRef<void(tensor::Block&)> visitor) const;
-
+  // The node's index for each number.
   std::span<const tensor::Index> indexes(int mode) const { return indexes_[mode]; }
 
- private:
-  void prefetch(const tensor::Block& block) const;
-  void translate(tensor::Block& block) const;
-  void trim(tensor::Block& block, Range range) const;
+  // A matrix `by_index` has a row for each of the node's labels, and one `by_number` for each of the
+  // file's. The first reshapes its output.
+  void copy_rows(int mode, const tensor::Matrix& by_index, tensor::Matrix& by_number) const;
+  void add_rows(int mode, const tensor::Matrix& by_number, tensor::Matrix& by_index) const;
 
-  std::shared_ptr<const Reader> reader_;
-  std::vector<std::shared_ptr<const tensor::Dictionary>> dictionaries_;
-  std::vector<tensor::Buffer<tensor::Index>> indexes_;  // indexes_[mode][number]
+ private:
+  std::vector<std::vector<tensor::Index>> indexes_;
 };
 
 }  // namespace tidecp::sealed

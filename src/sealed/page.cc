@@ -120,7 +120,7 @@ void Page::decode_numbers(size_t block, tensor::Block& out) const {
   for (int mode = 0; mode < directory_.summary.modes; ++mode) decode_numbers(block, mode, out);
 }
 
-void Page::decode_counts(size_t block, Counts& out) const {
+void Page::decode_counts(size_t block, BlockCounts& out) const {
   const Column& column = counts(block);
   column.counts(out.data());
   const auto is_finite = [](double count) { return std::isfinite(count); };
@@ -140,7 +140,7 @@ void Page::decode_values(size_t block, tensor::Block& out) const {
     column.numbers(whole.data());
     return tensor::add_values(out, whole, 1, value);
   }
-  Counts doubles;
+  BlockCounts doubles;
   decode_counts(block, doubles);
   if (value.values() == tensor::Values::kLog1p) return tensor::add_log1p(out, doubles, 1);
   for (size_t i = 0; i < out.size; ++i) out.value[i] = static_cast<float>(value(doubles[i]));

@@ -11,7 +11,7 @@
 
 namespace tidecp::sealed {
 
-using Counts = std::array<double, tensor::kBlockCells>;
+using BlockCounts = std::array<double, tensor::kBlockCells>;
 
 // These take the table's new counts. Its old ones are zeros.
 Bytes encode_page(const tensor::Table& table);
@@ -34,12 +34,13 @@ class Page {
   size_t number() const { return number_; }
   const PageEntry& entry() const { return directory_.pages[number_]; }
   size_t blocks() const { return blocks_.size(); }
+  size_t block_size(size_t block) const { return blocks_[block][0].size; }
 
   // Sets the size of `out`, and its indexes in one mode or in all to the labels' numbers.
   void decode_numbers(size_t block, int mode, tensor::Block& out) const;
   void decode_numbers(size_t block, tensor::Block& out) const;
 
-  void decode_counts(size_t block, Counts& out) const;
+  void decode_counts(size_t block, BlockCounts& out) const;
   void decode_values(size_t block, tensor::Block& out) const;
 
  private:

@@ -35,7 +35,7 @@ std::vector<uint32_t> Reader::pages_meeting(Range range) const {
 }
 
 void Reader::read_pages(std::span<const uint32_t> numbers,
-                        absl::FunctionRef<void(const Page&)> visitor) const {
+                        absl::FunctionRef<bool(const Page&)> visitor) const {
   const auto part = [&](size_t i) -> const Part& { return directory_.pages[numbers[i]].part; };
   Page page(directory_);
   for (size_t first = 0, end = 0; first < numbers.size(); first = end) {
@@ -55,7 +55,7 @@ void Reader::read_pages(std::span<const uint32_t> numbers,
       part(i).expect(own, "page");
       rest.remove_prefix(own.size());
       page.open(numbers[i], own);
-      visitor(page);
+      if (!visitor(page)) return;
     }
   }
 }

@@ -12,7 +12,7 @@
 #include "env/os/descriptor.h"
 #include "env/os/scratch_folder.h"
 #include "flows/batch.h"
-#include "sealed/binding.h"
+#include "sealed/mttkrp.h"
 #include "sealed/search.h"
 #include "sealed/verify.h"
 #include "sealed/writer.h"
@@ -145,9 +145,7 @@ void report_size(const Directory& directory, Identity identity, double cells) {
   fmt::print("\n");
 }
 
-using BlockVisitor = absl::FunctionRef<void(tensor::Block&)>;
-
-void scan_runs(const tensor::Runs& runs, BlockVisitor visitor) {
+void scan_runs(const tensor::Runs& runs, absl::FunctionRef<void(const tensor::Block&)> visitor) {
   tensor::Block block{};
   for (const tensor::RunPointer& run : runs) {
     for (size_t i = 0; i < run->blocks(); ++i) {
@@ -158,100 +156,31 @@ void scan_runs(const tensor::Runs& runs, BlockVisitor visitor) {
   }
 }
 
-void report_kernels(const CellStore& store, const tensor::Runs& runs, const Binding& binding,
-                    int trials) {
+void report_kernels(const CellStore& store, const tensor::Runs& runs, const Reader& reader,
+                    const Binding& binding, int trials) {
   std::vector<tensor::Matrix> factors;
-  tensor::Operands operands{.modes = store.modes(), .stride = kRank};
   for (const tensor::Labels& labels : store.labels()) {
     tensor::Matrix& factor = factors.emplace_back(labels.size(), kRank);
     std::fill_n(factor.data(), labels.size() * kRank, 0.5F);
   }
-  for (int mode = 0; mode < store.modes(); ++mode) operands.rows[mode] = factors[mode].data();
-  const auto compare = [&](std::string_view name, auto pass) {
-    const auto least = least_seconds(
-        trials, {[&] { pass([&](BlockVisitor visitor) { scan_runs(runs, visitor); }); },
-                 [&] { pass([&](BlockVisitor visitor) { binding.scan({}, visitor); }); }});
+  const auto compare = [&](std::string_view name, auto on_runs, auto on_file) {
+    const std::vector<double> least = least_seconds(trials, {on_runs, on_file});
     fmt::print("  {}, ns a cell: runs {:.2f}, file {:.2f}\n", name,
                1e9 * least[0] / store.nonzeros(), 1e9 * least[1] / store.nonzeros());
   };
-  compare("decoding", [](auto scan) { scan([](tensor::Block& /*block*/) {}); });
-  for (int mode = 0; mode + 1 < store.modes(); ++mode) {
+  const auto ignore = [](const tensor::Block& /*block*/) {};
+  compare("decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
+  const tensor::Cells cells(store.values(), store.labels(), runs);
+  Mttkrp mttkrp;
+  for (int mode = 0; mode < store.modes(); ++mode) {
     tensor::Matrix out(factors[mode].rows(), kRank);
-    compare(fmt::format("MTTKRP of mode {}", mode), [&](auto scan) {
-      tensor::Adder adder(operands, mode, out.data());
-      scan([&](tensor::Block& block) { adder.add(block); });
-      adder.finish();
-    });
-  }
-}
-
-// Other ways from a file's numbers to a node's rows.
-void report_variants(const CellStore& store, const tensor::Runs& runs, const Reader& reader,
-                     const Binding& binding, int trials) {
-  std::vector<tensor::Matrix> factors, own(4);
-  tensor::Operands operands{.modes = 4, .stride = kRank};
-  for (const tensor::Labels& labels : store.labels()) {
-    tensor::Matrix& factor = factors.emplace_back(labels.size(), kRank);
-    std::fill_n(factor.data(), labels.size() * kRank, 0.5F);
-  }
-  tensor::Operands own_operands = operands;
-  for (int k = 0; k < 4; ++k) {
-    operands.rows[k] = factors[k].data();
-    own[k].reset(binding.indexes(k).size(), kRank);
-    own_operands.rows[k] = own[k].data();
-  }
-  for (int mode = 0; mode < 3; ++mode) {
-    tensor::Matrix out(factors[mode].rows(), kRank);
-    const auto pass = [&](auto scan) {
-      tensor::Adder adder(operands, mode, out.data());
-      scan([&](tensor::Block& block) { adder.add(block); });
+    const auto on_runs = [&] {
+      tensor::Adder adder(tensor::operands_of(cells, factors, mode), mode, out.data());
+      scan_runs(runs, [&](const tensor::Block& block) { adder.add(block); });
       adder.finish();
     };
-    std::vector<std::function<void()>> works{
-        [&] { pass([&](BlockVisitor v) { scan_runs(runs, v); }); }};
-    for (int i = 0; i < 4; ++i) {
-      works.push_back([&, i] { variant = i, pass([&](BlockVisitor v) { binding.scan({}, v); }); });
-    }
-    const auto each_row = [&](int k, auto use) {
-      const auto indexes = binding.indexes(k);
-      float* rows = k == mode ? out.data() : factors[k].data();
-      for (size_t i = 0; i < indexes.size(); ++i) {
-        const float* soon = rows + kRank * indexes[std::min(i + 24, indexes.size() - 1)];
-        __builtin_prefetch(soon), __builtin_prefetch(soon + 16);
-        use(rows + kRank * indexes[i], own[k].data() + kRank * i);
-      }
-    };
-    works.push_back([&] {
-      for (int k = 0; k < 4; ++k) {
-        if (k != mode)
-          each_row(k, [](float* node, float* file) { std::memcpy(file, node, 4 * kRank); });
-      }
-      std::fill_n(own[mode].data(), own[mode].rows() * kRank, 0.0F);
-    });
-    works.push_back([&] {
-      tensor::Adder adder(own_operands, mode, own[mode].data());
-      tensor::Block block{};
-      reader.read_pages(reader.pages_meeting({}), [&](const Page& page) {
-        for (size_t i = 0; i < page.blocks(); ++i) {
-          page.decode_numbers(i, block);
-          page.decode_values(i, block);
-          adder.add(block);
-        }
-      });
-      adder.finish();
-    });
-    works.push_back([&] {
-      each_row(mode, [](float* __restrict node, const float* __restrict file) {
-        for (size_t r = 0; r < kRank; ++r) node[r] += file[r];
-      });
-    });
-    works.push_back([&] { reader.read_pages(reader.pages_meeting({}), [](const Page&) {}); });
-    fmt::print(
-        "  mode {}: runs, mapped x4 (1 grouped, 2 unfetched), copy in, own rows, add out, read:",
-        mode);
-    for (const double least : least_seconds(trials, works))
-      fmt::print(" {:.2f}", 1e9 * least / store.nonzeros());
-    fmt::print("\n");
+    compare(fmt::format("MTTKRP of mode {}", mode), on_runs,
+            [&] { mttkrp.add(reader, binding, {}, factors, mode, out); });
   }
 }
 
@@ -315,14 +244,15 @@ void measure(const CellStore& store, const tensor::Runs& runs, const Policy& pol
   std::optional<Binding> binding;
   const double write = seconds_of([&] { identity = write_file(*file, store, {}, policy); });
   const double open = seconds_of([&] { reader = std::make_shared<Reader>(file, identity); });
-  const double bind = seconds_of([&] { binding.emplace(reader, dictionaries); });
+  const double bind = seconds_of([&] { binding.emplace(*reader, dictionaries); });
   const double check = seconds_of([&] { verify(*reader); });
   report_size(reader->directory(), identity, cells);
   fmt::print("  heap, bytes a cell: reader {:.3f}, binding {:.3f}\n", reader->bytes() / cells,
              binding->bytes() / cells);
   fmt::print("  ns a cell: write {:.0f}, verify {:.0f}; ms: open {:.2f}, bind {:.1f}\n",
              1e9 * write / cells, 1e9 * check / cells, 1e3 * open, 1e3 * bind);
-  report_variants(store, runs, *reader, *binding, trials);
+  report_kernels(store, runs, *reader, *binding, trials);
+  report_searches(*reader, *file, trials);
   std::fflush(stdout);
 }
 

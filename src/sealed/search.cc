@@ -2,13 +2,14 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/label_set.h"
-#include "tensor/loops.h"
 
 namespace tidecp::sealed {
 namespace {
 
 using flows::KeyRange;
+using tensor::Block;
 using tensor::LabelSet;
+using tensor::Marks;
 
 // Some ranges of keys, which may overlap.
 class KeyRanges {
@@ -72,9 +73,10 @@ class LazyKeys {
   std::vector<std::vector<Key>> parts_;
 };
 
-class Search {
+// Finds the cells of a file that pass a filter. It borrows the reader.
+class Selection {
  public:
-  Search(const Reader& reader, const Filter& filter)
+  Selection(const Reader& reader, const Filter& filter)
       : reader_(reader), range_(filter.range), pages_(reader.pages_meeting(filter.range)) {
     for (int mode = 0; mode < reader.summary().modes; ++mode) {
       keys_.emplace_back(reader, mode);
@@ -82,15 +84,13 @@ class Search {
     }
   }
 
-  void run(absl::FunctionRef<bool(const tensor::Entries&)> visitor) {
-    constexpr size_t kPagesAtOnce = 16;
-    bool goes_on = true;
-    for (size_t first = 0; goes_on && first < pages_.size(); first += kPagesAtOnce) {
-      reader_.read_pages(tensor::slice(pages_, first, kPagesAtOnce), [&](const Page& page) {
-        if (goes_on && collect(page)) goes_on = visitor(found_);
-      });
-    }
-  }
+  // The pages that may have such a cell.
+  std::span<const uint32_t> pages() const { return pages_; }
+
+  // Returns the cells of a page's block that pass. If there are any, `out` has all of its numbers.
+  Marks choose(const Page& page, size_t block, Block& out);
+
+  Key key(const Block& block, int mode, size_t i) { return keys_[mode][block.index[mode][i]]; }
 
  private:
   struct Condition {
@@ -99,18 +99,16 @@ class Search {
   };
 
   void require(int mode, const KeyRanges& wanted);
-  bool collect(const Page& page);
+  bool is_in_range(const Block& block, size_t i);
 
   const Reader& reader_;
   const Range range_;
-  std::vector<uint32_t> pages_;  // Those that may have a cell that passes.
-  std::vector<LazyKeys> keys_;   // By mode.
+  std::vector<uint32_t> pages_;
+  std::vector<LazyKeys> keys_;  // By mode.
   std::vector<Condition> conditions_;
-  tensor::Entries found_{reader_.summary().modes};
-  tensor::Block block_{};
 };
 
-void Search::require(int mode, const KeyRanges& wanted) {
+void Selection::require(int mode, const KeyRanges& wanted) {
   const Directory& directory = reader_.directory();
   const std::vector<uint32_t> numbers = keys_[mode].numbers_in(wanted);
   if (numbers.size() == directory.modes[mode].labels) return;
@@ -127,38 +125,70 @@ void Search::require(int mode, const KeyRanges& wanted) {
   std::erase_if(pages_, [&](uint32_t page) { return is_unlisted[page] != 0; });
 }
 
-// Sets `found_` to the page's cells that pass, and returns whether there are any.
-bool Search::collect(const Page& page) {
+// The source decides unless the range cuts its slice, so the other keys are seldom read.
+bool Selection::is_in_range(const Block& block, size_t i) {
+  const Range slice = slice_of(key(block, 0, i));
+  if (slice.last < range_.first || range_.last < slice.first) return false;
   const Summary& summary = reader_.summary();
-  const bool is_inside = overlap(page.entry().range, range_) == page.entry().range;
-  for (std::vector<Key>& column : found_.keys) column.clear();
-  found_.counts.clear();
-  for (size_t block = 0; block < page.blocks(); ++block) {
-    tensor::Marks passed = tensor::Marks::first(tensor::kBlockCells);
-    for (const auto& [mode, numbers] : conditions_) {
-      page.decode_numbers(block, mode, block_);
-      passed &= tensor::cells_in(block_, mode, numbers.words.data());
-    }
-    if (passed.empty()) continue;
-    Counts counts;
-    page.decode_numbers(block, block_);
-    page.decode_counts(block, counts);
-    passed &= tensor::Marks::first(block_.size);
-    passed.for_each([&](size_t i) {
-      const auto key = [&](int mode) { return keys_[mode][block_.index[mode][i]]; };
-      if (!is_inside && !range_.contains(cell_position(summary.modes, summary.atom, key))) return;
-      for (int mode = 0; mode < summary.modes; ++mode) found_.keys[mode].push_back(key(mode));
-      found_.counts.push_back(counts[i]);
-    });
+  const auto key_in = [&](int mode) { return key(block, mode, i); };
+  return overlap(slice, range_) == slice ||
+         range_.contains(cell_position(summary.modes, summary.atom, key_in));
+}
+
+Marks Selection::choose(const Page& page, size_t block, Block& out) {
+  Marks passed = Marks::first(page.block_size(block));
+  for (const auto& [mode, numbers] : conditions_) {
+    page.decode_numbers(block, mode, out);
+    passed &= tensor::cells_in(out, mode, numbers.words.data());
+    if (passed.empty()) return passed;
   }
-  return !found_.empty();
+  page.decode_numbers(block, out);
+  if (overlap(page.entry().range, range_) == page.entry().range) return passed;
+  Marks inside;
+  passed.for_each([&](size_t i) { inside.words[i / 64] |= uint64_t{is_in_range(out, i)} << i % 64; });
+  return inside;
 }
 
 }  // namespace
 
+void scan(const Reader& reader, const Filter& filter,
+          absl::FunctionRef<void(const Block&)> visitor) {
+  Selection selection(reader, filter);
+  Block block{};
+  reader.read_pages(selection.pages(), [&](const Page& page) {
+    for (size_t number = 0; number < page.blocks(); ++number) {
+      const Marks passed = selection.choose(page, number, block);
+      if (passed.empty()) continue;
+      page.decode_values(number, block);
+      if (passed.count() < block.size) tensor::sift_block(block, reader.summary().modes, passed);
+      visitor(block);
+    }
+    return true;
+  });
+}
+
 void search(const Reader& reader, const Filter& filter,
             absl::FunctionRef<bool(const tensor::Entries&)> visitor) {
-  Search(reader, filter).run(visitor);
+  Selection selection(reader, filter);
+  Block block{};
+  BlockCounts counts;
+  tensor::Entries found(reader.summary().modes);
+  reader.read_pages(selection.pages(), [&](const Page& page) {
+    for (std::vector<Key>& column : found.keys) column.clear();
+    found.counts.clear();
+    for (size_t number = 0; number < page.blocks(); ++number) {
+      const Marks passed = selection.choose(page, number, block);
+      if (passed.empty()) continue;
+      page.decode_counts(number, counts);
+      passed.for_each([&](size_t i) {
+        for (int mode = 0; mode < found.modes(); ++mode) {
+          found.keys[mode].push_back(selection.key(block, mode, i));
+        }
+        found.counts.push_back(counts[i]);
+      });
+    }
+    return found.empty() || visitor(found);
+  });
 }
 
 Totals totals_in(const Reader& reader, Range range) {

@@ -1,7 +1,7 @@
 #pragma once
 
-// Reading a sealed file by keys, which needs none of a node's labels. These work on one thread, and
-// throw as a Reader does.
+// Reading some or all of a sealed file's cells. These work on one thread, and throw as a Reader does.
+// Threads share a file by taking ranges that end where pages do.
 
 #include <optional>
 
@@ -18,8 +18,13 @@ struct Filter {
   std::array<std::optional<std::vector<flows::KeyRange>>, kMaxModes> keys;
 };
 
-// Calls the visitor with the cells that pass, a page at a time, for as long as it returns true.
-// It reads only the pages that the index lists for every mode of the filter.
+// Calls the visitor with the cells that pass, as the file's numbers and their values. No block is
+// empty, and its cells ascend. It reads only the pages that the index lists for every mode of the
+// filter.
+void scan(const Reader& reader, const Filter& filter,
+          absl::FunctionRef<void(const tensor::Block&)> visitor);
+
+// The same with keys and counts, a page at a time, for as long as the visitor returns true.
 void search(const Reader& reader, const Filter& filter,
             absl::FunctionRef<bool(const tensor::Entries&)> visitor);
 

@@ -49,7 +49,7 @@ void decode(const Page& page, Table& table) {
   table.resize(page.entry().totals.nonzeros);
   std::ranges::fill(table.before, 0);
   tensor::Block block{};
-  Counts counts;
+  BlockCounts counts;
   for (size_t number = 0, row = 0; number < page.blocks(); ++number, row += block.size) {
     page.decode_numbers(number, block);
     page.decode_counts(number, counts);
@@ -103,6 +103,7 @@ void verify(const Reader& reader) {
         unseen[mode] -= is_new ? mention(number, page.number()) : 0;
       }
     }
+    return true;
   });
   require(std::ranges::count(unseen, 0) == modes, "has an index that differs from its pages");
 }

@@ -1,0 +1,300 @@
+// Whatever is read from a sealed file must be what a map of the same entries gives.
+
+#include "sealed/search.h"
+
+#include <gtest/gtest.h>
+
+#include "sealed/mttkrp.h"
+#include "sealed/test_files.h"
+#include "sealed/verify.h"
+#include <Eigen/Core>
+#include "tensor/test_data.h"
+
+namespace tidecp::sealed {
+namespace {
+
+using tensor::CellStore;
+using tensor::Counts;
+using tensor::Entries;
+using tensor::Matrix;
+using tensor::Values;
+
+Counts searched(const Reader& reader, const Filter& filter = {}) {
+  Counts found;
+  size_t cells = 0;
+  search(reader, filter, [&](const Entries& entries) {
+    cells += entries.size();
+    add_counts(found, entries);
+    return true;
+  });
+  EXPECT_EQ(cells, found.size()) << "a cell came twice";
+  return found;
+}
+
+Counts filtered(Counts counts, const Filter& filter, Atom atom) {
+  std::erase_if(counts, [&](const auto& item) {
+    const std::vector<Key>& cell = item.first;
+    for (size_t mode = 0; mode < cell.size(); ++mode) {
+      const auto has_key = [&](const flows::KeyRange& range) { return range.contains(cell[mode]); };
+      if (filter.keys[mode] && std::ranges::none_of(*filter.keys[mode], has_key)) return true;
+    }
+    return !filter.range.contains(cell_position(cell.size(), atom, [&](int k) { return cell[k]; }));
+  });
+  return counts;
+}
+
+struct Shape {
+  int modes;
+  Values values;
+  Atom atom;
+  bool has_odd_counts;
+  Policy policy;
+};
+
+// A store of three tiles with young runs, hosts of sites, and cells that have vanished.
+class RandomStore : public testing::TestWithParam<Shape> {
+ protected:
+  RandomStore() {
+    store_.recut(std::array{Range{0, kCut - 1}, Range{kCut, 2 * kCut}, Range{2 * kCut + 1}});
+    for (int round = 0; round < 6; ++round) {
+      Entries entries = tensor::random_entries(random_, shape_.modes, 1500, 20'000);
+      for (size_t i = 0; i < entries.size(); ++i) {
+        Key& host = entries.keys[i % 2][i];
+        if (host.low % 7 == 0) host.high = flows::kSiteMark << 32 | host.low % 3 << 16;
+        if (shape_.has_odd_counts && i % 300 == 0) entries.counts[i] *= kOdd[i / 300];
+      }
+      apply(entries);
+      if (round == 3) store_.compact(1'000'000);
+    }
+    Entries undone(shape_.modes);
+    for (const auto& [cell, count] : counts_) {
+      if (random_() % 20 == 0) undone.append(cell, -count);
+    }
+    apply(undone);
+  }
+
+  void apply(const Entries& entries) {
+    store_.apply(entries);
+    add_counts(counts_, entries);
+  }
+
+  const std::vector<Key>& any_cell() {
+    return std::next(counts_.begin(), random_() % counts_.size())->first;
+  }
+
+  // Its ends lie at or beside cells, so they often cut a heavy source.
+  Range any_range() {
+    const auto position = [&] {
+      const std::vector<Key>& cell = any_cell();
+      return cell_position(shape_.modes, shape_.atom, [&](int mode) { return cell[mode]; }) +
+             random_() % 3 - 1;
+    };
+    const auto [first, last] = std::minmax({position(), position()});
+    return {first, last};
+  }
+
+  Filter any_filter() {
+    Filter filter{random_() % 2 == 0 ? Range{} : any_range()};
+    for (int mode = 0; mode < shape_.modes; ++mode) {
+      if (random_() % 3 != 0) continue;
+      auto& ranges = filter.keys[mode].emplace(random_() % 4 == 0 ? 40 : random_() % 4);
+      for (flows::KeyRange& range : ranges) {
+        range.first = range.last = any_cell()[mode];
+        if (random_() % 4 == 0) range.last = any_cell()[mode];
+        if (random_() % 8 == 0) ++range.first.low;
+      }
+    }
+    return filter;
+  }
+
+  static constexpr Position kCut = ~Position{0} / 3;
+  static constexpr std::array kOdd{0.125, -3.0, 0x1p31, 0x1p-8, 0x1p20};
+
+  const Shape shape_ = GetParam();
+  std::mt19937_64 random_{7};
+  CellStore store_{shape_.modes, shape_.values, shape_.atom};
+  Counts counts_;
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, RandomStore,
+    testing::Values(Shape{4, Values::kLog1p, Atom::kFibre, false, {}},
+                    Shape{4, Values::kLog1p, Atom::kFibre, true, {300, 2, 100}},
+                    Shape{3, Values::kCount, Atom::kFibre, true, {5, 4, 1}},
+                    Shape{3, Values::kBinary, Atom::kSegment, true, {128, 3, 5000}},
+                    Shape{5, Values::kLog1p, Atom::kSegment, false, {1000, 2, 700}}));
+
+TEST_P(RandomStore, AFileHasEveryCellAndTheStoresTotals) {
+  const Sample sample(store_, shape_.policy);
+  verify(sample.reader);
+  EXPECT_EQ(identify(*sample.file), sample.identity);
+  EXPECT_EQ(searched(sample.reader), counts_);
+  for (const tensor::Tile& tile : store_.tiles()) {
+    sample.file->read_bytes = 0;
+    const Totals totals = totals_in(sample.reader, tile.range);
+    EXPECT_EQ(totals.nonzeros, tile.nonzeros());
+    EXPECT_EQ(totals.digest, tile.digest());
+    EXPECT_EQ(sample.file->read_bytes, 0) << "a tile is whole pages";
+  }
+}
+
+TEST_P(RandomStore, AFileHasOnlyItsTimes) {
+  const tensor::Times times{{0, 2}, {0, 5}};
+  const Sample sample(store_, shape_.policy, times);
+  verify(sample.reader);
+  Filter filter;
+  filter.keys[shape_.modes - 1] = {{times.first, times.last}};
+  EXPECT_EQ(searched(sample.reader), filtered(counts_, filter, shape_.atom));
+}
+
+TEST_P(RandomStore, ASearchAndAScanGiveWhatPassesTheFilter) {
+  const Sample sample(store_, shape_.policy);
+  std::vector<std::vector<Key>> keys(shape_.modes);
+  for (int mode = 0; mode < shape_.modes; ++mode) keys[mode] = sample.reader.read_keys(mode);
+  int with_cells = 0;
+  for (int trial = 0; trial < 100; ++trial) {
+    const Filter filter = any_filter();
+    Counts expected = filtered(counts_, filter, shape_.atom);
+    with_cells += !expected.empty();
+    ASSERT_EQ(searched(sample.reader, filter), expected) << trial;
+    scan(sample.reader, filter, [&](const tensor::Block& block) {
+      for (size_t i = 0; i < block.size; ++i) {
+        std::vector<Key> cell(shape_.modes);
+        for (int mode = 0; mode < shape_.modes; ++mode) cell[mode] = keys[mode][block.index[mode][i]];
+        const auto item = expected.extract(cell);
+        ASSERT_FALSE(item.empty()) << trial;
+        const double value = value_of(shape_.values, item.mapped());
+        ASSERT_NEAR(block.value[i], value, 1e-5 * std::abs(value));
+      }
+    });
+    ASSERT_TRUE(expected.empty()) << trial;
+  }
+  EXPECT_GT(with_cells, 30);
+}
+
+TEST_P(RandomStore, AnyRangeHasItsTotals) {
+  const Sample sample(store_, shape_.policy);
+  for (int trial = 0; trial < 30; ++trial) {
+    const Range range = any_range();
+    const Entries cells = entries_of(filtered(counts_, {range}, shape_.atom), shape_.modes);
+    double energy = 0;
+    for (const double count : cells.counts) energy += std::pow(value_of(shape_.values, count), 2);
+    const Totals totals = totals_in(sample.reader, range);
+    EXPECT_EQ(totals.nonzeros, cells.size());
+    EXPECT_EQ(totals.digest, cells.digest());
+    EXPECT_NEAR(totals.energy, energy, 1e-9 * energy);
+  }
+}
+
+// The node that reads the files numbers its labels in another order than the one that wrote them.
+TEST_P(RandomStore, MttkrpsOfFilesAddUpToThatOfTheCells) {
+  constexpr size_t kRank = 5;
+  const Sample one_time(store_, shape_.policy, {.last = {0, 1}});
+  const Sample other_times(store_, shape_.policy, {.first = {0, 2}});
+  ASSERT_EQ(one_time.reader.directory().modes.back().labels, 1);
+  const Dictionaries dictionaries = empty_dictionaries(shape_.modes);
+  const Binding later(other_times.reader, dictionaries);
+  const Binding earlier(one_time.reader, dictionaries);
+  std::vector<Matrix> factors;
+  for (const auto& dictionary : dictionaries) {
+    Matrix& factor = factors.emplace_back(dictionary->labels().size(), kRank);
+    for (size_t i = 0; i < factor.rows() * kRank; ++i) factor(i / kRank, i % kRank) = random_() % 9 + 1;
+  }
+  const Range range = any_range();
+  const Counts cells = filtered(counts_, {range}, shape_.atom);
+  Mttkrp mttkrp;
+  for (int mode = 0; mode < shape_.modes; ++mode) {
+    Matrix out(factors[mode].rows(), kRank);
+    mttkrp.add(one_time.reader, earlier, range, factors, mode, out);
+    mttkrp.add(other_times.reader, later, range, factors, mode, out);
+    Eigen::ArrayXXd sums = Eigen::ArrayXXd::Zero(out.rows(), kRank);
+    Eigen::ArrayXXd sizes = sums;
+    for (const auto& [cell, count] : cells) {
+      const auto index = [&](int k) { return dictionaries[k]->add({&cell[k], 1})[0]; };
+      for (size_t r = 0; r < kRank; ++r) {
+        double term = value_of(shape_.values, count);
+        for (int k = 0; k < shape_.modes; ++k) term *= k == mode ? 1 : factors[k](index(k), r);
+        sums(index(mode), r) += term;
+        sizes(index(mode), r) += std::abs(term);
+      }
+    }
+    for (size_t i = 0; i < out.rows(); ++i) {
+      for (size_t r = 0; r < kRank; ++r) ASSERT_NEAR(out(i, r), sums(i, r), 1e-4 * sizes(i, r));
+    }
+  }
+}
+
+TEST(Search, AnEmptyFileHasNothing) {
+  const Sample sample(CellStore(4, Values::kLog1p));
+  verify(sample.reader);
+  Filter filter;
+  filter.keys[1] = {{Key{}, Key{1, 1}}};
+  EXPECT_TRUE(searched(sample.reader, filter).empty());
+  EXPECT_TRUE(Binding(sample.reader, empty_dictionaries(4)).indexes(1).empty());
+}
+
+TEST(Search, ExtremeKeysAndCountsComeBackExactly) {
+  constexpr uint64_t kMost = ~uint64_t{0};
+  const std::array<Key, 4> keys{{{}, {0, kMost}, {kMost, 0}, {kMost, kMost}}};
+  Entries entries(3);
+  for (size_t i = 0; const double count : {std::numeric_limits<double>::max(), 5e-324, -1e300, 0.1,
+                                           0x1p30, 0x1p30 + 1, 0x1p53, 1.0}) {
+    entries.append({keys[i % 4], keys[i / 4 * 3], keys[i / 2]}, count);
+    ++i;
+  }
+  CellStore store(3, Values::kCount);
+  store.apply(entries);
+  for (const size_t page_cells : {1, 8}) {
+    const Sample sample(store, {page_cells});
+    verify(sample.reader);
+    EXPECT_EQ(searched(sample.reader), counts_of(entries));
+  }
+}
+
+TEST(Search, AFibreMayBeLongerThanAPage) {
+  Entries entries(3);
+  for (uint64_t i = 0; i < 3000; ++i) entries.append({{0, 1}, {0, i < 2000 ? 0 : i}, {0, i}}, 1);
+  CellStore store(3, Values::kLog1p);
+  store.apply(entries);
+  const Sample sample(store, {.page_cells = 300});
+  verify(sample.reader);
+  const Position fibre = entries.position(0, Atom::kFibre);
+  EXPECT_EQ(sample.reader.pages_meeting({fibre, fibre}).size(), 7);
+  EXPECT_EQ(totals_in(sample.reader, {fibre, fibre}).nonzeros, 2000);
+  EXPECT_EQ(searched(sample.reader), counts_of(entries));
+}
+
+class LargeFile : public testing::Test {
+ protected:
+  static CellStore make_store() {
+    std::mt19937_64 random(3);
+    CellStore store(4, Values::kLog1p);
+    Entries entries = tensor::random_entries(random, 4, 300'000, 100'000);
+    entries.append({kRare, kRare, kRare, kRare}, 1);
+    store.apply(entries);
+    return store;
+  }
+
+  static constexpr Key kRare{0, 777'777};
+  const Sample sample_{make_store()};
+};
+
+TEST_F(LargeFile, ARareLabelOfAnyModeIsFoundByReadingLittle) {
+  EXPECT_LT(sample_.file->read_bytes, sample_.identity.bytes / 50) << "to open it";
+  for (int mode = 0; mode < 4; ++mode) {
+    Filter filter;
+    filter.keys[mode] = {{kRare, kRare}};
+    sample_.file->read_bytes = 0;
+    EXPECT_EQ(searched(sample_.reader, filter).size(), 1);
+    EXPECT_LT(sample_.file->read_bytes, sample_.identity.bytes / 20) << mode;
+  }
+}
+
+TEST_F(LargeFile, ASearchEndsWhenItsVisitorSaysSo) {
+  int calls = 0;
+  search(sample_.reader, {}, [&](const Entries& /*cells*/) { return ++calls < 2; });
+  EXPECT_EQ(calls, 2);
+}
+
+}  // namespace
+}  // namespace tidecp::sealed

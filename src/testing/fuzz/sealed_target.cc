@@ -1,0 +1,59 @@
+// A sealed file, read in every way.
+
+#include "sealed/mttkrp.h"
+#include "sealed/search.h"
+#include "sealed/test_files.h"
+#include "sealed/verify.h"
+#include "testing/fuzz/target.h"
+
+namespace tidecp::fuzz {
+namespace {
+
+void multiply(const sealed::Reader& reader, Range range) {
+  constexpr size_t kRank = 2;
+  const sealed::Dictionaries dictionaries = sealed::empty_dictionaries(reader.summary().modes);
+  const sealed::Binding binding(reader, dictionaries);
+  std::vector<tensor::Matrix> factors;
+  for (const auto& dictionary : dictionaries) factors.emplace_back(dictionary->labels().size(), kRank);
+  tensor::Matrix out = factors[1];
+  sealed::Mttkrp().add(reader, binding, range, factors, 1, out);
+}
+
+// A node verifies a file only now and then, so every other use must be safe without that.
+void read_sealed_file(BytesView bytes) {
+  const auto file = std::make_shared<sealed::MemoryFile>(Bytes(bytes));
+  const sealed::Reader reader(file, sealed::identify(*file));
+  const Range range{Position{1} << 62, Position{3} << 62};
+  sealed::Filter filter{range};
+  filter.keys[1] = {{Key{0, 3}, Key{0, 9}}};
+  filter.keys[2] = {{Key{}, Key{0, 1}}};
+  sealed::search(reader, filter, [](const tensor::Entries& cells) { return !cells.empty(); });
+  sealed::totals_in(reader, range);
+  multiply(reader, range);
+  sealed::verify(reader);
+}
+
+std::vector<Bytes> sample_sealed_files() {
+  std::vector<Bytes> files;
+  for (int modes = kMinModes; modes <= kMaxModes; ++modes) {
+    tensor::Entries entries(modes);
+    for (uint64_t i = 0; i < 200; ++i) {
+      std::vector<Key> cell(modes, Key{0, i % (modes - 1) / 3});
+      cell[0] = {0, i % 11};
+      cell[1] = {i % 50 == 0 ? i : 0, i % 7 == 0 ? i : i % 13};
+      entries.append(cell, i == 0 && modes == kMinModes ? 0.5 : 1 + i % 3 + (i % 40 == 0) * 900);
+    }
+    tensor::CellStore store(modes, static_cast<tensor::Values>(modes % 3));
+    store.apply(entries);
+    for (const size_t page_cells : {40, 400}) {
+      files.push_back(sealed::Sample(store, {page_cells, 2, 30}).file->bytes);
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+Targets sealed_targets() { return {{"sealed_file", read_sealed_file, sample_sealed_files}}; }
+
+}  // namespace tidecp::fuzz
