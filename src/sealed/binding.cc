@@ -11,8 +11,10 @@ template <class Use>
 void for_each_row(std::span<const Index> indexes, const Matrix& by_index, Use use) {
   constexpr size_t kAhead = 24;
   for (size_t number = 0; number < indexes.size(); ++number) {
-    const float* later = by_index.row(indexes[std::min(number + kAhead, indexes.size() - 1)]).data();
-    for (size_t at = 0; at < by_index.stride(); at += Matrix::kPadding) __builtin_prefetch(later + at);
+    const float* later =
+        by_index.row(indexes[std::min(number + kAhead, indexes.size() - 1)]).data();
+    for (size_t at = 0; at < by_index.stride(); at += Matrix::kPadding)
+      __builtin_prefetch(later + at);
     check(indexes[number] < by_index.rows(), "a factor has a row for each label");
     use(number, indexes[number]);
   }

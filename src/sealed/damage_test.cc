@@ -46,7 +46,8 @@ class Damage : public testing::Test {
       Filter filter;
       if (by_index) filter.keys[1] = {{Key{0, 2}, Key{0, 20}}};
       const auto collect = [&](const Reader& from, Counts& found) {
-        search(from, filter, [&](const tensor::Entries& cells) { return add_counts(found, cells), true; });
+        search(from, filter,
+               [&](const tensor::Entries& cells) { return add_counts(found, cells), true; });
       };
       Counts expected;
       Counts found;
@@ -113,7 +114,8 @@ TEST_F(Damage, EveryCutIsRefusedBeforeOrAfterOpening) {
     ASSERT_THAT(refusal([&] { identify(*file); }), HasSubstr("trailer")) << size;
     expect_no_wrong_cell(reader);
     // An open reader no longer needs the directory.
-    ASSERT_EQ(refusal([&] { verify(reader); }).ends_with("is cut short"), size < parts_end_) << size;
+    ASSERT_EQ(refusal([&] { verify(reader); }).ends_with("is cut short"), size < parts_end_)
+        << size;
   }
   EXPECT_THAT(refusal_of(bytes_ + "x"), HasSubstr("should have"));
 }
@@ -160,7 +162,7 @@ TEST_F(Damage, AFileThatWasWrittenWronglyIsRefused) {
   expect("page's range", [](Directory& d) { --d.pages[0].range.last; });
   expect("page's totals", [](Directory& d) { ++d.pages[0].totals.digest; });
   expect("page's totals", [](Directory& d) { d.pages[0].totals.energy = NAN; });
-  expect("lacks a block", [](Directory& d) { d.pages[0] = {{0, 0, checksum("")}, {}, {1}}; });
+  expect("lacks a block", [](Directory& d) { d.pages[0].part = {0, 0, checksum("")}; });
   expect("out of their bounds", [](Directory& d) { ++d.modes[1].keys[0].least.low; });
   expect("index of other labels", [](Directory& d) { d.modes[2].index.pop_back(); });
 
@@ -186,7 +188,8 @@ TEST_F(Damage, AnUnsyncedFileIsWholeOrRefusedAfterAPowerLoss) {
     machine.drive().restore({{"sealed", Sample(small_store(2), kSmall).file->bytes}});
     machine.start([](Env&) { return nullptr; });
     world.run_until([&] { return machine.booted(); }, 1s);
-    ASSERT_TRUE(world.call(0, [&] { write_file(*machine.disk().open("sealed"), small_store(1), {}, kSmall); }));
+    ASSERT_TRUE(world.call(
+        0, [&] { write_file(*machine.disk().open("sealed"), small_store(1), {}, kSmall); }));
     machine.lose_power();
     const Bytes left = machine.drive().save().at("sealed");
     ASSERT_EQ(refusal_of(left).empty(), left == bytes_) << seed;
@@ -200,7 +203,9 @@ TEST_F(Damage, ADisksErrorsReachTheCallerAndDoNotSpoilTheReader) {
   sim::Machine& machine = world.machine(0);
   machine.start([](Env&) { return nullptr; });
   world.run_until([&] { return machine.booted(); }, 1s);
-  const auto has_code = [](Code code) { return testing::Throws<Error>(testing::Property(&Error::code, code)); };
+  const auto has_code = [](Code code) {
+    return testing::Throws<Error>(testing::Property(&Error::code, code));
+  };
   ASSERT_TRUE(world.call(0, [&] {
     const std::shared_ptr<File> file = machine.disk().open("sealed");
     const auto write = [&] { return write_file(*file, small_store(1), {}, kSmall); };
@@ -215,7 +220,8 @@ TEST_F(Damage, ADisksErrorsReachTheCallerAndDoNotSpoilTheReader) {
     file->sync();
     machine.drive().rot("sealed", 100);
     machine.drive().drop_caches();
-    EXPECT_EQ(refusal([&] { verify(reader); }), "a sealed file's page at byte 0 fails its checksum");
+    EXPECT_EQ(refusal([&] { verify(reader); }),
+              "a sealed file's page at byte 0 fails its checksum");
   }));
 }
 

@@ -4,8 +4,8 @@
 
 namespace tidecp::sealed {
 
-// MTTKRPs of sealed files, on one thread. It keeps one file's rows between calls, only so that their
-// memory is reused.
+// MTTKRPs of sealed files, on one thread. It keeps one file's rows between calls, only so that
+// their memory is reused.
 class Mttkrp {
  public:
   // Adds to `out` what tensor::mttkrp() gives for the file's cells in the range. The factors and

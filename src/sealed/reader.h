@@ -23,7 +23,8 @@ class Reader {
   // The numbers of the pages that may have cells in the range, ascending.
   std::vector<uint32_t> pages_meeting(Range range) const;
 
-  // Calls the visitor with each of these ascending pages, for as long as it returns true. It reads neighbours together.
+  // Calls the visitor with each of these ascending pages, for as long as it returns true. It reads
+  // neighbours together.
   void read_pages(std::span<const uint32_t> numbers,
                   absl::FunctionRef<bool(const Page&)> visitor) const;
 

@@ -14,8 +14,8 @@
 #include "flows/batch.h"
 #include "sealed/mttkrp.h"
 #include "sealed/search.h"
+#include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "sealed/writer.h"
 #include "tensor/adder.h"
 #include "tensor/run_builder.h"
 #include "tools/generator/stream.h"
@@ -169,7 +169,8 @@ void report_kernels(const CellStore& store, const tensor::Runs& runs, const Read
                1e9 * least[0] / store.nonzeros(), 1e9 * least[1] / store.nonzeros());
   };
   const auto ignore = [](const tensor::Block& /*block*/) {};
-  compare("decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
+  compare(
+      "decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
   const tensor::Cells cells(store.values(), store.labels(), runs);
   Mttkrp mttkrp;
   for (int mode = 0; mode < store.modes(); ++mode) {
@@ -221,10 +222,21 @@ void report_searches(const Reader& reader, CachedFile& file, int trials) {
     filter.keys[mode] = {{key, key}};
     return std::vector{filter};
   };
+  const std::vector<Key> destinations = reader.read_keys(flows::kDst);
+  std::vector<Filter> by_traffic;
+  for (int i = 0; i < 30; ++i) {
+    const std::vector<PageEntry>& pages = reader.directory().pages;
+    std::vector<tensor::Index> numbers;
+    scan(reader, {pages[random() % pages.size()].range}, [&](const tensor::Block& block) {
+      std::copy_n(block.index[flows::kDst].begin(), block.size, std::back_inserter(numbers));
+    });
+    by_traffic.push_back(only(flows::kDst, destinations[numbers[random() % numbers.size()]])[0]);
+  }
+  time("a random cell's destination", by_traffic);
   time("a source", draw(flows::kSrc, 500, 1));
   time("a destination", draw(flows::kDst, 500, 1));
   time("an absent destination", only(flows::kDst, flows::ipv4(0x80000000)));
-  time("the busiest destination", only(flows::kDst, reader.read_keys(flows::kDst, 0)[0]));
+  time("the busiest destination", only(flows::kDst, destinations[0]));
   time("10,000 destinations", draw(flows::kDst, 1, 10'000));
   time("a port", draw(flows::kPort, 100, 1));
 }
@@ -256,6 +268,19 @@ void measure(const CellStore& store, const tensor::Runs& runs, const Policy& pol
   std::fflush(stdout);
 }
 
+// What a file for each tile would cost, judged by the tile of middle size.
+void measure_one_tile(CellStore store) {
+  std::vector<tensor::Tile> tiles = store.tiles();
+  std::ranges::sort(tiles, {}, &tensor::Tile::nonzeros);
+  store.recut({&tiles[tiles.size() / 2].range, 1});
+  const Sample sample(store);
+  const double cells = store.nonzeros();
+  const Binding binding(sample.reader, empty_dictionaries(store.modes()));
+  fmt::print("one tile of {} cells; heap {:.2f} bytes a cell\n", cells,
+             (sample.reader.bytes() + binding.bytes()) / cells);
+  report_size(sample.reader.directory(), sample.identity, cells);
+}
+
 void run(const Options& options) {
   const CellStore store = load(options);
   const tensor::Runs runs = sealed_runs(store);
@@ -263,6 +288,7 @@ void run(const Options& options) {
   for (const tensor::RunPointer& run : runs) bytes += run->bytes();
   fmt::print("{} cells and {} labels; sealed runs take {:.2f} bytes a cell\n", store.nonzeros(),
              store.label_count(), bytes / store.nonzeros());
+  measure_one_tile(store);
   for (const size_t page_cells : options.page_cells) {
     for (const size_t tier_growth : options.tier_growth) {
       measure(store, runs, {page_cells, tier_growth}, options.trials);

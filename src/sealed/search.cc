@@ -145,7 +145,8 @@ Marks Selection::choose(const Page& page, size_t block, Block& out) {
   page.decode_numbers(block, out);
   if (overlap(page.entry().range, range_) == page.entry().range) return passed;
   Marks inside;
-  passed.for_each([&](size_t i) { inside.words[i / 64] |= uint64_t{is_in_range(out, i)} << i % 64; });
+  passed.for_each(
+      [&](size_t i) { inside.words[i / 64] |= uint64_t{is_in_range(out, i)} << i % 64; });
   return inside;
 }
 

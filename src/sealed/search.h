@@ -1,7 +1,7 @@
 #pragma once
 
-// Reading some or all of a sealed file's cells. These work on one thread, and throw as a Reader does.
-// Threads share a file by taking ranges that end where pages do.
+// Reading some or all of a sealed file's cells. These work on one thread, and throw as a Reader
+// does. Threads share a file by taking ranges that end where pages do.
 
 #include <optional>
 

@@ -4,10 +4,12 @@
 
 #include <gtest/gtest.h>
 
+#include <Eigen/Core>
+
+#include "flows/address.h"
 #include "sealed/mttkrp.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include <Eigen/Core>
 #include "tensor/test_data.h"
 
 namespace tidecp::sealed {
@@ -160,7 +162,8 @@ TEST_P(RandomStore, ASearchAndAScanGiveWhatPassesTheFilter) {
     scan(sample.reader, filter, [&](const tensor::Block& block) {
       for (size_t i = 0; i < block.size; ++i) {
         std::vector<Key> cell(shape_.modes);
-        for (int mode = 0; mode < shape_.modes; ++mode) cell[mode] = keys[mode][block.index[mode][i]];
+        for (int mode = 0; mode < shape_.modes; ++mode)
+          cell[mode] = keys[mode][block.index[mode][i]];
         const auto item = expected.extract(cell);
         ASSERT_FALSE(item.empty()) << trial;
         const double value = value_of(shape_.values, item.mapped());
@@ -176,7 +179,7 @@ TEST_P(RandomStore, AnyRangeHasItsTotals) {
   const Sample sample(store_, shape_.policy);
   for (int trial = 0; trial < 30; ++trial) {
     const Range range = any_range();
-    const Entries cells = entries_of(filtered(counts_, {range}, shape_.atom), shape_.modes);
+    const Entries cells = tensor::entries_of(filtered(counts_, {range}, shape_.atom), shape_.modes);
     double energy = 0;
     for (const double count : cells.counts) energy += std::pow(value_of(shape_.values, count), 2);
     const Totals totals = totals_in(sample.reader, range);
@@ -198,7 +201,8 @@ TEST_P(RandomStore, MttkrpsOfFilesAddUpToThatOfTheCells) {
   std::vector<Matrix> factors;
   for (const auto& dictionary : dictionaries) {
     Matrix& factor = factors.emplace_back(dictionary->labels().size(), kRank);
-    for (size_t i = 0; i < factor.rows() * kRank; ++i) factor(i / kRank, i % kRank) = random_() % 9 + 1;
+    for (size_t i = 0; i < factor.rows() * kRank; ++i)
+      factor(i / kRank, i % kRank) = random_() % 9 + 1;
   }
   const Range range = any_range();
   const Counts cells = filtered(counts_, {range}, shape_.atom);

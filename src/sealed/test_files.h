@@ -31,7 +31,8 @@ class MemoryFile final : public File {
 
 // A file that has just been written and opened.
 struct Sample {
-  explicit Sample(const tensor::CellStore& store, const Policy& policy = {}, tensor::Times times = {})
+  explicit Sample(const tensor::CellStore& store, const Policy& policy = {},
+                  tensor::Times times = {})
       : identity(write_file(*file, store, times, policy)) {}
 
   std::shared_ptr<MemoryFile> file = std::make_shared<MemoryFile>();
