@@ -14,7 +14,8 @@ void multiply(const sealed::Reader& reader, Range range) {
   const sealed::Dictionaries dictionaries = sealed::empty_dictionaries(reader.summary().modes);
   const sealed::Binding binding(reader, dictionaries);
   std::vector<tensor::Matrix> factors;
-  for (const auto& dictionary : dictionaries) factors.emplace_back(dictionary->labels().size(), kRank);
+  for (const auto& dictionary : dictionaries)
+    factors.emplace_back(dictionary->labels().size(), kRank);
   tensor::Matrix out = factors[1];
   sealed::Mttkrp().add(reader, binding, range, factors, 1, out);
 }

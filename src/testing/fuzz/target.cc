@@ -23,7 +23,7 @@ bool Target::run(BytesView input) const {
 Targets all_targets() {
   Targets all;
   for (const auto group : {message_targets, cluster_targets, parcel_targets, file_targets,
-                           value_targets, text_targets, parser_targets}) {
+                           sealed_targets, value_targets, text_targets, parser_targets}) {
     std::ranges::move(group(), std::back_inserter(all));
   }
   return all;

@@ -25,6 +25,7 @@ Targets message_targets();
 Targets cluster_targets();
 Targets parcel_targets();
 Targets file_targets();
+Targets sealed_targets();
 Targets value_targets();
 Targets text_targets();
 Targets parser_targets();
