@@ -158,7 +158,8 @@ TEST_F(Damage, AFileThatWasWrittenWronglyIsRefused) {
   expect("outside its tiles", [](Directory& d) { d.summary.tiles[0].last /= 2; });
   expect("misplaced part", [](Directory& d) { d.pages[1].part = d.pages[0].part; });
   expect("misplaced part", [](Directory& d) { d.pages[0].part.offset = ~uint64_t{0}; });
-  expect("pages out of order", [](Directory& d) { d.pages[1].range.first = 0; });
+  expect("pages out of order",
+         [](Directory& d) { d.pages[1].range.first = d.pages[0].range.last; });
   expect("page's range", [](Directory& d) { --d.pages[0].range.last; });
   expect("page's totals", [](Directory& d) { ++d.pages[0].totals.digest; });
   expect("page's totals", [](Directory& d) { d.pages[0].totals.energy = NAN; });

@@ -73,12 +73,14 @@ void check_parts(const Directory& directory, uint64_t end) {
     require(next <= part.offset && part.offset <= end && part.end() <= end, "has a misplaced part");
     next = part.end();
   };
-  Position least = 0;
+  const Range* previous = nullptr;
   for (const auto& [part, range, totals] : directory.pages) {
     place(part);
-    require(least <= range.first && range.first <= range.last, "has pages out of order");
+    const bool follows = previous == nullptr || previous->last < range.first ||
+                         (*previous == range && range.first == range.last);
+    require(follows && range.first <= range.last, "has pages out of order");
     require(0 < totals.nonzeros && totals.nonzeros <= kMostPageCells, "has a page of a bad size");
-    least = range.last;
+    previous = &range;
   }
   require(directory.modes.size() == directory.summary.modes, "lacks the labels of a mode");
   for (const Mode& mode : directory.modes) {

@@ -143,8 +143,8 @@ class Writer {
 
 void Writer::number_labels() {
   const int modes = store_.modes();
-  std::vector<std::vector<uint64_t>> cells;
-  for (const Labels& labels : store_labels_) cells.emplace_back(labels.size());
+  std::vector<std::vector<uint64_t>> cells(modes);
+  for (int mode = 0; mode < modes; ++mode) cells[mode].resize(store_labels_[mode].size());
   for (const tensor::Tile& tile : store_.tiles()) {
     read(tile, [&](const Table& table) {
       for (int mode = 0; mode < modes; ++mode) {
