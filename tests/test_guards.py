@@ -67,7 +67,7 @@ def test_waiting_requests_hold_little_more_than_their_headers(
     for seq in range(300):
         client = held.enter_context(connect(node.url))
         fields = "Content-Length: 9\r\nExpect: 100-continue\r\n\r\n"
-        client.sendall(f"PUT /v1/batches/p/{seq}?{'a&' * 16_000} HTTP/1.1\r\n{fields}".encode())
+        client.sendall(f"PUT /v1/batches/p/{seq}?{'&' * 32_000} HTTP/1.1\r\n{fields}".encode())
         assert client.recv(12) == b"HTTP/1.1 100"
     assert status_field(node, "VmHWM") - before < 100_000
 
