@@ -7,6 +7,7 @@ cells make no finding, which gives the memory to compare with.
 """
 
 import argparse
+import random
 import statistics
 import sys
 import tempfile
@@ -28,9 +29,9 @@ PAGES = (
     "versions/latest/findings?limit=100",
     "versions/latest/findings?limit=100&offset=50000",
     "versions/latest/findings",
-    "versions/latest/findings?host=11.0.0.70",
+    "versions/latest/findings?host=16.0.0.0/16",
     "versions/latest/findings?port=22&limit=100",
-    "versions/latest/findings?hide=11.0.0.0/16&limit=100",
+    "versions/latest/findings?hide=16.0.0.0/4&limit=100",
     "findings?after=50000",
     "findings/1",
     "events?after=50000",
@@ -38,16 +39,23 @@ PAGES = (
 )
 
 
+def scattered(number: int) -> IPv4Address:
+    """Each number has a block of its own, so that nothing compresses better than real addresses would."""
+    return IPv4Address((16 << 24) + (number * 5_184_443 % (1 << 23) << 8) + number * 37 % 251)
+
+
 def rows_of(number: int, hour: int, is_harmless: bool) -> Iterator[str]:
-    source, target, at = IPv4Address((11 << 24) + number), (20 << 24) + (number << 8), START + 3600 * hour
+    source, target, at = scattered(number), int(scattered(number + (1 << 22))) & ~255, START + 3600 * hour
+    dice = random.Random(number)
+    first, level = dice.randrange(1, 9000), dice.randrange(9, 60)
     spread = 1024 * is_harmless
     if number % 10 < 6:
-        yield from (f"{source},{IPv4Address(target + spread * i)},{20 + i},{at},1\n" for i in range(24))
+        yield from (f"{source},{IPv4Address(target + spread * i)},{first + i},{at},1\n" for i in range(20 + number % 9))
     elif number % 10 == 6:
         yield from (f"{source},{IPv4Address(target + i)},{22 + i * is_harmless},{at},1\n" for i in range(64))
     else:
         bins = range(4) if hour == 3 else [hour]
-        yield from (f"{source},{IPv4Address(target)},443,{START + 3600 * i},{12 + spread * i * i}\n" for i in bins)
+        yield from (f"{source},{IPv4Address(target)},443,{START + 3600 * i},{level + spread * i * i}\n" for i in bins)
 
 
 class Bench:

@@ -9,6 +9,7 @@ from ipaddress import IPv4Address
 
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
+from test_backup import back_up, restore, resume, while_stopped
 from trial import ROOT, TIDECP, StartCluster, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
@@ -199,3 +200,18 @@ def test_sites_are_kept_apart(start_cluster: StartCluster) -> None:
     [ended] = feed.events(2, 1)
     assert (ended["cause"], ended["finding"]["dst"]) == ("known_good", ["192.168.1.250@a"])
     assert len(tidecp("known-good", "--url", url, "--remove", "192.168.1.5/32@b").split()) == 3
+
+
+def test_no_id_is_used_again_after_a_restore(start_cluster: StartCluster) -> None:
+    feed = Feed(cluster := start_cluster(1, rank=1))
+    feed.send(port_scan("198.51.100.1", "10.0.1.1"))
+    kept = feed.events(0, 1)
+    while_stopped(cluster, back_up)
+    feed.send(port_scan("198.51.100.2", "10.0.1.1"))
+    [lost] = feed.events(kept[0]["id"], 1)
+    while_stopped(cluster, restore)
+    resume(cluster)
+    feed.send(port_scan("198.51.100.1", "10.0.1.2"))
+    [grew] = feed.events(lost["id"], 1)
+    assert (grew["type"], grew["finding"]["id"]) == ("grew", kept[0]["finding"]["id"])
+    assert [it["id"] for it in feed.client.events()] == [kept[0]["id"], grew["id"]]

@@ -5,6 +5,7 @@ import random
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from ipaddress import IPv4Address, IPv4Network, IPv6Address
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from finding_rules import Cells, Fibre, Subject
 from local_cluster import tidecp
 from promises.nemesis import eventually, kill, start
 from promises.record import Json
+from promises.workload import HEADER
 from trial import StartCluster
 
 START = 1_700_002_800
@@ -101,8 +103,13 @@ class Traffic:
         return self.cells
 
 
+def host_of(label: str) -> int:
+    address, _, site = label.partition("@")
+    return int(site or 0) << 32 | int(IPv4Address(address))
+
+
 def labels_of(finding: Json, mode: str) -> set[int]:
-    return {it if mode == "port" else int(IPv4Address(it)) for it in finding[mode]}
+    return {it if mode == "port" else host_of(it) for it in finding[mode]}
 
 
 def subject_of(finding: Json) -> Subject:
@@ -190,6 +197,51 @@ def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path:
     for path in ("/v1/findings", f"/v1/findings/{listed()[0]['id']}"):
         reply = cluster.transport.get(url + path)
         assert reply.json()["version"] == int(reply.headers["tidecp-version"])
+
+
+def at_sites(seed: int) -> Cells:
+    """Three sites that use the same private addresses, and share a few public hosts."""
+    traffic = Traffic(seed)
+    dice = traffic.dice
+    public = [(20 << 24) + (dice.randrange(1 << 16) << 8) for _ in range(60)]
+
+    def private(site: int, hosts: int) -> int:
+        return site << 32 | (10 << 24) + dice.randrange(hosts)
+
+    for site in (1, 2, 3):
+        for server in public[:40] + [private(site, 9) for _ in range(9)]:
+            for is_steady in [True] * dice.choice([0, 1, 5]) + [False] * dice.choice([0, 2, 3, 9]):
+                source = dice.choice([private(site, 200), private(site, 200), dice.choice(public)])
+                traffic.call((source, server, 443), range(4 if is_steady else 1), 12)
+        for source in range(30 << 24, (30 << 24) + 30):
+            port, hours, flows = [(23, [1], 1), (8443, range(4), 12)][source % 2]
+            for _ in range(dice.choice([0, 25, 60, 70])):
+                traffic.call((source, private(site, 1 << dice.choice([8, 24, 24])), port), hours, flows)
+    return traffic.cells
+
+
+@pytest.mark.parametrize(("nodes", "seed"), [(1, 1), (3, 2)])
+def test_the_rules_keep_sites_apart(start_cluster: StartCluster, nodes: int, seed: int) -> None:
+    cells = at_sites(seed)
+    cluster = start_cluster(nodes, rank=2)
+    url = cluster.urls[0]
+    for site in (0, 1, 2, 3):
+        rows = "".join(
+            f"{IPv4Address(src % 2**32)},{IPv4Address(dst % 2**32)},{port},{hour},{flows}\n"
+            for (src, dst, port), bins in cells.items()
+            for hour, flows in bins.items()
+            if rules.site_of(src | dst) == site
+        )
+        put = partial(cluster.transport.request, "PUT", f"{url}/v1/batches/p/{site}?site={site}", HEADER + "\n" + rows)
+        eventually("an acknowledgement", lambda put=put: put().status == 200)  # type: ignore[misc]
+
+    def page(offset: int) -> Json:
+        return cluster.transport.get(f"{url}/v1/versions/latest/findings?top=1024&offset={offset}").json()
+
+    eventually("a survey", lambda: page(0).get("surveyed_batches") == 4)
+    listed = [it for offset in range(0, page(0)["total"], 1000) for it in page(offset)["findings"]]
+    check(listed, cells, rules.findings(cells, lambda _: False))
+    assert {it["kind"] for it in listed} == {"beacon", "host_scan"}
 
 
 def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: StartCluster) -> None:

@@ -1,5 +1,6 @@
 """A cluster that is, or was, held at the protocol before. TIDECP_PREVIOUS names a program that speaks no later one."""
 
+import json
 import os
 import signal
 from collections.abc import Iterator, Sequence
@@ -10,7 +11,7 @@ import pytest
 from machines import Machines, machines_in
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
-from promises.workload import HEADER
+from promises.workload import FIRST_HOUR, HEADER
 from test_room_for_failures import hosts
 from trial import TIDECP, publish, tidecp
 
@@ -64,3 +65,41 @@ def test_pins_from_before_an_upgrade_outlast_a_restart(machines: Machines) -> No
     start(nodes)
     machines.await_up(nodes)
     assert [path for path in paths if machines.transport.get(first.url + path).status != 200] == []
+
+
+def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machines) -> None:
+    nodes = found(machines, [PREVIOUS] * 3)
+    request = machines.transport.request
+
+    def scan(name: str, sources: range) -> None:
+        rows = (f"11.0.{i >> 8}.{i & 255},10.0.0.1,{port},{FIRST_HOUR},1\n" for i in sources for port in range(40))
+        publish(Client([nodes[0].url], machines.transport), name, [f"{HEADER}\n{''.join(rows)}"])
+        eventually("the scans", lambda: f'"total": {sources.stop},' in text_of(nodes[0], "versions/latest/findings"))
+
+    def text_of(node: Node, path: str) -> str:
+        url = f"{node.url}/v1/{path}"
+        return eventually(path, lambda: it.text if (it := request("GET", url)).status == 200 else None)
+
+    def pin() -> str:
+        url = f"{nodes[0].url}/v1/versions/latest/pin?seconds=3600"
+        return f"versions/{eventually('a pin', lambda: request('POST', url).json().get('version'))}/findings"
+
+    scan("old", range(300))
+    lists = {(path := pin()): text_of(nodes[0], path)}
+    for node in nodes[:2]:
+        upgrade(machines, nodes, node)
+    scan("mixed", range(300, 600))
+    lists |= {(path := pin()): text_of(nodes[0], path)}
+    assert request("GET", f"{nodes[0].url}/v1/events").status == 503
+    assert request("POST", f"{nodes[0].url}/v1/known-good?add=10.0.0.1@north").status == 503
+    kill(nodes[2:])
+    start(nodes[2:])
+    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
+
+    upgrade(machines, nodes, nodes[2])
+    scan("new", range(600, 601))
+    kill(nodes)
+    start(nodes)
+    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
+    events = json.loads(text_of(nodes[2], "events"))["events"]
+    assert [(it["id"], it["type"], it["finding"]["id"]) for it in events] == [(i, "opened", i) for i in range(1, 602)]
