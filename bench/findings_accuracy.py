@@ -36,6 +36,8 @@ class Watch:
     listed_at_batch: dict[int, int] = field(default_factory=dict)  # By the finding's id.
     probes_sent: dict[str, float] = field(default_factory=dict)  # By source.
     delays: dict[str, float] = field(default_factory=dict)
+    event_delays: dict[str, float] = field(default_factory=dict)
+    after: int = 0  # The last event.
 
 
 def call(url: str, body: str | None = None) -> Document:
@@ -61,6 +63,11 @@ def hours_of(url: str) -> list[str]:
 
 
 def look(url: str, watch: Watch) -> None:
+    page = call(f"{url}/v1/events?after={watch.after}")
+    watch.after = page["after"]
+    for event in page["events"]:
+        if (source := event["finding"]["src"][0]) in watch.probes_sent:
+            watch.event_delays.setdefault(source, time.monotonic() - watch.probes_sent[source])
     document = call(f"{url}/v1/versions/latest/findings")
     for finding in document["findings"]:
         watch.listed_at_batch.setdefault(finding["id"], document["batches"])
@@ -148,11 +155,13 @@ def main() -> None:
         print(f"{kind:10} precision {precision:8} recall {tally[kind, 'found']}/{tally[kind, 'planted']}")
     print(f"not counted: {tally['all', 'withdrawn']} false ones in a cluster's first two hours, since withdrawn")
     print(f"beacons listed by their fourth bin: {tally['beacon', 'by its fourth bin']}")
-    delays = sorted(delay for _, watch in results for delay in watch.delays.values())
     sent = sum(len(watch.probes_sent) for _, watch in results)
-    if delays:
-        median, worst = delays[len(delays) // 2], delays[-1]
-        print(f"timed scans: {len(delays)}/{sent} listed, median {median:.1f} s, worst {worst:.1f} s")
+    listed = sorted(delay for _, watch in results for delay in watch.delays.values())
+    announced = sorted(delay for _, watch in results for delay in watch.event_delays.values())
+    for what, delays in (("listed", listed), ("in events", announced)):
+        if delays:
+            median, worst = delays[len(delays) // 2], delays[-1]
+            print(f"timed scans: {len(delays)}/{sent} {what}, median {median:.1f} s, worst {worst:.1f} s")
 
 
 if __name__ == "__main__":

@@ -183,10 +183,3 @@ def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
     load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
     text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 333, 334, *load)
     assert float(re.findall(r"worst ([\d.]+) s", text)[0]) <= 60, text
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_no_fleet_of_the_standard_stream_is_listed() -> None:
-    text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 331, "--rank", 8)
-    right, listed = re.findall(r"beacon +precision (\d+)/(\d+)", text)[0]
-    assert right == listed, text

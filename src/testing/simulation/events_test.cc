@@ -1,6 +1,6 @@
 // Events under faults. Every trial checks them, and these have attacks to find.
 
-#include "findings/growth.h"
+#include "testing/simulation/promises.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -19,6 +19,17 @@ TEST(Events, KeepTheirPromisesUnderRandomFaults) {
       types.insert(event.type);
   }
   EXPECT_EQ(types.size(), Event::kTypeNames.size());
+}
+
+TEST(Events, ThatWentMissingWouldBeCaught) {
+  Plan plan(1);
+  plan.attack_chance = 0.2;
+  Trial trial(plan);
+  trial.play();
+  History history = trial.clients.history();
+  history.events.back().events = {};
+  history.events.back().listed = {};
+  EXPECT_THROW(check_events(history), Violation);
 }
 
 // A slow network makes a refresh last far longer than a survey.
