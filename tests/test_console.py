@@ -265,3 +265,20 @@ def test_figures_that_stay_behind_say_how_old_they_are(browser: Browser, start_c
     # While a computer sleeps, only its wall clock goes on.
     browser.run("const now = Date.now; Date.now = () => now() + 3600e3")
     browser.wait_for("#staleness", "at most 36")
+
+
+def test_follows_a_host_of_a_site(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    put(cluster, "p/0?site=north", beacon_of(BEACON))
+    latest(cluster, put(cluster, "p/1?site=south", beacon_of(BEACON, range(6))).json()["version"])
+    browser.open(cluster.urls[0])
+    browser.enter("[name=hide]", "10.0.0.0/8@south")
+    browser.click("tbody a[href*='north']")
+    browser.wait_for("h1", f"{BEACON}@north")
+    browser.wait_for("h2", "Findings that name it")
+    browser.wait_for("h2", "What it sent")
+    assert browser.texts("main > div > div:last-child tbody td:first-child") == [f"{BEACON}@north"] * 12
+    browser.click("tbody a[href^='#/findings/']")
+    browser.wait_for("main > div > div:last-child tbody td", f"{BEACON}@north")
+    browser.enter("#search input", f"{BEACON}@south")
+    browser.wait_for("main > div > div:last-child tbody td", f"{BEACON}@south")
