@@ -76,7 +76,7 @@ that the tripwire had yet to see piled up in memory.
 | Two jobs that each record their findings | Not built. The deep one's cells are older, so it would end a scan that a quick one had just listed. |
 | **Two jobs, and only the quick one records** | Kept. It takes up a finished deep result, and counts the listed scans again first. It runs at normal priority. |
 
-A quick survey waits up to 10 s for a deep one. So a small tensor has only deep surveys, and its `surveyed_batches` still means that beacons were looked for.
+[Later](events.md#within-10-s) this wait became 2 s. A quick survey waits up to 10 s for a deep one. So a small tensor has only deep surveys, and its `surveyed_batches` still means that beacons were looked for.
 
 The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
 

@@ -70,5 +70,9 @@ A full survey costs about 17 microseconds for each finding, and may revise them 
 | With `host`, `port` or `hide` | 1.6 to 3.2 ms | 8.6 to 12.7 ms |
 | 1,000 events, and a poll that finds none | | 10.7 ms, 0.4 ms |
 
+A harsher run had 100,000 scans of 100 scattered ports, each too large for a summary alone, and made all of them grow twice, with a pin each time. That is 300,000 events.
+A control file reached 49 MiB and a node 443 MiB, with its 10 million cells. A pin took 0.2 s, a `host` filter 0.13 s, and each page of the console under 0.5 s. Python read all events in 11 s.
+After every node was killed and one disk emptied, the three pinned lists gave the same page on each node.
+
 Resident memory swings by 100 MiB from run to run with what the allocator has yet to return: as many harmless cells gave 119 to 322 MiB. The heap above is the better figure.
 Our first benchmark used consecutive addresses, and its control files were 0.9 MiB. That flattered us eightfold.
