@@ -214,7 +214,7 @@ def at_sites(seed: int) -> Cells:
                 source = dice.choice([private(site, 200), private(site, 200), dice.choice(public)])
                 traffic.call((source, server, 443), range(4 if is_steady else 1), 12)
         for source in range(30 << 24, (30 << 24) + 30):
-            port, hours, flows = [(23, [1], 1), (8443, range(4), 12)][source % 2]
+            port, hours, flows = [(23, range(1, 2), 1), (8443, range(4), 12)][source % 2]
             for _ in range(dice.choice([0, 25, 60, 70])):
                 traffic.call((source, private(site, 1 << dice.choice([8, 24, 24])), port), hours, flows)
     return traffic.cells

@@ -8,4 +8,4 @@
 
 **Fix:** It says on standard error that weaker findings may be missing.
 
-**Test:** `test_the_command_says_that_the_list_is_full`.
+**Test:** `test_a_full_list_says_what_it_dropped_and_a_poller_hears_that_it_fell_behind`.

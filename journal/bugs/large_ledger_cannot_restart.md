@@ -13,7 +13,7 @@ versions leave the ledger: see [few_pins_exhaust_the_budget](few_pins_exhaust_th
 counts. The same mistake was in the surveys: the most findings that may be listed did not fit one record, so they were
 never recorded. A large survey now takes several.
 
-**Test:** `Applier.ASnapshotOfMoreThanAGibibyteIsReadBack`, `StateTest.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit` and
-`Sizes.TheMostScansThatAreListedAreRecordedInPartsThatEachFitARecord`.
+**Test:** `Applier.ASnapshotOfMoreThanAGibibyteIsReadBack`, `AtLevel.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit` and
+`BookTest.RecordsTheLargestFindingsInSmallPartsAndShortensSome`.
 
 **Cost:** See there.

@@ -8,4 +8,4 @@
 
 **Fix:** `findings::split` cuts an update into records of about 8 MiB. It counts the findings' details too.
 
-**Test:** `src/findings/sizes_test.cc`.
+**Test:** `BookTest.RecordsTheLargestFindingsInSmallPartsAndShortensSome`.

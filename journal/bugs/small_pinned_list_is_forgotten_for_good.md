@@ -9,6 +9,6 @@
 
 **Fix:** It counts only the lists that are stored for a pin.
 
-**Test:** `StateTest.VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook`.
+**Test:** `AtLevel.VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook`.
 
 **Cost:** The ledger may hold the pins' 64 MiB beside the lists of the last 10 s.

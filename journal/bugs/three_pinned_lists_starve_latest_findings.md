@@ -12,7 +12,7 @@ waited held the four threads for long lists.
 **Fix:** The ledger keeps them for as long as they fit its budget. The cache of the rest has a fiftieth of the memory
 limit, up to 1 GiB, a cached list waits for no other, and one failure answers all who wait.
 
-**Test:** `StateTest.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit`, and `test_a_lone_survivor_reads_pinned_findings`
+**Test:** `AtLevel.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit`, and `test_a_lone_survivor_reads_pinned_findings`
 in `tests/test_pinned_findings.py`. The size of the cache has no test of its own; the finder's script passes.
 
 **Cost:** Readers of more forgotten lists than the cache holds still take turns.

@@ -8,4 +8,4 @@
 
 **Fix:** They also come from the counts by block.
 
-**Test:** `Survey.NamesEverySweptBlockDuringAnUpgrade`.
+**Test:** None any more, since no worker of 0.4.0 runs beside this release.

@@ -11,10 +11,10 @@ namespace {
 // Three voters have booted, and an attempt has begun.
 class StateTest : public testing::Test {
  protected:
-  StateTest() {
+  explicit StateTest(uint32_t protocol = kProtocol.newest) {
     state_.set_members({{0, "a"}, {1, "b"}, {2, "c"}});
     apply(Found{});
-    for (NodeId node = 0; node < 3; ++node) apply(Boot{node, 100 + node});
+    for (NodeId node = 0; node < 3; ++node) apply(Boot{node, 100 + node, "", protocol});
     apply(Attempt{{0, 1, 2}});
   }
 
@@ -269,7 +269,13 @@ size_t findings_in(const State& state, Version version) {
   return count;
 }
 
-TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
+class AtLevel : public StateTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  AtLevel() : StateTest(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Findings, AtLevel, testing::Values(kLevel6 - 1, kLevel6));
+
+TEST_P(AtLevel, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   for (const char* name : {"a", "b", "c", "d"}) {
     apply(survey_of(state_, true));
     EXPECT_EQ(state_.findings.lists(1), *name != 'd');
@@ -281,7 +287,7 @@ TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   }
 }
 
-TEST_F(StateTest, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
+TEST_P(AtLevel, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
   apply(survey_of(state_, false));
   publish();
   apply(Keep{1, {{2, receipt()}, {Bundle::kFindings, receipt()}}});
@@ -291,6 +297,17 @@ TEST_F(StateTest, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
     publish();
     EXPECT_TRUE(state_.findings.lists(1));
   }
+}
+
+TEST_F(StateTest, ARevisionLeavesWithTheLastVersionThatListsIt) {
+  for (int survey = 0; survey < 2; ++survey) {
+    apply(survey_of(state_, false));
+    publish();
+  }
+  EXPECT_EQ(findings_in(state_, 1), 1);
+  apply(Advance{.expire = {1}});
+  EXPECT_EQ(findings_in(state_, 1), 0);
+  EXPECT_EQ(findings_in(state_, 2), 1);
 }
 
 TEST_F(StateTest, PinsKeepOnlySoManyBytesOfComponents) {
