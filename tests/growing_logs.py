@@ -44,13 +44,23 @@ LOGS = {
 }
 
 
+def sampled(ports: Iterable[int]) -> str:
+    """Each answer comes before its request. Release 0.5.0 kept the request, and later ones turn the answer round."""
+
+    def row(src: str, src_port: int, dst: str, dst_port: int) -> str:
+        kind = {"type": "SFLOW_5", "sampling_rate": 1000, "time_flow_start_ns": START * 10**9, "proto": "UDP"}
+        return json.dumps(kind | {"src_addr": src, "dst_addr": dst, "src_port": src_port, "dst_port": dst_port}) + "\n"
+
+    return "".join(row("::1", port, HOST, 40000) + row(HOST, 40000, "::1", port) for port in ports)
+
+
 def main(program: str, url: str) -> None:
     def get(path: str) -> Any:
         with urllib.request.urlopen(f"{url}/v1/producers{path}") as reply:
             return json.load(reply)
 
     sent = {}
-    for name, log in LOGS.items():
+    for name, log in (LOGS | {"sampled": sampled}).items():
         for ports in SENT_IN_RUNS:
             subprocess.run([program, "ingest", "--url", url, "--sensor", name], input=log(ports), text=True, check=True)
         rows = subprocess.check_output([program, "ingest", "--dry-run"], input=log(ports), text=True).splitlines()

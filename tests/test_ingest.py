@@ -5,10 +5,11 @@ import signal
 import subprocess
 from pathlib import Path
 
-from promises.nemesis import Cluster, eventually, kill
+from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Settings
 from promises.tensor import Entries
 from promises.workload import HEADER, Workload
+from test_end_to_end import ONE_HOST, needs_captures, zeek_flows
 from trial import TIDECP, StartCluster, run, tidecp
 
 ROWS = Workload(batch_entries=60_000).batch(1).splitlines()[1:]
@@ -66,6 +67,52 @@ def test_a_follower_is_killed_and_its_log_rotates(start_cluster: StartCluster, t
             second.send_signal(signal.SIGTERM)
     assert second.returncode == 0
     await_cells(cluster, ROWS)
+
+
+@needs_captures
+def test_real_logs_and_a_rotating_one_arrive_while_the_leader_is_killed(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, folder = start_cluster(3), tmp_path / "logs"
+    folder.mkdir()
+    (log := folder / "flows.csv").write_text(log_of([]))
+    command = [str(TIDECP), "ingest", "--url", ",".join(cluster.urls)]
+    with subprocess.Popen([*command, "--follow", log]) as follower:
+        try:
+            with log.open("a") as file:
+                file.write("\n".join([*ROWS[:5000], ""]))
+            await_cells(cluster, ROWS[:5000])
+            leader = cluster.leader()
+            with subprocess.Popen([*command, "--jobs", "2", ONE_HOST]) as backfill:
+                for rotation, first in enumerate(range(5000, len(ROWS), 5000)):
+                    log.rename(folder / f"flows.csv-202601{rotation + 1:02}")
+                    log.write_text(log_of(ROWS[first : first + 5000]))
+                    version = cluster.describe()["version"]
+                    eventually("a version", lambda known=version: cluster.describe().get("version", 0) > known or backfill.poll() is not None)  # type: ignore[misc]
+                    if rotation == 2:
+                        kill([leader])
+            assert backfill.returncode == 0
+            start([leader])
+            await_cells(cluster, [*ROWS, *(f"{flow},1" for flow in zeek_flows(ONE_HOST)[1:])])
+        finally:
+            follower.terminate()
+    assert follower.returncode == 0
+
+
+def test_runs_that_race_send_each_row_once(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """All logs begin with the same row, so the runs also race for their producers' numbers."""
+    cluster, folder = start_cluster(3), tmp_path / "logs"
+    folder.mkdir()
+    logs = [[ROWS[0], *ROWS[first : first + 1000]] for first in range(1, 10_000, 1000)]
+    for number, rows in enumerate(logs):
+        (folder / f"{number}.csv").write_text(log_of(rows))
+    files = sorted(folder.iterdir())
+    runs = [
+        subprocess.Popen([TIDECP, "ingest", "--url", url, *files[3 * i :], *files[: 3 * i]])
+        for i, url in enumerate(cluster.urls)
+    ]
+    assert [sender.wait() for sender in runs] == [0, 0, 0]
+    await_cells(cluster, [row for rows in logs for row in rows])
 
 
 def test_broken_rows_and_files_are_reported(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -87,6 +87,13 @@ def test_equal_logs_go_by_their_names(site: Site) -> None:
     assert "--by-name" in site.ingest(site.folder / "a.csv", status=1)
 
 
+def test_a_log_that_was_refused_for_its_opening_goes_by_name(site: Site) -> None:
+    site.ingest(site.log("a.csv", range(1, 30)))
+    site.ingest(site.log("b.csv", range(1, 20), range(40, 80)), status=1)
+    assert site.ingest("--by-name", site.folder) == ""
+    site.await_rows(range(1, 30), range(1, 20), range(40, 80))
+
+
 @pytest.mark.parametrize("ports", [range(1, 20), range(20, 40)], ids=["equal", "other"])
 def test_a_log_keeps_its_name_through_a_rotation(site: Site, ports: range) -> None:
     site.command.append("--by-name")

@@ -26,15 +26,29 @@ bool is_edited(const Opening& opening, Records records) {
          (common.size() + 1 >= opening.size() || spans_times(common));
 }
 
-// With --by-name: whether rotation has given the cursor's log the name of `file`.
-bool has_moved_to(const Cursor& cursor, const LogFile& file, uint64_t part, const Run& run) {
+// With --by-name, a log takes over a cursor that has no path, or the one that the log had before it
+// was rotated, if it has all the records above that cursor.
+bool takes_over(const Cursor& cursor, const Origin& origin, const Run& run) {
+  const LogFile& file = *origin.file;
   const auto still_has_it = [&](const LogFile* other) {
-    return other->path_hash(part) == cursor.scope.path &&
-           (part > 0 || other->opening.agrees_with(cursor.opening));
+    return other->path_hash(origin.part) == cursor.scope.path &&
+           (origin.part > 0 || other->opening.agrees_with(cursor.opening));
   };
-  return cursor.scope.series == file.series_hash(part) && !file.file.is_live &&
-         std::ranges::none_of(run.neighbours.beginning_with(file.opening.marks.at(0)),
-                              still_has_it);
+  const bool has_moved =
+      cursor.scope.series == file.series_hash(origin.part) && !file.file.is_live &&
+      file.opening.size() > 0 &&
+      std::ranges::none_of(run.neighbours.beginning_with(file.opening.marks.front()), still_has_it);
+  if (cursor.scope.path != 0 && !has_moved) return false;
+  Place place;
+  uint64_t number = 0;
+  bool has_all = false;
+  file.scan(run.plan.options, false, [&](const Record& record) {
+    if (number++ < origin.first_record) return true;
+    has_all = place.reaches(cursor.place, record);
+    place.add(record);
+    return place.records < cursor.place.records;
+  });
+  return has_all;
 }
 
 }  // namespace
@@ -43,8 +57,7 @@ bool may_be_same(const Scope& scope, const Scope& other) {
   return scope.site == other.site || scope.site == 0 || other.site == 0;
 }
 
-Identity identify(Records records, bool is_all, const Scope& scope, const LogFile* file,
-                  uint64_t part, Run& run) {
+Identity identify(Records records, bool is_all, const Scope& scope, const Origin& origin, Run& run) {
   Family family = run.catalog.family(records.front().key);
   const Records own = within_log(records, Opening::kMaxSize);
   const bool may_go_on = !is_all && own.size() == records.size();
@@ -61,12 +74,8 @@ Identity identify(Records records, bool is_all, const Scope& scope, const LogFil
       identity.has_other_site |= is_whole && cursor.opening.is_telling();
       continue;
     }
-    // With --by-name, a log takes over a cursor of no path or of its former path if it has all of
-    // it.
-    if (scope.path != 0 && cursor.scope.path != scope.path) {
-      if (!is_whole || (cursor.scope.path != 0 && !has_moved_to(cursor, *file, part, run)))
-        continue;
-    }
+    const bool has_other_name = scope.path != 0 && cursor.scope.path != scope.path;
+    if (has_other_name && !(is_whole && takes_over(cursor, origin, run))) continue;
     if (is_whole) return {Identity::Kind::kKnown, std::move(log), shared};
     const bool may_be_edited = shared >= kTellingRecords && own.size() < cursor.opening.size() &&
                                !cursor.opening.has_repeats();

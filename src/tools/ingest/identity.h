@@ -24,9 +24,14 @@ struct Identity {
 // the same, but one may have been sent with no site.
 bool may_be_same(const Scope& scope, const Scope& other);
 
-// `records` begin a log, and with `is_all` no more will follow them. `file` is null for a pipe, and
-// `part` counts the logs above this one.
-Identity identify(Records records, bool is_all, const Scope& scope, const LogFile* file,
-                  uint64_t part, Run& run);
+// Where a log lies. `file` is null for a pipe.
+struct Origin {
+  const LogFile* file = nullptr;
+  uint64_t part = 0;  // The number of the logs above it.
+  uint64_t first_record = 0;
+};
+
+// `records` begin a log, and with `is_all` no more will follow them.
+Identity identify(Records records, bool is_all, const Scope& scope, const Origin& origin, Run& run);
 
 }  // namespace tidecp::ingest

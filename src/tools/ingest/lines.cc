@@ -41,6 +41,7 @@ std::string_view Lines::next() {
     given_ = std::max(given_, whole_bytes(old));
   }
   if (given_ == 0) text_.shrink_to_fit();  // A followed file may be idle for long.
+  was_full_ = given_ > 0 && text_.size() >= block_bytes_;
   block_bytes_ = std::min(4 * block_bytes_, kMaxBlockBytes);
   const std::string_view block(text_.data(), given_);
   above_ += block.substr(given_ - std::min(given_, kAboveBytes));

@@ -16,6 +16,9 @@ class Lines {
   // begin small, for those who want only the first lines. Throws kInvalid if the input is not text.
   std::string_view next();
 
+  // Whether the last block was cut off for its size, and not for want of more.
+  bool was_full() const { return was_full_; }
+
   // Once next() has given none: the last line so far, and some of the lines above it.
   std::string_view rest() const { return std::string_view(text_).substr(given_); }
   std::string_view above() const { return above_; }
@@ -29,6 +32,7 @@ class Lines {
   Bytes above_;
   size_t block_bytes_ = 8 << 10;
   bool has_line_feeds_ = false;
+  bool was_full_ = false;
 };
 
 }  // namespace tidecp::ingest

@@ -92,6 +92,11 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
   std::vector<uint64_t> names = flows_ == 0 ? other_names_ : std::vector<uint64_t>();
   if (const uint64_t name = old_name(first, run_.plan.options); is_known(name))
     names.push_back(name);
+  // Its first entry may have been a row below this one, such as the request of a sampled reply.
+  for (const Record& record : within_log(records, flows_ == 0 ? kTrialFlows : 0)) {
+    const uint64_t name = record.flow ? 0 : name_if_kept(record, header_, run_.plan.options);
+    if (is_known(name)) names.push_back(name);
+  }
   if (names.empty()) return true;
   const std::optional<Trial> trial = best_trial(names, records, is_all);
   if (!trial) return false;

@@ -38,12 +38,18 @@ Row parse(std::string_view text, std::string_view header, const Options& options
   return {};
 }
 
-// The options that leave out no row, and those with each column that another release took.
-std::vector<Options> readings_of(Options options) {
+// The options that leave out no row.
+Options widest_of(Options options) {
   options.all_records = options.portless = true;
   options.one_way = false;
   options.times = options.times.guessing();
   options.mapping[parsers::kCount].clear();
+  return options;
+}
+
+// Those, and the same with each column that another release took.
+std::vector<Options> readings_of(const Options& given) {
+  const Options options = widest_of(given);
   std::vector<Options> readings = {options};
   if (options.mapping != parsers::Mapping()) readings.emplace_back(options).mapping = {};
   if (!options.fields.empty()) return readings;
@@ -107,6 +113,12 @@ std::vector<Cell> other_cells(const Cell& cell) {
 
 uint64_t old_name(const Record& record, const Options& options) {
   return name_of_row(record.text, record.flow->cell, record.flow->seconds, options.schema.modes());
+}
+
+uint64_t name_if_kept(const Record& record, std::string_view header, const Options& options) {
+  const Row row = parse(record.text, header, widest_of(options));
+  if (row.kind != Row::Kind::kEntry) return 0;
+  return name_of_row(record.text, row.cell, row.seconds, options.schema.modes());
 }
 
 std::vector<uint64_t> other_names(const Record& record, std::string_view header,

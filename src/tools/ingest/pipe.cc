@@ -88,11 +88,13 @@ Pipe::Outcome Pipe::pour(int wait_ms) {
     filling_->append(BytesView(buffer_).substr(0, size));
     return Outcome::kBusy;
   }
+  const bool had_writer = filling_ != nullptr;
   end_spool(Spool::State::kEnded);
   was_removed_ = follows_ && handle_->status().st_nlink == 0;
   if (!follows_ || was_removed_) return Outcome::kOver;
   // poll() reports a writer's end for ever, but not to a reader that came after it.
   if ((readable.revents & POLLHUP) != 0) {
+    if (!had_writer) std::this_thread::sleep_for(5 * kNap);  // Unless the pipe has no name.
     handle_ = std::make_unique<Handle>(fmt::format("/proc/self/fd/{}", handle_->fd()), O_NONBLOCK);
   }
   return Outcome::kIdle;

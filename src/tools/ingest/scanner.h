@@ -35,6 +35,9 @@ class Scanner {
   void drop(size_t count) { first_ += count; }
   uint64_t position() const { return first_; }  // The number of the records that were dropped.
 
+  // Whether the input may have more at once.
+  bool is_behind() const { return lines_.was_full(); }
+
   // Whether the log is over, so that the window will have no more.
   bool has_ended() const { return has_ended_; }
 

@@ -45,7 +45,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
     for (bool has_more = true; has_more;) {
       has_more = scanner_.read(end);
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
-      consume(has_more);
+      consume(has_more && scanner_.is_behind());
       if (log_) log_->send_if_due();
       has_more &= go_on();
     }
@@ -153,7 +153,7 @@ bool Stream::begin_log(Records records, bool is_all, uint64_t position) {
   was_misled_ = memory_.marks.contains(first.mark()) && !own_marks_.contains(first.mark());
   if (was_misled_) throw Error(Code::kConflict, "it has a file that was read before it");
   Catalog::Lease lease = run_.catalog.lease(first.key);
-  Identity identity = identify(records, is_all, start.scope, file_, parts_.size(), run_);
+  Identity identity = identify(records, is_all, start.scope, {file_, parts_.size(), position}, run_);
   const Identity::Kind kind = identity.kind;
   open_copy_.reset();
   if (kind == Identity::Kind::kOpen) {
