@@ -3,6 +3,7 @@
 import gzip
 import signal
 import subprocess
+from functools import partial
 from pathlib import Path
 
 from promises.nemesis import Cluster, eventually, kill, start
@@ -77,6 +78,10 @@ def test_real_logs_and_a_rotating_one_arrive_while_the_leader_is_killed(
     folder.mkdir()
     (log := folder / "flows.csv").write_text(log_of([]))
     command = [str(TIDECP), "ingest", "--url", ",".join(cluster.urls)]
+
+    def has_moved_on(version: int, sender: subprocess.Popen[bytes]) -> bool:
+        return cluster.describe().get("version", 0) > version or sender.poll() is not None
+
     with subprocess.Popen([*command, "--follow", log]) as follower:
         try:
             with log.open("a") as file:
@@ -87,8 +92,7 @@ def test_real_logs_and_a_rotating_one_arrive_while_the_leader_is_killed(
                 for rotation, first in enumerate(range(5000, len(ROWS), 5000)):
                     log.rename(folder / f"flows.csv-202601{rotation + 1:02}")
                     log.write_text(log_of(ROWS[first : first + 5000]))
-                    version = cluster.describe()["version"]
-                    eventually("a version", lambda known=version: cluster.describe().get("version", 0) > known or backfill.poll() is not None)  # type: ignore[misc]
+                    eventually("a version", partial(has_moved_on, cluster.describe().get("version", 0), backfill))
                     if rotation == 2:
                         kill([leader])
             assert backfill.returncode == 0

@@ -257,7 +257,7 @@ def await_writers_end(site: Site, pipe: Path, write_to_it: Callable[[], object])
                 found |= {descriptor.name} if descriptor.readlink() == pipe else set()
         return found
 
-    before = eventually("the follower to open the pipe", lambda: len(found := descriptors()) == 1 and found)
+    before = eventually("the follower to open the pipe", lambda: found if len(found := descriptors()) == 1 else None)
     write_to_it()
     eventually("the writer's end", lambda: not descriptors() & before)
 

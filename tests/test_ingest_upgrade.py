@@ -128,7 +128,9 @@ def test_a_follower_waits_for_the_end_of_an_upgrade(tmp_path: Path) -> None:
         command = [str(TIDECP), "ingest", "--url", ",".join(node.url for node in nodes)]
         (log := logs / "flows.csv").write_text(LOGS["csv"](range(1, 10)))
         assert run(*command[1:], "--patience", 1, log).returncode == 1
-        with subprocess.Popen([*command, "--follow", log], stderr=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as follower:
+        with subprocess.Popen(
+            [*command, "--follow", log], stderr=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        ) as follower:
             try:
                 assert follower.stderr is not None
                 assert follower.stderr.readline().startswith("waiting: ")

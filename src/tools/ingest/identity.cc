@@ -57,7 +57,8 @@ bool may_be_same(const Scope& scope, const Scope& other) {
   return scope.site == other.site || scope.site == 0 || other.site == 0;
 }
 
-Identity identify(Records records, bool is_all, const Scope& scope, const Origin& origin, Run& run) {
+Identity identify(Records records, bool is_all, const Scope& scope, const Origin& origin,
+                  Run& run) {
   Family family = run.catalog.family(records.front().key);
   const Records own = within_log(records, Opening::kMaxSize);
   const bool may_go_on = !is_all && own.size() == records.size();

@@ -22,6 +22,16 @@ Kind judge_own_start(Records records, bool is_all, const Log& log) {
   return shared == records.size() && !is_all ? Kind::kWait : Kind::kNone;
 }
 
+// Whether the first `size` of the records are likely to be there by chance. They are if one of their
+// lines comes again nearby, or if they are one or two in a log that repeats other lines.
+bool is_busy(const Opening& above, Records records, size_t size) {
+  absl::flat_hash_map<uint32_t, size_t> counts;
+  for (const uint32_t mark : above.marks) ++counts[mark];
+  for (const Record& record : within_log(records, Opening::kMaxSize)) ++counts[record.mark()];
+  return std::ranges::any_of(records.first(size), [&](const Record& it) { return counts[it.mark()] > 1; }) ||
+         (size <= 2 && std::ranges::any_of(counts, [](const auto& it) { return it.second > 1; }));
+}
+
 }  // namespace
 
 bool Joins::may_begin_at(const Record& record, const Log& log) const {
@@ -66,8 +76,8 @@ Joins::Verdict Joins::judge_short(const Match& match, Records records, bool is_a
       this->match(below, is_all, log).fit == Fit::kTelling) {
     return {Kind::kJoin};
   }
-  if (std::ranges::all_of(part, is_above) ||
-      std::ranges::none_of(part, [](const Record& it) { return it.flow.has_value(); })) {
+  const auto has_flow = [](const Record& it) { return it.flow.has_value(); };
+  if (std::ranges::none_of(part, has_flow) || (!is_join_ && is_busy(own, records, part.size()))) {
     return {};
   }
   return {Kind::kDoubt, part.size()};

@@ -11,7 +11,8 @@ namespace tidecp::ingest {
 uint64_t old_name(const Record& record, const parsers::Options& options);
 
 // That of a log whose first entry is the record, which is now left out. It is 0 if there is none.
-uint64_t name_if_kept(const Record& record, std::string_view header, const parsers::Options& options);
+uint64_t name_if_kept(const Record& record, std::string_view header,
+                      const parsers::Options& options);
 
 // Those that the record may have had as a first entry: when it was not left out, under other flags,
 // or as an earlier release read it.

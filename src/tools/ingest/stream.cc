@@ -153,7 +153,8 @@ bool Stream::begin_log(Records records, bool is_all, uint64_t position) {
   was_misled_ = memory_.marks.contains(first.mark()) && !own_marks_.contains(first.mark());
   if (was_misled_) throw Error(Code::kConflict, "it has a file that was read before it");
   Catalog::Lease lease = run_.catalog.lease(first.key);
-  Identity identity = identify(records, is_all, start.scope, {file_, parts_.size(), position}, run_);
+  Identity identity =
+      identify(records, is_all, start.scope, {file_, parts_.size(), position}, run_);
   const Identity::Kind kind = identity.kind;
   open_copy_.reset();
   if (kind == Identity::Kind::kOpen) {
