@@ -118,7 +118,7 @@ void Feed::update() {
     now_.tally = stream_->scanner().tally();
     now_.tally.entries -= left_;
     now_.tally.left += left_;
-    now_.bytes = stream_->input().offset();
+    now_.bytes = stream_->scanner().lines().offset();
     found_ = stream_->sent_before();
   }
   now_.sent = sent_.entries;

@@ -32,33 +32,58 @@ void refuse_other_than_text(std::string_view start) {
 }  // namespace
 
 std::string_view Lines::next() {
-  text_.erase(0, std::exchange(given_, 0));
-  while (given_ == 0 || text_.size() < block_bytes_) {
-    if (text_.size() > kMaxBytes) text_.resize(kMaxBytes);
-    const size_t old = text_.size();
-    if (!input_.read(text_, /*wait=*/given_ == 0)) break;
-    if (given_ == 0 && above_.empty()) refuse_other_than_text(text_);
-    given_ = std::max(given_, whole_bytes(old));
+  if (reading_.valid()) {
+    reading_.get();
+    std::swap(block_, ahead_);
+  } else {
+    block_.text.erase(0, std::exchange(block_.whole, 0));
   }
-  if (given_ == 0) text_.shrink_to_fit();  // A followed file may be idle for long.
-  was_full_ = given_ > 0 && text_.size() >= block_bytes_;
-  block_bytes_ = std::min(4 * block_bytes_, kMaxBlockBytes);
-  const std::string_view block(text_.data(), given_);
-  above_ += block.substr(given_ - std::min(given_, kAboveBytes));
+  fill(block_, true);
+  const std::string_view lines(block_.text.data(), block_.whole);
+  above_ += lines.substr(lines.size() - std::min(lines.size(), kAboveBytes));
   above_.erase(0, above_.size() - std::min(above_.size(), kAboveBytes));
-  return block;
+  offset_ = input_.offset();
+  was_full_ = !lines.empty() && block_.text.size() >= block_bytes_;
+  if (was_full_ && block_bytes_ == kMaxBlockBytes) {
+    ahead_.text = rest();
+    ahead_.whole = 0;
+    reading_ = std::async(std::launch::async, [this] { fill(ahead_, false); });
+  } else if (was_full_) {
+    block_bytes_ = std::min(4 * block_bytes_, kMaxBlockBytes);
+  } else if (lines.empty()) {
+    // A followed file may be idle for long.
+    block_.text.shrink_to_fit();
+    Bytes().swap(ahead_.text);
+    return {};
+  }
+  return lines;
+}
+
+void Lines::pause() const {
+  if (reading_.valid()) reading_.wait();
+}
+
+void Lines::fill(Block& block, bool may_wait) {
+  auto& [text, whole] = block;
+  while (whole == 0 || text.size() < block_bytes_) {
+    if (text.size() > kMaxBytes) text.resize(kMaxBytes);
+    const size_t old = text.size();
+    if (!input_.read(text, may_wait && whole == 0)) return;
+    if (!has_lines_) refuse_other_than_text(text);
+    whole = std::max(whole, whole_bytes(text, old));
+    has_lines_ |= whole > 0;
+  }
 }
 
 // The end of the last line that ends from `from` on, or 0. Only old Mac files end their lines with
 // a bare CR, which shows once something other than a line feed follows it.
-size_t Lines::whole_bytes(size_t from) {
+size_t Lines::whole_bytes(std::string_view text, size_t from) {
   from -= from > 0;
-  const std::string_view text = std::string_view(text_).substr(from);
+  text.remove_prefix(from);
   size_t end = text.rfind('\n');
   has_line_feeds_ |= end != std::string_view::npos;
   if (!has_line_feeds_) {
-    const bool has_bare_returns = given_ > 0 || !above_.empty();
-    end = (has_bare_returns ? text : text.substr(0, text.find_last_not_of('\r') + 1)).rfind('\r');
+    end = (has_lines_ ? text : text.substr(0, text.find_last_not_of('\r') + 1)).rfind('\r');
   }
   return end == std::string_view::npos ? 0 : from + end + 1;
 }

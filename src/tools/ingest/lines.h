@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "tools/ingest/input.h"
 
 namespace tidecp::ingest {
@@ -19,20 +21,38 @@ class Lines {
   // Whether the last block was cut off for its size, and not for want of more.
   bool was_full() const { return was_full_; }
 
+  // How far the input had been read for the last block.
+  uint64_t offset() const { return offset_; }
+
   // Once next() has given none: the last line so far, and some of the lines above it.
-  std::string_view rest() const { return std::string_view(text_).substr(given_); }
+  std::string_view rest() const { return std::string_view(block_.text).substr(block_.whole); }
   std::string_view above() const { return above_; }
 
+  // After a full block another thread reads on. The input is the caller's again once this has
+  // returned, or next() has given none.
+  void pause() const;
+
  private:
-  size_t whole_bytes(size_t from);
+  struct Block {
+    Bytes text;
+    size_t whole = 0;  // The length of its lines that have an ending.
+  };
+
+  void fill(Block& block, bool may_wait);
+  size_t whole_bytes(std::string_view text, size_t from);
 
   Input& input_;
-  Bytes text_;
-  size_t given_ = 0;  // Of `text_`.
+  Block block_;
   Bytes above_;
-  size_t block_bytes_ = 8 << 10;
-  bool has_line_feeds_ = false;
+  uint64_t offset_ = 0;
   bool was_full_ = false;
+
+  // These are the other thread's while it runs.
+  Block ahead_;
+  size_t block_bytes_ = 8 << 10;
+  bool has_lines_ = false;
+  bool has_line_feeds_ = false;
+  std::future<void> reading_;
 };
 
 }  // namespace tidecp::ingest

@@ -35,9 +35,6 @@ class Scanner {
   void drop(size_t count) { first_ += count; }
   uint64_t position() const { return first_; }  // The number of the records that were dropped.
 
-  // Whether the input may have more at once.
-  bool is_behind() const { return lines_.was_full(); }
-
   // Whether the log is over, so that the window will have no more.
   bool has_ended() const { return has_ended_; }
 
@@ -45,6 +42,7 @@ class Scanner {
   void require_a_row();
 
   parsers::Tally tally() const;
+  const Lines& lines() const { return lines_; }
   parsers::Reader& reader() { return reader_; }
 
  private:

@@ -45,7 +45,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
     for (bool has_more = true; has_more;) {
       has_more = scanner_.read(end);
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
-      consume(has_more && scanner_.is_behind());
+      consume(has_more && scanner_.lines().was_full());
       if (log_) log_->send_if_due();
       has_more &= go_on();
     }
@@ -53,6 +53,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
     if (error.code() == Code::kInvalid) flush();  // The rows above the fault are sound.
     throw;
   }
+  scanner_.lines().pause();
   if (scanner_.has_ended() && log_) end_log(true);
   memory_.past = scanner_.reader().past();
   if (file_ != nullptr) run_.series.leave(*file_, memory_, scanner_.has_ended());
