@@ -1,5 +1,7 @@
 # Collectors: each row once, with no state
 
+This is the design of releases up to 0.5.0. [The cursor](cursor.md) replaced it.
+
 ## The problem
 
 A rerun of `tidecp ingest` must add nothing twice: after a crash, from another machine, and after the

@@ -6,6 +6,8 @@
 
 **Cause, from the code:** Since f140d35 a follower ends if it refuses a log whose writer has the pipe open, so that the rest cannot count twice. A busy writer gets SIGPIPE and has no rest, but is treated alike.
 
-**Still open.** No fix was tried. The change stays, since a double count is worse than a loud stop.
+**Open in 0.5.0.** No fix was tried. The change stays, since a double count is worse than a loud stop.
 
-**Test:** `tests/known_issues/clients/bad_log_ends_pipe_follower.py` is expected to fail.
+**How it ended.** Right. The rest of a refused writer's bytes is read and dropped, and the next writer is sent. The follower ends only if that writer is still there after 5 s.
+
+**Tests:** `test_a_large_damaged_log_holds_up_no_later_writer` in `tests/test_ingest_pipes.py`.

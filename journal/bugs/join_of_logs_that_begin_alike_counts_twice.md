@@ -10,4 +10,6 @@
 
 **Cost:** One more look-up for a log that repeats its first flow. A shorter rival still counts twice: logs repeat their busy flows, so to trust it would lose rows.
 
-**Test:** `test_logs_that_begin_alike_are_joined_with_no_headers` in `tests/test_ingest_chance.py`.
+**How it ended.** Right. A whole short log that follows the place where a sent one ended is a join ([the cursor](../cursor.md)).
+
+**Tests:** `test_a_short_log_is_joined_to_one_that_begins_alike` in `tests/test_ingest_chance.py`.

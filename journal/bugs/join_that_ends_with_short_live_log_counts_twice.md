@@ -1,6 +1,6 @@
 # join_that_ends_with_short_live_log_counts_twice
 
-**Open.**
+**Open in 0.5.0.**
 
 **Found by:** a model testing `ingest`. The case was rebuilt from its name.
 
@@ -21,4 +21,6 @@ exit 0 would lose those three rows in silence.
 
 **To avoid it:** Join logs with their headers, or leave the live one out.
 
-**Test:** The last three in `tests/test_ingest_joins.py` are expected to fail.
+**How it ended.** Right, or refused for a log of one row. Whichever file is read first sends the short log's rows, under that log's cursor ([the cursor](../cursor.md)).
+
+**Tests:** the last three in `tests/test_ingest_joins.py`.

@@ -10,8 +10,9 @@
 
 **What failed:** To know those rows by their number and the last one, or by their cells, took a log's own rows for a short file, and left a row out. All their lines are compared, since a join keeps those.
 
-**Still open:** A join with no headers that is named as a rotated file, such as `flows-202601.csv` beside `flows.csv`, stores twice a short part that is the last or the next file of that rotation.
+**Open in 0.5.0:** A join with no headers that is named as a rotated file, such as `flows-202601.csv` beside `flows.csv`, stores twice a short part that is the last or the next file of that rotation.
 That is older than the rule above. A rotated log may also end with such flows by chance, and to take them for a join would lose them, so no fix was built. Keep a join's headers, or give it another name.
 
-**Tests:** `test_a_join_has_a_log_of_one_row_that_another_begins_with` and `test_new_rows_above_a_short_log_only_end_like_another` in `tests/test_ingest_short_logs.py`.
-`test_a_join_is_named_as_rotated_from_its_short_part` is expected to fail.
+**How it ended.** Right, if the rows above the short log are a given file too. That shows the file to be a join, whatever its name ([the cursor](../cursor.md)). Without that file the bytes have [two readings](../cursor.md#bytes-with-two-readings).
+
+**Tests:** `test_a_join_is_named_as_rotated_from_its_short_part` in `tests/test_ingest_short_logs.py`.

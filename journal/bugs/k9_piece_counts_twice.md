@@ -4,7 +4,7 @@
 
 **How it shows:** The `tail` of a log that was sent counts again when it is sent alone, with exit 0.
 
-**Still open. Today's receipts and cells cannot tell.** Take a log of 1,000 rows, and the same log with its last 100 rows ten minutes later in the same hour.
+**Open in 0.5.0. Today's receipts and cells cannot tell.** Take a log of 1,000 rows, and the same log with its last 100 rows ten minutes later in the same hour.
 Sent to a node, the two gave the same producer name and the same receipts, and they have the same cells. The last 100 rows of the first are a piece after
 the first, and new flows after the second. So `ingest` must send them in both cases, or refuse them in both. That is all that is shown impossible:
 it holds for logs that are already sent, and says nothing of what `ingest` could record.
@@ -43,4 +43,6 @@ would still halve that allowance, and miss the tail of any log that has grown.
 
 **Left to try:** nothing in `ingest` alone that is known to be safe. It needs the cluster to keep marks of rows, and to let them expire.
 
-**Test:** `tests/test_ingest_matching.py`, `test_a_piece_of_a_sent_log_is_not_sent_again_by_itself`. It is expected to fail.
+**How it ended.** Two readings. The poller above writes the very bytes of a piece, and they are new flows ([the histories](../cursor.md#bytes-with-two-readings)). A piece that is given with its log is refused.
+
+**Tests:** `test_a_piece_of_a_sent_log_is_refused_beside_it` in `tests/test_ingest_once.py`.

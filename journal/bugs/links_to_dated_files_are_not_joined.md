@@ -15,7 +15,8 @@ A model testing the fix found what it broke:
 
 Before that, a follower that joined links as a plain run does no longer took the logs behind them for live, and lost a row at a truncation.
 
-**Still open.** Give the folder of dated files instead of links to them.
+**Open in 0.5.0.** Give the folder of dated files instead of links to them.
 
-**Test:** `test_links_to_dated_files_are_joined` in `tests/test_ingest_watching.py` is expected to fail. `test_a_link_is_not_joined_to_another_sensors_half_line`
-and `test_followed_links_to_two_sensors_logs_are_both_live` guard against the failed fixes.
+**How it ended.** Right. Links to several files of one log that have calendar dates are joined, as those files are when their folder is given. Names such as `fw-192.168.1.1` have none.
+
+**Tests:** `test_links_to_dated_files_are_joined` in `tests/test_ingest_watching.py`.

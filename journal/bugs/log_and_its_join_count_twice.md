@@ -6,6 +6,8 @@
 
 **Cause, from the code:** `b.csv` sends one entry and waits for `a.csv`. `Matcher::place` passes over an unfinished chain of one batch, so the join sends those rows too.
 
-**Still open.** No fix was tried. dfe1225 stays: of 580 random folders with look-alikes, 181 were wrong before it and 97 after, and 7 were worse in some way.
+**Open in 0.5.0.** No fix was tried. dfe1225 stays: of 580 random folders with look-alikes, 181 were wrong before it and 97 after, and 7 were worse in some way.
 
-**Test:** `tests/known_issues/clients/log_and_its_join_count_twice.py` is expected to fail.
+**How it ended.** Right. The openings of all given files are known before any is sent ([the cursor](../cursor.md)).
+
+**Tests:** `test_a_new_log_is_sent_once_beside_its_join_although_its_second_row_begins_another` in `tests/test_ingest_identity.py`.

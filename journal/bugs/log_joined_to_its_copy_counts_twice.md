@@ -13,13 +13,10 @@ then lost 588,000 of them at its first send, with exit 0.
 A log of one time is doubted only where an earlier run ended, and only if it has not cycled before. The file
 [stops at the copy](what_follows_a_copy.md) and fails with the line, so nothing is left out silently.
 
-**Test:** `test_a_log_that_is_joined_to_its_own_copy`, `test_a_log_that_repeats_its_flows_counts_them_all` and
-`test_flows_that_repeat_around_one_of_another_time_all_count` in `tests/test_ingest_matching.py`.
-
 **Cost:** A log can no longer be replayed with `cat` to make a load, so `bench/ingest_pipe.py` lost `--repeat`. A log of one time that was sent after exactly
 its first cycle is refused from there on, since it is the same bytes as a copy.
 
-**Still open**, in `test_a_copy_of_a_new_log_that_nothing_marks`, which is expected to fail. Each case is the same bytes as a log whose rows must all count:
+**Open in 0.5.0**, in `test_a_copy_of_a_new_log_that_nothing_marks`, which is expected to fail. Each case is the same bytes as a log whose rows must all count:
 
 | The file | As a copy | As flows |
 |---|---|---|
@@ -28,3 +25,7 @@ its first cycle is refused from there on, since it is the same bytes as a copy.
 
 To stop at the first is the fix that was undone, with an error in place of silence: such a poller's log could never be sent. To stop at the second would block such
 an exporter's log in the same way, and takes a mark in memory for every row of every log. Only a repeat of a log's own start is doubted, where a copy is by far the likelier.
+
+**How it ended.** Two readings for those two cases. They are [in the table](../cursor.md#bytes-with-two-readings). A copy of the first log, of one under a header or of a given file is now passed over with exit 0, where it was refused.
+
+**Tests:** `test_a_log_that_is_joined_to_its_own_copy` and `test_a_log_that_repeats_its_flows_counts_them_all` in `tests/test_ingest_matching.py`.

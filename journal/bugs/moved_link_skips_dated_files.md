@@ -10,7 +10,8 @@
 A model testing the fix then showed that one ordinary move sent a second sensor's files: `flows-DATE-2.csv` lies between two `flows-DATE.csv`. Rows counted twice with exit 0,
 which is worse than the bug. Names alone cannot tell the two apart.
 
-**Still open.** Follow the folder of dated files instead of the link.
+**Open in 0.5.0.** Follow the folder of dated files instead of the link.
 
-**Test:** `test_a_link_that_moves_on_between_two_looks_skips_no_file` in `tests/test_ingest_watching.py` is expected to fail.
-`test_a_link_that_moves_on_brings_no_other_sensors_file` guards against the failed fix.
+**How it ended.** Refused. inotify counts the link's moves, even while the follower is paused. After two or more between two looks, each file whose name lies between the two targets is named in an error. One ordinary move says nothing.
+
+**Tests:** `test_a_link_that_moves_twice_between_two_looks_names_the_file_between` and `test_a_link_that_moves_on_brings_no_other_sensors_file` in `tests/test_ingest_watching.py`.

@@ -26,9 +26,9 @@ None that passed now fails. Six came out worse in some way, and were each sent 2
 - Two lack one row with exit 0, where they lacked 4 or 5 with exit 1. Each has a log of one row, which another begins with.
 - Two with a join that is [named as a rotation](join_with_one_row_log_counts_twice.md) have 5 or 6 rows too many, where they had one. The lost rows had made up for the rest.
 
-**Still open:** The rows are left out as before if the short file is not given, since only it has the times. A log that begins with the first line and the cells of a sent one still passes for that log, grown.
+**Open in 0.5.0:** The rows are left out as before if the short file is not given, since only it has the times. A log that begins with the first line and the cells of a sent one still passes for that log, grown.
 That was not tried: such a log needs a chain of its own, and a rerun that has only the receipts could not tell the two chains apart.
 
-**Tests:** `test_a_log_has_the_cells_of_a_short_one_at_other_times` and `test_a_joined_part_has_the_cells_of_a_short_log_at_other_times` in `tests/test_ingest_short_logs.py`.
-Its `test_a_log_begins_with_the_cells_of_a_short_one_at_other_times` and `test_a_log_ends_with_the_cells_of_a_short_one_that_is_not_at_hand_at_other_times` are expected to fail.
-The fix had [holes](short_log_times_are_not_compared.md), and more is open there.
+**How it ended.** Right. Logs are compared by their bytes, which have the seconds ([the cursor](../cursor.md)).
+
+**Tests:** the last five in `tests/test_ingest_short_logs.py`.

@@ -6,6 +6,8 @@
 
 **Cause:** A receipt has an entry's cell and count, but not its time or line. So the entry passes for the first log's next, and the second log's start is never tried.
 
-**Still open:** No fix was built. To try a known log first wherever a run ended would misread a log that truly goes on with those rows, and send what follows them twice.
+**Open in 0.5.0:** No fix was built. To try a known log first wherever a run ended would misread a log that truly goes on with those rows, and send what follows them twice.
 
-**Test:** `test_an_older_state_is_joined_to_a_log_that_begins_in_the_cell_that_it_went_on_with` in `tests/test_ingest_pairing.py`. It is expected to fail.
+**How it ended.** Right. The next log is found by its bytes ([the cursor](../cursor.md)). The older state passes if its log is given too, and is refused otherwise.
+
+**Tests:** `tests/test_ingest_pairing.py`.

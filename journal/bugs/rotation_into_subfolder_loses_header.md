@@ -8,6 +8,8 @@
 
 **Fix:** A file that a follower sees move into a subfolder, or to a rotated name in any other folder, stays with its log.
 
-**Still open:** A later run, or a follower that was restarted, did not see the move (`test_a_later_run_finds_the_header_in_a_subfolder`, expected to fail). It refuses the file for lack of a header, and needs `--fields`: to take the header of a like-named file in another folder would be a guess.
+**Open in 0.5.0:** A later run, or a follower that was restarted, did not see the move (`test_a_later_run_finds_the_header_in_a_subfolder`, expected to fail). It refuses the file for lack of a header, and needs `--fields`: to take the header of a like-named file in another folder would be a guess.
 
-**Test:** `test_a_log_that_is_put_in_a_subfolder_passes_its_header_on` in `tests/test_ingest_watching.py`.
+**How it ended.** Refused, as before. The error asks for `--fields`, and no row is lost. A file in another folder may be another sensor's, with other columns.
+
+**Tests:** `test_a_later_run_asks_for_the_header_that_went_into_a_subfolder` in `tests/test_ingest_watching.py`.

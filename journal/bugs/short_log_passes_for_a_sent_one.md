@@ -37,7 +37,7 @@ of the same log, and the part above is new. Each file of up to 16 KiB is read on
 
 **What failed:** To fail every join that is older than a short part refused 26 of 400 sound folders with shuffled times.
 
-**Still open:** In 35 folders the evidence is that of ordinary use, which must pass.
+**Open in 0.5.0:** In 35 folders the evidence is that of ordinary use, which must pass.
 
 | Folders | Written | The same bytes, names and order of times come from |
 |---|---|---|
@@ -50,4 +50,6 @@ Rows that follow a supposed join go on the short log's chain. If later logs chan
 That is the one folder above. Where 0.4.0 had sent the folders, which took more for joins, a rerun stored rows twice in 16 before and in 4 after.
 To find those rows, a rerun would have to trust matches that are more often chance. That was not tried.
 
-**Test:** `tests/test_ingest_short_logs.py`. Its `test_a_log_ends_with_all_of_one_that_was_written_earlier` and `test_a_log_that_was_taken_for_a_join_is_sent_again`, and `test_a_short_log_equals_the_start_of_another` in `tests/test_ingest_chance.py`, are expected to fail.
+**How it ended.** Partly right, partly refused, and partly two readings. With [the cursor](../cursor.md), a rerun sends nothing again. A short file that is the start of a sent log is refused when it comes alone, and so is a file that ends with all of a one-row log. A file that is the start of another given file, or that ends with all the distinct rows of an older short log, has [two readings](../cursor.md#bytes-with-two-readings).
+
+**Tests:** `tests/test_ingest_short_logs.py`, and `test_a_short_log_that_equals_the_start_of_another_is_refused_until_it_goes_by_name` in `tests/test_ingest_chance.py`.

@@ -11,6 +11,8 @@
 
 **Also tried:** `.bak` as a usual name, as `.old` is. Another tester then had a user's plain backup sent and refused, and a backup of a rotated file part that file from its log. That was undone too.
 
-**Still open.** Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
+**Open in 0.5.0.** Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
 
-**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, which is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` and `test_a_backup_beside_a_followed_log_is_not_sent` guard against the two failed fixes.
+**How it ended.** Refused. When a followed log that had no rows changes, the watcher looks for a new file whose name is the log's with any ending, and which has rows that the log lacks. It names that file in an error. It does not send it, since it may have been made from rows that the log still has.
+
+**Tests:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`.
