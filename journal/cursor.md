@@ -24,7 +24,9 @@ A write names the cursor that it replaces. [The manual](../docs/ingest.md#runnin
 
 **Why one compare-and-set is enough.** No cursor of a family is the start of another, since a new one is stored only once it has parted from all the rest, and logs only grow.
 So two runs that meet the same new log both find that no cursor fits, both ask for the next free number, and one gets 409 and reads again. The first batch must therefore reach past the parting,
-which is why no batch is split inside an opening. The argument fails only if a sibling is forgotten or restored away between the look-ups of two racing runs.
+which is why no batch is split inside an opening. A restore breaks the argument, since it frees lower numbers. That was first thought too rare to matter, and the seeded histories
+then stored a log twice in one folder of 500. So a write for a number above 0 names the epoch of its look-up, and gets 409 in any other. What remains is a sibling that retention deletes
+between the look-ups of two runs that race for one new log, whose first row has then expired too.
 
 **Short logs** are the part that still weighs evidence, in `joins.cc`. A full opening, or flows of two seconds, is a join. A whole log of under 8 rows of one second is a join if a given file or an old cursor
 ends just above it, if a known log follows, or if it has several rows and ends the file. It is chance within one rotation, and among lines that repeat. Otherwise its rows are left out, the file fails, and the cursor remembers that.
@@ -55,12 +57,10 @@ Folders of 2 to 6 short logs of one second, 150 of each kind, through one real n
 
 To take a short log among repeated lines for chance ended 43 of 55 refusals. *Start* rose with it, since those folders had been refused for another of their files.
 
-`src/tools/ingest/history_test.cc` has seeded histories with rotations, joins, copies, kills, racing runs and restores. HISTORY
+`src/tools/ingest/history_test.cc` has seeded histories with rotations, joins, copies, kills, racing runs and restores. In 500 histories of a rotating log, and 4,000 folders of each of its four kinds of short logs, every row was stored once or the run failed. Only 4 were refused, all of them folders that repeat four lines.
 
 The real 0.5.0 sent both captures, the samples of each format and the cases of the exporters, and this release then ran over the same files. It sent none of those rows again.
 It refused three files that it reads in another way.
-
-TIMES
 
 ## Bytes with two readings
 
@@ -83,4 +83,4 @@ In each row both histories leave the same files, names and cluster. `--by-name` 
 - Inside the range of a cursor no boundary was looked for. A log that was joined to a longer copy of itself then passed once, and was refused at the rerun.
 - Logs of 0.5.0 were looked up only by the rows down to the first flow. A sampled log that begins with a reply was sent again whole, since that release had begun at the request below it.
 - A log that parts from a sent one below its opening is now refused. 0.5.0 sent the rest if it parted just where a run had ended. To keep that, a cursor would need every earlier end, and a follower makes one a second.
-- The folder was expected to shrink by far more than it did. SIZES
+- The folder was expected to shrink by far more than it did. The matcher and its helpers had 2,350 lines. What replaces them has 1,850, and 420 more read 0.5.0's receipts. The spool, the series and zstd are new, and the 1,740 lines that watch rotations stay, so with the parsers gone the folder has 6,800 lines against 8,100.

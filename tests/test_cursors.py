@@ -117,6 +117,8 @@ def test_a_restore_takes_the_cursor_back_with_the_rows(machines: Machines) -> No
     machines.resume([restored])
     page = get(machines, restored, "cursors")
     assert (page["cursors"][0]["cursor"], page["epoch"] != epoch) == ("1", True)
+    assert put(machines, restored, "late/0", rows(0), cursor="1", epoch=epoch).status == 409
+    assert put(machines, restored, "late/0", rows(0), cursor="1", epoch=page["epoch"]).status == 200
     assert put(machines, restored, "log/2", rows(2), cursor="3", previous="2").status == 409
     again = put(machines, restored, "log/1", rows(1), cursor="2", previous="1")
     assert version_from(machines, restored, again)["nonzeros"] == 2

@@ -55,7 +55,7 @@ std::optional<ledger::CursorMove> move_of(const Call& call) {
                               .time = call.integer("time", 0, kLastTime).value_or(0),
                               .keep = call.flag("keep")};
   }
-  for (const char* argument : {"previous", "time", "keep"}) {
+  for (const char* argument : {"previous", "time", "keep", "epoch"}) {
     if (call.text(argument)) throw Error(Code::kInvalid, "{} goes only with cursor", argument);
   }
   return std::nullopt;
@@ -90,10 +90,19 @@ tensor::Entries read_entries(const Services& services, Call& call, size_t share,
   return entries;
 }
 
+// A resume that takes cursors back follows a restart, which ends the request.
+void insist_on_epoch(const Services& services, const Call& call, const std::string& producer) {
+  const std::optional<std::string> epoch = call.text("epoch");
+  if (epoch && epoch != cluster_name(services.batches.cursors({.prefix = producer}).epoch)) {
+    throw Error(Code::kConflict, "the cluster has resumed since that epoch");
+  }
+}
+
 void put_batch(const Services& services, Budget& memory, Call& call) {
   const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
   std::optional<ledger::CursorMove> move = move_of(call);
+  insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack = services.batches.put(
       producer, seq, read_entries(services, call, memory.capacity(), entry_memory), std::move(move),
@@ -163,9 +172,9 @@ Routes batch_routes(const Services& services, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}",
-       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}}), Audience::kCollector,
-       [services, memory](Call& call) { put_batch(services, *memory, call); }, Work::kBatch,
-       std::bind_front(check_memory, services)},
+       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
+       Audience::kCollector, [services, memory](Call& call) { put_batch(services, *memory, call); },
+       Work::kBatch, std::bind_front(check_memory, services)},
       {"GET", "/v1/cursors",
        taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),
        Audience::kAnyToken, std::bind_front(list_cursors, services)},

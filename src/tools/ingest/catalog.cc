@@ -78,7 +78,8 @@ Family Catalog::family(uint64_t key) {
     Cursor cursor = Cursor::decode(slot.cursor);
     family.logs.push_back({std::move(slot), std::move(cursor)});
   }
-  family.free = {fmt::format("{}{}", prefix, free), "", found.first_seq};
+  family.free = {fmt::format("{}{}", prefix, free), "", found.first_seq,
+                 free > 0 ? found.epoch : ""};
   return family;
 }
 

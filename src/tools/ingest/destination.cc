@@ -33,7 +33,7 @@ std::string read_page(const json::value& document, Slots& into) try {
                           slot.at("next_seq").to_number<uint64_t>()});
   }
   if (into.epoch.empty()) into.serial = document.at("serial").to_number<uint64_t>();
-  into.epoch = json::serialize(document.at("epoch"));
+  into.epoch = json::value_to<std::string>(document.at("epoch"));
   if (const json::value* const first = document.as_object().if_contains("first_seq")) {
     into.first_seq = first->to_number<uint64_t>();
   }
@@ -71,6 +71,7 @@ class ToCluster final : public Destination {
                const tensor::Entries& entries, bool can_split) override try {
     std::string query = "cursor=" + cursor;
     if (!slot.cursor.empty()) query += "&previous=" + slot.cursor;
+    if (!slot.epoch.empty()) query += "&epoch=" + percent_encode(slot.epoch);
     if (time) query += fmt::format("&time={}", *time);
     if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
     const tensor::Entries none(settings_.schema.modes());

@@ -16,6 +16,7 @@ struct Slot {
   std::string producer;
   std::string cursor;  // Empty if it has none yet.
   uint64_t next_seq = 0;
+  std::string epoch;  // If it is not empty, the slot is taken only in that epoch.
 };
 
 struct Slots {

@@ -28,7 +28,8 @@ uint64_t DryRun::put(const Slot& slot, const std::string& cursor, std::optional<
   const std::lock_guard lock(mutex_);
   auto kept = kept_.find(slot.producer);
   const Slot before = kept == kept_.end() ? Slot() : kept->second.slot;
-  if (before.cursor != slot.cursor || before.next_seq != slot.next_seq) {
+  if (before.cursor != slot.cursor || before.next_seq != slot.next_seq ||
+      (!slot.epoch.empty() && slot.epoch != epoch_)) {
     throw Error(Code::kConflict, "the cursor has moved");
   }
   if (!entries.empty()) sink_(entries);

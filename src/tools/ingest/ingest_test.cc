@@ -238,6 +238,31 @@ TEST_F(OnceTest, LinesThatAreParsedAheadAreReadUnderTheirOwnHeader) {
   EXPECT_EQ(std::ranges::count(held(), 123), 40001);
 }
 
+// Just before a batch for a family's second log, it is restored, and another run sends that log.
+class OvertakenCluster final : public FakeCluster {
+ public:
+  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override {
+    if (slot.producer.ends_with(":1") && other_run) {
+      restore();
+      std::exchange(other_run, nullptr)();
+    }
+    return FakeCluster::put(slot, cursor, time, entries, can_split);
+  }
+
+  std::function<void()> other_run;
+};
+
+TEST_F(OnceTest, ALogDoesNotGetTwoNumbersAcrossARestore) {
+  OvertakenCluster cluster;
+  write("a.csv", kHeader + rows(0, 1) + rows(10, 15));
+  run(cluster);
+  write("a.csv", kHeader + rows(0, 1) + rows(20, 25));
+  cluster.other_run = [&] { run(cluster); };
+  EXPECT_EQ(run(cluster).failed_files, 0);
+  EXPECT_EQ(cluster.all().size(), 6);
+}
+
 TEST_F(OnceTest, SensorsKeepEqualLogsApart) {
   write("a.csv", kHeader + rows(0, 5));
   run(cluster_);

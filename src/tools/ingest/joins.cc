@@ -22,13 +22,14 @@ Kind judge_own_start(Records records, bool is_all, const Log& log) {
   return shared == records.size() && !is_all ? Kind::kWait : Kind::kNone;
 }
 
-// Whether the first `size` of the records are likely to be there by chance. They are if one of their
-// lines comes again nearby, or if they are one or two in a log that repeats other lines.
+// Whether the first `size` of the records are likely to be there by chance. They are if one of
+// their lines comes again nearby, or if they are one or two in a log that repeats other lines.
 bool is_busy(const Opening& above, Records records, size_t size) {
   absl::flat_hash_map<uint32_t, size_t> counts;
   for (const uint32_t mark : above.marks) ++counts[mark];
   for (const Record& record : within_log(records, Opening::kMaxSize)) ++counts[record.mark()];
-  return std::ranges::any_of(records.first(size), [&](const Record& it) { return counts[it.mark()] > 1; }) ||
+  return std::ranges::any_of(records.first(size),
+                             [&](const Record& it) { return counts[it.mark()] > 1; }) ||
          (size <= 2 && std::ranges::any_of(counts, [](const auto& it) { return it.second > 1; }));
 }
 

@@ -98,6 +98,7 @@ void Outbox::put(Lane& lane, const Batch& batch) {
     }
   }
   lane.slot.cursor = cursor;
+  lane.slot.epoch.clear();
   ++lane.slot.next_seq;
   sent_.entries += batch.entries.size();
 }
