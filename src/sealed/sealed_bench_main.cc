@@ -169,8 +169,7 @@ void report_kernels(const CellStore& store, const tensor::Runs& runs, const Read
                1e9 * least[0] / store.nonzeros(), 1e9 * least[1] / store.nonzeros());
   };
   const auto ignore = [](const tensor::Block& /*block*/) {};
-  compare(
-      "decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
+  compare("decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
   const tensor::Cells cells(store.values(), store.labels(), runs);
   Mttkrp mttkrp;
   for (int mode = 0; mode < store.modes(); ++mode) {
