@@ -9,6 +9,11 @@
 namespace tidecp::cli {
 namespace {
 
+// What a new cluster of flows gets. Nonnegative factors never cancel, so choose them where people
+// read the components. They are not the default because they keep only 0.94 of the signed fit where
+// services drift for a day: see journal/nonnegative.md.
+constexpr factors::Kind kFactorsOfFlows = factors::Kind::kSigned;
+
 constexpr uint64_t kRoundEntriesPerThread = 250'000;
 
 // A recovery reads several rounds at once, and they must fit beside the share that it builds.
@@ -50,7 +55,8 @@ void NodeFlags::add_to(CLI::App& command) {
   settings_
       ->add_option(
           "--factors", factors_,
-          "Whether the model may have negative entries [nonnegative, or with --modes signed]")
+          fmt::format("Whether the model may have negative entries [{} for flows, else signed]",
+                      factors::name_of(kFactorsOfFlows)))
       ->check(CLI::IsMember(factors::kKindNames));
   auto* bins = settings_->add_option("--bin-seconds", bin_seconds_, "The width of a time bin");
   settings_->add_option("--modes", modes_, "Hold a generic tensor with this many modes, not flows")
@@ -127,7 +133,7 @@ node::Options NodeFlags::options() const {
                                 << 20;
   const uint64_t round_entries =
       std::min(kRoundEntriesPerThread * threads(), memory_limit / kLimitBytesPerRoundEntry);
-  const factors::Kind usual = factors::Kind::kSigned;
+  const factors::Kind usual = schema.is_flows() ? kFactorsOfFlows : factors::Kind::kSigned;
   return {.settings = {schema, tensor::values_named(values_), rank_,
                        factors_.empty() ? usual : factors::kind_named(factors_)},
           .insist_on_settings = settings_->count_all() > 0,

@@ -1,5 +1,6 @@
 // Streams an input through rounds, the gate and refreshes, and compares versions with refits.
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -20,6 +21,7 @@ void print_quality(const Outcome& o) {
   fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);
+  fmt::print("  fits at the checks: {:.5f}\n", fmt::join(o.fits, " "));
   if (o.right_rows.empty()) return;
   fmt::print("  hosts whose rows are within 10%: {:.3f} / {:.3f} | after a flush {:.3f} / {:.3f}\n",
              quantile(o.right_rows, 0), quantile(o.right_rows, 0.5),
@@ -70,7 +72,7 @@ int run(int argc, char** argv) {
   cp::VerifyEffort effort;
   std::string scenario = "standard";
   std::string values = "log1p";
-  std::string kind = "nonnegative";
+  std::string kind = "signed";
   std::string csv;
   std::string url;
   Load load;
@@ -127,9 +129,6 @@ int run(int argc, char** argv) {
     return 0;
   }
   const Outcome outcome = run_trial(input, setup, checks, effort);
-  fmt::print("FITS");
-  for (double f : outcome.fits) fmt::print(" {:.5f}", f);
-  fmt::print("\n");
   print_quality(outcome);
   print_costs(outcome.costs);
   return 0;
