@@ -14,6 +14,13 @@ struct Holes {
   double lacking;    // What it lacks to take the place of the weakest component.
 };
 
+// The energy that finds with negative entries, and splits, have promised a nonnegative model in
+// vain. See search/negative.h.
+struct Futile {
+  double finds = 0;
+  double splits = 0;
+};
+
 // What one refresh leaves for the next. The figures that count are the root's.
 struct Watch {
   std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
@@ -23,10 +30,10 @@ struct Watch {
   std::vector<double> rivals;
   std::vector<Holes> holes;  // Theirs.
 
-  double swept = 0;   // The gate's total of changed energy at the last sweep. Looks leave it.
-  double pace = 0;    // What sweeps have lately gained for each unit of that.
-  double futile = 0;  // What finds lose for their negative entries. See search/negative.h.
-  int luck = 0;       // The full refreshes left in which random contests are frequent.
+  double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
+  double pace = 0;   // What sweeps have lately gained for each unit of that.
+  Futile futile;
+  int luck = 0;  // The full refreshes left in which random contests are frequent.
 };
 
 }  // namespace tidecp::cp

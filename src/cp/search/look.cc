@@ -83,7 +83,7 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   if (!splits) return best;
   for (const Split& split :
        find_splits(layout, explained, grams, seeds, seed, mean_energy, weights)) {
-    watch.rivals.push_back(split.gain);
+    watch.rivals.push_back(std::max(split.gain - watch.futile.splits, split.gain / 2));
   }
   std::ranges::sort(watch.rivals, std::greater());
   return best;

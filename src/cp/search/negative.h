@@ -8,7 +8,8 @@
 // entries when it joins a challenger.
 //
 // But some finds gain only by cancelling, and nothing tells those apart until a challenger loses.
-// What such finds then promised in vain is *futile*, and later ones have that much taken off.
+// What such finds then promised in vain is *futile*, and later ones have that much taken off. So do
+// the splits that a look weighs, down to half of their promise.
 
 #include "cp/search/scouts.h"
 

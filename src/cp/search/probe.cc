@@ -108,7 +108,7 @@ Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
                           Scouts& scouts) {
   if (context.settings.nonnegative()) {
-    discount_negative(context.team, scouts, watch.futile);
+    discount_negative(context.team, scouts, watch.futile.finds);
     return scouts.energies();
   }
   return energies_with_fold(unflattened(summary.grams, summary.ids.size()), scouts,

@@ -107,7 +107,7 @@ struct Swept {
   std::vector<Holes> holes;
   double gain = 0;
   int luck = 0;
-  double futile = 0;
+  Futile futile;
 };
 
 // One refresh, from its cheapest kind to its dearest. Methods are collective.
@@ -277,7 +277,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Factors& incumbent = search.incumbent();
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
-  if (frozen_.watch) search.set_futile(kPolicy.futile_kept * frozen_.watch->futile);
+  const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
+  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits};
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
   double gain = improve(als, search, effort_, luck > 0);
   if (miniature_) {

@@ -126,7 +126,7 @@ double Search::hopeful_contest(double least) {
   negative_lead_ = 0;
   const double gain = judge_quickly(quick_challenger(least, rival));
   if (gain == 0 && negative_lead_ > 0) {
-    futile_ = std::max(futile_, negative_lead_);
+    futile_.finds = std::max(futile_.finds, negative_lead_);
     scouts_kind_ = factors::Kind::kNonnegative;
     tried_.resize(tried);
     return hopeful_contest(least);
@@ -295,7 +295,10 @@ double Search::split_contest() {
   for (int done = 0; done < kSplitSweeps; ++done) als_.quick_sweep(wide);
   Factors challenger = narrowed(std::move(wide));
   als_.quick_sweep(challenger);
-  return judge(std::move(challenger), kClearWin * allowance());
+  const double gain = judge(std::move(challenger), kClearWin * allowance());
+  if (gain == 0 && als_.settings().nonnegative())
+    futile_.splits = std::max(futile_.splits, splits[0].gain - losses(incumbent_.grams).front());
+  return gain;
 }
 
 Factors Search::joined_and_pruned(Shards other) {
@@ -542,7 +545,7 @@ Scouts Search::scout(const Shards& explained, int passes) {
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouts_kind_, scouted(), explained, seeds, passes, als_.mean_energy(),
                               weights(), party.broad);
-  if (als_.settings().nonnegative()) discount_negative(scouted().team(), scouts, futile_);
+  if (als_.settings().nonnegative()) discount_negative(scouted().team(), scouts, futile_.finds);
   rivals_ = scouts.energies();
   if (!regrowing_) all_finds_.insert(all_finds_.end(), rivals_.begin(), rivals_.end());
   return scouts;

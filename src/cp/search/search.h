@@ -107,9 +107,8 @@ class Search {
   // the hosts that earlier ones tried, and so may see none of what those left out.
   double best_find_below(double energy) const;
 
-  // The energy that finds lose for their negative entries. It rises as those fail. See negative.h.
-  double futile() const { return futile_; }
-  void set_futile(double energy) { futile_ = energy; }
+  // What has been futile. It rises as challengers lose.
+  Futile& futile() { return futile_; }
 
   // Of the last finds that may rival the incumbent. An escape's are not among them.
   const std::vector<Holes>& holes() const { return holes_; }
@@ -166,7 +165,7 @@ class Search {
 
   // A nonnegative model's scouts have both signs until a challenger that needed those has lost.
   factors::Kind scouts_kind_ = factors::Kind::kSigned;
-  double futile_ = 0;
+  Futile futile_;
   double negative_lead_ = 0;  // Of the last quick challenger's finds.
 };
 
