@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What many producers, many pins, old batch ids and millions of logs cost on three local nodes. See docs/performance.md."""
+"""What many producers, pins, old batch ids and logs cost on three local nodes. See docs/performance.md."""
 
 import argparse
 import asyncio

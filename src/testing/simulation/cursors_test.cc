@@ -27,5 +27,23 @@ TEST_F(Cursors, LogsThatExpireAndGrowAgainCountOnceWhileNodesCrash) {
   EXPECT_TRUE(cluster().marks().contains("a log was sent again after it was forgotten"));
 }
 
+// Few random trials have retention, and last until a log has been forgotten.
+TEST(RandomCursors, LogsCountOnceThroughLongRunsOfFaults) {
+  int forgetful_seeds = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan(seed);
+    plan.nodes = 1 + seed % 4;
+    plan.collectors = 2;
+    plan.options.retain_seconds = uint64_t{2} * 3600;
+    Trial trial{plan};
+    trial.clients.start();
+    while (trial.cluster.now() < Time(4min)) trial.nemesis.step();
+    trial.conclude();
+    forgetful_seeds += trial.cluster.marks().contains("a log was sent again after it was forgotten");
+  }
+  EXPECT_GT(forgetful_seeds, 0);
+}
+
 }  // namespace
 }  // namespace tidecp::simulation

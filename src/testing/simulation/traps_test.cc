@@ -37,9 +37,11 @@ TEST_F(Traps, GrowingFromFiveToNineSurvivesLosingFourOfTheFive) {
   for (int i = 0; i < 4; ++i) trial_->admin.add();
   const auto grown = [&] {
     EXPECT_TRUE(state().catalog.is_safe(std::array{state().roster.voters()}));
-    return state().roster.voters().size() == 9;
+    // Until a node knows that the change is committed, it also needs five of the eight.
+    const ledger::Ledger* survivor = cluster().ledger(4);
+    return survivor != nullptr && survivor->state().roster.voters().size() == 9;
   };
-  ASSERT_TRUE(world().run_until(grown, 60s));
+  ASSERT_TRUE(world().run_until(grown, 60s, 50us));
   const std::vector<NodeId> lost = {0, 1, 2, 3};
   for (const NodeId node : lost) {
     cluster().stop(node);
