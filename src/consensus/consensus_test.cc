@@ -15,7 +15,7 @@ struct Ledger final : StateMachine {
   }
   void set_members(uint64_t /*index*/, const std::vector<Member>& now) override { members = now; }
   Bytes resumption(int64_t /*wall_seconds*/) override { return "resumed"; }
-  Bytes snapshot() override { return wire::encode(names); }
+  std::function<Bytes()> snapshot() override { return [bytes = Bytes(wire::encode(names))] { return bytes; }; }
   void restore(uint64_t /*index*/, BytesView snapshot) override {
     names = wire::decode<std::vector<Bytes>>(snapshot);
     ++restores;

@@ -206,8 +206,8 @@ void Driver::write_forever() {
     if (!raft_->has_write() && !wants_snapshot()) continue;
     if (wants_snapshot()) {
       const Index index = applied();
-      const Bytes state = machine_.snapshot();
-      Bytes packed = unlocked(env_, [&] { return pack(state); });
+      std::function<Bytes()> encode = machine_.snapshot();
+      Bytes packed = unlocked(env_, [&] { return pack(std::exchange(encode, nullptr)()); });
       raft_->compact(index, std::move(packed));
     }
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||

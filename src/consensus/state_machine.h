@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -45,7 +46,8 @@ class StateMachine {
   // most of those present tell. Throws kUnavailable if it is too early for one.
   virtual Bytes resumption(int64_t /*wall_seconds*/) { return {}; }
 
-  virtual Bytes snapshot() = 0;
+  // The function gives the state as it is now. It is called once, without the lock.
+  virtual std::function<Bytes()> snapshot() = 0;
 
   // Replaces the whole state.
   virtual void restore(uint64_t index, BytesView snapshot) = 0;

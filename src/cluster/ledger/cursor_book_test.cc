@@ -148,10 +148,11 @@ TEST_F(Cursors, TheLedgerFollowsWhatIsStored) {
   EXPECT_LT(encode_snapshot(state).size(), 1.1 * bytes_after_a_window);
 }
 
-TEST_F(Cursors, AClusterThatIsFullOfPlainProducersTakesThem) {
-  state.batches.ranges = state.batches.count = kPolicy.most_ranges;
-  ASSERT_NE(state.batches.objection({"new", 0}), "");
-  EXPECT_TRUE(send({"new", 0}, {{"a"}}));
+TEST_F(Cursors, ASnapshotHasThemAsTheyWereWhenItBegan) {
+  send({"p", 0}, {{"a"}});
+  const std::function<Bytes()> finish = begin_snapshot(state, 0);
+  send({"p", 1}, {{"b", "a"}});
+  EXPECT_EQ(decode_snapshot(finish()).cursors.list({}).items, (Items{{"p", "a", 1}}));
 }
 
 // Logs fall silent, expire and grow again, beside pins, resumes and snapshots.

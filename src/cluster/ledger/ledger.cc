@@ -207,11 +207,13 @@ std::string Ledger::unlogged_url_of(NodeId member) const {
   return found != nullptr && state_.roster.is_of_first_releases() ? found->url : "";
 }
 
-// The node's lock is held meanwhile, and growing the buffer would take most of the time.
-Bytes Ledger::snapshot() {
-  Bytes bytes = encode_snapshot(state_, 2 * snapshot_bytes_);
-  snapshot_bytes_ = bytes.size();
-  return bytes;
+// Growing the buffer would take most of the time.
+std::function<Bytes()> Ledger::snapshot() {
+  return [this, finish = begin_snapshot(state_, 2 * snapshot_bytes_)] {
+    Bytes bytes = finish();
+    snapshot_bytes_ = bytes.size();
+    return bytes;
+  };
 }
 
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "cluster/ledger/producers.h"
 #include "consensus/consensus.h"
 
@@ -79,7 +81,7 @@ class Ledger : private consensus::StateMachine {
   void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
   std::string unlogged_url_of(NodeId member) const override;
   Bytes resumption(int64_t now) override;
-  Bytes snapshot() override;
+  std::function<Bytes()> snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
   void show_last_boot(NodeId member);
 
@@ -92,7 +94,7 @@ class Ledger : private consensus::StateMachine {
   net::Rpc& rpc_;
   Env& env_;
   State state_;
-  size_t snapshot_bytes_ = 0;  // Of the last one.
+  std::atomic<size_t> snapshot_bytes_ = 0;  // Of the last one.
   bool in_touch_ = true;
   std::map<Version, Times> times_;
   std::map<std::string, Time> pinned_until_;

@@ -29,7 +29,7 @@ std::optional<BytesView> PackedMap::find(std::string_view key) const {
 
 void PackedMap::scan(std::string_view least, Visit visit) const {
   for (auto page = page_for(least); page != pages_.end(); ++page) {
-    for (wire::Reader reader(page->second); !reader.rest().empty();) {
+    for (wire::Reader reader(*page->second); !reader.rest().empty();) {
       const auto [key, value] = take_item(reader);
       if (key >= least && !visit(key, value)) return;
     }
@@ -38,7 +38,7 @@ void PackedMap::scan(std::string_view least, Visit visit) const {
 
 void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
   const auto first = page_for(key);
-  const BytesView page = first == pages_.end() ? BytesView() : first->second;
+  const BytesView page = first == pages_.end() ? BytesView() : *first->second;
   BytesView before = page;
   BytesView after;
   for (wire::Reader reader(page); !reader.rest().empty();) {
@@ -62,29 +62,34 @@ void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
 
   auto end = first == pages_.end() ? first : std::next(first);
   if (end != pages_.end() && items.size() < kMostPageBytes / 4) {
-    items.raw(end->second.data(), end->second.size());
+    items.raw(end->second->data(), end->second->size());
     ++end;
   }
   add_pages(pages_.erase(first, end), items.take());
 }
 
+void PackedMap::add_page(Pages::const_iterator before, BytesView items) {
+  auto page = std::make_shared<const Bytes>(items);
+  wire::Reader reader(*page);
+  pages_.emplace_hint(before, take_item(reader).first, std::move(page));
+}
+
 void PackedMap::add_pages(Pages::const_iterator before, BytesView items) {
   while (!items.empty()) {
     wire::Reader reader(items);
-    const std::string_view first_key = take_item(reader).first;
     size_t size = items.size();
     if (size > kMostPageBytes) {
       while (reader.rest().size() > items.size() / 2) take_item(reader);
       size -= reader.rest().size();
     }
-    pages_.emplace_hint(before, first_key, items.substr(0, size));
+    add_page(before, items.substr(0, size));
     items.remove_prefix(size);
   }
 }
 
 void PackedMap::write(wire::Writer& writer) const {
   writer.put(pages_.size());
-  for (const Bytes& page : std::views::values(pages_)) writer.put(page);
+  for (const auto& page : std::views::values(pages_)) writer.put(*page);
 }
 
 PackedMap PackedMap::read(wire::Reader& reader) {
@@ -92,8 +97,7 @@ PackedMap PackedMap::read(wire::Reader& reader) {
   std::optional<std::string_view> last;
   for (size_t left = reader.count(); left > 0; --left) {
     const BytesView page = reader.raw(reader.count());
-    wire::Reader first(page);
-    map.pages_.emplace_hint(map.pages_.end(), take_item(first).first, page);
+    map.add_page(map.pages_.end(), page);
     for (wire::Reader items(page); !items.rest().empty(); ++map.size_) {
       const std::string_view key = take_item(items).first;
       if (key <= last) throw Error(Code::kCorrupt, "the keys of a map do not ascend");

@@ -3,14 +3,15 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
 
 #include "base/wire.h"
 
 namespace tidecp::ledger {
 
 // An ordered map from strings to bytes, for millions of small items. They stay encoded, in pages of
-// a few kilobytes, so an item costs two or three bytes more than it holds, and a snapshot only
-// copies the pages. The views that it gives out last until its next change.
+// a few kilobytes, so an item costs two or three bytes more than it holds, and a copy of the map
+// shares the pages. The views that it gives out last until its next change.
 class PackedMap {
  public:
   // Returns whether to go on.
@@ -29,10 +30,12 @@ class PackedMap {
   static PackedMap read(wire::Reader& reader);
 
  private:
-  using Pages = std::map<std::string, Bytes, std::less<>>;  // By their first keys. None is empty.
+  // By their first keys, which lie in them. None is empty.
+  using Pages = std::map<std::string_view, std::shared_ptr<const Bytes>>;
 
   Pages::const_iterator page_for(std::string_view key) const;
   void replace(std::string_view key, std::optional<BytesView> value);
+  void add_page(Pages::const_iterator before, BytesView items);
   void add_pages(Pages::const_iterator before, BytesView items);
 
   Pages pages_;

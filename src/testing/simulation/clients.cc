@@ -143,11 +143,14 @@ void Clients::produce(const std::string& producer) {
   }
 }
 
+void Clients::collect_once() {
+  const std::string& producer = collectors_.grow(make_entries());
+  while (!collectors_.advance(producer)) cluster_.world().run_for(cluster_.random().around(100ms));
+}
+
 void Clients::collect() {
   while (!finishing_) {
-    const std::string& producer = collectors_.grow(make_entries());
-    while (!collectors_.advance(producer))
-      cluster_.world().run_for(cluster_.random().around(100ms));
+    collect_once();
     cluster_.world().run_for(cluster_.random().between(0s, 4 * cluster_.plan().pause));
   }
 }

@@ -28,6 +28,9 @@ class Clients {
   std::optional<Document> pin(NodeId node, Duration duration);
   bool read_factors(NodeId node, Version version);
 
+  // Adds rows to a log, and sends it by its cursor until the cluster has them.
+  void collect_once();
+
   // Sends a batch until it is settled, as a client of its own.
   void send_in_background(const ledger::BatchId& id, size_t content = 0);
 

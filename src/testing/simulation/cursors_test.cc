@@ -27,6 +27,21 @@ TEST_F(Cursors, LogsThatExpireAndGrowAgainCountOnceWhileNodesCrash) {
   EXPECT_TRUE(cluster().marks().contains("a log was sent again after it was forgotten"));
 }
 
+// A million producers take too long, so this node's book is filled by hand.
+TEST_F(Cursors, AClusterThatIsFullOfPlainProducersTakesThem) {
+  found(1);
+  auto& book = const_cast<ledger::State&>(state()).batches;
+  const uint64_t missing = ledger::kPolicy.most_ranges - book.ranges;
+  book.ranges += missing;
+  book.count += missing;
+  const auto error = cluster().ask(0, [](node::Node& node) { node.batches().put("new", 0, tensor::Entries(4)); });
+  EXPECT_EQ(error.value().code(), Code::kInvalid);
+
+  clients().collect_once();
+  EXPECT_EQ(state().cursors.cursors.size(), 1);
+  book.ranges -= missing;
+}
+
 // Few random trials have retention, and last until a log has been forgotten.
 TEST(RandomCursors, LogsCountOnceThroughLongRunsOfFaults) {
   int forgetful_seeds = 0;

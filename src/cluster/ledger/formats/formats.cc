@@ -10,24 +10,36 @@ constexpr uint32_t kOldestFormat = 2;
 constexpr uint32_t kFormat = 6;
 
 // A section is the book's name and version, the size of its encoding in eight bytes, and that.
-Bytes write_sections(const State& state, wire::Writer writer) {
-  std::vector<std::pair<size_t, uint64_t>>
-      sizes;  // Each goes before the section that starts there.
-  boost::pfr::for_each_field(state, [&]<Book T>(const T& book) {
-    writer.put(std::string(T::kSection.name));
-    writer.put(T::kSection.version);
-    const uint64_t unknown = 0;
-    writer.raw(&unknown, sizeof unknown);
-    const size_t start = writer.size();
-    writer.put(book);
-    sizes.emplace_back(start, writer.size() - start);
-  });
-  Bytes bytes = writer.take();
-  for (const auto& [start, size] : sizes) {
-    std::memcpy(&bytes[start - sizeof size], &size, sizeof size);
+class SectionWriter {
+ public:
+  explicit SectionWriter(size_t expected_bytes) {
+    writer_.reserve(expected_bytes);
+    writer_.put(kFormat);
   }
-  return bytes;
-}
+
+  template <Book T>
+  void add(const T& book) {
+    writer_.put(std::string(T::kSection.name));
+    writer_.put(T::kSection.version);
+    const uint64_t unknown = 0;
+    writer_.raw(&unknown, sizeof unknown);
+    const size_t start = writer_.size();
+    writer_.put(book);
+    sizes_.emplace_back(start, writer_.size() - start);
+  }
+
+  Bytes take() {
+    Bytes bytes = writer_.take();
+    for (const auto& [start, size] : sizes_) {
+      std::memcpy(&bytes[start - sizeof size], &size, sizeof size);
+    }
+    return bytes;
+  }
+
+ private:
+  wire::Writer writer_;
+  std::vector<std::pair<size_t, uint64_t>> sizes_;  // By where each section's book starts.
+};
 
 template <Book T>
 T read_book(wire::Reader& reader) {
@@ -73,16 +85,24 @@ Bytes encode_record(const Record& record, uint32_t level) {
   return writer.take();
 }
 
-Bytes encode_snapshot(const State& state, size_t expected_bytes) {
-  wire::Writer writer;
-  writer.reserve(expected_bytes);
-  if (state.roster.protocol() >= kLevel6) {
-    writer.put(kFormat);
-    return write_sections(state, std::move(writer));
+Bytes encode_snapshot(const State& state) { return begin_snapshot(state, 0)(); }
+
+std::function<Bytes()> begin_snapshot(const State& state, size_t expected_bytes) {
+  if (state.roster.protocol() < kLevel6) {
+    wire::Writer writer;
+    writer.reserve(expected_bytes);
+    writer.put(5U);
+    writer.put(to_format5(state));
+    return [writer = std::move(writer)]() mutable { return writer.take(); };
   }
-  writer.put(5U);
-  writer.put(to_format5(state));
-  return writer.take();
+  SectionWriter sections(expected_bytes);
+  boost::pfr::for_each_field(state, [&]<Book T>(const T& book) {
+    if constexpr (!std::is_same_v<T, CursorBook>) sections.add(book);
+  });
+  return [sections = std::move(sections), cursors = state.cursors]() mutable {
+    sections.add(cursors);
+    return sections.take();
+  };
 }
 
 Record decode_record(BytesView bytes) {
