@@ -1,14 +1,16 @@
 """Folders that a release wrote open whole. released/make.py says how each archive was made."""
 
 import json
+import shutil
 import tarfile
 import time
 from pathlib import Path
 
 import pytest
 
+from machines import machines_in
 from promises.client import Client
-from promises.nemesis import PATIENCE, Cluster, kill
+from promises.nemesis import PATIENCE, Cluster, kill, start
 from promises.workload import Workload
 from trial import StartCluster, deliver, judge, publish
 
@@ -57,3 +59,19 @@ def test_the_folders_of_a_release_open_whole(
     cluster.up()
     publish(client, "newer", [Workload().batch(200)])
     judge(cluster, client.record, versions_may_be_lost=True)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=[path.name for path in ARCHIVES])
+def test_they_do_so_although_one_member_never_starts_again(archive: Path, tmp_path: Path) -> None:
+    """The ledger still has that member at the old release's protocol."""
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path / "released")
+    held = json.loads((tmp_path / "released" / "held.json").read_text())
+    with machines_in(tmp_path) as machines:
+        present = machines.peers(3, "--moved")[:2]
+        for number, node in enumerate(present):
+            shutil.copytree(tmp_path / "released" / f"node-{number}", node.folder)
+            node.set_flag("--rank", 8)
+        start(present)
+        machines.resume(present)
+        assert machines.publish(present[0], "new") == {"new", *held["latest"]["covers"]}

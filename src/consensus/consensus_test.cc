@@ -15,7 +15,9 @@ struct Ledger final : StateMachine {
   }
   void set_members(uint64_t /*index*/, const std::vector<Member>& now) override { members = now; }
   Bytes resumption(int64_t /*wall_seconds*/) override { return "resumed"; }
-  std::function<Bytes()> snapshot() override { return [bytes = Bytes(wire::encode(names))] { return bytes; }; }
+  std::function<Bytes()> snapshot() override {
+    return [bytes = Bytes(wire::encode(names))] { return bytes; };
+  }
   void restore(uint64_t /*index*/, BytesView snapshot) override {
     names = wire::decode<std::vector<Bytes>>(snapshot);
     ++restores;

@@ -14,7 +14,9 @@ namespace {
 struct Counter final : StateMachine {
   void apply(uint64_t /*index*/, BytesView /*record*/) override { ++count; }
   void set_members(uint64_t /*index*/, const std::vector<Member>& /*members*/) override {}
-  std::function<Bytes()> snapshot() override { return [bytes = Bytes(wire::encode(count))] { return bytes; }; }
+  std::function<Bytes()> snapshot() override {
+    return [bytes = Bytes(wire::encode(count))] { return bytes; };
+  }
   void restore(uint64_t /*index*/, BytesView bytes) override {
     count = wire::decode<size_t>(bytes);
   }

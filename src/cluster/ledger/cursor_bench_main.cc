@@ -30,8 +30,9 @@ void report_reads(const State& state, uint64_t files, uint64_t now) {
   Bytes snapshot;
   const double locked = milliseconds([&] { finish = begin_snapshot(state, bytes); });
   const double writing = milliseconds([&] { snapshot = finish(); });
-  fmt::print("  snapshot: {:.1f} MB, {:.1f} ms under the lock, {:.1f} ms without, {:.1f} ms to read\n",
-             bytes / 1e6, locked, writing, milliseconds([&] { decode_snapshot(snapshot); }));
+  fmt::print(
+      "  snapshot: {:.1f} MB, {:.1f} ms under the lock, {:.1f} ms without, {:.1f} ms to read\n",
+      bytes / 1e6, locked, writing, milliseconds([&] { decode_snapshot(snapshot); }));
   fmt::print("  listing: {:.3f} ms for one log, and {:.3f} ms for a sensor's last hour\n",
              milliseconds([&] { state.cursors.list({.prefix = name_of(files - 1)}); }),
              milliseconds([&] { state.cursors.list({"sensor-7:", now - 3600, now}); }));

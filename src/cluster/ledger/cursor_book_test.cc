@@ -136,6 +136,7 @@ TEST_F(Cursors, TheLedgerFollowsWhatIsStored) {
   size_t bytes_after_a_window = 0;
   for (uint64_t hour = 10; hour < 500; ++hour) {
     std::vector<Sent> files;
+    files.reserve(100);
     for (int sensor = 0; sensor < 100; ++sensor) {
       files.push_back({{fmt::format("{}:{:x}", sensor, mix(hour)), 0},
                        {{.cursor = "a", .time = hour, .last_row = hour}}});

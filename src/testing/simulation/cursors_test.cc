@@ -34,7 +34,8 @@ TEST_F(Cursors, AClusterThatIsFullOfPlainProducersTakesThem) {
   const uint64_t missing = ledger::kPolicy.most_ranges - book.ranges;
   book.ranges += missing;
   book.count += missing;
-  const auto error = cluster().ask(0, [](node::Node& node) { node.batches().put("new", 0, tensor::Entries(4)); });
+  const auto error =
+      cluster().ask(0, [](node::Node& node) { node.batches().put("new", 0, tensor::Entries(4)); });
   EXPECT_EQ(error.value().code(), Code::kInvalid);
 
   clients().collect_once();
@@ -55,7 +56,8 @@ TEST(RandomCursors, LogsCountOnceThroughLongRunsOfFaults) {
     trial.clients.start();
     while (trial.cluster.now() < Time(4min)) trial.nemesis.step();
     trial.conclude();
-    forgetful_seeds += trial.cluster.marks().contains("a log was sent again after it was forgotten");
+    forgetful_seeds +=
+        trial.cluster.marks().contains("a log was sent again after it was forgotten");
   }
   EXPECT_GT(forgetful_seeds, 0);
 }

@@ -43,6 +43,7 @@ struct Log {
 
   std::vector<Key> keys_of(size_t row) const {
     std::vector<Key> keys;
+    keys.reserve(rows.keys.size());
     for (const std::vector<Key>& mode : rows.keys) keys.push_back(mode[row]);
     return keys;
   }
