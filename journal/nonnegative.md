@@ -116,6 +116,8 @@ Processor time over that of signed factors, in single runs on a busy machine:
 | Raw counts, and rank 128, under 1M cells | 2.3 and 1.9 |
 | The real logs repeated to 6M flows | 2.8, since probes do not clear and looks take their place |
 
+On loads of 1M and 2M entries a full refresh's heap rose by up to 26% more than a signed one's. So parting and regrowing need 1.3 times the room of an escape.
+
 ## Choices at the edges
 
 - **Negative counts.** Flows have none. A generic tensor that asks for nonnegative factors still takes them, since they are also how a client corrects a cell. A cell that stays negative is left unexplained.

@@ -64,6 +64,7 @@ struct Policy {
   int due_shakes = 2;
   int most_idle_shakes = 10;
   int most_shakes = 30;
+  double memory_of_a_shake = 1.3;  // Over that of an escape.
 
   // A model that fits very poorly and is not crowded
   // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
@@ -164,13 +165,14 @@ class Improver {
 
   bool crowded() const { return rugged() && is_crowded(search_.incumbent().grams); }
 
-  bool has_room() const {
+  // For moves that take `times` the memory of an escape.
+  bool has_room(double times = 1) const {
     double rows = 0;
     for (const tensor::Matrix& own : search_.incumbent().rows.own) rows += own.rows();
     als_.layout().team().sum({&rows, 1});
     const Settings& settings = als_.settings();
-    const double fitting =
-        settings.search_bytes * als_.layout().team().size() / (settings.rank * sizeof(float));
+    const double fitting = settings.search_bytes / times * als_.layout().team().size() /
+                           (settings.rank * sizeof(float));
     const double few = std::min(kPolicy.few_rows, fitting / kPolicy.copies_at_most);
     const double many =
         std::min(kPolicy.most_rows_a_cell * als_.nonzeros(), fitting / kPolicy.copies);
@@ -284,6 +286,7 @@ class Improver {
     const int most_idle =
         std::clamp<double>(sweeps_ / kPolicy.sweeps_for_a_shake, due ? kPolicy.due_shakes : 0,
                            kPolicy.most_idle_shakes);
+    if (most_idle == 0 || !has_room(kPolicy.memory_of_a_shake)) return 0;
     double total = 0;
     for (int held = 0, idle = 0; held < kPolicy.most_shakes && idle < most_idle; ++held) {
       const double gain = held % 2 == 1 ? search_.regrowing_contest(kPolicy.settling_sweeps)
