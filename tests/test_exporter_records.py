@@ -204,6 +204,69 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
         table([ends(USUAL) | {"time": T + seconds, "duration": seconds} for seconds in (0, 30, 60, 75)]),
         ONE,
     ),
+    **{
+        f"unknown, with {column} of {events}": (
+            table(
+                [
+                    ends(USUAL) | {"time": T + 9 * n, "proto": "tcp", "type": "traffic", column: event}
+                    for n, event in enumerate(events.split() * 2)
+                ]
+            ),
+            ONE * 2,
+        )
+        for column, events in (
+            ("event", "[NEW] [UPDATE] [DESTROY]"),
+            ("msg_type", "SessionStart SessionEnd"),
+            ("state", "NEW ESTABLISHED CLOSED"),
+            ("activity", "connect disconnect"),
+            ("action", "allow close"),
+        )
+    },
+    "unknown, with more ends than starts": (
+        text("ts,src,dst,port,event", *(f"{T},{A},{B},443,{it}" for it in ("start", "end", "end", "end"))),
+        ONE * 3,
+    ),
+    "unknown, with a type that is no event": (
+        table([ends(USUAL) | {"ts": t, "type": "software_update"} for t in MINUTES]),
+        ONE * 6,
+    ),
+    "unknown, with a state on each udp call": (
+        table([ends(USUAL) | {"ts": t, "proto": "udp", "state": "alive"} for t in MINUTES]),
+        ONE * 6,
+    ),
+    **{
+        f"unknown, with {none} for an id": (
+            text("ts,src,dst,port,flow_id", *(f"{t},{A},{B},443,{none}" for t in MINUTES)),
+            ONE * 6,
+        )
+        for none in ("N/A", "-1", "NULL", "1E+15")
+    },
+    "unknown, with an id that comes again": (
+        table([ends(USUAL) | {"ts": t, "flow_id": "9f3a"} for t in (T, T + 3000)]),
+        ONE * 2,
+    ),
+    "unknown, with reports that differ in an unknown column": (
+        table([ends(USUAL) | {"ts": T, "proto": "tcp", "volume": size} for size in (5, 50, 500)]),
+        ONE,
+    ),
+    "cef": (
+        text(
+            *(
+                f"CEF:0|a|b|1|{event}|TRAFFIC|3|rt={time} src={A} spt=50000 dst={B} dpt=443 proto=TCP cnt=2"
+                for event, time in (("start", T), ("end", T + 9))
+            )
+        ),
+        [entry(443, 2)],
+    ),
+    "fortigate, with a note on a closed session": (text(fortigate(13, "timeout", 25), fortigate(11, "ip-conn", 25).replace("duration", "x")), ONE),
+    "zeek through filebeat": (
+        text(*(beat(zeek={"session_id": "C1"}, event={"start": iso(T), "dataset": f"zeek.{it}"}) | {"source": {"ip": A}} for it in ("connection", "ssl"))),
+        ONE,
+    ),
+    "suricata through filebeat": (
+        text(*(beat(suricata={"eve": {"event_type": it}}, source={"ip": A}) for it in ("tls", "flow"))),
+        ONE,
+    ),
     "unknown, with growing totals": (
         table([ends(USUAL) | {"ts": T, "proto": "tcp", "bytes": size} for size in (5, 50, 500)]),
         ONE,
@@ -268,6 +331,32 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
         ONE,
     ),
     "unknown": (table([ends(USUAL) | {"start": t, "end": t + 60} for t in MINUTES]), ONE),
+    **{
+        f"unknown, from {start} to {end}": (
+            table([ends(USUAL) | {start: t, end: t + 60} for t in MINUTES]),
+            ONE,
+        )
+        for start, end in (("start_time", "stop_time"), ("StartTime", "LastTime"))
+    },
+    "unknown, by milliseconds": (table([ends(USUAL) | {"start": t, "duration_ms": 60000} for t in MINUTES]), ONE),
+    "unknown, begun before the log": (table([ends(USUAL) | {"start": t, "tcp_flags": 24} for t in MINUTES]), ONE),
+    "unknown, by packets": (table([ends(USUAL) | {"time": T + n / 4, "proto": "tcp"} for n in range(9)]), ONE),
+    "aws, busy for part of each window": (
+        text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 40 9000 {t} {t + 20} ACCEPT OK" for t in MINUTES)),
+        ONE,
+    ),
+    "argus, every five seconds": (
+        text(
+            "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport",
+            *(f"{T + 5 * n},4.9,tcp,{A},50000,->,{B},443" for n in range(6)),
+        ),
+        ONE,
+    ),
+    "samples of tcp": (text(*(gcp(GCP_ENDS[0], start=t) for t in MINUTES)), ONE),
+    "a tcp beacon with short durations in milliseconds": (
+        table([ends(USUAL) | {"ts": t, "proto": "tcp", "duration": 40} for t in MINUTES]),
+        ONE * 6,
+    ),
     "a tcp beacon from one port": (table([row for t in MINUTES for row in nfdump(t, 50, "TCP", "...AP.SF")]), ONE * 6),
     "a blocked beacon": (table([nfdump(t, 31, "TCP", "......S.", 6)[0] for t in MINUTES]), ONE * 6),
     "a beacon with no flags": (table([row for t in MINUTES for row in nfdump(t, 10, "TCP", "........")]), ONE * 6),
@@ -313,6 +402,7 @@ REPLIES: dict[str, tuple[Logs, list[str]]] = {
         ONE,
     ),
     "unknown": (table(both_ways(USUAL, ts=T)), ONE),
+    "unknown, with a client's port": (table(both_ways("src dst client_port port", ts=T)), ONE),
     "unknown, with the reply first": (table(both_ways(USUAL, ts=T)[::-1]), ONE),
     "unknown, with a lone reply before the pair": (
         table([ends(USUAL, B, A, 22, 50009) | {"ts": T}, *both_ways(USUAL, ts=T)]),
@@ -398,6 +488,7 @@ PACKETS: dict[str, tuple[Logs, list[str]]] = {
 
 FIELDS: dict[str, tuple[Logs, list[str]]] = {
     "a fragment with an offset": (text(ends(GOFLOW, A, B, 7, 9) | SFLOW | {"fragment_offset": 185}), []),
+    "a packet that may not be fragmented": (text(ends(GOFLOW) | SFLOW | {"fragment_offset": 0x4000}), ONE),
     "a fragment with no ports": (table([ends("sa da sp dp", A, B, 0, 0) | {"ts": T, "pr": "UDP"}]), []),
     "a scan of port 0": (table([ends("sa da sp dp", A, B, 50000, 0) | {"ts": T, "pr": "TCP"}]), [entry(0)]),
     **{
@@ -437,6 +528,7 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
     "no year": (text(ufw("Jan  1 00:00:05", "PROTO=UDP SPT=50000 DPT=53")), "--year", []),
     "a line of pf that ends in its port": (text(pf(T, "block", pf_tcp("S")).split("443")[0] + "44"), "port", []),
     "pairs of unknown names": (f"time={T} a={A} b={B} port=443\n", "no column for src", []),
+    "a port under an unknown name": (text({"ts": T, "src": A, "dst": B, "svc": 443, "proto": "https"}), "no column for port", []),
     "a damaged kind": (text(palo_alto("end", 1, "TRAFFIC.")), "not a kind of record", []),
     "a saved model": ("ktensor\n3\n2 2 2\n4\n1 1 1 1\nmatrix\n", "ktensor", ["--modes", "3"]),
 }
@@ -470,6 +562,10 @@ def test_the_summary_names_repeats_and_sampling(tmp_path: Path) -> None:
 
 def test_a_year_is_given_to_syslogs_dates(tmp_path: Path) -> None:
     assert entries("--year", 2026, save(tmp_path, REFUSED["no year"][0])) == [entry(53)]
+
+
+def test_the_source_port_is_the_twin_of_the_port_that_is_named(tmp_path: Path) -> None:
+    assert entries("--column", "port=port2", save(tmp_path, table(both_ways("src dst port1 port2", ts=T)))) == ONE
 
 
 def test_the_bytes_of_every_record_are_counted(tmp_path: Path) -> None:

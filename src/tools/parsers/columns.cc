@@ -102,16 +102,50 @@ std::vector<std::string> names_for(Role role, const Header& header, const Export
   return names;
 }
 
-// The name that the source's port has if it is named like that of the destination.
-std::vector<std::string> mirror_of(const std::string& port, const Header& header) {
-  constexpr std::pair<const char*, const char*> kEnds[] = {
-      {"destination", "source"}, {"dest", "source"},   {"dest", "src"},  {"dst", "src"},
-      {"server", "client"},      {"target", "source"}, {"resp", "orig"}, {"to", "from"}};
-  for (const auto& [to, from] : kEnds) {
-    std::string name = absl::StrReplaceAll(port, {{to, from}});
-    if (name != port && header.has(name)) return {std::move(name)};
+using Mirror = std::pair<const char*, const char*>;
+
+// From the name of the destination's port to that of the source's.
+constexpr Mirror kPortMirrors[] = {{"destination", "source"}, {"dest", "source"}, {"dest", "src"},
+    {"dst", "src"}, {"server", "client"}, {"target", "source"}, {"resp", "orig"}, {"to", "from"}, {"dport", "sport"}};
+
+// From the name of a flow's start to that of its end.
+constexpr Mirror kTimeMirrors[] = {{"start", "end"}, {"start", "stop"}, {"start", "finish"}, {"start", "last"},
+    {"begin", "end"}, {"begin", "finish"}, {"first", "last"}, {"open", "close"}};
+
+// The column that is named like `own`, but for one of these words.
+std::vector<std::string> mirror_of(const std::string& own, std::span<const Mirror> mirrors,
+                                   const Header& header) {
+  for (const auto& [word, other] : mirrors) {
+    std::string name = absl::StrReplaceAll(own, {{word, other}});
+    if (name != own && header.has(name)) return {std::move(name)};
   }
   return {};
+}
+
+// The other of two ports whose names do not say which end they are of, such as "port1" and "port2".
+std::vector<std::string> twin_of(const std::string& port, const Header& header) {
+  if (std::ranges::count(plain_list(usual_names().port), port) > 0) return {};
+  std::vector<std::string> twins;
+  for (size_t at = 0; at < header.size(); ++at) {
+    const std::string& name = header[at];
+    const bool is_alike = (name.starts_with("port") && port.starts_with("port")) ||
+                          (name.ends_with("port") && port.ends_with("port"));
+    if (is_alike && name != port && !contains(name, "transport")) twins.push_back(name);
+  }
+  return twins.size() == 1 ? twins : std::vector<std::string>();
+}
+
+// All columns in which an unknown exporter may name an event, with the usual ones first.
+std::vector<std::string> named_as_events(const Header& header) {
+  std::vector<std::string> names = header.among(usual_names().event);
+  for (size_t at = 0; at < header.size(); ++at) {
+    const auto is_in_name = [&](const std::string& part) { return contains(header[at], part); };
+    if (std::ranges::any_of(plain_list(kInEventNames), is_in_name) &&
+        std::ranges::count(names, header[at]) == 0) {
+      names.push_back(header[at]);
+    }
+  }
+  return names;
 }
 
 // Any name such as "l4_protocol", unless it is that of an application's protocol.
@@ -133,12 +167,42 @@ std::vector<std::string> candidates(Role role, const Header& header, const Colum
     return header.has(mapped) ? std::vector{mapped} : std::vector<std::string>();
   }
   if (role == kFirstFlags && !mapping[kFlags].empty()) return {};
+  if (role == kEvent && columns.exporter == &usual_names()) return named_as_events(header);
   std::vector<std::string> names = names_for(role, header, *columns.exporter);
   if (!names.empty()) return names;
   if (role == kSrcPort && columns.index[kPort]) {
-    return mirror_of(header[*columns.index[kPort]], header);
+    const std::string& port = header[*columns.index[kPort]];
+    names = mirror_of(port, kPortMirrors, header);
+    return names.empty() ? twin_of(port, header) : names;
+  }
+  if (role == kEnd && columns.index[kTs]) {
+    return mirror_of(header[*columns.index[kTs]], kTimeMirrors, header);
   }
   return role == kProto ? named_as_protocol(header) : names;
+}
+
+// Sets what the names of the chosen columns say of their values.
+void read_names(const Header& header, Columns& columns) {
+  if (columns.index[kTs]) {
+    const std::string& name = header[*columns.index[kTs]];
+    columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
+                          (name != "ts" || columns.exporter->unit != Unit::kUnknown);
+    if (name == "ts") {
+      columns.epoch = header.has("idorigh") ? flows::Epoch::kCertain : flows::Epoch::kAnyUnit;
+    }
+  }
+  if (columns.index[kPort]) {
+    const std::string& name = header[*columns.index[kPort]];
+    columns.protocol = contains(name, "tcp") ? kTcp : contains(name, "udp") ? kUdp : 0;
+  }
+  columns.flags_are_tcp = columns.index[kFlags] && contains(header[*columns.index[kFlags]], "tcp");
+  if (columns.index[kDuration]) {
+    constexpr std::pair<std::string_view, double> kUnits[] = {
+        {"ms", 1e-3}, {"msec", 1e-3}, {"millis", 1e-3}, {"durationus", 1e-6}, {"durationns", 1e-9}};
+    for (const auto& [ending, unit] : kUnits) {
+      if (header[*columns.index[kDuration]].ends_with(ending)) columns.duration_unit = unit;
+    }
+  }
 }
 
 Columns find_as_named(std::span<const std::string_view> names, const Mapping& mapping) {
@@ -170,18 +234,7 @@ Columns find_as_named(std::span<const std::string_view> names, const Mapping& ma
       faults.push_back(fmt::format("two columns for {}", kRoleNames[role]));
     }
   }
-  if (columns.index[kTs]) {
-    const std::string& name = header[*columns.index[kTs]];
-    columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
-                          (name != "ts" || columns.exporter->unit != Unit::kUnknown);
-    if (name == "ts") {
-      columns.epoch = header.has("idorigh") ? flows::Epoch::kCertain : flows::Epoch::kAnyUnit;
-    }
-  }
-  if (columns.index[kPort]) {
-    const std::string& name = header[*columns.index[kPort]];
-    columns.protocol = contains(name, "tcp") ? kTcp : contains(name, "udp") ? kUdp : 0;
-  }
+  read_names(header, columns);
   columns.fault = fmt::format("{}", fmt::join(faults, ", "));
   return columns;
 }

@@ -119,7 +119,9 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow
   const bool keeps_way = is_same_way && (record.protocol == kTcp ||
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxRecordTime : kMaxAnswerTime));
+  const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
   Connection& connection = begin(record, ends);
+  connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
   if (way != Way::kUnknown || ends.rise < 0) return Doubt::kNone;
   if (ends.rise == 0 && (keeps_way || record.unit == Unit::kPacket)) return Doubt::kNone;

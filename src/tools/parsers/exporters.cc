@@ -22,12 +22,17 @@ constexpr Exporter kUsual = {
         "proto pr protocol pro network.transport ip_proto ip_protocol protocol_id "
         "protocol_number protocol_num protocol_name prot transport network.iana_number "
         "connection_info.protocol_num",
-    .src_port = "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p spt",
+    .src_port =
+        "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p spt port_source "
+        "src_prt src_pt client_port initiator_port orig_port",
     .flags = "flg tcp_flags flags connection_info.tcp_flags",
     .date = "date",
     .zone = "tz",
     .fragment = "fragment_offset frag_offset ip.frag_offset ip_fragment_offset",
-    .duration = "td duration dur elapsed elapsed_time",
+    .duration = 
+        "td duration dur elapsed elapsed_time duration_s duration_sec duration_secs "
+        "duration_seconds duration_ms duration_msec duration_millis dur_ms elapsed_ms duration_us "
+        "duration_ns",
     .packets = "ipkt in_packets in_pkts packets pkts",
     .bytes = "ibyt in_bytes bytes network.bytes total_bytes bytes_sent sent_bytes",
     .end = "te flow.end event.end end_time last_seen etime end last",
@@ -36,7 +41,7 @@ constexpr Exporter kUsual = {
         "event evt conn_event con_event fw_event firewall_event event.action event_type event_name "
         "subtype action "
         "act flow_state session_state phase state status record_type type",
-    .id = "session_id connection_id conn_id con_id connect_id flow_id",
+    .id = "session_id connection_id conn_id con_id connect_id flow_id ct.id conn_uid connection_info.uid",
     .is_reply = "is_reply",
     .sampled = "sampled",
     .sampling_rate = "sampling_rate sampling_interval sample_rate"};
@@ -68,6 +73,16 @@ constexpr Exporter kExporters[] = {
      .flow_kinds = "flow",
      .only_ip_protocols = true},
 
+    // Zeek's and Suricata's records under the names that Filebeat gives them.
+    {.marks = {"zeek.session_id event.dataset"},
+     .unit = Unit::kConnection,
+     .kind = "event.dataset",
+     .flow_kinds = "zeek.connection"},
+    {.marks = {"suricata.eve.event_type"},
+     .unit = Unit::kConnection,
+     .kind = "suricata.eve.event_type",
+     .flow_kinds = "flow"},
+
     // AWS Transit Gateway flow logs. Nothing says that their ACK came with the SYN.
     {.marks = {"srcaddr resource-type", "srcaddr tgw-id", "srcaddr tgw-attachment-id",
                "srcaddr tgw-src-vpc-id", "srcaddr tgw-dst-vpc-id", "srcaddr packets-lost-no-route"},
@@ -76,7 +91,8 @@ constexpr Exporter kExporters[] = {
      .kind = "log-status",
      .observer = "tgw-attachment-id",
      .empty_kinds = "NODATA SKIPDATA",
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .has_windows = true},
 
     // AWS VPC flow logs. Of the TCP flags, they report an ACK only with a SYN. `srcaddr` may be the
     // address of a machine or a gateway that only passes the packets on.
@@ -92,7 +108,8 @@ constexpr Exporter kExporters[] = {
      .observer = "interface-id",
      .empty_kinds = "NODATA SKIPDATA",
      .only_ip_protocols = true,
-     .ack_marks_reply = true},
+     .ack_marks_reply = true,
+     .has_windows = true},
 
     // AWS Network Firewall, which logs Suricata's one-way flows.
     {.marks = {"firewall_name event.event_type"},

@@ -23,7 +23,7 @@ enum Role : uint8_t {
   kZone,      // The offset from UTC of that day and time.
   kFragment,  // The offset of a packet in its datagram.
   kInterim,   // It marks the records that never count, since another of their connection does.
-  kDuration,  // In seconds.
+  kDuration,  // In seconds, unless its name ends in another unit.
 
   // The rest serve only to tie the records of one connection together.
   kFirstFlags,  // The TCP flags of the first packet alone.
@@ -80,6 +80,7 @@ struct Exporter {
   bool is_sampled = false;
   bool only_ip_protocols = false;  // `proto` never names an application, such as "dns".
   bool ack_marks_reply = false;    // `flags` has both SYN and ACK only if one packet had.
+  bool has_windows = false;        // It reports each flow once a minute, at most.
   bool ts_is_end = false;          // A connection began `duration` before `ts`.
   bool port_is_optional = false;   // A record with no port is of a protocol that has none.
 
@@ -112,15 +113,25 @@ inline constexpr std::string_view kAlsoInZeekConn =
     "local_resp tunnel_parents community_id vlan inner_vlan orig_l2_addr resp_l2_addr _path "
     "_write_ts _system_name history";
 
-// The last word of an event's name tells where in its connection a record lies. The numbers are
-// those of IPFIX's firewallEvent.
+// A word of an event's name tells where in its connection a record lies.
 inline constexpr std::string_view kBeginWords =
-    "start started begin create created creation open opened new built add 1";
+    "start started begin create created creation open opened new built add connect connected setup";
 inline constexpr std::string_view kInterimWords =
-    "update updated interim alive continue continuing heartbeat 4 5";
+    "update updated interim alive continue continuing heartbeat established ongoing";
 inline constexpr std::string_view kEndWords =
     "end ended stop close closed delete deleted deletion destroy destroyed teardown terminated "
-    "finished expiration timeout rst 2";
+    "finish finished expiration expired timeout rst disconnect disconnected";
+
+// An event's name of several words has one of these. A `software_update` is no event of a flow.
+inline constexpr std::string_view kConnectionWords =
+    "flow session sess connection conn conntrack ct traffic tcp udp client server event record";
+
+// An unknown exporter may name an event in any column whose name has one of these in it.
+inline constexpr std::string_view kInEventNames =
+    "event evt type state status action phase stage kind msg message activity operation";
+
+// What stands in an id's column where a record has none.
+inline constexpr std::string_view kNoIds = "-1 n/a na nan null none nil unknown \\N (empty)";
 
 // In one-way flows, only these columns name an event. A `status` or a `type` is something else.
 inline constexpr std::string_view kNetflowEvents = "event evt fw_event firewall_event";

@@ -17,7 +17,7 @@ constexpr uint8_t kUnnamed = 255;
 
 // The protocol's number if it has ports, and nothing if it is known to have none. Other names, such
 // as "dns", are taken to stand for something that has, unless the exporter names only IP protocols.
-std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter& exporter) {
+std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Columns& columns) {
   if (fields[kProto].empty() || fields[kProto] == "-") return kUnnamed;
   if (fields[kProto] == "tcp" || fields[kProto] == "TCP") return kTcp;
   if (fields[kProto] == "udp" || fields[kProto] == "UDP") return kUdp;
@@ -33,15 +33,16 @@ std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter&
   const std::string name = lowered(fields[kProto]);
   if (name == "tcp") return kTcp;
   if (name == "udp") return kUdp;
-  if (exporter.only_ip_protocols && name != "dccp" && name != "sctp" && !name.starts_with("udp")) {
+  if (columns.exporter->only_ip_protocols && name != "dccp" && name != "sctp" && !name.starts_with("udp")) {
     return {};
   }
   constexpr std::string_view kPortless[] = {"igmp", "gre",  "esp",   "ah",  "arp",
                                             "rarp", "llc",  "ospf",  "pim", "vrrp",
                                             "ipip", "ipv6", "eigrp", "man", "unknown_transport"};
   if (contains(name, "icmp") || std::ranges::count(kPortless, name) > 0) return {};
-  return is_unset(fields[kPort]) && name != "sctp" && name != "dccp" ? std::nullopt
-                                                                     : std::optional(kUnnamed);
+  // A port that is under an unknown name must not make every row one with no port.
+  const bool has_no_port = columns.index[kPort] && is_unset(fields[kPort]);
+  return has_no_port && name != "sctp" && name != "dccp" ? std::nullopt : std::optional(kUnnamed);
 }
 
 // So that a damaged field is not taken for a protocol without ports, or for another kind of record.
@@ -53,9 +54,10 @@ bool is_word(std::string_view text) {
 // A later fragment has no ports, and neither has ICMP in a log that names no protocol. Exporters
 // that put fragments together again log a port of 0 only where a packet had it.
 bool lacks_ports(const Fields& fields, const Columns& columns) {
-  if (!is_unset(fields[kFragment]) &&
-      flows::read_port(fields[kFragment], DecimalMark::kPoint).value > 0) {
-    return true;
+  if (!is_unset(fields[kFragment])) {
+    constexpr uint16_t kOffsetBits = 0x1fff;  // Some exporters leave IP's flags above them.
+    const uint16_t offset = flows::read_port(fields[kFragment], DecimalMark::kPoint).value;
+    if ((offset & kOffsetBits) != 0 || (offset != 0 && is_unset(fields[kPort]))) return true;
   }
   if (!columns.index[kPort]) return columns.exporter->port_is_optional;
   return columns.index[kSrcPort] && columns.exporter->unit != Unit::kConnection &&
@@ -69,13 +71,24 @@ uint64_t whole_number(std::string_view text) {
 Phase phase_of(std::string_view event, const Exporter& exporter) {
   if (event.empty()) return Phase::kNone;
   if (is_among(event, exporter.begin_values)) return Phase::kBegin;
-  const std::string_view word = event.substr(event.find_last_of("_-. ") + 1);
-  const bool is_number = !word.empty() && absl::ascii_isdigit(word[0]);
-  if (is_number && (word != event || exporter.unit != Unit::kFlow)) return Phase::kNone;
-  return is_among(word, kBeginWords)     ? Phase::kBegin
-         : is_among(word, kEndWords)     ? Phase::kEnd
-         : is_among(word, kInterimWords) ? Phase::kInterim
-                                         : Phase::kNone;
+  if (exporter.unit == Unit::kFlow && event.size() == 1) {  // IPFIX's firewallEvent is a number.
+    if (event == "1") return Phase::kBegin;
+    if (event == "2") return Phase::kEnd;
+    if (event == "4" || event == "5") return Phase::kInterim;
+  }
+  return phase_named(event);
+}
+
+// Some programs name a flow by its addresses, which a later connection may have too, and a
+// spreadsheet rounds a long number to one such as 1E+15.
+uint32_t id_of(std::string_view text) {
+  const bool is_id = !is_unset(text) && text.find_first_of(".:") == text.npos &&
+                     text.find("E+") != 1 && text.find("e+") != 1 && !is_among(text, kNoIds);
+  return is_id ? checksum(text) | 1 : 0;
+}
+
+int64_t duration_of(const Fields& fields, const Columns& columns) {
+  return fields[kDuration].empty() ? 0 : parse_duration(fields[kDuration], columns.duration_unit);
 }
 
 // What the row is if its exporter marks it as no new connection, and otherwise kEntry.
@@ -135,12 +148,15 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
   Sighting record{
       .packets = whole_number(fields[kPackets]),
       .bytes = whole_number(fields[kBytes]),
+      .id = id_of(fields[kId]),
       .protocol = protocol == kUnnamed && columns.protocol != 0 ? columns.protocol : protocol,
       .unit = exporter.unit,
       .phase = phase_of(fields[kEvent], exporter),
       .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
                     is_among(fields[kSampled], "1 true SFLOW_5"),
       .has_start = columns.ts_is_start,
+      .has_windows = exporter.has_windows,
+      .has_tcp_flags = columns.flags_are_tcp,
       .has_count =
           !options.mapping[kCount].empty() || (columns.index[kCount] && exporter.count.empty()),
       .was_cut = is_among(fields[kEndReason], "2 active active_timeout ActiveTimeout") ||
@@ -149,15 +165,11 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
   if (options.one_way == false) record.unit = Unit::kSession;
 
   record.start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]);
-  const int64_t duration = fields[kDuration].empty() ? 0 : parse_duration(fields[kDuration]);
+  const int64_t duration = duration_of(fields, columns);
   record.end = record.start + duration;
   if (duration == 0 && !is_unset(fields[kEnd])) {
     const auto end = static_cast<int64_t>(read_time(fields, kEnd, mark, columns, options).value);
     record.end = std::max(record.start, end * kSecond + microseconds_of(fields[kEnd]));
-  }
-  // Some programs name a flow by its addresses, which a later connection may have too.
-  if (!is_unset(fields[kId]) && fields[kId].find_first_of(".:") == std::string_view::npos) {
-    record.id = checksum(fields[kId]) | 1;
   }
   if (!fields[kObserver].empty()) record.observer = checksum(fields[kObserver]);
 
@@ -194,7 +206,7 @@ std::optional<Row> read_start(const Fields& fields, DecimalMark mark, const Colu
   if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
   row.seconds = time.value;
   if (columns.exporter->ts_is_end && options.mapping[kTs].empty()) {
-    row.seconds -= std::min<uint64_t>(row.seconds, parse_duration(fields[kDuration]) / kSecond);
+    row.seconds -= std::min<uint64_t>(row.seconds, duration_of(fields, columns) / kSecond);
   }
   row.cell[flows::kHour] = options.schema.bin_of(row.seconds);
   return {};
@@ -239,7 +251,7 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     return Row::broken("{} is not a kind of record", flows::excerpt(fields[kKind]));
   }
   if (row.kind != Kind::kEntry) return row;
-  auto protocol = protocol_with_ports(fields, exporter);
+  auto protocol = protocol_with_ports(fields, columns);
   if (!protocol && !is_word(fields[kProto])) {
     return broken(fields, kProto, "is not a protocol");
   }

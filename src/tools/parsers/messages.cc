@@ -148,16 +148,26 @@ void Message::add_bare_word(std::string_view word) {
   if (word.starts_with("RT_FLOW_")) add("syslog.tag", word);
 }
 
+// The fifth and sixth fields of CEF's header are the event's class and its name.
+void Message::add_cef_event(std::string_view header) {
+  for (int field = 0; field < 4; ++field) header = after(header, "|");
+  for (const std::string_view name : {"cef.event_class", "cef.event_name"}) {
+    add(name, header.substr(0, header.find('|')));
+    header = after(header, "|");
+  }
+}
+
 bool Message::split_pairs(std::string_view text) {
   const bool is_cef = contains(text, "CEF:");
   text = text.substr(0, text.find(" [SRC="));  // An ICMP error quotes the packet that caused it.
   flags_.clear();
+  if (is_cef) add_cef_event(after(text, "CEF:"));
   while (!text.empty()) {
     const size_t size = std::ranges::find_if_not(text, is_in_name) - text.begin();
     if (size > 0 && size < text.size() && text[size] == '=') {
       const std::string_view name = text.substr(0, size);
       text.remove_prefix(size + 1);
-      add(name, take_value(text, is_cef));
+      add(is_cef && name == "cnt" ? "count" : name, take_value(text, is_cef));
     } else {
       const size_t end = std::ranges::find_if(text, is_separator) - text.begin();
       if (end > 0) add_bare_word(text.substr(0, end));

@@ -30,6 +30,7 @@ class Message {
   bool split_pairs(std::string_view text);
   void add_fields(std::string_view names);
   void add_asa_end(std::string_view text, bool is_source);
+  void add_cef_event(std::string_view header);
   void add_bare_word(std::string_view word);
 
   flows::Csv csv_;

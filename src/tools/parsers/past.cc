@@ -8,6 +8,7 @@ namespace {
 
 // Whether another record of the connection is due, perhaps only in half an hour.
 bool is_open(const Connection& connection) {
+  if (connection.unended > 0) return true;
   return !connection.is_closed() && (connection.was_cut || connection.phase != Phase::kNone ||
                                      connection.id != 0 || (connection.flags & kAck) != 0);
 }

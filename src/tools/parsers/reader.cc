@@ -1,5 +1,6 @@
 #include "tools/parsers/reader.h"
 
+#include "base/bytes.h"
 #include "tools/parsers/detect.h"
 #include "tools/parsers/flow.h"
 #include "tools/parsers/parsed_lines.h"
@@ -164,6 +165,10 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
        : row.kind == Kind::kRepeat ? tally_.repeats
                                    : tally_.zeros);
     return;
+  }
+  if (row.sighting && row.sighting->unit == Unit::kUnknown) {
+    // The rows of a JSON array are equal whether or not a comma follows them.
+    row.sighting->text = checksum(text.substr(0, text.find_last_not_of(",] \r") + 1));
   }
   const bool gave_reply = connections_.gave_reply();
   connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);

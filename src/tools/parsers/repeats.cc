@@ -11,8 +11,14 @@ constexpr int64_t kMaxPacketGap = 20 * kSecond;
 // Two observers may put one connection this far apart.
 constexpr int64_t kMaxSkew = 5 * kSecond;
 
-// No active timeout is shorter than this.
-constexpr int64_t kMinCutRecord = 5 * kSecond;
+// No active timeout is shorter than Argus's 5 s, whose records end a little earlier.
+constexpr int64_t kMinCutRecord = 4 * kSecond;
+
+// An exporter that reports on a connection does so at least this often.
+constexpr int64_t kMaxReportGap = 1900 * kSecond;
+
+// An exporter with windows may report a flow anywhere in each.
+constexpr int64_t kWindow = 60 * kSecond;
 
 // A flow that pauses for longer has met its exporter's idle timeout.
 constexpr int64_t kMaxCutGap = 120 * kSecond;
@@ -34,7 +40,10 @@ bool follows_cut(const Connection& connection, const Sighting& record, int64_t g
   if (record.unit == Unit::kUnknown && gap < -kMaxSkew) return false;
   const int64_t lasted = is_later ? connection.end() - connection.start : record.end - record.start;
   if (lasted < kMinCutRecord) return gap <= kMaxCutGap;  // The exporter said that it was cut.
-  return gap <= std::min(kMaxCutGap, record.protocol == kTcp ? lasted : lasted / 4 + kSecond);
+  if (record.protocol != kTcp || record.unit == Unit::kUnknown) {
+    return gap <= std::min(kMaxCutGap, lasted / 4 + kSecond);
+  }
+  return gap <= std::clamp(lasted, record.has_windows ? kWindow : 0, kMaxCutGap);
 }
 
 // For a record with the connection's start. Two UDP calls may well share their ports and a second.
@@ -45,7 +54,7 @@ bool is_later_report(const Connection& connection, const Sighting& record) {
       (record.has_start &&
        (record.protocol != kUdp || record.unit != Unit::kUnknown || record.start % kSecond != 0));
   return connection.was_reported_again || record.end >= connection.end() + 1000 ||
-         (is_unique && record.bytes > connection.bytes);
+         (is_unique && (record.bytes > connection.bytes || record.text != connection.text));
 }
 
 // A log may give the time of each report, and how long the connection has lasted until then.
@@ -68,6 +77,42 @@ bool continues_by_flags(const Connection& connection, const Sighting& record, in
          follows_cut(connection, record, gap) && gap <= kMaxPacketGap;
 }
 
+bool is_begun(const Connection& connection) {
+  return connection.phase == Phase::kBegin || connection.phase == Phase::kInterim;
+}
+
+// An id may be a hash of the two ends, or be used again, so it does not tie records for ever.
+bool continues_by_id(const Connection& connection, const Sighting& record, int64_t gap) {
+  if (record.id != connection.id) return false;
+  if (std::abs(record.start - connection.start) <= kSecond) return true;
+  if (connection.phase == Phase::kEnd) return record.phase != Phase::kBegin && gap <= kMaxSkew;
+  if (record.unit != Unit::kUnknown || is_begun(connection)) return true;
+  return gap <= kMaxReportGap && !(connection.is_closed() && (record.flags & kSyn) != 0);
+}
+
+// For a record that names an update or an end. An unknown exporter may so name the state of a whole
+// connection, and then no earlier record is of its beginning.
+bool is_later_event(const Connection& connection, const Sighting& record, int64_t gap) {
+  if (record.src_port == 0) return connection.unended > 0;
+  if (record.unit != Unit::kUnknown) return is_begun(connection);
+  if (connection.phase == Phase::kNone) {
+    return record.protocol == kTcp && !connection.is_closed() && gap <= kMaxSilence;
+  }
+  return connection.unended > 0 ||
+         (is_begun(connection) && (record.phase == Phase::kEnd || record.protocol != kUdp));
+}
+
+// How far apart two packets or samples of one connection may be, or zero if these are neither.
+int64_t max_packet_gap(const Connection& connection, const Sighting& record) {
+  const bool is_tcp_midway = record.protocol == kTcp && (record.flags & kSyn) == 0;
+  if (record.is_sampled && is_tcp_midway && !connection.is_closed()) return kMaxCutGap;
+  // No host opens two TCP connections between the same ports within a second.
+  const bool is_packet = record.unit == Unit::kUnknown && is_tcp_midway &&
+                         record.start != connection.start &&
+                         std::abs(record.start - connection.start) < kSecond;
+  return record.unit == Unit::kPacket || record.is_sampled || is_packet ? kMaxPacketGap : 0;
+}
+
 }  // namespace
 
 int64_t gap_between(const Connection& connection, const Sighting& record) {
@@ -79,18 +124,17 @@ bool continues(const Connection& connection, const Sighting& record) {
   const int64_t gap = gap_between(connection, record);
   const bool starts_alike = std::abs(record.start - connection.start) <= kSecond;
   if (record.id != 0 && connection.id != 0 && record.observer == connection.observer) {
-    return record.id == connection.id && (connection.phase != Phase::kEnd || starts_alike);
+    return continues_by_id(connection, record, gap);
   }
-  const bool is_begun = connection.phase == Phase::kBegin || connection.phase == Phase::kInterim;
   if (record.unit != Unit::kPacket) {
     if (record.phase == Phase::kBegin) return false;
-    if (record.phase != Phase::kNone && is_begun) return true;
+    if (record.phase != Phase::kNone && is_later_event(connection, record, gap)) return true;
   }
   // Each record's count is its own share. With no source port, a log adds up many connections.
   if (record.has_count || record.src_port == 0) return false;
 
   if (record.observer != connection.observer && gap <= kMaxSkew) return true;
-  if ((record.unit == Unit::kPacket || record.is_sampled) && gap <= kMaxPacketGap) {
+  if (const int64_t most = max_packet_gap(connection, record); most > 0 && gap <= most) {
     return !connection.is_closed() || (record.flags & kSyn) == 0 || starts_alike;
   }
   if (record.start == connection.start) {
@@ -98,8 +142,8 @@ bool continues(const Connection& connection, const Sighting& record) {
     if (record.flags == connection.flags) return false;  // Equal rows are common, and each counts.
   }
   if (has_lasted_on(connection, record) && !connection.is_closed()) return true;
-  // An unknown exporter's flags are believed only once they have shown a SYN.
-  const bool has_flags = record.unit == Unit::kUnknown ? connection.had_syn
+  // An unknown exporter's flags are believed if they are named as TCP's, or have shown a SYN.
+  const bool has_flags = record.unit == Unit::kUnknown && !record.has_tcp_flags ? connection.had_syn
                                                        : connection.had_flags || record.flags != 0;
   return has_flags ? continues_by_flags(connection, record, gap)
                    : connection.phase != Phase::kEnd && follows_cut(connection, record, gap);
@@ -108,10 +152,9 @@ bool continues(const Connection& connection, const Sighting& record) {
 void extend(Connection& connection, const Sighting& record) {
   connection.had_syn |= (record.flags & kSyn) != 0;
   connection.had_flags |= record.flags != 0;
-  // With no source port, one end does not show that the other connections have ended.
-  const bool others_last =
-      record.src_port == 0 && record.id == 0 && connection.phase != Phase::kNone;
-  if (record.phase != Phase::kNone && !others_last) connection.phase = record.phase;
+  if (record.phase != Phase::kNone) connection.phase = record.phase;
+  if (record.phase == Phase::kBegin) connection.unended = 1;
+  if (record.phase == Phase::kEnd && connection.unended > 0) --connection.unended;
   const int64_t earliest = std::min(connection.earliest(), record.start);
   const auto age_at = [&](int64_t time) {
     return std::min<int64_t>((time - earliest) / kSecond, UINT32_MAX);
@@ -126,6 +169,7 @@ void extend(Connection& connection, const Sighting& record) {
   connection.milliseconds = std::min<int64_t>((record.end - record.start) / 1000, UINT32_MAX);
   connection.bytes = std::min<uint64_t>(record.bytes, UINT32_MAX);
   connection.id = record.id;
+  connection.text = record.text;
   connection.observer = record.observer;
   connection.flags = record.flags | (connection.flags & (kFin | kRst));
   connection.was_cut = record.was_cut || seems_cut(record);

@@ -32,6 +32,34 @@ std::optional<uint16_t> port_named(std::string_view name) {
   return found == kPorts.end() ? std::nullopt : std::optional(found->second);
 }
 
+// Takes the first run of letters off `text`. A capital after a small letter begins another.
+std::string_view take_letters(std::string_view& text) {
+  text.remove_prefix(std::ranges::find_if(text, absl::ascii_isalpha) - text.begin());
+  size_t size = 0;
+  while (size < text.size() && absl::ascii_isalpha(text[size]) &&
+         !(size > 0 && absl::ascii_islower(text[size - 1]) && absl::ascii_isupper(text[size]))) {
+    ++size;
+  }
+  const std::string_view word = text.substr(0, size);
+  text.remove_prefix(size);
+  return word;
+}
+
+// The words of events, in small letters. Those that only name a connection have no phase.
+const absl::flat_hash_map<std::string, Phase>& event_words() {
+  static const auto kWords = [] {
+    absl::flat_hash_map<std::string, Phase> words;
+    for (auto [list, phase] : {std::pair(kConnectionWords, Phase::kNone),
+                               {kBeginWords, Phase::kBegin},
+                               {kInterimWords, Phase::kInterim},
+                               {kEndWords, Phase::kEnd}}) {
+      while (!list.empty()) words.emplace(take_word(list), phase);
+    }
+    return words;
+  }();
+  return kWords;
+}
+
 }  // namespace
 
 bool is_in_1970(std::string_view time) {
@@ -110,13 +138,32 @@ uint32_t microseconds_of(std::string_view time) {
   return microseconds;
 }
 
-int64_t parse_duration(std::string_view text) {
+int64_t parse_duration(std::string_view text, double unit) {
   constexpr double kMaxSeconds = 1e8;
   double seconds = 0;
   for (const absl::string_view part : absl::StrSplit(to_absl(text), ':')) {
     seconds = 60 * seconds + flows::parse_number<double>({part.data(), part.size()}).value_or(NAN);
   }
+  seconds *= unit;
   return seconds > 0 && seconds < kMaxSeconds ? static_cast<int64_t>(seconds * 1e6) : 0;
+}
+
+Phase phase_named(std::string_view event) {
+  Phase phase = Phase::kNone;
+  bool names_connection = false;
+  size_t words = 0;
+  for (auto word = take_letters(event); !word.empty(); word = take_letters(event), ++words) {
+    const auto known = event_words().find(lowered(word));
+    if (known == event_words().end()) continue;
+    if (known->second == Phase::kNone) {
+      names_connection = true;
+    } else if (phase != Phase::kNone && phase != known->second) {
+      return Phase::kNone;  // A record of both the start and the end is a whole connection.
+    } else {
+      phase = known->second;
+    }
+  }
+  return words == 1 || names_connection ? phase : Phase::kNone;
 }
 
 }  // namespace tidecp::parsers

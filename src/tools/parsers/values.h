@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "flows/field.h"
+#include "tools/parsers/sighting.h"
 
 namespace tidecp::parsers {
 
@@ -32,7 +33,11 @@ uint8_t parse_flags(std::string_view text);
 // From the digits after the decimal mark, or after the ten of an epoch time in finer units.
 uint32_t microseconds_of(std::string_view time);
 
-// In microseconds, from seconds or from a form such as "00:01:30.5". Zero if it is neither.
-int64_t parse_duration(std::string_view text);
+// In microseconds, from a number of units of `unit` seconds, or from a form such as "00:01:30.5".
+// Zero if it is neither.
+int64_t parse_duration(std::string_view text, double unit = 1);
+
+// The phase that an event's name gives, as in "flow_deleted", "[NEW]" or "SessionStart".
+Phase phase_named(std::string_view event);
 
 }  // namespace tidecp::parsers
