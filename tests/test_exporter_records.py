@@ -258,9 +258,18 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
         ),
         [entry(443, 2)],
     ),
-    "fortigate, with a note on a closed session": (text(fortigate(13, "timeout", 25), fortigate(11, "ip-conn", 25).replace("duration", "x")), ONE),
+    "fortigate, with a note on a closed session": (
+        text(fortigate(13, "timeout", 25), fortigate(11, "ip-conn", 25).replace("duration", "x")),
+        ONE,
+    ),
     "zeek through filebeat": (
-        text(*(beat(zeek={"session_id": "C1"}, event={"start": iso(T), "dataset": f"zeek.{it}"}) | {"source": {"ip": A}} for it in ("connection", "ssl"))),
+        text(
+            *(
+                beat(zeek={"session_id": "C1"}, event={"start": iso(T), "dataset": f"zeek.{it}"})
+                | {"source": {"ip": A}}
+                for it in ("connection", "ssl")
+            )
+        ),
         ONE,
     ),
     "suricata through filebeat": (
@@ -340,7 +349,8 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
     },
     "unknown, by milliseconds": (table([ends(USUAL) | {"start": t, "duration_ms": 60000} for t in MINUTES]), ONE),
     "unknown, begun before the log": (table([ends(USUAL) | {"start": t, "tcp_flags": 24} for t in MINUTES]), ONE),
-    "unknown, by packets": (table([ends(USUAL) | {"time": T + n / 4, "proto": "tcp"} for n in range(9)]), ONE),
+    "unknown, by packets": (table([it for n in range(9) for it in both_ways(USUAL, time=T + n / 4, proto="tcp")]), ONE),
+    "quick calls from one port": (table([ends(USUAL) | {"time": T + n / 2, "proto": "tcp"} for n in range(3)]), ONE * 3),
     "aws, busy for part of each window": (
         text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 40 9000 {t} {t + 20} ACCEPT OK" for t in MINUTES)),
         ONE,
@@ -528,7 +538,11 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
     "no year": (text(ufw("Jan  1 00:00:05", "PROTO=UDP SPT=50000 DPT=53")), "--year", []),
     "a line of pf that ends in its port": (text(pf(T, "block", pf_tcp("S")).split("443")[0] + "44"), "port", []),
     "pairs of unknown names": (f"time={T} a={A} b={B} port=443\n", "no column for src", []),
-    "a port under an unknown name": (text({"ts": T, "src": A, "dst": B, "svc": 443, "proto": "https"}), "no column for port", []),
+    "a port under an unknown name": (
+        text({"ts": T, "src": A, "dst": B, "svc": 443, "proto": "https"}),
+        "no column for port",
+        [],
+    ),
     "a damaged kind": (text(palo_alto("end", 1, "TRAFFIC.")), "not a kind of record", []),
     "a saved model": ("ktensor\n3\n2 2 2\n4\n1 1 1 1\nmatrix\n", "ktensor", ["--modes", "3"]),
 }

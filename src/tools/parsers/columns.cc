@@ -105,12 +105,15 @@ std::vector<std::string> names_for(Role role, const Header& header, const Export
 using Mirror = std::pair<const char*, const char*>;
 
 // From the name of the destination's port to that of the source's.
-constexpr Mirror kPortMirrors[] = {{"destination", "source"}, {"dest", "source"}, {"dest", "src"},
-    {"dst", "src"}, {"server", "client"}, {"target", "source"}, {"resp", "orig"}, {"to", "from"}, {"dport", "sport"}};
+constexpr Mirror kPortMirrors[] = {
+    {"destination", "source"}, {"dest", "source"},   {"dest", "src"},  {"dst", "src"},
+    {"server", "client"},      {"target", "source"}, {"resp", "orig"}, {"to", "from"},
+    {"dport", "sport"}};
 
 // From the name of a flow's start to that of its end.
-constexpr Mirror kTimeMirrors[] = {{"start", "end"}, {"start", "stop"}, {"start", "finish"}, {"start", "last"},
-    {"begin", "end"}, {"begin", "finish"}, {"first", "last"}, {"open", "close"}};
+constexpr Mirror kTimeMirrors[] = {{"start", "end"},  {"start", "stop"}, {"start", "finish"},
+                                   {"start", "last"}, {"begin", "end"},  {"begin", "finish"},
+                                   {"first", "last"}, {"open", "close"}};
 
 // The column that is named like `own`, but for one of these words.
 std::vector<std::string> mirror_of(const std::string& own, std::span<const Mirror> mirrors,

@@ -24,11 +24,11 @@ struct Columns {
   std::vector<std::pair<Role, size_t>> stand_ins;  // In turn, for rows in which `index` is unset.
   const Exporter* exporter = &usual_names();
   flows::Epoch epoch = flows::Epoch::kUnsure;
-  uint8_t protocol = 0;       // The one that the name of the port's column gives, if any.
-  double duration_unit = 1;  // In seconds.
+  uint8_t protocol = 0;        // The one that the name of the port's column gives, if any.
+  double duration_unit = 1;    // In seconds.
   bool flags_are_tcp = false;  // The name of the flags' column says so.
-  bool ts_is_start = false;   // The name of the time's column does not say that it is of logging.
-  bool only_in_conn = false;  // There is a column that only Zeek's conn log has.
+  bool ts_is_start = false;    // The name of the time's column does not say that it is of logging.
+  bool only_in_conn = false;   // There is a column that only Zeek's conn log has.
   bool foreign_to_conn = false;  // There is one that it does not have.
   std::string fault;             // Why the names cannot be used, if so.
 

@@ -29,7 +29,7 @@ constexpr Exporter kUsual = {
     .date = "date",
     .zone = "tz",
     .fragment = "fragment_offset frag_offset ip.frag_offset ip_fragment_offset",
-    .duration = 
+    .duration =
         "td duration dur elapsed elapsed_time duration_s duration_sec duration_secs "
         "duration_seconds duration_ms duration_msec duration_millis dur_ms elapsed_ms duration_us "
         "duration_ns",
@@ -41,7 +41,9 @@ constexpr Exporter kUsual = {
         "event evt conn_event con_event fw_event firewall_event event.action event_type event_name "
         "subtype action "
         "act flow_state session_state phase state status record_type type",
-    .id = "session_id connection_id conn_id con_id connect_id flow_id ct.id conn_uid connection_info.uid",
+    .id =
+        "session_id connection_id conn_id con_id connect_id flow_id ct.id conn_uid "
+        "connection_info.uid",
     .is_reply = "is_reply",
     .sampled = "sampled",
     .sampling_rate = "sampling_rate sampling_interval sample_rate"};

@@ -33,7 +33,8 @@ std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Columns& 
   const std::string name = lowered(fields[kProto]);
   if (name == "tcp") return kTcp;
   if (name == "udp") return kUdp;
-  if (columns.exporter->only_ip_protocols && name != "dccp" && name != "sctp" && !name.starts_with("udp")) {
+  if (columns.exporter->only_ip_protocols && name != "dccp" && name != "sctp" &&
+      !name.starts_with("udp")) {
     return {};
   }
   constexpr std::string_view kPortless[] = {"igmp", "gre",  "esp",   "ah",  "arp",

@@ -23,9 +23,9 @@ struct Connection {
   bool was_answered : 1 = false;
   bool is_doubted : 1 = false;          // Its only direction so far may be the server's.
   bool was_reported_again : 1 = false;  // Its last two records have the same start.
-  uint16_t unended = 0;  // Begun and not ended. With no source port, there may be many.
-  uint32_t age = 0;  // The seconds from the start of its earliest record to `start`.
-  uint64_t row : 48 = 0;  // The number of its last record, or if it is doubted, of its first.
+  uint16_t unended = 0;    // Begun and not ended. With no source port, there may be many.
+  uint32_t age = 0;        // The seconds from the start of its earliest record to `start`.
+  uint64_t row : 48 = 0;   // The number of its last record, or if it is doubted, of its first.
   uint64_t text : 16 = 0;  // That of its last record.
 
   int64_t earliest() const { return start - age * kSecond; }

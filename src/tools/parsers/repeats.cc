@@ -106,8 +106,8 @@ bool is_later_event(const Connection& connection, const Sighting& record, int64_
 int64_t max_packet_gap(const Connection& connection, const Sighting& record) {
   const bool is_tcp_midway = record.protocol == kTcp && (record.flags & kSyn) == 0;
   if (record.is_sampled && is_tcp_midway && !connection.is_closed()) return kMaxCutGap;
-  // No host opens two TCP connections between the same ports within a second.
-  const bool is_packet = record.unit == Unit::kUnknown && is_tcp_midway &&
+  // A refused call may be tried again within a second, so only a log with replies shows packets.
+  const bool is_packet = record.unit == Unit::kUnknown && is_tcp_midway && connection.was_answered &&
                          record.start != connection.start &&
                          std::abs(record.start - connection.start) < kSecond;
   return record.unit == Unit::kPacket || record.is_sampled || is_packet ? kMaxPacketGap : 0;
@@ -143,8 +143,9 @@ bool continues(const Connection& connection, const Sighting& record) {
   }
   if (has_lasted_on(connection, record) && !connection.is_closed()) return true;
   // An unknown exporter's flags are believed if they are named as TCP's, or have shown a SYN.
-  const bool has_flags = record.unit == Unit::kUnknown && !record.has_tcp_flags ? connection.had_syn
-                                                       : connection.had_flags || record.flags != 0;
+  const bool has_flags = record.unit == Unit::kUnknown && !record.has_tcp_flags
+                             ? connection.had_syn
+                             : connection.had_flags || record.flags != 0;
   return has_flags ? continues_by_flags(connection, record, gap)
                    : connection.phase != Phase::kEnd && follows_cut(connection, record, gap);
 }

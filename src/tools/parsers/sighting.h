@@ -31,7 +31,7 @@ struct Sighting {
   uint64_t bytes = 0;
   uint32_t id = 0;        // A hash of what the exporter calls the connection.
   uint16_t observer = 0;  // A hash of the router or interface.
-  uint16_t text = 0;  // A hash of the whole row, if its exporter is unknown.
+  uint16_t text = 0;      // A hash of the whole row, if its exporter is unknown.
   uint16_t src_port = 0;
   uint8_t protocol = 0;
   uint8_t flags = 0;
@@ -39,11 +39,11 @@ struct Sighting {
   Phase phase = Phase::kNone;
   Way way = Way::kUnknown;
   bool is_sampled = false;
-  bool has_start = false;  // `start` is when the flow began, and not when it was logged.
-  bool has_windows = false;  // Its exporter reports a flow once a minute, at most.
+  bool has_start = false;      // `start` is when the flow began, and not when it was logged.
+  bool has_windows = false;    // Its exporter reports a flow once a minute, at most.
   bool has_tcp_flags = false;  // The name of their column says that the flags are TCP's.
-  bool has_count = false;  // The row has a count of its own, such as its bytes.
-  bool was_cut = false;    // The exporter says that its active timeout ended the record.
+  bool has_count = false;      // The row has a count of its own, such as its bytes.
+  bool was_cut = false;        // The exporter says that its active timeout ended the record.
 };
 
 }  // namespace tidecp::parsers
