@@ -51,6 +51,30 @@ The real nfdump log gives the same 2,317 entries as 0.5.0.
 
 **A third:** `type` as a usual name for an event made goflow2's `SFLOW_5` IPFIX's event 5, an update, and every sample was left out. One-way exporters now have a narrow list of their own.
 
+## A second set of shapes
+
+A reader who had not written the rules made up 118 more logs, most of them of unknown exporters. 48 were read rightly, 2 were refused, and 68 gave wrong counts with exit code 0. In 14 of those, 0.5.0 had been right.
+
+| Kind | Cause | Change |
+|---|---|---|
+| All rows between two hosts became one | `N/A`, `-1` and `NULL` passed for ids, and an id tied rows for ever. | A list of placeholders. An unknown exporter's id ties rows for about half an hour. |
+| The same | The last word of `software_update` passed for an event. With no source port, one start swallowed any number of ends. | A name of several words must also name a connection. Each start takes one end. |
+| Each event counted | Only one column was looked at, and only its last word. | Every column that is named like an event, CEF's header among them, and every word, also in `[NEW]` and `SessionStart`. |
+| Each cut record counted | The end or the duration had another name. AWS's flows are busy for part of a window. Argus's records last just under 5 s. | The end is named like the start. A duration may have a unit. AWS's TCP may pause for a minute. |
+| A whole log was left out for having no port | Its port had an unknown name, and its protocol was one such as `https`. | It is refused. |
+
+The real sets, written as unknown CSV, corrected two guesses here too.
+
+- **"No host opens two TCP connections between the same ports within a second."** That took 440 of 91,665 rows: a refused call is tried again after half a second, and Zeek logs each. The rule now needs a reply in the log, and that set loses 2 rows, where it lost 11.
+- **A shortest cut record of 4 s** took 36 rows of the other set in place of 6, since a blocked call's SYNs last that long. At 4.5 s it takes 21.
+
+These still give a wrong count with exit code 0:
+
+- With no source port, a user's session id, and a `status` of `open` and `closed` that is a probe's result. The same bytes are also the reports and events of one connection.
+- Records of one connection, seconds apart, with no known word, id, flags or end. A quick beacon from one port looks the same. So do sparse keep-alives from AWS, Argus and pmacct with no flags.
+- One router's copies of a flow on its way in and out, in nfdump's CSV. They differ only in a column that has no role.
+- A client's port of a lower class than its server's, as in NFS. The pair counts once, in the reply's direction.
+
 ## Speed
 
 `format_speed` on one core of a busy machine, in ns a row, as the best of alternate runs. The last column adds the splitting of lines and the memory of connections.

@@ -350,7 +350,10 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
     "unknown, by milliseconds": (table([ends(USUAL) | {"start": t, "duration_ms": 60000} for t in MINUTES]), ONE),
     "unknown, begun before the log": (table([ends(USUAL) | {"start": t, "tcp_flags": 24} for t in MINUTES]), ONE),
     "unknown, by packets": (table([it for n in range(9) for it in both_ways(USUAL, time=T + n / 4, proto="tcp")]), ONE),
-    "quick calls from one port": (table([ends(USUAL) | {"time": T + n / 2, "proto": "tcp"} for n in range(3)]), ONE * 3),
+    "quick calls from one port": (
+        table([ends(USUAL) | {"time": T + n / 2, "proto": "tcp"} for n in range(3)]),
+        ONE * 3,
+    ),
     "aws, busy for part of each window": (
         text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 40 9000 {t} {t + 20} ACCEPT OK" for t in MINUTES)),
         ONE,

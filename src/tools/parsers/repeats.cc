@@ -12,7 +12,7 @@ constexpr int64_t kMaxPacketGap = 20 * kSecond;
 constexpr int64_t kMaxSkew = 5 * kSecond;
 
 // No active timeout is shorter than Argus's 5 s, whose records end a little earlier.
-constexpr int64_t kMinCutRecord = 4 * kSecond;
+constexpr int64_t kMinCutRecord = 9 * kSecond / 2;
 
 // An exporter that reports on a connection does so at least this often.
 constexpr int64_t kMaxReportGap = 1900 * kSecond;
@@ -107,8 +107,8 @@ int64_t max_packet_gap(const Connection& connection, const Sighting& record) {
   const bool is_tcp_midway = record.protocol == kTcp && (record.flags & kSyn) == 0;
   if (record.is_sampled && is_tcp_midway && !connection.is_closed()) return kMaxCutGap;
   // A refused call may be tried again within a second, so only a log with replies shows packets.
-  const bool is_packet = record.unit == Unit::kUnknown && is_tcp_midway && connection.was_answered &&
-                         record.start != connection.start &&
+  const bool is_packet = record.unit == Unit::kUnknown && is_tcp_midway &&
+                         connection.was_answered && record.start != connection.start &&
                          std::abs(record.start - connection.start) < kSecond;
   return record.unit == Unit::kPacket || record.is_sampled || is_packet ? kMaxPacketGap : 0;
 }
