@@ -89,6 +89,7 @@ struct Policy {
   size_t most_tripped = 16384;    // In one survey. The next then follows at once.
   size_t most_waiting = 1 << 20;  // On each worker, for later ones. Any more wait for a full one.
   size_t most_recounted = 4096;   // Of the listed scans, in turn, after each survey of beacons.
+  size_t most_rewatched_cells = 10'000'000;  // Of a worker's, as an attempt begins.
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
   size_t most_targets = 16384;  // Suspected of beacons, in one message.

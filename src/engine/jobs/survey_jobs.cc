@@ -6,7 +6,11 @@ void SurveyJobs::collect() {
   if (surveys_.collect(shop_.attempt)) shop_.conductor.note_unfinished_survey();
 }
 
-void SurveyJobs::describe(Situation& now) { now.surveys = surveys_.state(); }
+void SurveyJobs::describe(Situation& now) {
+  const ledger::Published* latest = shop_.attempt.state().latest();
+  now.surveys = surveys_.state();
+  now.surveys.has_published = latest != nullptr && latest->attempt == shop_.attempt.number;
+}
 
 bool SurveyJobs::before_round(const Step& step) {
   if (step.start_survey.any()) {

@@ -38,8 +38,13 @@ std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
 }
 
 SurveyStart SurveySchedule::take_start(const Situation& now) {
-  // A recovery leaves the workers enough to do, so the rests begin with the attempt.
+  // A recovery leaves the workers enough to do, so the rests begin with the attempt. But attempts
+  // may follow each other closely, so a survey that costs little waits only for the first version.
   if (!stamp_) quick_ = beacons_ = full_ = {now.now};
+  if (now.surveys.has_published && !std::exchange(has_published_, true)) {
+    quick_.at -= quick_interval(now.workers);
+    full_.at -= kPolicy.least_full_rest;
+  }
   if (std::exchange(stamp_, now.stamp) != now.stamp) note_change();
   if (now.surveys.quick_running) return {};
   if (const std::optional<Depth> depth = choose_deep(now)) {

@@ -21,6 +21,7 @@ struct SurveyState {
   Deep deep = Deep::kNone;         // One that is done waits for a quick one to record it.
   bool has_suspects_left = false;  // The last quick survey had no room for them.
   uint64_t listed = 0;             // The findings, as of that survey.
+  bool has_published = false;      // This attempt has.
 };
 
 // When the root calls for surveys. It reads no clock and no state of its own accord, so that its
@@ -65,6 +66,7 @@ class SurveySchedule {
   bool has_new_bin_ = false;  // and likewise.
   Key newest_time_;
   std::optional<uint64_t> stamp_;
+  bool has_published_ = false;
 };
 
 }  // namespace tidecp::engine

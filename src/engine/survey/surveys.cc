@@ -23,9 +23,11 @@ Proposal proposal_of(const ledger::State& state) {
   return {known_good(state).ranges(), state.retention.bins};
 }
 
-// The cells of the bins that are still filling, as if they had just arrived.
+// The cells of the bins that are still filling, as if they had just arrived. A small share has time
+// for all, and so for late rows too.
 tensor::Cells recent_cells(const tensor::CellStore& store) {
   const tensor::Cells all = store.cells();
+  if (all.pieces() <= findings::kPolicy.most_rewatched_cells) return all;
   tensor::Runs runs = all.runs();
   std::erase_if(runs, [](const auto& it) { return it->kind().role == tensor::Run::Role::kSealed; });
   return {all.values(), all.labels(), std::move(runs)};

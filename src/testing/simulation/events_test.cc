@@ -88,5 +88,29 @@ TEST_F(LateScans, AreEventsThoughTheRootFailsBeforeItHasLooked) {
   EXPECT_TRUE(has_event_within(10s, 7001));
 }
 
+TEST_F(LateScans, AreEventsThoughAttemptsFollowEachOtherClosely) {
+  found(5);
+  bool restarts = true;
+  bool has_ended = false;
+  world().spawn([&] {
+    for (; restarts; world().run_for(500ms)) {
+      cluster().stop(4);
+      cluster().start(4);
+      world().run_until([&, before = state().work.attempt] { return state().work.attempt > before; },
+                        10s, 10ms);
+    }
+    has_ended = true;
+  });
+  world().run_for(3s);
+  const ledger::AttemptNumber first = state().work.attempt;
+  for (uint64_t source = 7000; source < 7005; ++source) {
+    scan_from(source, 1);
+    EXPECT_TRUE(has_event_within(10s, source));
+  }
+  EXPECT_GT(state().work.attempt, first);
+  restarts = false;
+  ASSERT_TRUE(world().run_until([&] { return has_ended; }, 60s));
+}
+
 }  // namespace
 }  // namespace tidecp::simulation
