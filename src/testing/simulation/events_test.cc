@@ -96,8 +96,8 @@ TEST_F(LateScans, AreEventsThoughAttemptsFollowEachOtherClosely) {
     for (; restarts; world().run_for(500ms)) {
       cluster().stop(4);
       cluster().start(4);
-      world().run_until([&, before = state().work.attempt] { return state().work.attempt > before; },
-                        10s, 10ms);
+      world().run_until(
+          [&, before = state().work.attempt] { return state().work.attempt > before; }, 10s, 10ms);
     }
     has_ended = true;
   });
