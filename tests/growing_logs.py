@@ -54,13 +54,23 @@ def sampled(ports: Iterable[int]) -> str:
     return "".join(row("::1", port, HOST, 40000) + row(HOST, 40000, "::1", port) for port in ports)
 
 
+def lasting(ports: Iterable[int]) -> str:
+    """Each connection has two records, of which release 0.5.0 counted both."""
+    rows = (
+        f"{START + 60 * part},{START + 60 * part + 60},{HOST},::1,{40000 + port},{port},TCP,{flags},100\n"
+        for port in ports
+        for part, flags in enumerate([".AP.S.", ".AP..F"])
+    )
+    return "ts,te,sa,da,sp,dp,pr,flg,ipkt\n" + "".join(rows)
+
+
 def main(program: str, url: str) -> None:
     def get(path: str) -> Any:
         with urllib.request.urlopen(f"{url}/v1/producers{path}") as reply:
             return json.load(reply)
 
     sent = {}
-    for name, log in (LOGS | {"sampled": sampled}).items():
+    for name, log in (LOGS | {"sampled": sampled, "lasting": lasting}).items():
         for ports in SENT_IN_RUNS:
             subprocess.run([program, "ingest", "--url", url, "--sensor", name], input=log(ports), text=True, check=True)
         rows = subprocess.check_output([program, "ingest", "--dry-run"], input=log(ports), text=True).splitlines()

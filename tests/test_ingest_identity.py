@@ -71,6 +71,32 @@ def test_a_new_log_is_sent_once_beside_its_join_although_its_second_row_begins_a
     site.await_rows(range(1, 50), log, [400, 401])
 
 
+@pytest.mark.parametrize("size", [3, 20])
+@pytest.mark.parametrize("runs", ["j h", "h j", "jh"])
+def test_the_same_rows_come_with_and_without_a_header_among_them(site: Site, size: int, runs: str) -> None:
+    first, second = site.rows(range(1, size)), site.rows(range(100, 120))
+    files = {"j": site.write("j.csv", HEADER + first + second), "h": site.write("h.csv", HEADER + first + HEADER + second)}
+    for names in runs.split():
+        assert site.ingest(*(files[name] for name in names)) == ""
+    site.await_rows(range(1, size), range(100, 120))
+
+
+@pytest.mark.parametrize(
+    ("sent", "given"), [("broken", "mended"), ("broken", "filtered"), ("ping", "filtered"), ("filtered", "ping")]
+)
+def test_a_log_with_other_rows_left_out_at_its_start_is_not_sent_again(site: Site, sent: str, given: str) -> None:
+    def log(kind: str) -> Path:
+        odd = {"broken": "99999,tcp", "mended": "99,tcp", "ping": "8,icmp"}.get(kind)
+        ends = [f"{port},tcp" for port in range(1, 20)]
+        if odd:
+            ends = [odd, *ends[:3], "8,icmp", *ends[3:]]
+        return site.write("a.csv", "ts,src,dst,port,proto\n" + "".join(f"1767225600,{site.host},::1,{it}\n" for it in ends))
+
+    site.ingest(log(sent))
+    assert "edited copy" in site.ingest(log(given), status=1)
+    site.await_rows(range(1, 20))
+
+
 def test_equal_logs_go_by_their_names(site: Site) -> None:
     site.command.append("--by-name")
     for name in ("a.csv", "b.csv", "flows-20260101.csv"):

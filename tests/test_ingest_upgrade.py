@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from growing_logs import HOST, LOGS, sampled
+from growing_logs import HOST, LOGS, lasting, sampled
 from machines import machines_in
 from promises.nemesis import Cluster, eventually
 from promises.record import Json
@@ -94,6 +94,19 @@ def test_a_sampled_log_whose_first_entry_is_now_left_out_goes_on(site: Site) -> 
     with_sent(site, "sampled")
     site.ingest(site.write("a.log", sampled(range(1, 30))))
     site.await_rows(range(1, 30))
+
+
+def test_a_log_whose_further_records_0_5_0_counted_goes_on(site: Site) -> None:
+    with_sent(site, "lasting")
+    for end in (21, 30, 30):
+        assert site.ingest(site.write("a.log", lasting(range(1, end)))) == ""
+        site.await_rows(range(1, end), range(1, 21))
+
+
+def test_a_log_of_0_5_0_that_differs_far_below_newly_read_rows_is_refused(site: Site) -> None:
+    with_sent(site, "csv")
+    assert "could count twice" in site.ingest(site.write("a.log", LOGS["csv"]([*range(30, 50), 1, 50, *range(2, 21)])), status=1)
+    site.await_rows(range(1, 21), range(30, 50))
 
 
 def test_an_excerpt_of_a_log_that_0_5_0_sent_is_refused_beside_it(site: Site) -> None:

@@ -10,6 +10,7 @@ constexpr uint64_t kHourSeconds = 3600;
 constexpr uint64_t kGapHours = 24;  // Hours that lie further apart are listed apart.
 constexpr size_t kMaxListings = 16;
 constexpr Duration kFreshness = 1s;
+constexpr size_t kMaxListed = 100'000;  // A follower then forgets the hours that it has passed.
 constexpr size_t kOldNameDigits = 16;
 constexpr Period kTimeless{0, 1};  // It has the marker, and no log.
 
@@ -38,6 +39,11 @@ Catalog::Catalog(Destination& destination, std::string sensor)
 bool Catalog::refresh() {
   refreshed_at_ = now();
   const Slots found = destination_.cursors(marker(), kTimeless);
+  if (found.epoch != epoch_ || first_marks_.size() > kMaxListed) {
+    hours_.clear();
+    first_marks_.clear();
+    by_first_flow_.clear();
+  }
   if (found.epoch == epoch_) return false;
   try {
     if (std::ranges::count(found.slots, marker(), &Slot::producer) == 0)
@@ -46,8 +52,6 @@ bool Catalog::refresh() {
     if (error.code() != Code::kConflict) throw;  // Another run has made it.
   }
   list_old_producers();
-  hours_.clear();
-  first_marks_.clear();
   return !std::exchange(epoch_, found.epoch).empty();
 }
 
@@ -110,6 +114,25 @@ void Catalog::flag(std::span<Record> records) {
   for (Record& record : records) record.may_be_known = first_marks_.contains(record.mark());
 }
 
+std::vector<Cursor> Catalog::beginning_with_flows(Records records, const Cursor& own) {
+  const std::lock_guard lock(marks_mutex_);
+  std::vector<Cursor> found;
+  for (const Record& record : records) {
+    const auto logs = by_first_flow_.find(record.mark());
+    if (logs != by_first_flow_.end()) std::ranges::copy(logs->second, std::back_inserter(found));
+  }
+  note(own);
+  return found;
+}
+
+void Catalog::note(const Cursor& cursor) {
+  first_marks_.insert(cursor.opening.marks.front());
+  if (cursor.first_flows.size() < 2) return;
+  std::vector<Cursor>& alike = by_first_flow_[cursor.first_flows.marks.front()];
+  const auto is_same = [&](const Cursor& it) { return it.opening == cursor.opening && it.scope == cursor.scope; };
+  if (std::ranges::none_of(alike, is_same)) alike.push_back(cursor);
+}
+
 void Catalog::list(std::span<const uint64_t> hours) {
   uint64_t since = UINT64_MAX;
   for (const uint64_t hour : hours) since = std::min(since, hours_[hour].serial);
@@ -119,7 +142,7 @@ void Catalog::list(std::span<const uint64_t> hours) {
                        since == 0 ? std::nullopt : std::optional(since)});
   for (const Slot& slot : found.slots) {
     try {
-      first_marks_.insert(Cursor::decode(slot.cursor).opening.marks.front());
+      note(Cursor::decode(slot.cursor));
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the marker, or another program's.
     }
   }

@@ -49,6 +49,10 @@ class Catalog {
   // Sets `may_be_known`. It asks only for the logs that begin in the hours of these records.
   void flag(std::span<Record> records);
 
+  // The logs whose first flow is that of one of the records, which must have been flagged. Those are
+  // the cluster's, and the ones that this was called for: `own` is about to be sent, and is known from now on.
+  std::vector<Cursor> beginning_with_flows(Records records, const Cursor& own);
+
   // The producers that release 0.5.0 or an earlier one made, by the name of their first entry.
   using OldProducers = absl::flat_hash_map<uint64_t, std::vector<std::string>>;
   const OldProducers& old_producers() const { return old_producers_; }
@@ -63,6 +67,7 @@ class Catalog {
 
   std::string marker() const { return sensor_ + ':'; }
   void list_old_producers();
+  void note(const Cursor& cursor);
   void list(std::span<const uint64_t> hours);
 
   Destination& destination_;
@@ -74,6 +79,7 @@ class Catalog {
   std::mutex marks_mutex_;
   std::map<uint64_t, Listed> hours_;
   absl::flat_hash_set<uint32_t> first_marks_;
+  absl::flat_hash_map<uint32_t, std::vector<Cursor>> by_first_flow_;
 
   std::mutex leases_mutex_;
   std::condition_variable lease_ended_;

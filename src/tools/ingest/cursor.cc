@@ -29,15 +29,8 @@ bool Opening::agrees_with(const Opening& other) const {
   return own == marks.end() || others == other.marks.end();
 }
 
-size_t Opening::shared_with(Records records, uint32_t cut) const {
-  records = within_log(records, size());
-  size_t shared = 0;
-  for (const Record& record : records) {
-    const uint64_t hash = record.hash_if(shared + 1 == size() ? cut : 0);
-    if (static_cast<uint32_t>(hash) != marks[shared]) break;
-    ++shared;
-  }
-  return shared;
+size_t Opening::shared_with(Records records) const {
+  return std::ranges::mismatch(marks, within_log(records, size()), {}, {}, &Record::mark).in1 - marks.begin();
 }
 
 void Place::add(const Record& record) {
@@ -53,11 +46,18 @@ bool Place::reaches(const Place& target, const Record& next) const {
 
 void Cursor::add(const Record& record) {
   if (place.records == opening.size() && !opening.is_full()) opening.marks.push_back(record.mark());
+  if (record.flow && first_flows.size() < Opening::kVaried) first_flows.marks.push_back(record.mark());
   place.add(record);
 }
 
 size_t Cursor::shared_with(Records records) const {
-  return opening.shared_with(records, place.records == opening.size() ? place.cut : 0);
+  size_t shared = 0;
+  for (const Record& record : records.first(std::min(records.size(), opening.size()))) {
+    const uint64_t hash = record.hash_if(shared + 1 == place.records ? place.cut : 0);
+    if (static_cast<uint32_t>(hash) != opening.marks[shared]) break;
+    ++shared;
+  }
+  return shared;
 }
 
 std::string Cursor::encode() const {

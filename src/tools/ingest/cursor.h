@@ -25,8 +25,8 @@ struct Opening {
   // Whether one of the two is the start of the other.
   bool agrees_with(const Opening& other) const;
 
-  // How many of `records` it begins with. `cut` is that of its last record.
-  size_t shared_with(Records records, uint32_t cut = 0) const;
+  // How many of `records` it begins with, down to the next header.
+  size_t shared_with(Records records) const;
 
   friend bool operator==(const Opening&, const Opening&) = default;
 };
@@ -59,6 +59,7 @@ struct Scope {
 struct Cursor {
   Place place;  // The cluster has the flows of all the records above it.
   Opening opening;
+  Opening first_flows;  // Of up to 8 records that have flows, which a filter or a repair keeps.
   Scope scope;
   uint32_t reading = 0;  // A hash of the flags and the header under which the rows were read.
 
@@ -68,7 +69,8 @@ struct Cursor {
 
   void add(const Record& record);
 
-  // How many of `records` its log begins with, as far as the opening shows.
+  // How many of `records` its log begins with, as far as the opening shows, whatever headers
+  // lie among them.
   size_t shared_with(Records records) const;
 
   std::string encode() const;

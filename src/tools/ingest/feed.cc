@@ -34,8 +34,10 @@ std::optional<Code> Feed::advance(Scanner::End end, const std::atomic<bool>& sto
       const bool has_flows = stream_ && stream_->scanner().tally().entries > 0;
       if (has_flows) update();
       is_join_ |= stream_ && stream_->was_misled();
+      const bool reads_again = stream_ && stream_->may_have_old_repeats() && !std::exchange(counts_old_repeats_, true);
       stream_.reset();
       update();
+      if (reads_again) continue;
       if (error.code() == Code::kConflict && conflicts < kMaxConflicts) {
         std::this_thread::sleep_for(std::random_device()() % std::min(10 * conflicts, 500) * 1ms);
         continue;
@@ -57,6 +59,7 @@ void Feed::begin() {
   sent_earlier_ = sent_.entries;
   found_ = proven_ = left_ = 0;
   Scanner::Setup setup = file_ != nullptr ? file_->setup() : Scanner::Setup();
+  setup.counts_old_repeats = counts_old_repeats_;
   setup.reader.complain = [this](uint64_t line, std::string_view fault) {
     if (line <= complained_up_to_) return;
     complained_up_to_ = line;

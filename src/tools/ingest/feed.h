@@ -64,6 +64,7 @@ class Feed final : public Log::Listener {
   Totals reported_;
   std::set<std::string, std::less<>> said_;
   uint64_t complained_up_to_ = 0;
+  bool counts_old_repeats_ = false;
   bool is_join_ = false;  // It has one of the files before it in its series.
 };
 

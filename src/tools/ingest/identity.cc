@@ -1,12 +1,15 @@
 #include "tools/ingest/identity.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidecp::ingest {
 namespace {
 
 // Two logs may have fewer than this many of their first flows in common by chance.
 constexpr size_t kTellingRecords = 3;
+constexpr size_t kMaxMended = 2;
+constexpr size_t kMaxRowsAboveFlows = 1 << 12;
 
 // Whether the records have all of the opening but for one line, or several of its lines that are of
 // different times. Logs that repeat a few lines all have the same ones, so those show nothing.
@@ -24,6 +27,42 @@ bool is_edited(const Opening& opening, Records records) {
   }
   return common.size() >= kTellingRecords &&
          (common.size() + 1 >= opening.size() || spans_times(common));
+}
+
+// Whether the records have the first flows of another log, with other rows left out among them or a
+// row or two mended above. If they have its very opening there, they are a join.
+bool has_flows_of_other(Records records, const Scope& scope, Run& run) {
+  records = within_log(records, kMaxRowsAboveFlows);
+  Cursor own{.scope = scope};
+  std::vector<size_t> places;
+  Opening flows;
+  for (size_t i = 0; i < records.size() && flows.size() < Opening::kVaried + kMaxMended; ++i) {
+    own.add(records[i]);
+    if (!records[i].flow) continue;
+    places.push_back(i);
+    flows.marks.push_back(records[i].mark());
+  }
+  const auto is_joined = [&](const Opening& opening, size_t place) {
+    for (size_t i = 0; i <= place; ++i) {
+      if (opening.shared_with(records.subspan(i)) == std::min(opening.size(), records.size() - i)) return true;
+    }
+    return false;
+  };
+  const std::vector<Record> firsts = [&] {
+    std::vector<Record> some;
+    for (const size_t place : places | std::views::take(kMaxMended + 1)) some.push_back(records[place]);
+    return some;
+  }();
+  for (const Cursor& other : run.catalog.beginning_with_flows(firsts, own)) {
+    if (!may_be_same(scope, other.scope) || other.first_flows.has_repeats()) continue;
+    for (size_t first = 0; first < firsts.size(); ++first) {
+      const auto [theirs, mine] = std::ranges::mismatch(other.first_flows.marks, flows.marks | std::views::drop(first));
+      const size_t shared = theirs - other.first_flows.marks.begin();
+      const bool is_all = theirs == other.first_flows.marks.end() ? shared > 1 : mine == flows.marks.end() && shared >= kTellingRecords;
+      if (is_all && !is_joined(other.opening, places[first])) return true;
+    }
+  }
+  return false;
 }
 
 // With --by-name, a log takes over a cursor that has no path, or the one that the log had before it
@@ -69,7 +108,9 @@ Identity identify(Records records, bool is_all, const Scope& scope, const Origin
   Identity identity{.free = family.free};
   for (SentLog& log : family.logs) {
     const Cursor& cursor = log.cursor;
-    const size_t shared = cursor.shared_with(own);
+    // The same rows may have been sent with fewer headers among them.
+    size_t shared = cursor.shared_with(records);
+    if (shared < std::min(cursor.opening.size(), records.size())) shared = std::min(shared, own.size());
     const bool is_whole = shared == cursor.opening.size();
     if (!may_be_same(scope, cursor.scope)) {
       identity.has_other_site |= is_whole && cursor.opening.is_telling();
@@ -80,8 +121,9 @@ Identity identify(Records records, bool is_all, const Scope& scope, const Origin
     if (is_whole) return {Identity::Kind::kKnown, std::move(log), shared};
     const bool may_be_edited = shared >= kTellingRecords && own.size() < cursor.opening.size() &&
                                !cursor.opening.has_repeats();
-    if ((shared == own.size() || may_be_edited) && may_go_on)
+    if ((shared == records.size() && !is_all) || (may_be_edited && may_go_on)) {
       return {Identity::Kind::kOpen, std::move(log), shared};
+    }
     if (shared > 0 && shared < own.size() && scope.path == 0 && is_edited(cursor.opening, own)) {
       identity.kind = Identity::Kind::kEdited;
     }
@@ -90,7 +132,11 @@ Identity identify(Records records, bool is_all, const Scope& scope, const Origin
       identity.log = std::move(log);
     }
   }
-  if (identity.shared == own.size()) identity.kind = Identity::Kind::kUnknown;
+  if (identity.shared >= own.size()) identity.kind = Identity::Kind::kUnknown;
+  if (identity.kind == Identity::Kind::kUnknown && identity.shared < own.size() && scope.path == 0 &&
+      has_flows_of_other(records, scope, run)) {
+    identity.kind = Identity::Kind::kEdited;
+  }
   return identity;
 }
 

@@ -9,7 +9,7 @@ struct Identity {
   enum class Kind : uint8_t {
     kKnown,    // They begin with the whole opening of `log`.
     kOpen,     // They begin as `log` does, and those that tell have yet to come.
-    kEdited,   // They have nearly all of the opening of `log`, and yet part from it.
+    kEdited,   // They have nearly all of a log's opening, or its first flows, and yet part from it.
     kUnknown,  // They begin a new log, unless that ends within the `shared` records of `log`.
   };
 

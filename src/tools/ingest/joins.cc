@@ -67,7 +67,7 @@ Joins::Verdict Joins::judge_short(const Match& match, Records records, bool is_a
     return {Kind::kJoin};
   }
   if (match.fit == Fit::kStart || match.is_of_own_rotation) return {};
-  if (log.is_at_old_end() || log.is_half_line()) return {Kind::kJoin};
+  if (log.is_at_old_end() || log.is_half_line() || log.cursor().first_flows.size() == 0) return {Kind::kJoin};
   const Records below = records.subspan(part.size());
   const bool ends_log = below.empty() || below.front().begins_log();
   if (ends_log && part.size() > 1 && !has_equal_lines && !match.is_newer) {
@@ -130,6 +130,14 @@ std::vector<Joins::Known> Joins::known_at(const Record& record, const Scope& sco
     }
   }
   return known;
+}
+
+bool Joins::is_sent_log(Records records, const Scope& scope) const {
+  return std::ranges::any_of(run_.catalog.family(records.front().key).logs, [&](const SentLog& it) {
+    const Opening& opening = it.cursor.opening;
+    return may_be_same(scope, it.cursor.scope) &&
+           opening.shared_with(records) == within_log(records, opening.size()).size();
+  });
 }
 
 void Joins::add(const Log& log, bool is_at_header) {

@@ -34,6 +34,9 @@ class Joins {
   // Whether a log begins with `records`, below those that `log` has. With `is_all` no more follow.
   Verdict judge(Records records, bool is_all, const Log& log);
 
+  // Whether the records begin with the opening of a log that the cluster has.
+  bool is_sent_log(Records records, const Scope& scope) const;
+
   // Makes known a log that has ended in this file.
   void add(const Log& log, bool is_at_header);
 

@@ -20,14 +20,16 @@ size_t OldLogs::mark(std::span<Record> records, bool is_all) {
   try {
     while (marked < records.size() && mark_one(records.subspan(marked), is_all)) ++marked;
   } catch (const Error& error) {
+    has_refused_ = error.code() == Code::kInvalid;
     if (marked == 0 || error.code() != Code::kInvalid) throw;
     return marked;  // The next call meets the same fault.
   }
   if (is_all && records.empty() && checked_.entries > 0) {
+    has_refused_ = true;
     throw Error(
         Code::kInvalid,
         "from line {} on it begins as a log that an earlier release sent, and ends amid one "
-        "of its batches. It may be an older copy, so no more of it is sent",
+        "of its batches. It may be an older copy, or be read in another way now, so no more of it is sent",
         first_line_);
   }
   return marked;
@@ -37,16 +39,17 @@ size_t OldLogs::mark(std::span<Record> records, bool is_all) {
 bool OldLogs::mark_one(std::span<Record> records, bool is_all) {
   Record& record = records.front();
   if (record.header) {
+    if (unchecked_.empty()) first_line_ = 0;
     header_ = *record.header;
     records_ = flows_ = 0;
     other_names_.clear();
   }
-  if (flows_ == 0 && (record.flow || records_ < kMaxRowsAbove)) {
+  if (flows_ == 0 && (record.old_digest || records_ < kMaxRowsAbove)) {
     std::ranges::copy_if(other_names(record, header_, run_.plan.options),
                          std::back_inserter(other_names_),
                          [&](uint64_t it) { return is_known(it); });
   }
-  if (record.flow) {
+  if (record.old_digest) {
     if (!unchecked_.empty() && may_leave_at(record)) unchecked_.clear();
     if (unchecked_.empty() && !begin(records, is_all)) return false;
     follows_old_log_ = !unchecked_.empty();
@@ -61,8 +64,13 @@ bool OldLogs::mark_one(std::span<Record> records, bool is_all) {
 bool OldLogs::may_leave_at(const Record& record) const {
   const Receipt& next = unchecked_.front();
   return checked_.entries == 0 &&
-         (next.entries == 1 ? next.digest != record.digest : flows_ == 0) &&
-         is_known(old_name(record, run_.plan.options));
+         (next.entries == 1 ? next.digest != *record.old_digest : flows_ == 0) &&
+         is_known(name_of(record));
+}
+
+uint64_t OldLogs::name_of(const Record& record) const {
+  const parsers::Options& options = run_.plan.options;
+  return record.flow ? old_name(record, options) : name_if_kept(record, header_, options);
 }
 
 void OldLogs::check(Record& record) {
@@ -76,10 +84,10 @@ void OldLogs::check(Record& record) {
   record.was_sent_before = true;
   if (checked_.entries + 1 < next.entries) {
     ++checked_.entries;
-    checked_.digest += record.digest;
+    checked_.digest += *record.old_digest;
     return;
   }
-  if (checked_.digest + record.digest != next.digest) refuse(first_line_);
+  if (checked_.digest + *record.old_digest != next.digest) refuse(first_line_);
   checked_ = {};
   next_seq_ = next.last + 1;
   unchecked_.pop_front();
@@ -90,11 +98,11 @@ void OldLogs::check(Record& record) {
 bool OldLogs::begin(std::span<Record> records, bool is_all) {
   Record& first = records.front();
   std::vector<uint64_t> names = flows_ == 0 ? other_names_ : std::vector<uint64_t>();
-  if (const uint64_t name = old_name(first, run_.plan.options); is_known(name))
+  if (const uint64_t name = name_of(first); is_known(name))
     names.push_back(name);
   // Its first entry may have been a row below this one, such as the request of a sampled reply.
   for (const Record& record : within_log(records, flows_ == 0 ? kTrialFlows : 0)) {
-    const uint64_t name = record.flow ? 0 : name_if_kept(record, header_, run_.plan.options);
+    const uint64_t name = record.old_digest ? 0 : name_if_kept(record, header_, run_.plan.options);
     if (is_known(name)) names.push_back(name);
   }
   if (names.empty()) return true;
@@ -105,8 +113,8 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
     return size < kFewFlows && !spans_times(records.first(std::min(size, records.size())));
   };
   if (trial->outcome == Trial::Outcome::kDiffers) {
-    // Near the start, the rows above may be ones that the earlier release left out.
-    if (flows_ >= kFewFlows && trial->matched < kLoneEntries) return true;
+    // Unless it sent some of them, the rows above may all be ones that the earlier release left out.
+    if (first_line_ > 0 && trial->matched < kLoneEntries) return true;
     refuse(first.line);
   }
   if (trial->outcome == Trial::Outcome::kOpen && is_amid_new_rows && is_few(records.size())) {
@@ -120,9 +128,7 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
   }
   if (trial->outcome == Trial::Outcome::kSame && is_amid_new_rows && is_few(trial->matched)) {
     listener_.fail(fmt::format(
-        "from line {} on it has the {} flows of a short log that an earlier release sent, and "
-        "those "
-        "are not sent again. If that log is not joined into this file, send them under another "
+        "from line {} on it has the {} flows of a short log that an earlier release sent, and those are not sent again. If that log is not joined into this file, send them under another "
         "--sensor",
         first.line, trial->matched));
   }
@@ -138,7 +144,7 @@ std::optional<OldLogs::Trial> OldLogs::best_trial(std::span<const uint64_t> name
                                                   bool is_all) {
   std::vector<uint64_t> sums = {0};  // Of the digests of the first flows.
   for (const Record& record : records) {
-    if (record.flow) sums.push_back(sums.back() + record.digest);
+    if (record.old_digest) sums.push_back(sums.back() + *record.old_digest);
     if (sums.size() > kTrialFlows) break;
   }
   Trial best{.outcome = Trial::Outcome::kDiffers};
@@ -176,10 +182,8 @@ const std::vector<Receipt>& OldLogs::receipts_of(const std::string& producer) {
 void OldLogs::refuse(uint64_t line) const {
   throw Error(
       Code::kInvalid,
-      "from line {} on it begins as a log that was sent by an earlier release or with other "
-      "flags, but its entries differ. No more of it is sent, since its rows could count "
-      "twice. If it is another log, give another --sensor",
-      line);
+      "from line {} on it begins as a log that an earlier release sent, but now gives other entries: that release read it in another way, it had other flags, or it was edited. No more of it is sent, since its rows could count twice. Leave it out, and put any new rows in a file of their own",
+line);
 }
 
 }  // namespace tidecp::ingest

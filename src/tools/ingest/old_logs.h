@@ -22,6 +22,8 @@ class OldLogs {
   // more follow. Throws kInvalid if the first of them may or may not have been sent.
   size_t mark(std::span<Record> records, bool is_all);
 
+  bool has_refused() const { return has_refused_; }
+
  private:
   // How some flows compare with one producer's receipts.
   struct Trial {
@@ -34,6 +36,7 @@ class OldLogs {
 
   bool mark_one(std::span<Record> records, bool is_all);
   bool may_leave_at(const Record& record) const;
+  uint64_t name_of(const Record& record) const;
   void check(Record& record);
   bool begin(std::span<Record> records, bool is_all);
   std::optional<Trial> best_trial(std::span<const uint64_t> names, Records records, bool is_all);
@@ -54,7 +57,8 @@ class OldLogs {
   std::deque<Receipt> unchecked_;  // Of the log that is being compared.
   Receipt checked_;                // What the file has given toward the first of them.
   uint64_t next_seq_ = 0;
-  uint64_t first_line_ = 0;
+  uint64_t first_line_ = 0;  // Of the last such log below the last header, or 0.
+  bool has_refused_ = false;
   bool follows_old_log_ = false;
 };
 

@@ -24,6 +24,9 @@ struct Record {
   std::optional<parsers::Flow> flow;          // Unset if the row is left out.
   uint64_t digest = 0;                        // The flow's part of a receipt's digest.
 
+  // The same for the entry that release 0.5.0 is supposed to have made of it, if it keeps its row.
+  std::optional<uint64_t> old_digest;
+
   bool is_unended = false;       // Its line has no ending, and so may have been cut short.
   bool may_be_half = false;      // It is a table's row on line 1, so it may end a split line.
   bool may_be_known = false;     // The cluster has a log that begins with such a record.

@@ -27,7 +27,12 @@ Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
       keeps_rows_(setup.keeps_rows),
       skips_line_(setup.skips_line),
       lines_(input),
-      reader_(options, std::move(setup.reader)) {}
+      reader_(options, setup.reader) {
+  if (!setup.counts_old_repeats) return;
+  old_options_ = options;
+  old_options_.all_records = true;
+  old_reader_.emplace(old_options_, parsers::Reader::Setup{setup.reader.name, setup.reader.header});
+}
 
 bool Scanner::read(End end) {
   if (has_ended_) return false;
@@ -46,6 +51,7 @@ bool Scanner::read(End end) {
   if (end != End::kAny && (is_open || input_.is_cut_off())) return false;
   has_ended_ = true;
   reader_.finish(output_);
+  if (old_reader_) old_reader_->finish(old_output_);
   collect();
   // Were it sent as it is, the flow that it may yet become would be passed over.
   if (!records_.empty() && records_.back().is_unended && !records_.back().flow) records_.pop_back();
@@ -53,9 +59,10 @@ bool Scanner::read(End end) {
 }
 
 std::span<Record> Scanner::window() {
-  const uint64_t end = std::min<uint64_t>(reader_.settled() - base_, records_.size());
+  const uint64_t settled = std::min(reader_.settled(), old_reader_ ? old_reader_->settled() : UINT64_MAX);
+  const uint64_t end = std::min<uint64_t>(settled - base_, records_.size());
   if (may_have_half_ && !has_ended_) return {};
-  return std::span(records_).first(end).subspan(first_ - base_);
+  return std::span(records_).first(end).subspan(std::min(end, first_ - base_));
 }
 
 void Scanner::require_a_row() {
@@ -74,6 +81,7 @@ void Scanner::parse(std::string_view text) {
   if (std::exchange(skips_line_, false)) text.remove_prefix(text.find_first_of("\r\n"));
   lines_left_ = 0;
   reader_.read(text, output_);
+  if (old_reader_) old_reader_->read(text, old_output_);
   collect();
 }
 
@@ -117,17 +125,24 @@ void Scanner::collect() {
     record.may_be_half &= read.line == 1 && options_.schema.is_flows();
     may_have_half_ |= record.may_be_half && !is_usual_time(read.seconds) && starts_with_time(read);
   }
-  const size_t modes = options_.schema.modes();
   for (const parsers::Flow& flow : output_.flows) {
     Record& record = records_.at(flow.record - base_);
     check(!record.flow, "a record begins at most one flow");
     record.flow = flow;
-    record.digest = tensor::cell_digest(name_of(std::span(flow.cell).first(modes)), flow.count);
+    record.digest = digest_of(flow);
+    if (!old_reader_) record.old_digest = record.digest;
     last_seconds_ = flow.seconds;
+  }
+  for (const parsers::Flow& flow : std::exchange(old_output_, {}).flows) {
+    if (flow.record - base_ < records_.size()) records_[flow.record - base_].old_digest = digest_of(flow);
   }
   output_.records.clear();
   output_.flows.clear();
   if (may_have_half_ && reader_.settled() >= 2) drop_half_line();
+}
+
+uint64_t Scanner::digest_of(const parsers::Flow& flow) const {
+  return tensor::cell_digest(name_of(std::span(flow.cell).first(options_.schema.modes())), flow.count);
 }
 
 // An epoch time that has lost digits is still a number. What is left of one in finer units may be

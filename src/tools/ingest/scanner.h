@@ -13,6 +13,9 @@ class Scanner {
     parsers::Reader::Setup reader;
     bool skips_line = false;  // The first line is the end of one that began in another file.
     bool keeps_rows = false;  // As for a Record.
+
+    // Release 0.5.0 counted each record of a connection. This reads so too, for `old_digest`.
+    bool counts_old_repeats = false;
   };
 
   // What the end of the input means.
@@ -50,6 +53,7 @@ class Scanner {
   void read_last_line(std::string_view line, End end, Writer writer);
   std::string_view doubt_about(std::string_view line, End end, Writer writer) const;
   void collect();
+  uint64_t digest_of(const parsers::Flow& flow) const;
   void drop_half_line();
 
   Input& input_;
@@ -60,6 +64,9 @@ class Scanner {
   Lines lines_;
   parsers::Reader reader_;
   parsers::Output output_;
+  parsers::Options old_options_;
+  std::optional<parsers::Reader> old_reader_;
+  parsers::Output old_output_;
   std::vector<Record> records_;
   uint64_t base_ = 0;   // The number of the first of `records_`.
   uint64_t first_ = 0;  // The number of the window's first.

@@ -100,7 +100,7 @@ size_t Stream::place(Records records, size_t count, bool is_all) {
     const Records rest = records.subspan(i);
     const Record& record = rest.front();
     const uint64_t position = scanner_.position() + i;
-    if (log_ && record.begins_log()) end_log(record.header != nullptr);
+    if (log_ && record.begins_log() && !goes_on_across(rest)) end_log(record.header != nullptr);
     if (log_ && !run_.plan.by_name && joins_.may_begin_at(record, *log_)) {
       remember(record);
       const bool was_sent = log_->state() == Log::State::kChecking || record.was_sent_before;
@@ -112,6 +112,12 @@ size_t Stream::place(Records records, size_t count, bool is_all) {
     log_->take(record);
   }
   return count;
+}
+
+// The rows on both sides of a header may have been sent as one log, from a file that lacked it.
+bool Stream::goes_on_across(Records records) const {
+  return !records.front().begins_old_log && log_->is_inside_sent() &&
+         !joins_.is_sent_log(records, log_->cursor().scope);
 }
 
 // Returns false if the records must wait.
@@ -176,11 +182,9 @@ bool Stream::begin_log(Records records, bool is_all, uint64_t position) {
         "any new rows in a file of their own",
         first.line, whole));
   } else if (kind == Identity::Kind::kEdited) {
-    log_->refuse(
-        fmt::format("from line {} on it begins nearly as a log that was sent. It may be an edited "
-                    "copy, so none "
-                    "of it is sent. If it is another log, give --by-name or another --sensor",
-                    first.line));
+    log_->refuse(fmt::format(
+        "from line {} on it begins nearly as a log that was sent. It may be an edited copy, so none of it is sent. Put any new rows in a file of their own, or if it is another log, give --by-name",
+        first.line));
   }
   return true;
 }

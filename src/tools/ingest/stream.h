@@ -34,6 +34,9 @@ class Stream {
   uint64_t held_flows();
 
   uint64_t sent_before() const { return sent_before_ + (log_ ? log_->sent_before() : 0); }
+  // Whether it has refused a log of release 0.5.0 that may have further records of a connection.
+  bool may_have_old_repeats() { return old_logs_.has_refused() && scanner_.reader().past(); }
+
   bool was_misled() const { return was_misled_; }
   bool is_refused() const { return log_ && log_->state() == Log::State::kRefused; }
   bool is_short() const { return log_ && !log_->cursor().opening.is_full(); }
@@ -44,6 +47,7 @@ class Stream {
  private:
   void consume(bool has_more);
   size_t place(Records records, size_t count, bool is_all);
+  bool goes_on_across(Records records) const;
   bool follow_verdict(Records records, bool is_all, uint64_t position);
   bool begin_log(Records records, bool is_all, uint64_t position);
   void end_log(bool is_at_header);
