@@ -62,6 +62,18 @@ To take a short log among repeated lines for chance ended 43 of 55 refusals. *St
 The real 0.5.0 sent both captures, the samples of each format and the cases of the exporters, and this release then ran over the same files. It sent none of those rows again.
 It refused three files that it reads in another way.
 
+Times on 32 cores that others kept at a load of 30 to 80, so they are rough. Each pair ran in turn, against a cluster of this release (`bench/ingest_logs.py`, `bench/ingest_pipe.py`).
+
+| Input | 0.5.0 | Cursor |
+|---|---|---|
+| One CSV of 6M rows on one node, until published | 3.6, 3.4, 5.9 s | 4.3, 3.6, 6.5 s |
+| A pipe of 2M rows of Zeek JSON, to a stand-in | 0.97, 1.14, 0.68M rows/s | 0.77, 0.97, 0.63M rows/s |
+| 5,000 files of 100 rows on three nodes, until acknowledged | 16.0, 18.8, 28.2 s, in 0.76 GB | 10.5, 14.9, 12.6 s, in 1.2 GB |
+| 2,000 one-way files of one series | 15.9, 9.0 s, in 1.1 GB | 14.4, 12.9 s, in 1.7 GB |
+
+A log takes one acknowledgement where it took three. Two changes were measured by themselves. To unpack the next block while this one is parsed took a dry run of gzipped JSON from 3.8 s to 2.9 to 3.5 s; 0.5.0 had 2.3 to 3.0 s.
+To hand a file's memory on before its cursor is looked up took the series from 17 to 30 s to the figures above. Parsing still waits for all its threads at the end of each 4 MiB, which is the likely rest of the pipe's gap.
+
 ## Bytes with two readings
 
 In each row both histories leave the same files, names and cluster. `--by-name` gives the second answer for the first row, and the manual says which one is taken.

@@ -75,7 +75,10 @@ def test_a_new_log_is_sent_once_beside_its_join_although_its_second_row_begins_a
 @pytest.mark.parametrize("runs", ["j h", "h j", "jh"])
 def test_the_same_rows_come_with_and_without_a_header_among_them(site: Site, size: int, runs: str) -> None:
     first, second = site.rows(range(1, size)), site.rows(range(100, 120))
-    files = {"j": site.write("j.csv", HEADER + first + second), "h": site.write("h.csv", HEADER + first + HEADER + second)}
+    files = {
+        "j": site.write("j.csv", HEADER + first + second),
+        "h": site.write("h.csv", HEADER + first + HEADER + second),
+    }
     for names in runs.split():
         assert site.ingest(*(files[name] for name in names)) == ""
     site.await_rows(range(1, size), range(100, 120))
@@ -90,7 +93,9 @@ def test_a_log_with_other_rows_left_out_at_its_start_is_not_sent_again(site: Sit
         ends = [f"{port},tcp" for port in range(1, 20)]
         if odd:
             ends = [odd, *ends[:3], "8,icmp", *ends[3:]]
-        return site.write("a.csv", "ts,src,dst,port,proto\n" + "".join(f"1767225600,{site.host},::1,{it}\n" for it in ends))
+        return site.write(
+            "a.csv", "ts,src,dst,port,proto\n" + "".join(f"1767225600,{site.host},::1,{it}\n" for it in ends)
+        )
 
     site.ingest(log(sent))
     assert "edited copy" in site.ingest(log(given), status=1)

@@ -105,7 +105,9 @@ def test_a_log_whose_further_records_0_5_0_counted_goes_on(site: Site) -> None:
 
 def test_a_log_of_0_5_0_that_differs_far_below_newly_read_rows_is_refused(site: Site) -> None:
     with_sent(site, "csv")
-    assert "could count twice" in site.ingest(site.write("a.log", LOGS["csv"]([*range(30, 50), 1, 50, *range(2, 21)])), status=1)
+    assert "could count twice" in site.ingest(
+        site.write("a.log", LOGS["csv"]([*range(30, 50), 1, 50, *range(2, 21)])), status=1
+    )
     site.await_rows(range(1, 21), range(30, 50))
 
 

@@ -129,7 +129,9 @@ void Catalog::note(const Cursor& cursor) {
   first_marks_.insert(cursor.opening.marks.front());
   if (cursor.first_flows.size() < 2) return;
   std::vector<Cursor>& alike = by_first_flow_[cursor.first_flows.marks.front()];
-  const auto is_same = [&](const Cursor& it) { return it.opening == cursor.opening && it.scope == cursor.scope; };
+  const auto is_same = [&](const Cursor& it) {
+    return it.opening == cursor.opening && it.scope == cursor.scope;
+  };
   if (std::ranges::none_of(alike, is_same)) alike.push_back(cursor);
 }
 

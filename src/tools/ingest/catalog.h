@@ -49,8 +49,9 @@ class Catalog {
   // Sets `may_be_known`. It asks only for the logs that begin in the hours of these records.
   void flag(std::span<Record> records);
 
-  // The logs whose first flow is that of one of the records, which must have been flagged. Those are
-  // the cluster's, and the ones that this was called for: `own` is about to be sent, and is known from now on.
+  // The logs whose first flow is that of one of the records, which must have been flagged. Those
+  // are the cluster's, and the ones that this was called for: `own` is about to be sent, and is
+  // known from now on.
   std::vector<Cursor> beginning_with_flows(Records records, const Cursor& own);
 
   // The producers that release 0.5.0 or an earlier one made, by the name of their first entry.

@@ -30,7 +30,8 @@ bool Opening::agrees_with(const Opening& other) const {
 }
 
 size_t Opening::shared_with(Records records) const {
-  return std::ranges::mismatch(marks, within_log(records, size()), {}, {}, &Record::mark).in1 - marks.begin();
+  return std::ranges::mismatch(marks, within_log(records, size()), {}, {}, &Record::mark).in1 -
+         marks.begin();
 }
 
 void Place::add(const Record& record) {
@@ -46,7 +47,8 @@ bool Place::reaches(const Place& target, const Record& next) const {
 
 void Cursor::add(const Record& record) {
   if (place.records == opening.size() && !opening.is_full()) opening.marks.push_back(record.mark());
-  if (record.flow && first_flows.size() < Opening::kVaried) first_flows.marks.push_back(record.mark());
+  if (record.flow && first_flows.size() < Opening::kVaried)
+    first_flows.marks.push_back(record.mark());
   place.add(record);
 }
 

@@ -34,7 +34,8 @@ std::optional<Code> Feed::advance(Scanner::End end, const std::atomic<bool>& sto
       const bool has_flows = stream_ && stream_->scanner().tally().entries > 0;
       if (has_flows) update();
       is_join_ |= stream_ && stream_->was_misled();
-      const bool reads_again = stream_ && stream_->may_have_old_repeats() && !std::exchange(counts_old_repeats_, true);
+      const bool reads_again =
+          stream_ && stream_->may_have_old_repeats() && !std::exchange(counts_old_repeats_, true);
       stream_.reset();
       update();
       if (reads_again) continue;

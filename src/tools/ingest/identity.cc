@@ -44,21 +44,26 @@ bool has_flows_of_other(Records records, const Scope& scope, Run& run) {
   }
   const auto is_joined = [&](const Opening& opening, size_t place) {
     for (size_t i = 0; i <= place; ++i) {
-      if (opening.shared_with(records.subspan(i)) == std::min(opening.size(), records.size() - i)) return true;
+      if (opening.shared_with(records.subspan(i)) == std::min(opening.size(), records.size() - i))
+        return true;
     }
     return false;
   };
   const std::vector<Record> firsts = [&] {
     std::vector<Record> some;
-    for (const size_t place : places | std::views::take(kMaxMended + 1)) some.push_back(records[place]);
+    for (const size_t place : places | std::views::take(kMaxMended + 1))
+      some.push_back(records[place]);
     return some;
   }();
   for (const Cursor& other : run.catalog.beginning_with_flows(firsts, own)) {
     if (!may_be_same(scope, other.scope) || other.first_flows.has_repeats()) continue;
     for (size_t first = 0; first < firsts.size(); ++first) {
-      const auto [theirs, mine] = std::ranges::mismatch(other.first_flows.marks, flows.marks | std::views::drop(first));
+      const auto [theirs, mine] =
+          std::ranges::mismatch(other.first_flows.marks, flows.marks | std::views::drop(first));
       const size_t shared = theirs - other.first_flows.marks.begin();
-      const bool is_all = theirs == other.first_flows.marks.end() ? shared > 1 : mine == flows.marks.end() && shared >= kTellingRecords;
+      const bool is_all = theirs == other.first_flows.marks.end()
+                              ? shared > 1
+                              : mine == flows.marks.end() && shared >= kTellingRecords;
       if (is_all && !is_joined(other.opening, places[first])) return true;
     }
   }
@@ -110,7 +115,8 @@ Identity identify(Records records, bool is_all, const Scope& scope, const Origin
     const Cursor& cursor = log.cursor;
     // The same rows may have been sent with fewer headers among them.
     size_t shared = cursor.shared_with(records);
-    if (shared < std::min(cursor.opening.size(), records.size())) shared = std::min(shared, own.size());
+    if (shared < std::min(cursor.opening.size(), records.size()))
+      shared = std::min(shared, own.size());
     const bool is_whole = shared == cursor.opening.size();
     if (!may_be_same(scope, cursor.scope)) {
       identity.has_other_site |= is_whole && cursor.opening.is_telling();
@@ -133,8 +139,8 @@ Identity identify(Records records, bool is_all, const Scope& scope, const Origin
     }
   }
   if (identity.shared >= own.size()) identity.kind = Identity::Kind::kUnknown;
-  if (identity.kind == Identity::Kind::kUnknown && identity.shared < own.size() && scope.path == 0 &&
-      has_flows_of_other(records, scope, run)) {
+  if (identity.kind == Identity::Kind::kUnknown && identity.shared < own.size() &&
+      scope.path == 0 && has_flows_of_other(records, scope, run)) {
     identity.kind = Identity::Kind::kEdited;
   }
   return identity;

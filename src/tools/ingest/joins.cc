@@ -67,7 +67,8 @@ Joins::Verdict Joins::judge_short(const Match& match, Records records, bool is_a
     return {Kind::kJoin};
   }
   if (match.fit == Fit::kStart || match.is_of_own_rotation) return {};
-  if (log.is_at_old_end() || log.is_half_line() || log.cursor().first_flows.size() == 0) return {Kind::kJoin};
+  if (log.is_at_old_end() || log.is_half_line() || log.cursor().first_flows.size() == 0)
+    return {Kind::kJoin};
   const Records below = records.subspan(part.size());
   const bool ends_log = below.empty() || below.front().begins_log();
   if (ends_log && part.size() > 1 && !has_equal_lines && !match.is_newer) {

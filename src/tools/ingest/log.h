@@ -65,7 +65,9 @@ class Log {
   uint64_t sent_before() const { return is_proven() ? flows_above_ : 0; }
 
   // Whether the rows that were sent go on below those that it has.
-  bool is_inside_sent() const { return state_ == State::kChecking || (!is_known_ && cursor_.place.records < shared_); }
+  bool is_inside_sent() const {
+    return state_ == State::kChecking || (!is_known_ && cursor_.place.records < shared_);
+  }
 
   // Whether no flow has come since the place at which an earlier run left the log.
   bool is_at_old_end() const { return is_known_ && state_ == State::kSending && !has_new_flows_; }

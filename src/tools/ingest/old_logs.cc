@@ -29,7 +29,8 @@ size_t OldLogs::mark(std::span<Record> records, bool is_all) {
     throw Error(
         Code::kInvalid,
         "from line {} on it begins as a log that an earlier release sent, and ends amid one "
-        "of its batches. It may be an older copy, or be read in another way now, so no more of it is sent",
+        "of its batches. It may be an older copy, or be read in another way now, so no more of it "
+        "is sent",
         first_line_);
   }
   return marked;
@@ -98,8 +99,7 @@ void OldLogs::check(Record& record) {
 bool OldLogs::begin(std::span<Record> records, bool is_all) {
   Record& first = records.front();
   std::vector<uint64_t> names = flows_ == 0 ? other_names_ : std::vector<uint64_t>();
-  if (const uint64_t name = name_of(first); is_known(name))
-    names.push_back(name);
+  if (const uint64_t name = name_of(first); is_known(name)) names.push_back(name);
   // Its first entry may have been a row below this one, such as the request of a sampled reply.
   for (const Record& record : within_log(records, flows_ == 0 ? kTrialFlows : 0)) {
     const uint64_t name = record.old_digest ? 0 : name_if_kept(record, header_, run_.plan.options);
@@ -113,7 +113,8 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
     return size < kFewFlows && !spans_times(records.first(std::min(size, records.size())));
   };
   if (trial->outcome == Trial::Outcome::kDiffers) {
-    // Unless it sent some of them, the rows above may all be ones that the earlier release left out.
+    // Unless it sent some of them, the rows above may all be ones that the earlier release left
+    // out.
     if (first_line_ > 0 && trial->matched < kLoneEntries) return true;
     refuse(first.line);
   }
@@ -127,10 +128,12 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
                 first.line);
   }
   if (trial->outcome == Trial::Outcome::kSame && is_amid_new_rows && is_few(trial->matched)) {
-    listener_.fail(fmt::format(
-        "from line {} on it has the {} flows of a short log that an earlier release sent, and those are not sent again. If that log is not joined into this file, send them under another "
-        "--sensor",
-        first.line, trial->matched));
+    listener_.fail(
+        fmt::format("from line {} on it has the {} flows of a short log that an earlier release "
+                    "sent, and those are not sent again. If that log is not joined into this file, "
+                    "send them under another "
+                    "--sensor",
+                    first.line, trial->matched));
   }
   unchecked_.assign(trial->receipts->begin(), trial->receipts->end());
   next_seq_ = 0;
@@ -180,10 +183,12 @@ const std::vector<Receipt>& OldLogs::receipts_of(const std::string& producer) {
 }
 
 void OldLogs::refuse(uint64_t line) const {
-  throw Error(
-      Code::kInvalid,
-      "from line {} on it begins as a log that an earlier release sent, but now gives other entries: that release read it in another way, it had other flags, or it was edited. No more of it is sent, since its rows could count twice. Leave it out, and put any new rows in a file of their own",
-line);
+  throw Error(Code::kInvalid,
+              "from line {} on it begins as a log that an earlier release sent, but now gives "
+              "other entries: that release read it in another way, it had other flags, or it was "
+              "edited. No more of it is sent, since its rows could count twice. Leave it out, and "
+              "put any new rows in a file of their own",
+              line);
 }
 
 }  // namespace tidecp::ingest

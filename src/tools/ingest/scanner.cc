@@ -59,7 +59,8 @@ bool Scanner::read(End end) {
 }
 
 std::span<Record> Scanner::window() {
-  const uint64_t settled = std::min(reader_.settled(), old_reader_ ? old_reader_->settled() : UINT64_MAX);
+  const uint64_t settled =
+      std::min(reader_.settled(), old_reader_ ? old_reader_->settled() : UINT64_MAX);
   const uint64_t end = std::min<uint64_t>(settled - base_, records_.size());
   if (may_have_half_ && !has_ended_) return {};
   return std::span(records_).first(end).subspan(std::min(end, first_ - base_));
@@ -134,7 +135,8 @@ void Scanner::collect() {
     last_seconds_ = flow.seconds;
   }
   for (const parsers::Flow& flow : std::exchange(old_output_, {}).flows) {
-    if (flow.record - base_ < records_.size()) records_[flow.record - base_].old_digest = digest_of(flow);
+    if (flow.record - base_ < records_.size())
+      records_[flow.record - base_].old_digest = digest_of(flow);
   }
   output_.records.clear();
   output_.flows.clear();
@@ -142,7 +144,8 @@ void Scanner::collect() {
 }
 
 uint64_t Scanner::digest_of(const parsers::Flow& flow) const {
-  return tensor::cell_digest(name_of(std::span(flow.cell).first(options_.schema.modes())), flow.count);
+  return tensor::cell_digest(name_of(std::span(flow.cell).first(options_.schema.modes())),
+                             flow.count);
 }
 
 // An epoch time that has lost digits is still a number. What is left of one in finer units may be

@@ -10,6 +10,9 @@ namespace {
 // A record is judged with this many below it, if the input has them.
 constexpr size_t kLookAhead = 2 * Opening::kMaxSize;
 
+// A file of up to this much text is read whole before any of it is placed.
+constexpr uint64_t kSmallBytes = 1 << 20;
+
 // A pipe may last for ever, and no longer file is looked for in it.
 constexpr size_t kMaxPipeParts = 64;
 
@@ -41,9 +44,14 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
 void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
   joins_.forget_answers();
   if (file_ != nullptr) run_.series.resume(*file_);
+  const bool is_small = file_ != nullptr && file_->file.text_bytes <= kSmallBytes;
   try {
     for (bool has_more = true; has_more;) {
       has_more = scanner_.read(end);
+      // The next file of a series need not wait for this one's look-ups.
+      while (has_more && is_small && scanner_.window().size() < kSmallBytes / 16)
+        has_more = scanner_.read(end);
+      if (scanner_.has_ended()) leave_memory();
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
       consume(has_more && scanner_.lines().was_full());
       if (log_) log_->send_if_due();
@@ -55,9 +63,15 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
   }
   scanner_.lines().pause();
   if (scanner_.has_ended() && log_) end_log(true);
-  memory_.past = scanner_.reader().past();
-  if (file_ != nullptr) run_.series.leave(*file_, memory_, scanner_.has_ended());
+  if (!scanner_.has_ended()) leave_memory();
   flush();
+}
+
+void Stream::leave_memory() {
+  memory_.past = scanner_.reader().past();
+  if (file_ == nullptr || !memory_.past) return;
+  for (const Record& record : scanner_.window()) remember(record);
+  run_.series.leave(*file_, memory_, scanner_.has_ended());
 }
 
 void Stream::remember(const Record& record) {
@@ -182,9 +196,11 @@ bool Stream::begin_log(Records records, bool is_all, uint64_t position) {
         "any new rows in a file of their own",
         first.line, whole));
   } else if (kind == Identity::Kind::kEdited) {
-    log_->refuse(fmt::format(
-        "from line {} on it begins nearly as a log that was sent. It may be an edited copy, so none of it is sent. Put any new rows in a file of their own, or if it is another log, give --by-name",
-        first.line));
+    log_->refuse(
+        fmt::format("from line {} on it begins nearly as a log that was sent. It may be an edited "
+                    "copy, so none of it is sent. Put any new rows in a file of their own, or if "
+                    "it is another log, give --by-name",
+                    first.line));
   }
   return true;
 }
