@@ -10,7 +10,7 @@ One SSH session, cut at an active timeout of 60 s, was 240, and was listed as a 
 
 ## The design
 
-- **A table says what an exporter's record stands for:** a connection, a session's event, one direction for a time, a packet, or unknown. It names the columns for 27 roles.
+- **A table says what an exporter's record stands for:** a connection, a session's event, one direction for a time, a packet, or unknown. It names the columns for each role.
   Formats only cut lines into named values. Adding an exporter that writes CSV, JSON or pairs is one row.
 - **A connection counts at its first record.** Its flow has that record's index, and flows come in that order, so one number is a cursor.
 - **No state is stored.** A resumed log is read again from its start. The memory of connections (`Past`) forgets by row numbers and never by the clock, so the flows follow from the bytes.
@@ -61,6 +61,7 @@ A reader who had not written the rules made up 118 more logs, most of them of un
 | The same | The last word of `software_update` passed for an event. With no source port, one start swallowed any number of ends. | A name of several words must also name a connection. Each start takes one end. |
 | Each event counted | Only one column was looked at, and only its last word. | Every column that is named like an event, CEF's header among them, and every word, also in `[NEW]` and `SessionStart`. |
 | Each cut record counted | The end or the duration had another name. AWS's flows are busy for part of a window. Argus's records last just under 5 s. | The end is named like the start. A duration may have a unit. AWS's TCP may pause for a minute. |
+| A router's copies of a flow on its way in and out both counted | They differ only in their direction. | The direction is a part of the observer. |
 | A whole log was left out for having no port | Its port had an unknown name, and its protocol was one such as `https`. | It is refused. |
 
 The real sets, written as unknown CSV, corrected two guesses here too.
@@ -72,7 +73,6 @@ These still give a wrong count with exit code 0:
 
 - With no source port, a user's session id, and a `status` of `open` and `closed` that is a probe's result. The same bytes are also the reports and events of one connection.
 - Records of one connection, seconds apart, with no known word, id, flags or end. A quick beacon from one port looks the same. So do sparse keep-alives from AWS, Argus and pmacct with no flags.
-- One router's copies of a flow on its way in and out, in nfdump's CSV. They differ only in a column that has no role.
 - A client's port of a lower class than its server's, as in NFS. The pair counts once, in the reply's direction.
 
 ## Speed

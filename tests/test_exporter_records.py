@@ -313,6 +313,10 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
         ),
         ONE * 6,
     ),
+    "a router's way in and out": (
+        table([nfdump(t, 1, "TCP", "...AP.SF")[0] | {"dir": way} for t in MINUTES for way in (0, 1)]),
+        ONE * 6,
+    ),
     "silk": (
         text(
             "sIP|dIP|sPort|dPort|pro|sTime|attribut|", *(f"{A}|{B}|50000|443|17|{T}|{it}|" for it in ("T", "TC", "C"))

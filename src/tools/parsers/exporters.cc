@@ -45,6 +45,7 @@ constexpr Exporter kUsual = {
         "session_id connection_id conn_id con_id connect_id flow_id ct.id conn_uid "
         "connection_info.uid",
     .is_reply = "is_reply",
+    .direction = "dir direction flow_direction netflow.flow_direction",
     .sampled = "sampled",
     .sampling_rate = "sampling_rate sampling_interval sample_rate"};
 

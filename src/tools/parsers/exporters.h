@@ -36,7 +36,8 @@ enum Role : uint8_t {
   kEvent,  // What befell the connection, as in "start" or "flow_deleted".
   kId,     // What the exporter calls the connection.
   kIsReply,
-  kObserver,  // The router or interface that saw it.
+  kObserver,   // The router or interface that saw it.
+  kDirection,  // Whether a router saw it on its way in or out.
   kSampled,
   kSamplingRate,
 };
@@ -68,7 +69,7 @@ struct Exporter {
   // stands in wherever those before it are unset. "!" means that no column has the role.
   std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, date, zone, fragment,
       interim, duration, first_flags, syn_flag, ack_flag, packets, bytes, end, end_reason, event,
-      id, is_reply, observer, sampled, sampling_rate;
+      id, is_reply, observer, direction, sampled, sampling_rate;
 
   // Values, which match whatever their case.
   std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
@@ -88,13 +89,11 @@ struct Exporter {
   bool is_one_way() const { return unit == Unit::kFlow || unit == Unit::kPacket; }
 
   std::string_view names(Role role) const {
-    return std::array<std::string_view, kRoles>{src,        dst,      port,         ts,
-                                                count,      proto,    src_port,     flags,
-                                                kind,       date,     zone,         fragment,
-                                                interim,    duration, first_flags,  syn_flag,
-                                                ack_flag,   packets,  bytes,        end,
-                                                end_reason, event,    id,           is_reply,
-                                                observer,   sampled,  sampling_rate}[role];
+    return std::array<std::string_view, kRoles>{
+        src,         dst,      port,     ts,       count,     proto,   src_port,
+        flags,       kind,     date,     zone,     fragment,  interim, duration,
+        first_flags, syn_flag, ack_flag, packets,  bytes,     end,     end_reason,
+        event,       id,       is_reply, observer, direction, sampled, sampling_rate}[role];
   }
 };
 

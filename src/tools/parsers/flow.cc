@@ -173,6 +173,9 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
     record.end = std::max(record.start, end * kSecond + microseconds_of(fields[kEnd]));
   }
   if (!fields[kObserver].empty()) record.observer = checksum(fields[kObserver]);
+  if (exporter.unit == Unit::kFlow && !fields[kDirection].empty()) {
+    record.observer = checksum(fields[kDirection], record.observer);
+  }
 
   read_flags(fields, exporter, row.cell[flows::kSrc], record);
   if (fields[kIsReply] == "true") record.way = Way::kReply;
