@@ -30,6 +30,8 @@ struct Progress {
   size_t staged_labels = 0;  // When it last staged a version.
   size_t dead_labels = 0;    // Stored ones that the first refresh after an upgrade will shed.
 
+  double stream_pace = 0;  // See StreamPace.
+
   bool recovering = false;
   bool gate_closed = false;
   std::optional<Time> refreshing_since;

@@ -61,7 +61,7 @@ bool does_work(const Step& step, const Share& share) {
 std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
+  Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through, .stream_pace = refreshes_.stream_pace()};
   if (!state.must_open_window()) {
     last_under_window_.reset();
   } else if (!last_under_window_) {
@@ -192,6 +192,7 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
   if (rules.may_run_ahead(loading && full && refreshes_.yields_to_backlog(summary))) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
+    refreshes_.note_load();
   } else if (full && rules.is_between_refreshes() &&
              refreshes_.wants_more_first(summary, entries)) {
     ask_for_more(step.through);

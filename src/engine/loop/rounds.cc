@@ -38,6 +38,8 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
 void Rounds::run() {
   share_.model.forgot_early = !share_.store.cells().empty();
   shop_.adopt_new_tiles();
+  const std::vector<double> paces = team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
+  if (team_.is_root()) env_.locked([&] { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
     take(team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step()), first);
   }
@@ -99,6 +101,7 @@ void Rounds::take(const Step& step, bool is_first) {
 
 void Rounds::note_progress(const Step& step, Time started_at) {
   progress_.gate_closed = shop_.gate_closed();
+  progress_.stream_pace = step.stream_pace;
   progress_.stored_through = share_.through;
   progress_.stored_cells = share_.store.nonzeros();
   progress_.stored_labels = share_.store.label_count();

@@ -17,6 +17,10 @@ constexpr double kLeastBacklogShare = 0.25;
 constexpr int kLeastStalls = 2;
 constexpr Duration kLongBacklog = 60s;
 
+// A stream that the cluster has kept up with is no load until it is this far behind, and two
+// refreshes' time. Up to there it catches up with its versions coming as usual.
+constexpr Duration kLongestLag = 2min;
+
 // The most entries between refreshes, for each stored nonzero. After a long refresh only time
 // counts, unless old cells are waiting to expire.
 constexpr double kMostGrowth = 0.5;
@@ -103,8 +107,8 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Duration age = backlog_.age(now).value_or(0s);
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
-  if (!are_dear()) return false;
-  if (attempt_.state().latest_version() <= finished_in_) return false;
+  if (!are_dear() || is_merely_behind()) return false;
+ if (attempt_.state().latest_version() <= finished_in_) return false;
   if (dwarfs_the_tensor()) return true;
   // The next refresh will take longer than the last by as much as the tensor has grown.
   const double growth = entries_ / std::max<double>(summary.nonzeros, 1);
@@ -114,6 +118,11 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
                      backlog_.stalls() >= kLeastStalls || age > std::max(kLongBacklog, 2 * took_);
   return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow;
+}
+
+bool RefreshSchedule::is_merely_behind() const {
+  const std::optional<Duration> age = backlog_.age(attempt_.env().now());
+  return age && pace_.explains(*age, backlog_.entries(), kLongestLag + 2 * longest_);
 }
 
 // Whether refreshes cost enough to be worth putting off.
@@ -132,6 +141,7 @@ bool RefreshSchedule::dwarfs_the_tensor() const {
 // Skipping the model costs one full refresh. That is surely worth it only once the backlog has
 // lasted longer than refreshes take, so a short one never stops the versions of a large tensor.
 bool RefreshSchedule::is_loading() const {
+  if (is_merely_behind()) return false;
   return dwarfs_the_tensor() || backlog_.age(attempt_.env().now()).value_or(0s) >
                                     std::max(2 * longest_, 3 * kLeastBacklog);
 }
@@ -142,10 +152,12 @@ void RefreshSchedule::note_admissions() {
   if (!published_at_ && state.latest() != nullptr && state.latest()->attempt == attempt_.number)
     published_at_ = attempt_.env().now();
   if (state.published_through() == catalog.last()) backlog_.note_caught_up();
+  if (!is_backlogged()) pace_.note_caught_up(attempt_.env().now());
   if (admitted_ == catalog.last()) return;
   const double entries =
       catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
   admitted_ = catalog.last();
+  pace_.note_entries(entries);
   backlog_.note_admission(attempt_.env().now(), entries, attempt_.version_entries());
 }
 

@@ -3,6 +3,7 @@
 #include "cp/model.h"
 #include "engine/attempt/site.h"
 #include "engine/model/backlog.h"
+#include "engine/model/stream_pace.h"
 
 namespace tidecp::engine {
 
@@ -48,7 +49,12 @@ class RefreshSchedule {
     if (!unswept_since_) unswept_since_ = last_round_at_;
   }
 
+  // In entries a second. The next attempt starts from it.
+  double stream_pace() const { return pace_.entries_per_second(); }
+  void recall_stream_pace(double pace) { pace_ = {attempt_.env().now(), pace}; }
+
   void note_admissions();
+  void note_load() { pace_.note_load(); }  // A step has treated the backlog as one.
   void note_outgrew_window(bool outgrew) { outgrew_window_ = outgrew; }
   void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
   void note_finish(bool swept, bool stalled);
@@ -56,6 +62,7 @@ class RefreshSchedule {
 
  private:
   double pause_seconds(const cp::Summary& summary) const;
+  bool is_merely_behind() const;
   bool are_dear() const;
   bool dwarfs_the_tensor() const;
 
@@ -74,6 +81,7 @@ class RefreshSchedule {
   Duration took_{};     // By the last full refresh.
   Duration longest_{};  // Of all refreshes.
   Backlog backlog_;
+  StreamPace pace_{attempt_.env().now(), 0};
   bool outgrew_window_ = false;  // More time bins are stored than retention keeps.
 };
 

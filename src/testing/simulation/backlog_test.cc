@@ -36,6 +36,43 @@ class Backlog : public Scenario {
   }
 };
 
+class BacklogAfterAStream : public Scenario {
+ protected:
+  static constexpr int kBatchesInSecond = 8;
+  static constexpr uint64_t kMostInFlight = 40;
+
+  // After a steady stream, a sender has this much of it to make up for. Returns the most batches
+  // that one version then had to wait for.
+  uint64_t most_in_a_version_when_behind_by(Duration lag) {
+    Plan plan = calm_plan(3);
+    plan.options.engine.round_entries = 30;
+    plan.options.engine.refresh_rest = 10'000;
+    plan.compute = 2ms;
+    found(plan);
+    for (int batch = 0; batch < 40 * kBatchesInSecond; ++batch) {
+      clients().flood(1);
+      world().run_for(1000ms / kBatchesInSecond);
+    }
+    uint64_t most = 0;
+    uint64_t sent = state().batches.count;
+    for (const uint64_t end = sent + lag / 1s * kBatchesInSecond; state().latest()->batches < end;) {
+      for (; sent < std::min(end, state().batches.count + kMostInFlight); ++sent) clients().flood(1);
+      world().run_for(1ms);
+      most = std::max(most, state().batches.count - state().latest()->batches);
+    }
+    return most;
+  }
+};
+
+// A few admissions may share the refresh that opens the gate.
+TEST_F(BacklogAfterAStream, AMinuteOfItIsMadeUpWithVersionsAllTheWay) {
+  EXPECT_LE(most_in_a_version_when_behind_by(1min), 2 * kMostInFlight);
+}
+
+TEST_F(BacklogAfterAStream, ManyMinutesOfItAreALoad) {
+  EXPECT_GT(most_in_a_version_when_behind_by(6min), 2 * kMostInFlight);
+}
+
 TEST_F(Backlog, VersionsStillComeWhileItLasts) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   const Version ahead = state().latest_version();
