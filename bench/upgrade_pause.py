@@ -57,7 +57,7 @@ class Reader(threading.Thread):
             if rows["version"] > self.version[0]:
                 self.longest_wait = max(self.longest_wait, time.monotonic() - self.version[1])
                 self.version = (rows["version"], time.monotonic())
-            self.read("cells", f"/hosts/{random.choice(rows['components'])['top']['src'][0]['label']}/cells?limit=5")
+            self.read("cells", f"/cells?src={random.choice(rows['components'])['top']['src'][0]['label']}")
 
     def report(self, what: str) -> None:
         version = self.version[0]
@@ -88,7 +88,7 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> None
     entries = options.entries + STREAM_SECONDS * options.rate
     generate = [options.new, "generate", "--url", ",".join(urls), "--entries", entries, "--batch-entries", BATCH]
     subprocess.run([*map(str, generate), "--to", str(options.entries)], check=True, stdout=subprocess.DEVNULL)
-    while (get(f"{urls[0]}/v1/versions/latest") or {}).get("batches", 0) < options.entries // BATCH:
+    while get(f"{urls[0]}/v1/versions/latest")["staleness"]["batches_behind"] > 0:
         time.sleep(0.5)
 
     run(stack, [*generate, "--from", options.entries, "--rate", options.rate], folder / "generate.log")

@@ -10,11 +10,14 @@ import pytest
 
 from machines import machines_in
 from promises.client import Client
-from promises.nemesis import PATIENCE, Cluster, kill, start
+from promises.nemesis import PATIENCE, Cluster, eventually, kill, start
+from promises.record import Json
 from promises.workload import Workload
+from released.make_poor_model import PROMISED_FIT
 from trial import StartCluster, deliver, judge, publish
 
-ARCHIVES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
+RELEASED = Path(__file__).parent / "released"
+ARCHIVES = sorted(RELEASED.glob("*.tar.xz"))
 assert ARCHIVES
 
 
@@ -75,3 +78,47 @@ def test_they_do_so_although_one_member_never_starts_again(archive: Path, tmp_pa
         start(present)
         machines.resume(present)
         assert machines.publish(present[0], "new") == {"new", *held["latest"]["covers"]}
+
+
+def unpack_poor_model(name: str, tmp_path: Path) -> Json:
+    """Returns the last version of release 0.4.0."""
+    with tarfile.open(RELEASED / "poor_model" / f"{name}.tar.xz") as packed:
+        packed.extractall(tmp_path / "cluster-0")
+    return dict(json.loads((tmp_path / "cluster-0" / "held.json").read_text())["latest"])
+
+
+def version_of(cluster: Cluster, name: int | str) -> Json:
+    url = f"{cluster.urls[0]}/v1/versions/{name}"
+    return eventually("a version", lambda: it.json() if (it := cluster.transport.get(url)).status == 200 else None)
+
+
+def test_an_inherited_model_is_searched_once_and_before_any_version(start_cluster: StartCluster, tmp_path: Path) -> None:
+    last = unpack_poor_model("day", tmp_path)
+    assert last["fit"] < PROMISED_FIT
+    cluster = start_cluster(3)
+    newest = version_of(cluster, "latest")["version"]
+    assert newest > last["version"]
+    for version in range(newest, max(newest - 20, last["version"]), -1):
+        reply = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/{version}")
+        assert reply.status == 410 or reply.json()["fit"] >= PROMISED_FIT
+    assert version_of(cluster, "latest")["fit"] >= PROMISED_FIT
+    cluster.down()
+    cluster.up()
+    assert version_of(cluster, "latest")["fit"] >= PROMISED_FIT
+    assert not any(node["refreshes"] for node in cluster.describe()["nodes"])
+
+
+def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(start_cluster: StartCluster, tmp_path: Path) -> None:
+    last = unpack_poor_model("hosts", tmp_path)
+    cluster = start_cluster(3, "--memory-limit-mb", 100)
+    assert "needs a higher limit" in cluster.describe()["refusal"]
+    assert version_of(cluster, f"{last['version']}/components")["components"]
+    assert not any(node["refreshes"] for node in cluster.describe()["nodes"])
+
+    kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.set_flag("--memory-limit-mb", 1000)
+        node.start()
+    eventually("a new version", lambda: version_of(cluster, "latest")["version"] > last["version"])
+    assert version_of(cluster, "latest")["nonzeros"] == last["nonzeros"]
+    eventually("the refusal to end", lambda: not cluster.describe().get("refusal"))

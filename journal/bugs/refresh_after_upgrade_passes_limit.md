@@ -18,8 +18,7 @@ one of 875,000 cells of `spoofed-flood` had peaked at 429 of 700 MB and gone on,
 
 **A doubled limit may still refuse,** and rightly. At rank 64 the refresh peaked at 879 MB, which with the room for a failure fills 1,400.
 
-**What is left:** A refresh without which no version can be published still runs: when nodes stop with batches unpublished, or the model's rows are lost, before the first refresh. We did not hold that one back.
-A node knows its room only once a version has been published, so a higher limit would not end the wait, and a cluster that had the room would lose its reads.
+**What 0.5.0 left:** A refresh without which no version could be published still ran, since a node knew its room only once a version had been published. [0.6.0 holds that one back too](upgrade_keeps_poor_model.md).
 
-**Test:** `test_the_first_refresh_after_an_upgrade_waits_for_a_limit_that_holds_it` in `tests/test_previous_protocol.py`, which peaked at 515 of 330 MB without the fix. The test after it shows what is left, and is expected to fail.
+**Test:** `test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on` in `tests/test_upgrade.py`. Its forerunner peaked at 515 of 330 MB without the fix.
 Also `TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank` with its neighbours, and `ALackOfRoomToRefreshComesFirstAndOutlastsARestart`.

@@ -14,11 +14,15 @@ Like the others, it [waits for room](refresh_after_upgrade_passes_limit.md). In 
 **Cost:** One full refresh after the upgrade, with the effort of a first load. It runs beside the rounds. If the model was distrusted, it follows the refresh that recovers it.
 We did not time it on a large tensor.
 
-**What is left:** Versions have the old model until that refresh ends. That took seconds here, but it waits for a backlog to clear and for a limit that holds it.
-Closing the gate with `distrust()` would end that, but we did not build it: a node knows its room only once a version has been published, so the refresh would pass the limit or the cluster would never publish.
+**What 0.5.0 left:** Versions had the old model until that refresh ended, which waited for a backlog to clear and for a limit that holds it.
+It did not close the gate, because a node knew its room only once a version had been published. The refresh would have passed the limit, or the cluster would never have published.
 
-A cluster that still has a node of 0.4.0 has that release's faults. With the root on it and two nodes upgraded, the tester measured 0.895 here, and 0.373 to 0.975 in the scenes of three other fixed bugs.
+**Fixed in 0.6.0:** The gate is closed for an inherited model, and the workers measure their room from the share that they have recovered. The search starts 2 s later, unless the leader has refused batches for a lack of room by then.
+It takes all cells for new even if the model is distrusted, so a recovery needs one refresh where it needed two. That also holds back the refresh that [could pass the limit](refresh_after_upgrade_passes_limit.md).
+Meanwhile readers get the old release's last version, if the nodes have their tiles of it. A model that a cluster of 0.5.0 still carries is searched when [the new release takes over](../one-release-computes.md).
+
+**Cost:** No version comes during the search, or until a limit that is too low has been raised.
 
 **Wrong guess:** The same bit in `now.doubts`. It hid a doubt that was raised during the refresh, as `DoubtsRaisedWhileItRunsKeepTheGateClosed` showed.
 
-**Tests:** `tests/test_inherited_model.py`. The second shows what is left, and is expected to fail.
+**Tests:** The last two of `tests/test_upgrade.py`, on folders that the real 0.4.0 wrote. Its model there has a fit of 0.128, where a refit has 0.140.

@@ -118,7 +118,7 @@ Need need(const Summary& summary) {
   // The second term is the larger only if the rounds' own steps have done harm.
   const double lead = std::max(lead_between(accounts.checked, accounts.now),
                                accounts.now.unexplained - accounts.checked.unexplained);
-  if (!accounts.trusted() || is_doubtful(summary) || lead > room ||
+  if (!accounts.trusted() || is_inherited(summary) || is_doubtful(summary) || lead > room ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }

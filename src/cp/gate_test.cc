@@ -86,6 +86,7 @@ TEST(Gate, AColumnThatRoundsHaveAllButZeroedClosesIt) {
   Summary summary = empty_model({.modes = 3, .rank = 2}).summary;
   summary.grams.assign(3, {9, 0, 0, 1});
   summary.ids = {1, 2};
+  summary.accounts.swept.doubts = Accounts::kSearched;
   summary.energy = 1000;
   summary.nonzeros = 100;
   summary.inner = 730;

@@ -120,7 +120,7 @@ void expect_shape(const Summary& summary, Settings settings);
 Model distrust(Model model, ComponentId least_new_id = 0);
 
 // Whether the model has yet to get this release's search of all its cells as new ones. That of
-// release 0.4.0 missed some patterns.
+// release 0.4.0 missed some patterns, so the gate stays closed until then.
 bool is_inherited(const Summary& summary);
 
 struct Component {

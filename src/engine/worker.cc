@@ -87,7 +87,7 @@ void Worker::work_forever() {
     const auto failure = site_.teams.failure(attempt.number);
     stuck_ = {attempt.number, failure ? failure->suspect : site_.rpc.self()};
     progress_.recovering = true;
-    progress_.gate_closed = false;
+    progress_.gate_closed = progress_.awaits_search = false;
     progress_.refreshing_since.reset();
     attempt.wake();
   }
@@ -117,9 +117,18 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   }
   Share share =
       unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
+  if (latest && cp::is_inherited(share.model.summary)) serve_again(*latest, share);
   progress_.recovering = false;
   attempt.wake();
   env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });
+}
+
+// The next version waits for a long search, and perhaps for memory. If the share is just what this
+// node had of the latest one, readers may have that meanwhile.
+void Worker::serve_again(const ledger::Published& latest, const Share& share) {
+  if (!share.model.summary.accounts.trusted() || *share.placement != *latest.placement) return;
+  site_.holder.recall(latest.version, latest.attempt, share.model.rows);
+  progress_.staged.try_emplace({latest.version, latest.attempt}, std::make_shared<const Share>(share));
 }
 
 // Ends the teams of abandoned attempts, and frees what no version needs any more.

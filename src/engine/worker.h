@@ -35,6 +35,7 @@ class Worker {
   void recall_latest();
   void work_forever();
   void work(const Attempt& attempt, net::PeerTeam& team);
+  void serve_again(const ledger::Published& latest, const Share& share);
   void tidy_forever();
   void collect_garbage_forever();
 

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/removal.h"
 #include "cluster/leader/upgrade.h"
+#include "cluster/ledger/refusals.h"
 #include "cluster/ledger/releases.h"
 
 namespace tidecp::node {
@@ -153,7 +154,10 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool has
   } else {
     if (!may_work) return "joining";
     if (!state.is_worker(node)) return "slow";
-    if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
+    // No version comes while the first refresh lacks room, and the refusal says so.
+    if (state.latest() != nullptr && state.latest()->attempt < member.booted_at && !state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) {
+      return "joining";
+    }
   }
   const bool wants = member.repairing || wanting_.contains(node) || lacks_pinned_rows(node);
   return wants || has_last_copy ? "repairing" : "up";

@@ -150,7 +150,7 @@ intake::MemorySample MemoryWatch::sample() const {
   }
   if (!state.work.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
-  if (!share || share->arrears || state.latest()->attempt != state.work.attempt) {
+  if (!progress.awaits_search && (!share || share->arrears || state.latest()->attempt != state.work.attempt)) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
     sample.phase = Phase::kRecovering;
     return sample;
@@ -158,7 +158,7 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.filled =
       (sample.cells + 1.0) * state.work.heirs()->size() / (state.latest()->figures.nonzeros + 1);
   sample.is_swept = state.latest()->figures.fit_is_exact && state.backlog.pending_entries == 0;
-  sample.is_inherited = cp::is_inherited(share->model.summary);
+  sample.is_inherited = progress.awaits_search;
   sample.has_refreshed_in_full = progress.has_refreshed_in_full;
   sample.is_alone = state.work.heirs()->size() == 1;
   sample.share_bytes = progress.stored_bytes;
@@ -166,7 +166,7 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.labels = progress.stored_labels;
   sample.dead_labels = progress.dead_labels;
   // With the gate open it is about to be published. Tiles that have just arrived are no load.
-  if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
+  if (!progress.gate_closed || progress.awaits_search) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =
       progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
   const size_t row_bytes = state.founding.settings->rank * sizeof(float);

@@ -143,8 +143,7 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
   Accounts accounts = previous.accounts;
-  // The search of a distrusted model may take only what was lost or added for new.
-  if (accounts.trusted() || !is_inherited(previous)) accounts.swept.doubts |= Accounts::kSearched;
+  accounts.swept.doubts |= Accounts::kSearched;
   return {{.grams = flattened(factors.grams),
            .scales = empty_model({layout.modes(), int(factors.width())}).summary.scales,
            .ids = std::move(plan.ids),

@@ -157,8 +157,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
-  if (rules.may_check_window(refreshes_.is_due(summary)) &&
-      !refreshes_.awaits_word_of_room(summary)) {
+  if (rules.may_check_window(refreshes_.is_due(summary)) ) {
     step.window_check = window_.take_check();
   }
   if (step.window_check) rules.start_refresh();  // The check may start one.

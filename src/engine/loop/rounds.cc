@@ -38,6 +38,7 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
 void Rounds::run() {
   share_.model.forgot_early = !share_.store.cells().empty();
   shop_.adopt_new_tiles();
+  note_share();
   const std::vector<double> paces = team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
   if (team_.is_root()) env_.locked([&] { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
@@ -80,16 +81,15 @@ void Rounds::take(const Step& step, bool is_first) {
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
   if (changed && !shop_.gate_closed()) stage(step.version);
   tally_store(share_, team_.is_root(), tally);
-  const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
-  const size_t dead_labels = dead_labels_.count(share_);
+  note_share();
   std::vector<Tally> tallies = team_.gather(tally);
   env_.locked([&] {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
-    progress_.stored_bytes = stored_bytes;
-    progress_.dead_labels = dead_labels;
-    note_progress(step, started_at);
+    progress_.stream_pace = step.stream_pace;
+    if (!refreshes_.is_running() || step.finish_refresh) progress_.refreshing_since.reset();
+    if (refreshes_.is_running() && !progress_.refreshing_since) progress_.refreshing_since = started_at;
     if (!team_.is_root()) return;
     note_evenness(tallies, progress_.evenness);
     shop_.conductor.note(step, std::move(tallies));
@@ -99,16 +99,19 @@ void Rounds::take(const Step& step, bool is_first) {
   if (share_.store.compact(kCompactionRatio * pieces) > 0) keep(step.version);
 }
 
-void Rounds::note_progress(const Step& step, Time started_at) {
-  progress_.gate_closed = shop_.gate_closed();
-  progress_.stream_pace = step.stream_pace;
-  progress_.stored_through = share_.through;
-  progress_.stored_cells = share_.store.nonzeros();
-  progress_.stored_labels = share_.store.label_count();
-  if (!progress_.gate_closed) progress_.staged_labels = progress_.stored_labels;
-  if (!refreshes_.is_running() || step.finish_refresh) progress_.refreshing_since.reset();
-  if (refreshes_.is_running() && !progress_.refreshing_since)
-    progress_.refreshing_since = started_at;
+void Rounds::note_share() {
+  const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
+  const size_t dead_labels = dead_labels_.count(share_);
+  env_.locked([&] {
+    progress_.gate_closed = shop_.gate_closed();
+    progress_.awaits_search = cp::is_inherited(share_.model.summary);
+    progress_.stored_through = share_.through;
+    progress_.stored_cells = share_.store.nonzeros();
+    progress_.stored_bytes = stored_bytes;
+    progress_.stored_labels = share_.store.label_count();
+    progress_.dead_labels = dead_labels;
+    if (!progress_.gate_closed || progress_.awaits_search) progress_.staged_labels = progress_.stored_labels;
+  });
 }
 
 // A round: entries go to their tiles and become changes, and the changes update the model.

@@ -21,7 +21,7 @@ class Rounds {
  private:
   Step await_step();
   void take(const Step& step, bool is_first);
-  void note_progress(const Step& step, Time started_at);
+  void note_share();
   size_t absorb(const Step& step, Tally& tally);
   void mend_rows();
   void stage(Version version);

@@ -46,12 +46,17 @@ constexpr double kPauseForANonzero = 1e-7;
 // A trickle never pauses, and hardly grows the tensor. Its flows wait as long as this many pauses.
 constexpr double kLongestWaitInPauses = 5;
 
+// By then the leader refuses batches, if a worker lacks the memory to search an inherited model.
+constexpr Duration kWordOfRoom = 2s;
+constexpr Duration kWordOfRoomByWorker = 8ms;
+
 // A node that still awaits a refresh after one, since it had no tiles yet, gets the next so late.
 constexpr Duration kLeastRestBeforeMeasuring = 10s;
 
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
+  if (cp::is_inherited(summary)) return is_owed(summary);
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
@@ -64,15 +69,12 @@ double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
                    kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
 }
 
-bool RefreshSchedule::awaits_word_of_room(const cp::Summary& summary) const {
-  if (!cp::is_inherited(summary)) return false;
-  return !published_at_ ||
-         to_seconds(attempt_.env().now() - *published_at_) <= pause_seconds(summary);
-}
-
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
-  if (!published_at_ || attempt_.state().backlog.refusing.ends_with(ledger::kLacksRoomToRefresh))
-    return false;
+  if (attempt_.state().backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return false;
+  if (cp::is_inherited(summary)) {
+    return attempt_.env().now() > began_at_ + kWordOfRoom + kWordOfRoomByWorker * attempt_.workers->size();
+  }
+  if (!published_at_) return false;
   const double pause = pause_seconds(summary);
   const Time now = attempt_.env().now();
   const bool stopped = attempt_.state().backlog.pending_entries == 0 &&
@@ -81,10 +83,7 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
                                                kLongestWaitInPauses * pause;
   const bool awaited = attempt_.state().backlog.refusing.ends_with(ledger::kAwaitsRefresh) &&
                        finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
-  // This needs no pause in the stream, only the time in which a lack of room is reported.
-  const bool inherited =
-      cp::is_inherited(summary) && !is_backlogged() && !awaits_word_of_room(summary);
-  return inherited || (summary.exact ? stopped && awaited : stopped || overdue);
+  return summary.exact ? stopped && awaited : stopped || overdue;
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {

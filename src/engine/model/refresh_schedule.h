@@ -23,9 +23,6 @@ class RefreshSchedule {
   // model that release 0.4.0 fitted. None is while a node may lack the memory for it.
   bool is_owed(const cp::Summary& summary) const;
 
-  // Whether a node may yet report that it lacks the memory for the first refresh since the upgrade.
-  bool awaits_word_of_room(const cp::Summary& summary) const;
-
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
   // before the refresh. Otherwise each admission would wait for one, which caps the stream's rate.
   bool wants_more_first(const cp::Summary& summary, uint64_t entries) const;
@@ -71,7 +68,8 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
-  Time last_round_at_ = attempt_.env().now();
+  const Time began_at_ = attempt_.env().now();
+  Time last_round_at_ = began_at_;
   std::optional<Time> unswept_since_;  // The first round after the last full refresh.
   std::optional<Time> published_at_;   // Only from then on do the workers know their room.
   Time started_at_;
