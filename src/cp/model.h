@@ -105,6 +105,8 @@ struct Model {
   Key recalled_from;          // So may those of the time bins before this one.
   std::vector<Growth> grown;
   int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
+  struct FanWatch { double first = 0; double solved = 0; bool is_broad = false; };
+  std::vector<FanWatch> fans;
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 

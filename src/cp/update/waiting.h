@@ -42,6 +42,8 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live);
 // look becomes due, which tells whether that must come at once.
 Model regroup(Team& team, Model model);
 
+Model mend_fans(Context context, Model model, const tensor::Cells& all);
+
 // The rest is local, and about the whole team.
 bool is_waiting(const Model& model);
 bool awaits_flush(const Model& model);              // That, or early hosts may be due.
