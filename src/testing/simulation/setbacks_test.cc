@@ -86,11 +86,11 @@ TEST_F(HalfBroken, ANodeBehindASlowLinkIsLeftOut) {
 TEST_F(HalfBroken, ANodeWhoseDiskHangsIsLeftOutUntilItWorks) {
   found_under_load(3);
   const NodeId stuck = followers(1).front();
-  drive(stuck).conditions().sync_latency = 200s;
+  drive(stuck).conditions().hangs = true;
   ASSERT_TRUE(leaves_out({stuck}, 20s));
   expect_versions({stuck}, 20s, 5s);
   drive(stuck).conditions() = {};
-  EXPECT_TRUE(world().run_until([&] { return state().is_worker(stuck); }, 30min));
+  EXPECT_TRUE(world().run_until([&] { return state().is_worker(stuck); }, 1min));
 }
 
 TEST_F(HalfBroken, ANodeThatLosesOnlyItsTeamsMessagesIsFoundOut) {

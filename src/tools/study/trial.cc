@@ -140,7 +140,7 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
       outcome.fit_errors.push_back(std::abs(error));
     }
     if (checked.contains(batch) && setup.measure_rows) check_rows(replay, batch, outcome);
-    if (checked.contains(batch) && !getenv("QUICK")) check_version(replay, effort, outcome);
+    if (checked.contains(batch)) check_version(replay, effort, outcome);
   }
   outcome.costs = replay.costs();
   return outcome;
