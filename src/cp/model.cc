@@ -36,6 +36,7 @@ Model distrust(Model model, ComponentId least_new_id) {
   model.watch.reset();
   model.waiting.reset();
   model.settled.reset();
+  model.fans.clear();
   model.patience = 1;
   return model;
 }

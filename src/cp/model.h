@@ -80,6 +80,15 @@ struct Summary {
 // A component in a time bin. See mend.h.
 using Growth = std::pair<ComponentId, Key>;
 
+// What rounds know of a component since the last full refresh. See fans.h.
+struct FanWatch {
+  enum class Shape : uint8_t { kFan, kLargeFan, kBroad };  // It may be a fan until it is looked at.
+
+  double first = 0;   // The squared norm of its time column then,
+  double solved = 0;  // and when it was last solved.
+  Shape shape = Shape::kFan;
+};
+
 struct EarlyHost;
 class Settled;
 struct Waiting;
@@ -104,9 +113,8 @@ struct Model {
   bool forgot_early = false;  // Some of this member's cells may have come without such notes.
   Key recalled_from;          // So may those of the time bins before this one.
   std::vector<Growth> grown;
+  std::vector<FanWatch> fans;  // By column, or empty. It is the same on every member.
   int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
-  struct FanWatch { double first = 0; double solved = 0; bool is_broad = false; };
-  std::vector<FanWatch> fans;
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 

@@ -53,15 +53,6 @@ std::vector<T> united(Team& team, const std::set<T>& mine) {
   return team.agree(std::vector(all.begin(), all.end()));
 }
 
-// The cells that name a wanted label, with only their own labels.
-tensor::Cells cells_of(const tensor::Cells& all, int mode, absl::FunctionRef<bool(Key)> wanted) {
-  if (all.empty()) return all;
-  const tensor::Labels& keys = all.labels(mode);
-  Core chosen;
-  chosen.set(mode, tensor::LabelSet::where(keys.size(), [&](size_t i) { return wanted(keys[i]); }));
-  return all.among(chosen.subsets()).narrowed();
-}
-
 // The layout has all cells of the labels that it names in this mode.
 void mend_mode(factors::Kind kind, const Layout& layout, int mode, Model& model) {
   Shards rows = layout.read(model);
@@ -132,6 +123,14 @@ void recall_early(Context context, Model& model, const tensor::Cells& all,
 }
 
 }  // namespace
+
+tensor::Cells cells_of(const tensor::Cells& all, int mode, absl::FunctionRef<bool(Key)> wanted) {
+  if (all.empty()) return all;
+  const tensor::Labels& keys = all.labels(mode);
+  Core chosen;
+  chosen.set(mode, tensor::LabelSet::where(keys.size(), [&](size_t i) { return wanted(keys[i]); }));
+  return all.among(chosen.subsets()).narrowed();
+}
 
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
                                                           const Shards& rows,
@@ -234,9 +233,9 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
 }
 
 Model mend(Context context, Model model, const tensor::Cells& all) {
-  model = mend_fans(context, std::move(model), all);
+  if (may_lag(context, model)) return mend_fans(context, std::move(model), all);
   const Summary& summary = model.summary;
-  if (model.unmended == 0 || may_lag(context, model)) return model;
+  if (model.unmended == 0) return model;
   // Even if a sweep is due, a check or a look may open the gate with these rows.
   if (summary.accounts.trusted() && !is_doubtful(summary)) solve_early(context, model, all);
   model.grown.clear();

@@ -20,6 +20,9 @@ struct EarlyHost {
 
 inline constexpr std::array kHostModes{0, 1};
 
+// Local: the cells that name a wanted label, with only their own labels.
+tensor::Cells cells_of(const tensor::Cells& all, int mode, absl::FunctionRef<bool(Key)> wanted);
+
 // Local: the model's early hosts, and those in these modes of the layout's changes, which it has
 // yet to take in, or if they are `recalled` has taken in. `rows` are its shared rows.
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
@@ -37,7 +40,7 @@ std::vector<Growth> growth(const Model& model, std::span<const Key> bins,
 bool solve_early(Context context, Model& model, const tensor::Cells& all);
 
 // The same after a round that has left the model unmended. It takes a pass over the cells, so in a
-// tensor whose rows may lag it is left to the next flush.
+// tensor whose rows may lag it is left to the next flush, and only the fans are mended.
 Model mend(Context context, Model model, const tensor::Cells& all);
 
 }  // namespace tidecp::cp

@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
-#include <set>
 
 #include "cp/gate.h"
 #include "cp/outsize.h"
-#include "cp/solve/layout.h"
-#include "cp/solve/row_ops.h"
-#include "cp/solve/row_solver.h"
 #include "cp/update/combine.h"
 #include "cp/update/fans.h"
 #include "cp/update/interim.h"
@@ -121,7 +117,6 @@ struct Waiting {
   std::vector<std::shared_ptr<const Held>> held;  // Oldest first.
   Books books;
   std::shared_ptr<const Base> base;  // Before the interim rounds. Null if there were none.
-  std::shared_ptr<const Base> anchor;  // As of the last flush or full refresh.
   double opening = 0;                // Pieces in time bins that are not settled.
 
   // Rounds pass it on, so a model that has the same one holds at least the same changes.
@@ -257,54 +252,6 @@ std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double 
       Watch{.base = {base}, .rivals = rivals, .swept = swept - lost, .pace = pace});
 }
 
-// The cache gave the older cells of the open bins the step of time as if they were the model's. This
-// gives it to the real ones instead. It is a trial, for a team of one.
-bool read_open_bins(Context context, const Waiting& waiting, const Cells& all, Model& model) {
-  const int time = context.settings.modes - 1;
-  std::vector<Cells> parts;
-  std::set<Key> bins;
-  for (const auto& held : waiting.held) {
-    parts.push_back(held->cells);
-    for (const tensor::Index bin : held->cells.named(time)) bins.insert(held->cells.labels(time)[bin]);
-  }
-  if (parts.empty()) return false;
-  const Cells changes = Cells::concat(parts);
-  const Cells open = all.filter([&](const tensor::Block& block, size_t i) {
-    return bins.contains(all.labels(time)[block.index[time][i]]);
-  });
-  Layout layout(context, open.naming_all());
-  Shards rows = layout.read(model);
-  tensor::Matrix before = layout.read(waiting.anchor->rows, time);
-  scale_columns(before, as_vector(waiting.anchor->scales[time]));
-  for (size_t i = 0; i < before.rows(); ++i) {
-    if (!bins.contains(layout.keys(time)[i])) std::ranges::copy(rows.own[time].row(i), before.row(i).begin());
-  }
-  subtract(rows.own[time], before, rows.own[time]);
-  Summary& summary = model.summary;
-  for (const int mode : kHostModes) {
-    PerMode grams = unflattened(summary.grams, summary.ids.size());
-    PerMode stepped = grams;
-    stepped[time] = tensor::cross(before, rows.own[time]);
-    tensor::Matrix pull;
-    tensor::Matrix of_changes;
-    layout.replace_cells(open.naming_all());
-    layout.mttkrp(rows, mode, pull);
-    layout.replace_cells(Cells(all.values(), all.labels(), changes.runs()).naming_all());
-    layout.mttkrp(rows, mode, of_changes);
-    subtract(pull, of_changes, pull);
-    tensor::Matrix& own = rows.own[mode];
-    tensor::multiply_add(own, Small(-hadamard(stepped, mode)), pull);
-    const double energy_before = hadamard(grams).sum();
-    RowSolver(context.settings.factors, hadamard(grams, mode), unit_energy(summary.energy, summary.nonzeros)).step(pull, own);
-    grams[mode] = tensor::gram(own);
-    summary.grams = flattened(grams);
-    summary.inner += (hadamard(grams).sum() - energy_before) / 2;
-    scale_columns(own, as_vector(summary.scales[mode]).cwiseInverse(), pull);
-    model.rows = layout.written(model.rows, mode, pull);
-  }
-  return true;
-}
-
 Model take_in(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
   if (is_magnified(summary)) {
@@ -332,7 +279,6 @@ Model take_in(Context context, const Model& model, const Cells& changes) {
   }
 
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  if (!waiting.anchor) waiting.anchor = Base::of(model);
   waiting.books.changed += batch.news.size();
   const int modes = context.settings.modes;
   if (waiting.base || (pays && !small)) {
@@ -360,9 +306,7 @@ Model take_in(Context context, const Model& model, const Cells& changes) {
 }  // namespace
 
 Model absorb(Context context, const Model& model, const Cells& changes) {
-  Model watched = model;
-  watch_fans(watched);
-  Model next = take_in(context, watched, changes);
+  Model next = take_in(context, model, changes);
   if (need(next.summary) != Need::kRefreshNow) {
     next.shown.reset();
   } else if (need(model.summary) != Need::kRefreshNow) {
@@ -397,13 +341,9 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   flushed.after.settled = settled_after(waiting, frozen.settled);
   flushed.solved = is_waiting(frozen);
   if (all == nullptr) return flushed;
-  if (getenv("OPEN_BIN") && waiting.anchor) flushed.solved |= read_open_bins(context, waiting, *all, flushed.after);
-  if (!getenv("NOYOUNG")) flushed.solved |= solve_young(context, flushed.after, *all);
-  if (!getenv("NOMEND")) flushed.solved |= solve_early(context, flushed.after, *all);
-  if (is_waiting(frozen)) {
-    for (auto& fan : flushed.after.fans) fan.solved = fan.solved == fan.first ? fan.first : 0;
-    solve_fans(context, flushed.after, *all);
-  }
+  flushed.solved |= solve_young(context, flushed.after, *all);
+  flushed.solved |= solve_early(context, flushed.after, *all);
+  if (is_waiting(frozen)) solve_all_fans(context, flushed.after, *all);
   return flushed;
 }
 
@@ -415,7 +355,6 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   Model next = live;
   Waiting left = *live.waiting;
   left.lineage = Waiting().lineage;
-  left.anchor = Base::of(after);
   left.held.erase(left.held.begin(), left.held.begin() + std::ssize(before.waiting->held));
   left.books.add(before.waiting->books, -1);
   if (solved && placement != context.placement) {
@@ -453,6 +392,19 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   return next;
 }
 
+Model mend_fans(Context context, Model model, const Cells& all) {
+  const Summary& summary = model.summary;
+  if (summary.exact || !summary.accounts.trusted() || is_doubtful(summary)) return model;
+  const double inner = summary.inner;
+  solve_grown_fans(context, model, all);
+  if (!is_waiting(model) || summary.inner == inner) return model;
+  // The next flush takes this back with the interim rounds.
+  Waiting waiting = *model.waiting;
+  waiting.books.inner += summary.inner - inner;
+  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  return model;
+}
+
 Model regroup(Team& team, Model model) {
   Waiting waiting;
   double lost = 0;
@@ -470,17 +422,8 @@ Model regroup(Team& team, Model model) {
       bytes.empty() ? std::pair(0.0, 1.0) : wire::decode<std::pair<double, double>>(bytes);
   if (lost > 0) call_for_sweep(model.summary);
   model.unmended = 0;
+  model.fans.clear();
   model.watch = shared_watch(team, model.watch.get(), lost);
-  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
-  return model;
-}
-
-Model mend_fans(Context context, Model model, const Cells& all) {
-  const double inner = model.summary.inner;
-  if (need(model.summary) == Need::kRefreshNow && !model.summary.accounts.trusted()) return model;
-  if (!solve_fans(context, model, all) || !is_waiting(model)) return model;
-  Waiting waiting = *model.waiting;
-  waiting.books.inner += model.summary.inner - inner;
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }

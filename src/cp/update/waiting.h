@@ -38,11 +38,13 @@ Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = n
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.
 std::optional<Model> join(Context context, Flushed flushed, const Model& live);
 
+// Solves the fans that rounds have made grow (fans.h). `all` are this member's cells as of the
+// model.
+Model mend_fans(Context context, Model model, const tensor::Cells& all);
+
 // For a team whose members may have changed. What waited is left to the next full refresh, and a
 // look becomes due, which tells whether that must come at once.
 Model regroup(Team& team, Model model);
-
-Model mend_fans(Context context, Model model, const tensor::Cells& all);
 
 // The rest is local, and about the whole team.
 bool is_waiting(const Model& model);

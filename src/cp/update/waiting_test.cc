@@ -101,6 +101,36 @@ TEST_P(WaitingTest, AFlushGivesHostsThatCameBeforeTheirPeersTheirRows) {
               0.02);
 }
 
+// Each hour one source scans other hosts of its network.
+TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABin) {
+  constexpr uint64_t kVictims = 4000;
+  constexpr uint64_t kRounds = 20;
+  const auto scan = [](uint64_t hour, uint64_t part, tensor::Entries& entries) {
+    for (uint64_t victim = part; victim < kVictims; victim += kRounds) {
+      if (mix(victim + (hour << 32)) % 2 == 0) continue;
+      entries.append({key(77'777), key(100'000 + victim), key(5), key(hour)}, 3);
+    }
+  };
+  Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                 .values = tensor::Values::kCount,
+                 .members = GetParam()});
+  tensor::Entries all(4);
+  for (uint64_t hour = 0; hour < 4; ++hour) {
+    all.append(service(hour, 0, 1));
+    for (uint64_t part = 0; part < kRounds; ++part) scan(hour, part, all);
+  }
+  replay.ingest(all);
+  for (uint64_t part = 0; part < kRounds; ++part) {
+    tensor::Entries entries = service(4, part, kRounds);
+    scan(4, part, entries);
+    replay.round(entries);
+    if (part % 7 == 6) flush_now(replay);
+    const study::RowAccuracy rows = replay.row_accuracy(1);
+    EXPECT_GT(rows.strong, 0.9 * kVictims);
+    EXPECT_GE(rows.right, 0.99 * rows.strong) << part;
+  }
+}
+
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
   Replay replay = grown(GetParam());
   const Bytes rows = host_rows(replay);
