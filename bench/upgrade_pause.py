@@ -73,7 +73,9 @@ def await_up(url: str, nodes: int) -> None:
 
 
 def run(stack: ExitStack, argv: list[Any], log: Path) -> None:
-    process = subprocess.Popen(list(map(str, argv)), stdout=stack.enter_context(log.open("ab")), stderr=subprocess.STDOUT)
+    process = subprocess.Popen(
+        list(map(str, argv)), stdout=stack.enter_context(log.open("ab")), stderr=subprocess.STDOUT
+    )
     stack.callback(process.wait)
     stack.callback(process.terminate)
 

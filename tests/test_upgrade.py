@@ -13,12 +13,12 @@ from promises.client import Client
 from promises.nemesis import PATIENCE, Cluster, eventually, kill, start
 from promises.record import Json
 from promises.workload import Workload
-from released.make_poor_model import PROMISED_FIT
 from trial import StartCluster, deliver, judge, publish
 
 RELEASED = Path(__file__).parent / "released"
 ARCHIVES = sorted(RELEASED.glob("*.tar.xz"))
 assert ARCHIVES
+PROMISED_FIT = 0.98 * 0.1402  # Of the seeded refit of the day in released/make_poor_model.py.
 
 
 def crash_while_saving(cluster: Cluster, old_files: set[str]) -> None:
@@ -92,7 +92,9 @@ def version_of(cluster: Cluster, name: int | str) -> Json:
     return eventually("a version", lambda: it.json() if (it := cluster.transport.get(url)).status == 200 else None)
 
 
-def test_an_inherited_model_is_searched_once_and_before_any_version(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_an_inherited_model_is_searched_once_and_before_any_version(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
     last = unpack_poor_model("day", tmp_path)
     assert last["fit"] < PROMISED_FIT
     cluster = start_cluster(3)
@@ -108,7 +110,9 @@ def test_an_inherited_model_is_searched_once_and_before_any_version(start_cluste
     assert not any(node["refreshes"] for node in cluster.describe()["nodes"])
 
 
-def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
     last = unpack_poor_model("hosts", tmp_path)
     cluster = start_cluster(3, "--memory-limit-mb", 100)
     assert "needs a higher limit" in cluster.describe()["refusal"]

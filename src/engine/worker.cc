@@ -128,7 +128,8 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
 void Worker::serve_again(const ledger::Published& latest, const Share& share) {
   if (!share.model.summary.accounts.trusted() || *share.placement != *latest.placement) return;
   site_.holder.recall(latest.version, latest.attempt, share.model.rows);
-  progress_.staged.try_emplace({latest.version, latest.attempt}, std::make_shared<const Share>(share));
+  progress_.staged.try_emplace({latest.version, latest.attempt},
+                               std::make_shared<const Share>(share));
 }
 
 // Ends the teams of abandoned attempts, and frees what no version needs any more.

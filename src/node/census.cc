@@ -155,7 +155,8 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool has
     if (!may_work) return "joining";
     if (!state.is_worker(node)) return "slow";
     // No version comes while the first refresh lacks room, and the refusal says so.
-    if (state.latest() != nullptr && state.latest()->attempt < member.booted_at && !state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) {
+    if (state.latest() != nullptr && state.latest()->attempt < member.booted_at &&
+        !state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) {
       return "joining";
     }
   }

@@ -150,7 +150,8 @@ intake::MemorySample MemoryWatch::sample() const {
   }
   if (!state.work.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
-  if (!progress.awaits_search && (!share || share->arrears || state.latest()->attempt != state.work.attempt)) {
+  if (!progress.awaits_search &&
+      (!share || share->arrears || state.latest()->attempt != state.work.attempt)) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
     sample.phase = Phase::kRecovering;
     return sample;
@@ -166,7 +167,8 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.labels = progress.stored_labels;
   sample.dead_labels = progress.dead_labels;
   // With the gate open it is about to be published. Tiles that have just arrived are no load.
-  if (!progress.gate_closed || progress.awaits_search) sample.published_share_bytes = sample.share_bytes;
+  if (!progress.gate_closed || progress.awaits_search)
+    sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =
       progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
   const size_t row_bytes = state.founding.settings->rank * sizeof(float);

@@ -17,11 +17,9 @@ from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER
-from released.make import FLAGS, checkpoints
 from test_room_for_failures import hosts
+from test_upgrade import PROMISED_FIT
 from trial import TIDECP, publish
-
-PROMISED_FIT = 0.98 * 0.1402  # Of the seeded refit of the day.
 
 
 def day() -> str:
@@ -37,14 +35,14 @@ def day() -> str:
 
 
 def fit(folder: Path, body: str) -> float:
-    with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport())) as cluster:
+    with closing(Cluster(TIDECP, folder, 3, ("--rank", 8, "--threads", 1), Transport())) as cluster:
         cluster.up()
         client = Client(cluster.urls, cluster.transport)
         publish(client, "day", [body])
         # Surveys bring a few more versions, and the last one's model is saved too.
         url = f"{cluster.urls[0]}/v1/versions/latest"
         eventually("an idle cluster", lambda: cluster.transport.get(url).json()["staleness"]["age_seconds"] > 9)
-        assert checkpoints(cluster) > 0
+        assert cluster.describe()["nodes"][0]["checkpoints"] > 0
         latest = json.loads(client.read(cluster.urls[0])[1])
         kill(cluster.nodes)
     (folder / "held.json").write_text(json.dumps({"latest": latest}))

@@ -250,7 +250,8 @@ void Refresher::appraise(const Als& als, Search& search, Report report) {
   const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
   search.estimate_incumbent(incumbent.inner, 0);
   if (!summary_.accounts.trusted()) {
-    if (!is_inherited(summary_)) effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
+    if (!is_inherited(summary_))
+      effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
     effort_.calm = effort_.growth < kPolicy.most_unswept;
   } else if (!expired_) {
     // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own

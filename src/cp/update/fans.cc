@@ -31,7 +31,8 @@ struct Policy {
   double most_cells_in_round = 1e6;
   double most_share_in_flush = 0.02;
 
-  // Each label that its cells name takes so many dense rows, within this share of a search's memory.
+  // Each label that its cells name takes so many dense rows, within this share of a search's
+  // memory.
   double row_copies = 5;
   double most_memory = 0.25;
 
@@ -48,7 +49,8 @@ struct Fan {
 
 // As stored, without its scale. Rows that rounds leave alone then add the same all the time.
 double squared_norm(const Summary& summary, size_t mode, size_t column) {
-  return summary.grams[mode][column * summary.ids.size() + column] / std::pow(summary.scales[mode][column], 2);
+  return summary.grams[mode][column * summary.ids.size() + column] /
+         std::pow(summary.scales[mode][column], 2);
 }
 
 double time_energy(const Summary& summary, size_t column) {
@@ -75,7 +77,7 @@ std::vector<Fan> find_fans(Team& team, const Model& model, std::span<const uint3
   std::vector<Fan> fans;
   for (size_t i = 0; i < std::min(tops.size(), columns.size()); ++i) {
     Fan fan{columns[i]};
-        double share = 0;
+    double share = 0;
     for (const auto [source, value] : tops[i]) {
       if (share >= kPolicy.enough_share) break;
       fan.sources.push_back(source);
@@ -139,7 +141,8 @@ tensor::Cells cells_of_sources(const tensor::Cells& cells, std::span<const Fan> 
 bool exceeds(Context context, const tensor::Cells& cells, double most_cells) {
   const size_t width = std::max<size_t>(context.settings.rank, Matrix::kPadding);
   const double bytes = kPolicy.row_copies * cells.label_count() * width * sizeof(float);
-  const bool lacks_memory = !cells.empty() && bytes > kPolicy.most_memory * context.settings.search_bytes;
+  const bool lacks_memory =
+      !cells.empty() && bytes > kPolicy.most_memory * context.settings.search_bytes;
   std::array<double, 2> sums{static_cast<double>(cells.pieces()), lacks_memory ? 1.0 : 0.0};
   context.team.sum(sums);
   return sums[0] > most_cells || sums[1] > 0;

@@ -34,7 +34,8 @@ struct Progress {
 
   bool recovering = false;
   bool gate_closed = false;
-  bool awaits_search = false;  // Its model is inherited. The figures above are then of a whole share.
+  bool awaits_search =
+      false;  // Its model is inherited. The figures above are then of a whole share.
   std::optional<Time> refreshing_since;
 
   uint64_t entries_applied = 0;

@@ -61,7 +61,10 @@ bool does_work(const Step& step, const Share& share) {
 std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through, .stream_pace = refreshes_.stream_pace()};
+  Step step{.version = state.next_version(),
+            .reading = now.reading,
+            .through = now.share.through,
+            .stream_pace = refreshes_.stream_pace()};
   if (!state.must_open_window()) {
     last_under_window_.reset();
   } else if (!last_under_window_) {
@@ -157,7 +160,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
-  if (rules.may_check_window(refreshes_.is_due(summary)) ) {
+  if (rules.may_check_window(refreshes_.is_due(summary))) {
     step.window_check = window_.take_check();
   }
   if (step.window_check) rules.start_refresh();  // The check may start one.

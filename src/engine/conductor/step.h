@@ -35,7 +35,7 @@ struct Step {
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
   cp::Check check = cp::Check::kNone;  // If the step leaves the gate closed beside a refresh.
-  double stream_pace = 0;  // For whichever worker is the root of the next attempt.
+  double stream_pace = 0;              // For whichever worker is the root of the next attempt.
 };
 
 }  // namespace tidecp::engine

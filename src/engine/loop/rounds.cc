@@ -39,8 +39,10 @@ void Rounds::run() {
   share_.model.forgot_early = !share_.store.cells().empty();
   shop_.adopt_new_tiles();
   note_share();
-  const std::vector<double> paces = team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
-  if (team_.is_root()) env_.locked([&] { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
+  const std::vector<double> paces =
+      team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
+  if (team_.is_root())
+    env_.locked([&] { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
     take(team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step()), first);
   }
@@ -89,7 +91,8 @@ void Rounds::take(const Step& step, bool is_first) {
     progress_.busy_time += took - (team_.waited() - waited_before);
     progress_.stream_pace = step.stream_pace;
     if (!refreshes_.is_running() || step.finish_refresh) progress_.refreshing_since.reset();
-    if (refreshes_.is_running() && !progress_.refreshing_since) progress_.refreshing_since = started_at;
+    if (refreshes_.is_running() && !progress_.refreshing_since)
+      progress_.refreshing_since = started_at;
     if (!team_.is_root()) return;
     note_evenness(tallies, progress_.evenness);
     shop_.conductor.note(step, std::move(tallies));
@@ -110,7 +113,8 @@ void Rounds::note_share() {
     progress_.stored_bytes = stored_bytes;
     progress_.stored_labels = share_.store.label_count();
     progress_.dead_labels = dead_labels;
-    if (!progress_.gate_closed || progress_.awaits_search) progress_.staged_labels = progress_.stored_labels;
+    if (!progress_.gate_closed || progress_.awaits_search)
+      progress_.staged_labels = progress_.stored_labels;
   });
 }
 

@@ -72,7 +72,8 @@ double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
   if (attempt_.state().backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return false;
   if (cp::is_inherited(summary)) {
-    return attempt_.env().now() > began_at_ + kWordOfRoom + kWordOfRoomByWorker * attempt_.workers->size();
+    return attempt_.env().now() >
+           began_at_ + kWordOfRoom + kWordOfRoomByWorker * attempt_.workers->size();
   }
   if (!published_at_) return false;
   const double pause = pause_seconds(summary);
@@ -107,7 +108,7 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Duration age = backlog_.age(now).value_or(0s);
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
   if (!are_dear() || is_merely_behind()) return false;
- if (attempt_.state().latest_version() <= finished_in_) return false;
+  if (attempt_.state().latest_version() <= finished_in_) return false;
   if (dwarfs_the_tensor()) return true;
   // The next refresh will take longer than the last by as much as the tensor has grown.
   const double growth = entries_ / std::max<double>(summary.nonzeros, 1);

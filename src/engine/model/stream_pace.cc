@@ -20,7 +20,7 @@ void StreamPace::note_caught_up(Time now) {
   const double seconds = to_seconds(now - std::exchange(span_began_at_, now));
   const double entries = std::exchange(span_entries_, 0);
   const bool was_load = std::exchange(span_is_load_, false);
- if (std::exchange(span_is_first_, false) || was_load) return;
+  if (std::exchange(span_is_first_, false) || was_load) return;
   const double kept = std::exp(-seconds / kFadingSeconds);
   entries_ = kept * entries_ + entries;
   seconds_ = kept * seconds_ + seconds;

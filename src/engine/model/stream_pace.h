@@ -20,8 +20,9 @@ class StreamPace {
   // It is 0 until it has been measured for long enough.
   double entries_per_second() const;
 
-  // Whether a backlog of this age and size can be the stream, at most `lag` behind. If it has brought
-  // more, it is a load. If it has brought less, the cluster cannot keep up as it is. A backlog that was once taken for a load stays one.
+  // Whether a backlog of this age and size can be the stream, at most `lag` behind. If it has
+  // brought more, it is a load. If it has brought less, the cluster cannot keep up as it is. A
+  // backlog that was once taken for a load stays one.
   bool explains(Duration age, double entries, Duration lag) const;
 
  private:

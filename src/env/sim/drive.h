@@ -15,7 +15,7 @@ class Drive final : public Disk {
     Duration latency = 50us;  // Typical, for any call but a sync.
     Duration sync_latency = 1ms;
     uint64_t capacity_bytes = uint64_t{1} << 40;
-    bool hangs = false;  // No sync ends while this is set.
+    bool hangs = false;        // No sync ends while this is set.
     bool fail_sync = false;    // The next sync stops the node, and clears this.
     bool fail_writes = false;  // They throw kFull, whatever free_bytes() says.
     int failing_reads = 0;     // So many of the next reads throw kIo.

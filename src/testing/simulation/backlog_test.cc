@@ -55,8 +55,10 @@ class BacklogAfterAStream : public Scenario {
     }
     uint64_t most = 0;
     uint64_t sent = state().batches.count;
-    for (const uint64_t end = sent + lag / 1s * kBatchesInSecond; state().latest()->batches < end;) {
-      for (; sent < std::min(end, state().batches.count + kMostInFlight); ++sent) clients().flood(1);
+    for (const uint64_t end = sent + lag / 1s * kBatchesInSecond;
+         state().latest()->batches < end;) {
+      for (; sent < std::min(end, state().batches.count + kMostInFlight); ++sent)
+        clients().flood(1);
       world().run_for(1ms);
       most = std::max(most, state().batches.count - state().latest()->batches);
     }

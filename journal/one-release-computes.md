@@ -1,0 +1,52 @@
+# One release computes at a time
+
+## The problem
+
+Up to 0.5.0 the nodes of two releases computed in step during [a rolling upgrade](rolling-upgrades.md). A flag, `mixed`, was in 18 files. It kept each old algorithm alive beside its successor,
+and every message between workers had to stay as it was. Nonnegative factors and the new surveys change most of those messages.
+
+So an attempt's workers must be of one release. But 0.5.0 is out, and cannot be taught that. We read its code for what it will do:
+
+| A node of 0.5.0 | So |
+|---|---|
+| As leader, names every node that reports to it as a worker | A newer node must not report to it, and must take the lead |
+| Joins any attempt that names it | The newer node must refuse a mixed attempt by itself |
+| Writes stripes only to workers, and to members that have booted since the attempt began | With workers that are no majority, it answers 503 to every batch |
+| When told to stop, hands its tiles over if those same nodes are a majority | It counts on newer nodes that will take none, and may overfill the one or two workers that are left |
+| Has no message that asks for the model's summary | The newer release starts from rows and published figures |
+| Calls a node `up` only if it is a worker | Only an upgraded node can say that an upgraded node is up |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The old release computes until the last node is upgraded | Rejected on paper. The last old node would hold the whole tensor, and a cluster keeps room only for a minority's tiles. |
+| The release that has a majority computes | Rejected on paper. With two and two of four, neither has. Any crash in the middle stops versions, and so does the time that the operator takes to install. |
+| Name the other release's nodes as spared workers, so that they count as up | Rejected on paper. They would start a recovery, send team messages and report themselves stuck. A node that owns tiles cannot be spared, so the change of release could not use it. |
+| A newer follower proposes attempts through the old leader | Rejected on paper. It gets no reports, so it would know nothing of failures or memory. |
+| **Workers may be a minority, and the others stand by** | Built. |
+
+## What was built
+
+- **Safety is the worker's.** It joins an attempt only if all its workers booted before it, with one protocol (`ledger::working_release`). An old leader can still name two releases, since a Boot may be in its log and not yet applied. Such an attempt never starts.
+- **A newer node deposes an older leader.** It sends it a later term, and canvasses as after an abdication, so the election is an ordinary one. Newer nodes take turns, 250 ms apart, and back off to 16 s.
+- **The newer release is due from half of the members on,** counting those that are down, so that a crash does not move the work back and forth. The other release computes if only it has the memory.
+- **The leader enlists standbys after each attempt,** by recording their boots again. That is two records for each, since a Boot with the recorded id has no effect. It is the only way that we found to have 0.5.0 write stripes to a node that is no worker.
+- **It dismisses them,** by a new attempt, if a stopping worker's tiles would overfill the rest. That worker then sees no majority to take its work, and stops at once.
+- **The new workers fetch the latest version's rows** from the standbys, and rebuild a summary from the published figures. It lacks the gate's books, so a full refresh must follow. They read all cells before it, and the old workers answer for cells until the first new version.
+
+If neither half can hold the tensor, as with two of four nodes in a full cluster, nobody computes until a majority is upgraded. Batches get 429, rows stay readable, and cells of the restarted nodes do not. No rule could do better.
+
+## Measured
+
+MEASURED
+
+## Wrong guesses
+
+- We first planned to switch as soon as the old nodes were no majority, at the stop of the middle node. That node's cells would have been unreadable for the whole pause. Letting it hand over to the old minority keeps them readable, and versions go on while it is installed.
+- We took the stripe writer's second try, with all nodes that it has heard from, to cover a minority of workers. It counts only nodes heard since the first try began, and that fails at once.
+
+## Tests
+
+`src/testing/simulation/upgrade_test.cc` upgrades 3 to 6 nodes, with crashes, returns to the old release and forged mixed attempts. `src/cluster/leader/upgrade_test.cc` has the rules for memory.
+`tests/test_rolling_upgrade.py` runs real processes under the promise checker, and takes the real 0.5.0 as `TIDECP_PREVIOUS`.
