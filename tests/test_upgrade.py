@@ -123,6 +123,6 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
     for node in cluster.nodes:
         node.set_flag("--memory-limit-mb", 1000)
         node.start()
-    eventually("a new version", lambda: version_of(cluster, "latest")["version"] > last["version"])
+    eventually("a new version", lambda: bool(version_of(cluster, "latest")["version"] > last["version"]))
     assert version_of(cluster, "latest")["nonzeros"] == last["nonzeros"]
     eventually("the refusal to end", lambda: not cluster.describe().get("refusal"))

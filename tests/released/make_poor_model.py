@@ -41,7 +41,7 @@ def fit(folder: Path, body: str) -> float:
         publish(client, "day", [body])
         # Surveys bring a few more versions, and the last one's model is saved too.
         url = f"{cluster.urls[0]}/v1/versions/latest"
-        eventually("an idle cluster", lambda: cluster.transport.get(url).json()["staleness"]["age_seconds"] > 9)
+        eventually("an idle cluster", lambda: bool(cluster.transport.get(url).json()["staleness"]["age_seconds"] > 9))
         assert cluster.describe()["nodes"][0]["checkpoints"] > 0
         latest = json.loads(client.read(cluster.urls[0])[1])
         kill(cluster.nodes)

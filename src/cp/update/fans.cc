@@ -95,8 +95,8 @@ void solve_column(Context context, const Layout& layout, int mode, size_t column
   PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Small normal = hadamard(grams, mode);
   const double unit = unit_energy(summary.energy, summary.nonzeros);
-  Matrix sums;
-  layout.mttkrp(rows, mode, sums);
+  Matrix best;
+  layout.mttkrp(rows, mode, best);
   Matrix& own = rows.own[mode];
 
   // The other columns stay, so what they explain comes off the sums.
@@ -104,12 +104,10 @@ void solve_column(Context context, const Layout& layout, int mode, size_t column
   others.row(column).setZero();
   Small alone = Small::Zero(normal.rows(), normal.cols());
   alone(column, column) = normal(column, column);
-  Matrix best = sums;
   tensor::multiply_add(own, others, best);
   RowSolver(context.settings.factors, alone, unit).solve(best, best);
 
   Small added = -tensor::gram(own);
-  Small inner = Small::Constant(1, 1, -dot(sums, own));
   const Eigen::ArrayXd weights = normal.diagonal();
   std::vector<char> changed(own.rows());
   for_each_row(own.rows(), [&](size_t i) {
@@ -120,12 +118,12 @@ void solve_column(Context context, const Layout& layout, int mode, size_t column
     if (changed[i]) own(i, column) = best(i, column);
   });
   added += tensor::gram(own);
-  inner(0) += dot(sums, own);
-  sum_over(layout.team(), {&added, &inner});
+  sum_over(layout.team(), {&added});
 
   grams[mode] += added;
   summary.grams = flattened(grams);
-  summary.inner += inner(0);
+  // Rounds have booked the residual as if these rows were right, so that stays.
+  summary.inner += added.cwiseProduct(normal).sum() / 2;
   scale_columns(own, as_vector(summary.scales[mode]).cwiseInverse(), best);
   model.rows =
       model.rows.with(mode, layout.keys(mode), best, [&](size_t i) { return changed[i] != 0; });

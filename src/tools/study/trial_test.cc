@@ -56,7 +56,7 @@ TEST(Shards, HoldsThePromiseOnATensorThatStaysSpread) {
 // Small batches, spare rank and slow refreshes are where a round's estimate drifts most.
 TEST(ReportedFit, IsCloseInEveryVersion) {
   const generator::Spec spec{.seed = 3,
-                             .entries = 150'000,
+                             .entries = 180'000,
                              .batch_entries = 400,
                              .scenario = generator::scenario_named("backfill")};
   const study::Setup setup{
