@@ -39,7 +39,17 @@ If neither half can hold the tensor, as with two of four nodes in a full cluster
 
 ## Measured
 
-MEASURED
+`bench/upgrade_pause.py` loads the real 0.5.0 with 70 million nonzeros on three nodes, and upgrades it under 30,000 entries a second. Each row is one run, on a shared machine of 32 cores.
+
+| Threads a node, the machine's load | The pause | Of that: log, rows, other bins | Longest other wait for a version | Failed reads |
+|---|---|---|---|---|
+| 3, about 30 | 8.0 s | 1.7, 0.2 and 2.2 s | 0.6 s | 0 of 2,168 |
+| 2, about 70 | 22.9 s | 1.9, 0.3 and 4.6 s | 1.3 s | None of rows. The script asked for cells wrongly |
+
+The rest of the pause is the refresh. In proportion, a billion nonzeros would take 114 s on the first row's six threads, so a minute needs about twelve among the upgraded half. **We did not run a billion.**
+Leaving old bins in arrears would not shorten it, since the refresh needs all cells. Skipping the refresh needs the gate's books, which a release could hand to the next by a message of its own.
+
+Under the promise checker, upgrades of the real 0.5.0 on 3, 4 and 5 nodes broke no promise and failed no read.
 
 ## Wrong guesses
 
