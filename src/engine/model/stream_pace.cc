@@ -9,6 +9,10 @@ namespace {
 constexpr double kLeastSeconds = 10;
 constexpr double kFadingSeconds = 60;
 
+// Senders that fall below this share of the pace may only be held up, and bring the rest later.
+constexpr double kLullShare = 0.5;
+constexpr double kLongestLullSeconds = 120;
+
 }  // namespace
 
 StreamPace::StreamPace(Time now, double entries_per_second)
@@ -17,7 +21,10 @@ StreamPace::StreamPace(Time now, double entries_per_second)
       span_began_at_(now) {}
 
 void StreamPace::note_caught_up(Time now) {
-  const double seconds = to_seconds(now - std::exchange(span_began_at_, now));
+  const double seconds = to_seconds(now - span_began_at_);
+  const bool is_lull = span_entries_ < kLullShare * entries_per_second() * seconds;
+  if (is_lull && seconds < kLongestLullSeconds && !span_is_load_ && !span_is_first_) return;
+  span_began_at_ = now;
   const double entries = std::exchange(span_entries_, 0);
   const bool was_load = std::exchange(span_is_load_, false);
   if (std::exchange(span_is_first_, false) || was_load) return;

@@ -43,6 +43,13 @@ TEST_F(StreamPaceTest, ALoadStaysOneUntilItEndsAndDoesNotSetThePace) {
   EXPECT_TRUE(pace_.explains(1s, 1000, 2min));
 }
 
+TEST_F(StreamPaceTest, SendersThatPauseAndThenMakeUpForItKeepThePace) {
+  keep_up(1000, 60);
+  keep_up(0, 100);
+  keep_up(10, 1);
+  EXPECT_TRUE(pace_.explains(10s, 110'000, 2min));
+}
+
 TEST_F(StreamPaceTest, ALoadAfterAnIdleSpellIsNotTakenForTheOldStream) {
   keep_up(1000, 60);
   keep_up(0, 600);
