@@ -86,6 +86,7 @@ In each row both histories leave the same files, names and cluster. `--by-name` 
 | `flows.csv.1` ends with x and y, and `flows.csv` has just x and y | The first is a join that was given such a name | Rotation fell between equal flows | The second |
 | `all.csv` ends with x and y, and an older `b.csv` has just those | `b.csv` was joined into it | Both saw those two flows, in that order and second | The first |
 | A log is sent. Later a file has the same flows, but another unused field in each row | It is a new export with one more column | Another sensor saw the same flows | The second |
+| A followed log has only its header. Between two looks it gets rows, and a file with an unrelated name appears beside it with others | That file is the log's copy from before a truncation | It is another program's | The second |
 | A pipe gives two logs with no header and no gap | Two writers came, and the second log is later sent by itself | One writer wrote one log, and a later one has equal flows | The second |
 
 ## What failed, and wrong guesses
@@ -98,5 +99,6 @@ In each row both histories leave the same files, names and cluster. `--by-name` 
 - A model that tested the landed code found three silent double counts which 0.5.0 did not have. Rows that had been sent as one log counted again below a header that was put among them, so a header no longer ends a log above its cursor.
   A log whose broken first row was deleted, or whose ICMP rows were filtered out, had another opening, so a cursor also has its first 8 *flows*, and such a log is refused. And a log that one file of a run had just begun was not yet known in the next.
 - Any nfdump log of 0.5.0 with one long connection was refused for good, since its further records are now left out. After a refusal the receipts are now checked against a reading that keeps them.
+- A log of 0.5.0 was taken up again at each later row that equalled its first, so 24 of 150 logs that repeat their lines lost rows at the upgrade. And that release had a second name for a first line with no ending, which was overlooked.
 - A log that parts from a sent one below its opening is now refused. 0.5.0 sent the rest if it parted just where a run had ended. To keep that, a cursor would need every earlier end, and a follower makes one a second.
 - The folder was expected to shrink by far more than it did. The matcher and its helpers had 2,350 lines. What replaces them has 1,850, and 420 more read 0.5.0's receipts. The spool, the series and zstd are new, and the 1,740 lines that watch rotations stay, so with the parsers gone the folder has 6,800 lines against 8,100.

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 HOST, START = "192.0.2.1", 1767225600
+UNENDED = f"ts,src,dst,port\n{START},{HOST},::1,61"
 SENT_IN_RUNS = (range(1, 13), range(1, 21))
 
 
@@ -40,6 +41,7 @@ LOGS = {
         lambda port: f"{START}\t{HOST}\t::{port}\t0\ticmp\n{START + port}\t{HOST}\t::1\t{port}\ttcp",
     ),
     "nfdump": table("ts,sa,da,sp,dp,pr\n", call),
+    "flat": table("ts,src,dst,port\n", lambda port: f"{START},{HOST},::1,{port}"),
     "dates": table("ts,src,dst,port\n", lambda port: f"2026-01-01 00:00:{port:02},{HOST},::1,{port}"),
 }
 
@@ -78,6 +80,9 @@ def main(program: str, url: str) -> None:
             "rows": rows,
             "receipts": {it: get(f"/{it}")["receipts"] for it in get(f"?prefix={name}-")["producers"]},
         }
+    subprocess.run([program, "ingest", "--url", url, "--sensor", "unended"], input=UNENDED, text=True, check=True)
+    (producer,) = get("?prefix=unended-")["producers"]
+    sent["unended"] = {"rows": UNENDED.splitlines(), "receipts": {producer: get(f"/{producer}")["receipts"]}}
     lines = (f"{json.dumps(name)}: {json.dumps(it)}" for name, it in sent.items())
     Path(__file__).parent.joinpath("released", "growing_logs.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from growing_logs import HOST, LOGS, lasting, sampled
+from growing_logs import HOST, LOGS, UNENDED, lasting, sampled
 from machines import machines_in
 from promises.nemesis import Cluster, eventually
 from promises.record import Json
@@ -109,6 +109,21 @@ def test_a_log_of_0_5_0_that_differs_far_below_newly_read_rows_is_refused(site: 
         site.write("a.log", LOGS["csv"]([*range(30, 50), 1, 50, *range(2, 21)])), status=1
     )
     site.await_rows(range(1, 21), range(30, 50))
+
+
+def test_a_log_of_0_5_0_goes_on_with_its_first_flows_again(site: Site) -> None:
+    with_sent(site, "flat")
+    ports = [*range(1, 21), 1, 1, 2, 30, *range(1, 21)]
+    for _ in range(2):
+        assert site.ingest(site.write("a.log", LOGS["flat"](ports))) == ""
+        site.await_rows(ports)
+
+
+@pytest.mark.parametrize(("rest", "status"), [("", 0), ("\n", 0), ("3\n", 1)], ids=["as it was", "ended", "longer"])
+def test_a_first_line_that_0_5_0_sent_with_no_ending_counts_once(site: Site, rest: str, status: int) -> None:
+    with_sent(site, "unended")
+    site.ingest(site.write("a.log", UNENDED + rest), status=status)
+    site.await_rows([61])
 
 
 def test_an_excerpt_of_a_log_that_0_5_0_sent_is_refused_beside_it(site: Site) -> None:

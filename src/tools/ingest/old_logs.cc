@@ -12,6 +12,14 @@ constexpr uint64_t kFewFlows = 8;         // Fewer, of one second, may be in ano
 constexpr uint64_t kLoneEntries = 2;      // A log's first entries had a batch each.
 constexpr uint64_t kMaxRowsAbove = 1000;  // Of those left out above the first flow, that are named.
 
+// Whether the records begin with 8 different ones of two times, which only a copy repeats.
+bool is_telling(Records records) {
+  Cursor start;
+  for (const Record& record : within_log(records, Opening::kMaxSize)) start.add(record);
+  return start.opening.distinct() == Opening::kVaried &&
+         spans_times(records.first(start.opening.size()));
+}
+
 }  // namespace
 
 size_t OldLogs::mark(std::span<Record> records, bool is_all) {
@@ -44,6 +52,7 @@ bool OldLogs::mark_one(std::span<Record> records, bool is_all) {
     header_ = *record.header;
     records_ = flows_ = 0;
     other_names_.clear();
+    taken_.clear();
   }
   if (flows_ == 0 && (record.old_digest || records_ < kMaxRowsAbove)) {
     std::ranges::copy_if(other_names(record, header_, run_.plan.options),
@@ -99,7 +108,11 @@ void OldLogs::check(Record& record) {
 bool OldLogs::begin(std::span<Record> records, bool is_all) {
   Record& first = records.front();
   std::vector<uint64_t> names = flows_ == 0 ? other_names_ : std::vector<uint64_t>();
-  if (const uint64_t name = name_of(first); is_known(name)) names.push_back(name);
+  const uint64_t own = name_of(first);
+  if (flows_ > 0 && taken_.contains(own) && !is_telling(records)) return true;
+  for (const uint64_t name : {own, unended(own)}) {
+    if (is_known(name)) names.push_back(name);
+  }
   // Its first entry may have been a row below this one, such as the request of a sampled reply.
   for (const Record& record : within_log(records, flows_ == 0 ? kTrialFlows : 0)) {
     const uint64_t name = record.old_digest ? 0 : name_if_kept(record, header_, run_.plan.options);
@@ -138,6 +151,7 @@ bool OldLogs::begin(std::span<Record> records, bool is_all) {
   unchecked_.assign(trial->receipts->begin(), trial->receipts->end());
   next_seq_ = 0;
   first_line_ = first.line;
+  taken_.insert(own);
   first.begins_old_log = flows_ > 0;
   return true;
 }

@@ -53,6 +53,8 @@ class OldLogs {
   uint64_t records_ = 0;
   uint64_t flows_ = 0;
   std::vector<uint64_t> other_names_;  // The known ones that its first rows have in other readings.
+  absl::flat_hash_set<uint64_t>
+      taken_;  // The logs that it has begun, whose first flows may repeat.
 
   std::deque<Receipt> unchecked_;  // Of the log that is being compared.
   Receipt checked_;                // What the file has given toward the first of them.

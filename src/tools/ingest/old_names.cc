@@ -14,6 +14,7 @@ using parsers::Row;
 using Cell = std::array<Key, kMaxModes>;
 
 constexpr std::string_view kSeparators = "\t,;| ";
+constexpr size_t kMaxCutBytes = 40;  // No longer field bears on an entry.
 constexpr int64_t kZoneStepSeconds = 15 * 60;
 constexpr int64_t kMaxZoneSeconds = 26 * 3600;  // Between any two zones.
 
@@ -144,6 +145,15 @@ std::vector<uint64_t> other_names(const Record& record, std::string_view header,
       row.cell[flows::kHour] = options.schema.bin_of(time);
       add(row.cell, time);
     }
+  }
+  for (const uint64_t name : std::vector(names)) names.push_back(unended(name));
+  const std::string_view text = record.text;
+  const size_t last_field = text.find_last_of(kSeparators) + 1;
+  for (size_t size = last_field;
+       record.flow && size < std::min(text.size(), last_field + kMaxCutBytes); ++size) {
+    const Row row = parse(text.substr(0, size), header, options);
+    if (row.kind != Row::Kind::kEntry) continue;
+    names.push_back(unended(name_of_line(text, row.cell, row.seconds, options.schema.modes())));
   }
   return names;
 }

@@ -114,10 +114,11 @@ size_t Stream::place(Records records, size_t count, bool is_all) {
     const Records rest = records.subspan(i);
     const Record& record = rest.front();
     const uint64_t position = scanner_.position() + i;
+    if (record.was_sent_before && file_ != nullptr) run_.neighbours.note_excerpts(rest, *file_);
     if (log_ && record.begins_log() && !goes_on_across(rest)) end_log(record.header != nullptr);
     if (log_ && !run_.plan.by_name && joins_.may_begin_at(record, *log_)) {
       remember(record);
-      const bool was_sent = log_->state() == Log::State::kChecking || record.was_sent_before;
+      const bool was_sent = log_->state() == Log::State::kChecking;
       if (was_sent && file_ != nullptr) run_.neighbours.note_excerpts(rest, *file_);
       const bool is_judged = !record.was_sent_before && position >= doubted_until_;
       if (is_judged && !follow_verdict(rest, is_all, position)) return i;
@@ -130,8 +131,10 @@ size_t Stream::place(Records records, size_t count, bool is_all) {
 
 // The rows on both sides of a header may have been sent as one log, from a file that lacked it.
 bool Stream::goes_on_across(Records records) const {
+  const Cursor& cursor = log_->cursor();
+  const bool was_doubted = cursor.doubted > 0 && cursor.doubted_from == cursor.place.records;
   return !records.front().begins_old_log && log_->is_inside_sent() &&
-         !joins_.is_sent_log(records, log_->cursor().scope);
+         (was_doubted || !joins_.is_sent_log(records, cursor.scope));
 }
 
 // Returns false if the records must wait.
