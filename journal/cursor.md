@@ -59,6 +59,9 @@ To take a short log among repeated lines for chance ended 43 of 55 refusals. *St
 
 `src/tools/ingest/history_test.cc` has seeded histories with rotations, joins, copies, kills, racing runs and restores. In 500 histories of a rotating log, and 4,000 folders of each of its four kinds of short logs, every row was stored once or the run failed. Only 4 were refused, all of them folders that repeat four lines.
 
+Another model ran 300 random scenes of prefixes and joins through both releases. No scene that 0.5.0 gets right stores a row twice now. In two that it refused with no false row,
+a part of a join with no headers counts twice when it comes again in another order, and a run exits with 1. One of those two needs 0.5.0 to have sent the join.
+
 The real 0.5.0 sent both captures, the samples of each format and the cases of the exporters, and this release then ran over the same files. It sent none of those rows again.
 It refused three files that it reads in another way.
 
