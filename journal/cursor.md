@@ -104,4 +104,4 @@ In each row both histories leave the same files, names and cluster. `--by-name` 
 - Any nfdump log of 0.5.0 with one long connection was refused for good, since its further records are now left out. After a refusal the receipts are now checked against a reading that keeps them.
 - A log of 0.5.0 was taken up again at each later row that equalled its first, so 24 of 150 logs that repeat their lines lost rows at the upgrade. And that release had a second name for a first line with no ending, which was overlooked.
 - A log that parts from a sent one below its opening is now refused. 0.5.0 sent the rest if it parted just where a run had ended. To keep that, a cursor would need every earlier end, and a follower makes one a second.
-- The folder was expected to shrink by far more than it did. The matcher and its helpers had 2,350 lines. What replaces them has 1,850, and 420 more read 0.5.0's receipts. The spool, the series and zstd are new, and the 1,740 lines that watch rotations stay, so with the parsers gone the folder has 6,800 lines against 8,100.
+- The folder was expected to shrink by far more than it did. The matcher and its helpers had 2,350 lines. What replaces them has 1,950, and 460 more read 0.5.0's receipts. The spool, the series and zstd are new, and the 1,740 lines that watch rotations stay, so with the parsers gone the folder has 7,000 lines against 8,100.
