@@ -171,8 +171,8 @@ def output_of(*command: object) -> str:
 
 @pytest.mark.usefixtures("at_scale")
 def test_hosts_rows_keep_up_with_a_stream() -> None:
-    stream = ("--scenario", "classic", "--seed", 913, "--entries", 16_500_000, "--hours", 11, "--retain-bins", 8)
-    study = ("--batch-entries", 25_000, "--preload", 11_500_000, "--lag-rounds", 3, "--checks", 6)
+    stream = ("--scenario", "classic", "--seed", 78, "--entries", 11_000_000, "--hours", 11, "--retain-bins", 8)
+    study = ("--batch-entries", 25_000, "--preload", 8_000_000, "--lag-rounds", 3, "--checks", 15)
     refits = ("--random-starts", 0, "--most-sweeps", 15, "--contests", 10)
     text = output_of(TIDECP.with_name("fit_study"), *stream, *study, *refits, "--measure-rows")
     assert float(re.findall(r"within 10%: ([\d.]+)", text)[0]) >= 0.99, text

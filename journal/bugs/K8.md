@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**Open.** Under a stream, rows of established hosts lag between full refreshes. On the classic stream, seed 913, 67% were
+**Partly fixed:** see [the attempt of 0.6.0](#the-attempt-of-060). Under a stream, rows of established hosts lag between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -20,6 +20,40 @@ On the standard stream, rounds took 0.69 us an entry for 0.60, and flushes 0.12 
 
 **Also tried:** Treating every host that a growing component pulls at as such a one, with 16 times the notes. The worst check had 67%, nearly all of the wrong rows still destinations, and flushes cost 1.0 us an entry.
 
-**Not tried:** Solving only the column of a component that has few sources, from those sources' cells.
+## The attempt of 0.6.0
 
-**Test:** `tests/test_known_issues.py`, `test_hosts_rows_keep_up_with_a_stream`, on request. It asks for 99%.
+All runs are `fit_study` on the classic stream, seed 913, with 8 million cells and 30 checks. Each row is one run, and costs are for an entry. Commit d2a40315 has all but the last.
+
+| Design | Worst check | Median | Rounds | Flushes |
+|---|---|---|---|---|
+| As it was | 70.0% | 99.9% | 1.09 us | 0.15 us |
+| A flush reads the open bins, in place of `young` and `mend` | 94.6%, and 97.2% after a flush | 99.8% | 1.09 us | 3.84 us |
+| Fans with few sources or few destinations | 88.7% | 100% | 4.14 us | 0.25 us |
+| The same, in place of `young` and `mend` | 88.7% | 100% | 4.08 us | 0.02 us |
+| Fans with few sources only | 98.3% | 99.8% | 1.60 us | 0.15 us |
+| **Those, also due after each full refresh, and timed by the stored rows** | **99.4%** | 99.9% | 2.27 us | 0.16 us |
+
+**The open bins.** The cache gives a bin's older cells the step of time as if they were the model's. This flush gave it to the real ones, for both host modes, on one member. It helps, but misses 99% even just after a flush.
+It reads the open bin twice, costs 25 times as much, and rewrites every row. So it lost, and `young` and `mend` stay.
+
+**Fans,** which we kept (`src/cp/update/fans.h`). Nearly all wrong rows were victims of components with one to five sources. Those sources' cells are found without a pass, so such a column is solved again whenever its open bins have grown by 8% in energy,
+within the round, and again in each flush. Services with few servers can be solved likewise, but each took a pass and up to 2 million cells, so we left them to `young`.
+With nonnegative factors the last row was the same: 99.4%, at 2.10 us. Both had 0.994 of the best refit at worst, as before.
+
+The cost is one heavy host of 700,000 cells that has a component. On classic seed 78 and standard seed 77, rounds took 0.93 and 0.78 us, against 0.98 and 0.90 before.
+Below a million cells fans gained nothing (98.3% and 99.5% at worst, against 98.3% and 99.6%) and rounds took half as long again, so they are off there.
+
+**Still open.** New seeds miss 99% at one check each, of 15:
+
+| Stream | Worst, with fans | Before | Cause |
+|---|---|---|---|
+| classic 78 | 73.1% | 86.8% | A full refresh had just added a weak fan, and 40,000 of its rows were off. Fans are solved only from the next round on |
+| classic 79 | 91.4% | not run | Several components shared a service, and 12,000 of their sources were off in mid-hour |
+| standard 77 | 98.8% | 99.1% | Not looked into |
+
+A fan of over a million cells waits for a flush, and one of over 2% of a large tensor for a full refresh. The next step would be to solve the fans at the end of a full refresh, with their exact gain.
+
+**Wrong guesses:** The trigger first watched the time column's norm. Rounds move a component's growth into its source's row and scale the sealed bins down, so that norm hardly rose. As stored, without its scale, it does.
+Two seeds suggested that fans double the error of the reported fit. Over eleven the worst was 0.0032 with them and 0.0029 without.
+
+**Tests:** `TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABin`. `test_hosts_rows_keep_up_with_a_stream` in `tests/test_known_issues.py` runs seed 78 on request, and asks for 99%.
