@@ -4,7 +4,7 @@
 
 **Fixed:** [wide scans were undercounted](large_scan_is_undercounted.md), and [a monitor stayed a host scan](monitor_stays_a_host_scan.md).
 
-**Still open:** 8 of 232 timed scans took 30 to 70 s to appear, at a billion nonzeros on an overloaded machine.
+**In 0.5.0:** 8 of 232 timed scans took 30 to 70 s to appear, at a billion nonzeros on an overloaded machine.
 
 **Cause:** The surveys are not late, but the versions are. A stall puts the stream behind, the cluster takes that for a [backlog](../bulk-load.md), and it puts off the refresh that the next version needs.
 We sent the standard stream to one node that keeps 8 hours, on cores that it shared with the generator and other work, and timed scans from their acknowledgement.
@@ -23,4 +23,22 @@ That shortens the wait, and all three runs kept up with the stream to within 3%.
 
 A version with the old model and the new findings would need no refresh. We did not build it: it would list scans that its cells lack, and the ledger takes no version that leaves out an admitted batch.
 
-**Test:** `test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros`, with `--issues-at-scale`.
+**Fixed in 0.6.0:** The root measures the pace that the cluster has kept up with, over about a minute, and each attempt hands it to the next (`src/engine/model/stream_pace.h`).
+A backlog is the stream's while its entries stay within two minutes of that pace, either way, and no refresh is put off for it. One that brings more is a load. So is one that falls that much further behind, since the cluster cannot keep up otherwise.
+We did not go by the rows' times, because a replay and the generator have their own clocks.
+
+One node of two threads took 350,000 entries a second, until its sender was stopped for 90 s. It had 64 million nonzeros in the end. Each row is one run, side by side on a shared machine.
+
+| Build | Worst staleness while it caught up | Caught up after |
+|---|---|---|
+| 0.5.0 | 6.8 s | 19 s |
+| Now | 3.2 s | 37 s |
+
+**Cost:** Catching up takes longer, since the refreshes go on. What is acknowledged appears sooner, and what the sender still holds appears later.
+
+**Wrong guess:** The pace first faded while the sender was stopped. The backlog was then taken for a load late, when it was old enough for a long rest: 36 s of staleness against 20 s on 0.5.0, after a stop of 100 s. Now a lull of up to two minutes counts only with what follows it.
+
+**What is left:** A cluster that has never kept up for 10 s, as after a restart of all nodes, knows no pace. A version still waits for a refresh that closes the gate. We did not repeat the run at a billion nonzeros.
+
+**Tests:** `BacklogAfterAStream` in the simulation, where a version waited for 163 batches without the fix and for 29 with it, and `StreamPaceTest`.
+`test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros` needs `--issues-at-scale`.
