@@ -56,9 +56,13 @@ index of those that it wrote in the forgotten time, so the next leader takes the
 | Remedy | Covers | Test in `consensus/rollback_test.cc`, which fails without the remedies |
 |---|---|---|
 | A leader steps down when a follower is ahead of it | A return within the term | `StepsDownWhenAFollowerIsAheadOfIt` |
-| A former leader drops its uncommitted entries before it follows another, and is sent them anew | A return in a later term | `TakesTheNextLeadersEntriesInPlaceOfItsOwn` |
+| A leader drops its uncommitted entries as it steps down, and is sent them anew | A return in a later term, and its own election | `TakesTheNextLeadersEntriesInPlaceOfItsOwn`, `IsNotElectedAgain…` |
 
-Dropping is safe in every run: only that node could have counted its copies towards a commit, and it did not. It costs one resend of what was in flight at a change of leader.
+At first it dropped them only as it began to follow another. If it had written one entry before the first answer, it then stepped down with that entry, and could be elected again.
+That parted the logs in 34 of 100 seeds, with all three nodes reachable.
+
+Without a restore, dropping is safe: only that node could have counted its copies towards a commit, and it did not. After one, it may have counted them in the forgotten time.
+Such an entry then has one copy fewer, like any other that it committed in that time. It costs one resend of what was in flight at a change of leader.
 Comparing the entries' bytes would do the same, but needs a second path through snapshots. A checksum chained through the entries would also catch a lagging follower that takes the
 restored leader's entry before the first answer arrives. That needs a new message format, and was not built, so that narrow case stays part of K3.
 The model in `spec/` copies a leader's whole log in one step, so it has no step for the drop. The 400 seeds of `RandomFaults` take it.

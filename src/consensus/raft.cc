@@ -224,9 +224,6 @@ Follower* Raft::follow(NodeId from, Term term) {
   }
   if (term == replica_.abdicated) return nullptr;  // The message was overtaken.
   observe(term);
-  // If this node was restored with its memory, others may hold different entries under the ids of
-  // its own last ones. No commit has counted its copies of those, so it takes them anew.
-  if (std::exchange(replica_.has_own_tail, false)) replica_.log.truncate(replica_.commit + 1);
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
   hear_stranger({from, {term, 0}});
@@ -255,6 +252,10 @@ void Raft::hear_stranger(const Stranger& caller) {
 
 void Raft::stand_back() {
   role_.emplace<Idle>();
+  // If this node was restored with its memory, others may hold different entries under the ids of
+  // its own last ones. No commit has counted its copies of those, so it drops them before it
+  // follows another leader or is elected again.
+  if (std::exchange(replica_.has_own_tail, false)) replica_.log.truncate(replica_.commit + 1);
   postpone_election();
 }
 

@@ -14,7 +14,9 @@ TEST_F(RaftTest, Figure8CopiesOfAnOlderTermCommitNothing) {
   filter_ = [](NodeId, Envelope& envelope) {
     return !std::holds_alternative<Append>(envelope.message);
   };
+  cluster_->crash(0);  // A leader that only stepped down would drop the entry.
   elect(4, {2, 3, 4});
+  cluster_->start(0);
   elect(0, {0, 1, 2});
   filter_ = [](NodeId, Envelope& envelope) {
     if (auto* append = std::get_if<Append>(&envelope.message)) {

@@ -74,16 +74,26 @@ class RestoredLeaderTest : public RaftTest {
   }
 
   // Gives nodes 1 and 2 a committed record from node 0, which then knows nothing of it.
-  void commit_a_forgotten_record() {
+  void commit_a_forgotten_record(uint64_t beat = 0) {
     const EntryId last = raft(0).log().last();
     const Append append{.term = last.term,
                         .previous = last,
                         .entries = Shared(std::vector<Entry>{{last.term, Bytes("acknowledged")}}),
-                        .commit = last.index + 1};
+                        .commit = last.index + 1,
+                        .beat = beat};
     side_ = {0};
     for (const NodeId id : {1, 2}) cluster_->inject(0, {id, append});
     cluster_->run(20ms);
     ASSERT_TRUE(cluster_->is_committed("acknowledged"));
+  }
+
+  void expect_no_gain_from_standing_first() {
+    side_.clear();
+    candidate_ = 0;
+    cluster_->run(5s);
+    candidate_.reset();
+    ASSERT_TRUE(cluster_->settle());
+    for (const NodeId id : {0, 1, 2}) EXPECT_TRUE(holds(id, "acknowledged")) << id;
   }
 };
 
@@ -103,6 +113,20 @@ TEST_F(RestoredLeaderTest, StepsDownWhenAFollowerIsAheadOfIt) {
   EXPECT_TRUE(commit("written after the restore"));
   ASSERT_TRUE(cluster_->settle());
   for (const NodeId id : {0, 1, 2}) EXPECT_TRUE(holds(id, "acknowledged")) << id;
+}
+
+TEST_F(RestoredLeaderTest, IsNotElectedAgainWithWhatItWroteBeforeTheFirstAnswer) {
+  commit_a_forgotten_record(/*beat=*/1'000'000);
+  ASSERT_TRUE(cluster_->propose(0, "written after the restore"));
+  expect_no_gain_from_standing_first();
+}
+
+TEST_F(RestoredLeaderTest, IsNotElectedAgainWithWhatItWroteWhileItHeardNobody) {
+  commit_a_forgotten_record();
+  ASSERT_TRUE(cluster_->propose(0, "written after the restore"));
+  candidate_ = 0;
+  ASSERT_TRUE(cluster_->run_until(20s, [&] { return raft(0).leading() == nullptr; }));
+  expect_no_gain_from_standing_first();
 }
 
 TEST_F(RaftTest, DisksFromASmallerClusterBeginNoSecondHistoryWhileTheyHearANewerNode) {
