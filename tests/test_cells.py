@@ -1,14 +1,22 @@
 """A reply with cells names the version whose counts it has."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from threading import Event
 
+from promises.nemesis import Cluster, eventually
+from promises.transport import Reply
 from promises.workload import FIRST_HOUR
 from test_ledger import ask, latest, put
 from trial import StartCluster
 
 SOURCES = [f"10.0.0.{i}" for i in range(1, 41)]
 ONE_MORE = "".join(f"{source},10.1.0.1,443,{FIRST_HOUR},1\n" for source in SOURCES)
+
+
+def answer(cluster: Cluster, url: str) -> Reply | None:
+    reply = cluster.transport.get(url)
+    return None if reply.status == 503 else reply
 
 
 def test_cells_under_an_older_version_name_the_later_one(start_cluster: StartCluster) -> None:
@@ -22,7 +30,7 @@ def test_cells_under_an_older_version_name_the_later_one(start_cluster: StartClu
     of_component = f"{old}/components/{strongest}/cells"
     for path in (f"{old}/cells?src={','.join(SOURCES)}", of_component, "/v1/hosts/10.0.0.1/cells"):
         for url in cluster.urls:
-            reply = cluster.transport.get(url + path)
+            reply = eventually(path, partial(answer, cluster, url + path))
             assert {cell["count"] for cell in reply.json()["cells"]} == {2}
             assert int(reply.headers["tidecp-version"]) == reply.json()["version"] >= second
     assert ask(cluster, "GET", of_component).json()["model_version"] == pinned["version"]
