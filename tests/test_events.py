@@ -73,6 +73,7 @@ def test_a_second_caller_and_a_scanner_that_moves_on_are_news(start_cluster: Sta
     again = feed.client.get(f"/v1/findings?after={polled}")
     assert {it["id"] for it in again["findings"]} == {it["finding"]["id"] for it in opened.values()}
     assert feed.client.get(f"/v1/findings?after={again['after']}")["findings"] == []
+    Client(feed.cluster.urls[0]).get("/v1/findings")  # A node's metrics may lag, unless it has just confirmed a read.
     assert [feed.metric("new_findings_total", kind) for kind in ("beacon", "port_scan", "host_scan")] == [2, 2, 0]
 
     url = feed.cluster.urls[1]
