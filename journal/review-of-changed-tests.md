@@ -1,6 +1,6 @@
-# A review of the tests that changed since 0.4.0
+# Reviews of the tests that changed
 
-A model reviewing the tests, which had written none of these changes, compared them with 81bd249.
+The last section is about the changes since 0.5.0. For those before it, a model reviewing the tests, which had written none of these changes, compared them with 0.4.0 (81bd249).
 
 ## Made strict again
 
@@ -44,3 +44,45 @@ With 0.4.0 as the older build, `test_rolling_upgrade.py` failed one run of three
 | The witness's old form | Its test in `storage_test.cc` fails. |
 | The stand-in writer of a pin | `keeper_test.cc` fails, but never runs the keeper. A new test in `test_room_for_failures.py` fails if the keeper ignores the choice. |
 | Early hosts after a restart | The unit test fails, but sets the flag itself. `test_early_hosts.py` restarts a node, and fails if the engine does not set it. |
+
+## Since 0.5.0
+
+A model that had written none of these changes read them against 92d3f4f. It also ran nine of 0.5.0's files of `ingest` tests, unchanged, on the new program.
+Of their 279 cases 54 failed: by a message or a name, a refusal that is now a right answer or the reverse, an expected failure that passes, or the two below.
+
+### Put back or mended
+
+| Test | What was wrong | Now |
+|---|---|---|
+| Five tests or cases of `format_test.cc` | They need files, so they did not move to the parsers, and were deleted in `ingest`. Nothing tested UTF-16 or the real logs' counts there. | They are in `bytes_test.cc`. A cut time is now "left", where it was "broken". `--strict` fails for both. |
+| `pairing_test.cc` | Its subject is not gone: 85 of its 90 cases pass unchanged. | It is back. In five joins a reply is turned round by a request in the next part, so that test ignores the direction between like ports. Both releases count such a call twice, since its parts were sent apart. |
+| `RestoredLeaderTest` | No case let the restored leader write and then stand again. That [parted the log](bugs/K3.md) in 34 of 100 seeds. | The fault is fixed, with two more cases. For that fix `Figure8…` now crashes its first leader. It still fails if copies of an older term commit. |
+| `test_events.py`, `test_cells.py` | One read the metrics of a node that may lag, and the other took no 503. Neither was seen to fail. | They wait. |
+
+### As strict, or their subject is gone
+
+- `Traps.GrowingFromFiveToNine…` demanded more than 0.5.0's guarantees, which ask for a quorum of both memberships until the nodes have learnt of a change.
+  It now strikes within 50 µs of one survivor learning, where it looked every millisecond. No other scenario changed its limits, timing, load or seed.
+- Half of `Random`'s seeds are now nonnegative, and a third have collectors. Their number is the same. The soak's episodes changed only for fewer than five nodes.
+- `test_guards.py` sends a header of the same length with twice the arguments, under the same limit.
+- `test_rolling_upgrade.py` asks only the newer nodes who is up, since the older cannot see a node that stands by. It gained three sizes, crashes and a refit.
+- The checker now demands a version's exact cells. It excuses only producers with cursors whose rows have all expired.
+- The tests of running beside 0.4.0 are gone with protocol 4. The tests of the findings' book, of `Precedence` and of the signed model were ported with their demands.
+
+### Two inputs that give fewer rows than in 0.5.0
+
+Both exit with 0. No other old right answer or refusal in those tests became a silent loss or a double count.
+
+- A log of one row, another that begins with that row, and a join of both. The row now counts once, where the join made 0.5.0 count it twice.
+  The bytes have [two readings](cursor.md#bytes-with-two-readings), and without the join 0.5.0 also counts it once.
+- A first line that was sent cut, and later comes whole in a join. 0.5.0 stored both forms, which was a double count. Now the cut one stays, and `ingest` says so.
+
+### Not as strict
+
+- **The memory guess for 0.4.0's folders** has only unit tests. Its tests on real nodes went with protocol 4, but such folders still open after a stop of all nodes.
+  So did the test of [that known issue](bugs/refresh_after_upgrade_passes_limit.md), and those of a moved cluster and a lost pin. They need folders that 0.4.0 wrote.
+- `test_inherited_model.py` has no replacement.
+- `test_long_fibres.py` no longer has a tensor from before protocol 5. A unit test holds the rule.
+- `history_test.cc` races its runs on real threads, so a seed does not replay. One of its tests allows 5% of refusals, which the race could move. It had none in 50 seeds.
+
+The 115 cases of ten new or much changed files passed once with three workers on two cores of a busy machine. No new test rests on measured time or memory.
