@@ -58,11 +58,16 @@ Of their 279 cases 54 failed: by a message or a name, a refusal that is now a ri
 | `pairing_test.cc` | Its subject is not gone: 85 of its 90 cases pass unchanged. | It is back. In five joins a reply is turned round by a request in the next part, so that test ignores the direction between like ports. Both releases count such a call twice, since its parts were sent apart. |
 | `RestoredLeaderTest` | No case let the restored leader write and then stand again. That [parted the log](bugs/K3.md) in 34 of 100 seeds. | The fault is fixed, with two more cases. For that fix `Figure8…` now crashes its first leader. It still fails if copies of an older term commit. |
 | `test_events.py`, `test_cells.py` | One read the metrics of a node that may lag, and the other took no 503. Neither was seen to fail. | They wait. |
+| `test_that_search_waits_for_a_limit…` | It read the refusal once, at a limit of 100 MB. At 120 MB it fails, and at 64 it passes. | It waits, at 80 MB. It still depends on the memory that the nodes measure. |
 
 ### As strict, or their subject is gone
 
 - `Traps.GrowingFromFiveToNine…` demanded more than 0.5.0's guarantees, which ask for a quorum of both memberships until the nodes have learnt of a change.
-  It now strikes within 50 µs of one survivor learning, where it looked every millisecond. No other scenario changed its limits, timing, load or seed.
+  It now strikes within 50 µs of one survivor learning, where it looked every millisecond.
+- `HalfBroken.ANodeWhoseDiskHangs…` has a disk that hangs until it is mended, where one sync took 200 s or more. The node now gets a minute to return, from 30.
+  No other scenario changed its limits, timing, load or seed.
+- `ReportedFit.IsCloseInEveryVersion` has a fifth more entries, to keep over 100 estimates. Its seed and its bound on every one are the same.
+- `test_inherited_model.py` became two tests in `test_upgrade.py`, on folders that 0.4.0 wrote. The first also demands what was expected to fail.
 - Half of `Random`'s seeds are now nonnegative, and a third have collectors. Their number is the same. The soak's episodes changed only for fewer than five nodes.
 - `test_guards.py` sends a header of the same length with twice the arguments, under the same limit.
 - `test_rolling_upgrade.py` asks only the newer nodes who is up, since the older cannot see a node that stands by. It gained three sizes, crashes and a refit.
@@ -79,10 +84,9 @@ Both exit with 0. No other old right answer or refusal in those tests became a s
 
 ### Not as strict
 
-- **The memory guess for 0.4.0's folders** has only unit tests. Its tests on real nodes went with protocol 4, but such folders still open after a stop of all nodes.
-  So did the test of [that known issue](bugs/refresh_after_upgrade_passes_limit.md), and those of a moved cluster and a lost pin. They need folders that 0.4.0 wrote.
-- `test_inherited_model.py` has no replacement.
+- **The memory guess for 0.4.0's folders** has one test on real nodes, where it had eight. Those went with protocol 4, but such folders still open after a stop of all nodes.
+  Nothing now tests its peak memory, [that known issue](bugs/refresh_after_upgrade_passes_limit.md), a moved cluster or a lost pin. They need folders that 0.4.0 wrote.
 - `test_long_fibres.py` no longer has a tensor from before protocol 5. A unit test holds the rule.
 - `history_test.cc` races its runs on real threads, so a seed does not replay. One of its tests allows 5% of refusals, which the race could move. It had none in 50 seeds.
 
-The 115 cases of ten new or much changed files passed once with three workers on two cores of a busy machine. No new test rests on measured time or memory.
+The 115 cases of ten new or much changed files passed once with three workers on two cores of a busy machine. No other new test rests on measured time or memory.
