@@ -56,6 +56,7 @@ Of their 279 cases 54 failed: by a message or a name, a refusal that is now a ri
 |---|---|---|
 | Five tests or cases of `format_test.cc` | They need files, so they did not move to the parsers, and were deleted in `ingest`. Nothing tested UTF-16 or the real logs' counts there. | They are in `bytes_test.cc`. A cut time is now "left", where it was "broken". `--strict` fails for both. |
 | `pairing_test.cc` | Its subject is not gone: 85 of its 90 cases pass unchanged. | It is back. In five joins a reply is turned round by a request in the next part, so that test ignores the direction between like ports. Both releases count such a call twice, since its parts were sent apart. |
+| `history_test.cc`, and two tests of a join and a pipe | The seeds fell from 60 to 50, and the other two lost their last rerun. | All are back. One of the join's four reruns is now refused. |
 | `RestoredLeaderTest` | No case let the restored leader write and then stand again. That [parted the log](bugs/K3.md) in 34 of 100 seeds. | The fault is fixed, with two more cases. For that fix `Figure8…` now crashes its first leader. It still fails if copies of an older term commit. |
 | `test_events.py`, `test_cells.py` | One read the metrics of a node that may lag, and the other took no 503. Neither was seen to fail. | They wait. |
 | `test_that_search_waits_for_a_limit…` | It read the refusal once, at a limit of 100 MB. At 120 MB it fails, and at 64 it passes. | It waits, at 80 MB. It still depends on the memory that the nodes measure. |
@@ -87,6 +88,6 @@ Both exit with 0. No other old right answer or refusal in those tests became a s
 - **The memory guess for 0.4.0's folders** has one test on real nodes, where it had eight. Those went with protocol 4, but such folders still open after a stop of all nodes.
   Nothing now tests its peak memory, [that known issue](bugs/refresh_after_upgrade_passes_limit.md), a moved cluster or a lost pin. They need folders that 0.4.0 wrote.
 - `test_long_fibres.py` no longer has a tensor from before protocol 5. A unit test holds the rule.
-- `history_test.cc` races its runs on real threads, so a seed does not replay. One of its tests allows 5% of refusals, which the race could move. It had none in 50 seeds.
+- `history_test.cc` races its runs on real threads, so a seed does not replay. One of its tests allows 5% of refusals, which the race could move. It had none in the runs made here.
 
 The 115 cases of ten new or much changed files passed once with three workers on two cores of a busy machine. No other new test rests on measured time or memory.

@@ -105,6 +105,13 @@ def test_a_copy_in_a_join_is_not_sent_again(site: Site, name: str) -> None:
         said = site.ingest(joined, status=0 if more else 1)
         assert ("from line 40 on it begins as a log that was sent" in said) == (not more)
         site.await_rows(range(1, 40), more or ())
+    whole = site.write("a.json", json_rows(site, range(1, 80), step=1))
+    if name == "its copy":  # The log has gone on with other rows.
+        assert "edited copy" in site.ingest(whole, status=1)
+        site.await_rows(range(1, 40), range(60, 80))
+    else:
+        site.ingest(whole)
+        site.await_rows(range(1, 80))
 
 
 def test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent(site: Site) -> None:

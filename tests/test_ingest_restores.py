@@ -142,6 +142,8 @@ def test_a_pipe_that_never_pauses_sends_again_what_a_restore_lost(site: Site) ->
         done.set()
         write(site.rows([last := writer.result()]))
     site.await_rows(range(1, last + 1))
+    site.ingest(log)
+    site.await_rows(range(1, last + 1))
 
 
 def test_a_pipe_that_cannot_be_read_again_stops_at_a_restore(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -28,7 +28,7 @@ std::string rows(const Ports& ports, bool has_seconds) {
 
 uint32_t seeds() {
   const char* const named = std::getenv("TIDECP_SEEDS");
-  return named != nullptr ? std::stoul(named) : 50;
+  return named != nullptr ? std::stoul(named) : 60;
 }
 
 class HistoryTest : public IngestTest {
