@@ -69,6 +69,7 @@ Of their 279 cases 54 failed: by a message or a name, a refusal that is now a ri
   No other scenario changed its limits, timing, load or seed.
 - `ReportedFit.IsCloseInEveryVersion` has a fifth more entries, to keep over 100 estimates. Its seed and its bound on every one are the same.
 - `test_inherited_model.py` became two tests in `test_upgrade.py`, on folders that 0.4.0 wrote. The first also demands what was expected to fail.
+- `Gate.AColumnThatRounds…` marks its summary as searched, since one that is not now closes the gate by itself. The known issue of hosts' rows takes a seed that still fails.
 - Half of `Random`'s seeds are now nonnegative, and a third have collectors. Their number is the same. The soak's episodes changed only for fewer than five nodes.
 - `test_guards.py` sends a header of the same length with twice the arguments, under the same limit.
 - `test_rolling_upgrade.py` asks only the newer nodes who is up, since the older cannot see a node that stands by. It gained three sizes, crashes and a refit.
