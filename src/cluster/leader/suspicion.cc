@@ -33,7 +33,7 @@ constexpr int kSometimesLate = health::kProbeWindow / 4;
 constexpr Duration kRebuildingPerCell = 100ns;
 
 // For any node, how far its count is above twice that of the median voter.
-auto excess_of(int Report::*count, const Reports& reports, const fragments::NodeSet& voters) {
+auto excess_of(int Report::* count, const Reports& reports, const fragments::NodeSet& voters) {
   const auto count_of = [count, &reports](NodeId node) {
     const auto report = reports.find(node);
     return report == reports.end() ? 0 : report->second.*count;

@@ -31,7 +31,7 @@ Bytes read_small(int descriptor, std::string_view name) {
 // Anyone may make a folder in /dev/shm, and could then forge what is in it.
 void make_own_folder(const fs::path& folder) {
   if (mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) checked(-1, "make", folder.native());
-  struct stat status {};
+  struct stat status{};
   checked(lstat(folder.c_str(), &status), "look at", folder.native());
   if (status.st_uid != geteuid() && status.st_uid != 0) {
     throw Error(Code::kIo, "{} belongs to another user: see --witness-dir", folder.native());

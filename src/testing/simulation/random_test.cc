@@ -11,8 +11,7 @@ namespace {
 using Sabotage = std::function<void(Trial&)>;
 
 // The violation, or nothing. The seed's marks are added to `marks`.
-std::string play(
-    uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Trial&) {}) {
+std::string play(uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Trial&) {}) {
   Trial trial{Plan(seed)};
   sabotage(trial);
   try {

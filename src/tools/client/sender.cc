@@ -37,8 +37,7 @@ Ack ack_of(const Response& response, const std::string& url) {
 
 }  // namespace
 
-Sender::Sender(Cluster& cluster, SenderOptions options)
-    : cluster_(cluster), options_(options) {}
+Sender::Sender(Cluster& cluster, SenderOptions options) : cluster_(cluster), options_(options) {}
 
 Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view content_type,
                  BytesView body, std::string_view query) {

@@ -35,8 +35,7 @@ void convert(const From& from, To& to) {
         std::min(boost::pfr::tuple_size_v<From>, boost::pfr::tuple_size_v<To>);
     [&]<size_t... Place>(std::index_sequence<Place...>) {
       (convert(boost::pfr::get<Place>(from), boost::pfr::get<Place>(to)), ...);
-    }
-    (std::make_index_sequence<kFields>());
+    }(std::make_index_sequence<kFields>());
   }
 }
 
