@@ -2,6 +2,7 @@
 
 import ipaddress
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -136,3 +137,13 @@ def test_sites_wait_for_the_end_of_an_upgrade(tmp_path: Path) -> None:
         client = Client(last.url)
         model = client.read(min_version=client.send("p", 0, columns, site="north").version)
         assert list(model.labels["src"]) == ["10.0.0.1@north"]
+
+
+def test_an_empty_site_is_not_taken_for_none(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(1, rank=1)
+    (log := tmp_path / "flows.csv").write_text(f"{HEADER}\n{calls(['10.0.0.1'])}")
+    command = [str(TIDECP), "ingest", "--url", cluster.urls[0], "--site", "", str(log)]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode != 0
+    assert "a site's name is 1 to 64" in result.stderr
+    assert ask(cluster, "GET", "/v1/producers").json()["producers"] == []

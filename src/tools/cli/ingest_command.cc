@@ -138,7 +138,6 @@ void run(Flags& flags) {
   ingest::Plan& plan = flags.plan;
   const parsers::Options& options = plan.options;
   complete_options(flags);
-  if (!plan.site.empty()) flows::check_site_name(plan.site);
   if (plan.paths.empty()) {
     if (isatty(STDIN_FILENO))
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
@@ -218,7 +217,8 @@ void add_ingest_command(CLI::App& app) {
   command.add_option("--sensor", plan.sensor, "Begins producer names, and tells equal logs apart")
       ->capture_default_str();
   command.add_flag("--by-name", plan.by_name, "Take files with different paths for different logs");
-  command.add_option("--site", plan.site, "The site of these logs' private addresses");
+  command.add_option("--site", plan.site, "The site of these logs' private addresses")
+      ->each(flows::check_site_name);
   command.add_option("--jobs", plan.jobs, "Logs in flight at once")
       ->check(CLI::Range(1, 4096))
       ->capture_default_str();
