@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd  # type: ignore[import]
 import pytest
 
-from promises.nemesis import Cluster, kill
+from promises.nemesis import Cluster, eventually, kill
 from promises.transport import Transport
 from test_ledger import latest
 from trial import ROOT, StartCluster, tidecp
@@ -219,3 +219,12 @@ class ArrowColumn(list[str]):
 def test_a_null_in_an_arrow_column_is_refused(cluster: Cluster) -> None:
     with pytest.raises(ValueError, match="src has no value in row 0"):
         Client(cluster.urls).send("bad", 0, ONE_FLOW | {"src": ArrowColumn(["10.0.0.1"])})
+
+
+def test_events_are_filtered_by_a_list_of_hosts(start_cluster: StartCluster) -> None:
+    client = Client(start_cluster(1, rank=1).urls)
+    scanners = ["198.51.100.1", "198.51.100.2", "198.51.100.3"]
+    rows = [{"src": src, "dst": "10.0.0.2", "port": port, "ts": HOUR} for src in scanners for port in range(1, 41)]
+    client.send("p", 0, pd.DataFrame(rows))
+    eventually("three scans", lambda: len(list(client.events())) == 3)
+    assert sorted(it["finding"]["src"][0] for it in client.events(host=scanners[:2])) == scanners[:2]

@@ -94,14 +94,17 @@ class Client:
         admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
         return int(admitted[-1][1]) + 1 if admitted else 0
 
-    def events(self, after: int = 0, *, follow: bool = False, **filters: str | int) -> Iterator[dict[str, Any]]:
+    def events(
+        self, after: int = 0, *, follow: bool = False, **filters: str | int | Sequence[str]
+    ) -> Iterator[dict[str, Any]]:
         """The findings' events after the one with that id, in order. With `follow` it waits for more for ever.
 
         The filters are those of /v1/events, such as kind="beacon". Raises an Error with status 410 if some of
         these events are no longer kept.
         """
+        arguments = {name: it if isinstance(it, str | int) else ",".join(it) for name, it in filters.items()}
         while True:
-            page = self.get(f"/v1/events?{urlencode({'after': after, **filters})}")
+            page = self.get(f"/v1/events?{urlencode({'after': after, **arguments})}")
             yield from page["events"]
             after = page["after"]
             if after >= page["last"]:
