@@ -393,6 +393,30 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
 }
 
 REPLIES: dict[str, tuple[Logs, list[str]]] = {
+    **{
+        f"unknown, with {column} of {reply} and no source port": (
+            text(f"ts,src,dst,port,{column}", f"{T},{A},{B},443,{request}", f"{T},{B},{A},50000,{reply}"),
+            ONE,
+        )
+        for column, request, reply in [
+            ("direction", "request", "reply"),
+            ("dir", "Request", "Response"),
+            ("flow_direction", "to_server", "to_client"),
+            ("direction", "c2s", "s2c"),
+            ("is_reply", "false", "true"),
+            ("is_response", "False", "True"),
+            ("is_reply", "0", "1"),
+        ]
+    },
+    "unknown, marked as a reply from a higher port": (
+        table(
+            [
+                ends(USUAL, B, A, 2049, 700) | {"ts": T, "direction": "reply"},
+                ends(USUAL, A, B, 700, 2049) | {"ts": T, "direction": "request"},
+            ]
+        ),
+        [entry(2049)],
+    ),
     "filebeat": (
         text(
             beat(netflow={"type": "netflow_flow"}, flow={"id": "AA"}),

@@ -77,6 +77,11 @@ void Connections::drop_bare(std::vector<Flow>& out) {
 
 // Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
 std::optional<Connections::Doubt> Connections::judge(Sighting record, Flow& flow) {
+  // With no source port, a reply can be neither paired nor turned round.
+  if (record.src_port == 0 && record.way == Way::kReply && record.unit != Unit::kSession) {
+    ++tally_.replies;
+    return {};
+  }
   if (record.src_port == 0 && record.id == 0 && record.phase == Phase::kNone) return Doubt::kNone;
   Ends ends(record, flow);
   Connection* known = past_->find(ends.key);

@@ -44,7 +44,7 @@ constexpr Exporter kUsual = {
     .id =
         "session_id connection_id conn_id con_id connect_id flow_id ct.id conn_uid "
         "connection_info.uid",
-    .is_reply = "is_reply",
+    .is_reply = "is_reply is_response",
     .direction = "dir direction flow_direction netflow.flow_direction",
     .sampled = "sampled",
     .sampling_rate = "sampling_rate sampling_interval sample_rate"};

@@ -37,7 +37,7 @@ enum Role : uint8_t {
   kId,     // What the exporter calls the connection.
   kIsReply,
   kObserver,   // The router or interface that saw it.
-  kDirection,  // Whether a router saw it on its way in or out.
+  kDirection,  // A router's way in or out, or else a request or a reply.
   kSampled,
   kSamplingRate,
 };

@@ -143,6 +143,20 @@ void read_flags(const Fields& fields, const Exporter& exporter, Key src, Sightin
   if (handshake == (kSyn | kAck) && is_of_one_packet) record.way = Way::kReply;
 }
 
+// The direction that a column of the record states in so many words.
+Way stated_way(const Fields& fields) {
+  if (fields[kIsReply].empty() && fields[kDirection].empty()) return Way::kUnknown;
+  if (is_among(fields[kIsReply], "true t yes 1") ||
+      is_among(fields[kDirection], "reply response to_client s2c server_to_client")) {
+    return Way::kReply;
+  }
+  if (is_among(fields[kIsReply], "false f no 0") ||
+      is_among(fields[kDirection], "request to_server c2s client_to_server")) {
+    return Way::kRequest;
+  }
+  return Way::kUnknown;
+}
+
 Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, const Columns& columns,
                      const Options& options, uint8_t protocol) {
   const Exporter& exporter = *columns.exporter;
@@ -178,10 +192,10 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
   }
 
   read_flags(fields, exporter, row.cell[flows::kSrc], record);
-  if (fields[kIsReply] == "true") record.way = Way::kReply;
+  if (const Way way = stated_way(fields); way != Way::kUnknown) record.way = way;
   // A firewall names first the end that began a connection.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
-  if (is_event || fields[kIsReply] == "false") record.way = Way::kRequest;
+  if (is_event) record.way = Way::kRequest;
   return record;
 }
 
@@ -280,7 +294,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
 
   const bool is_one_way = options.one_way.value_or(exporter.is_one_way());
   const bool may_tie = exporter.unit != Unit::kConnection &&
-                       (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent]);
+                       (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent] ||
+                        stated_way(fields) == Way::kReply);
   if (!is_one_way && !may_tie) return row;
   if (!protocol && is_unset(fields[kId])) return row;
   const auto src_port = protocol ? read_port_or_name(fields[kSrcPort], mark) : Reading<uint16_t>();
