@@ -1,0 +1,29 @@
+# An independent nonnegative refit
+
+The 2% promise of a nonnegative cluster is against nonnegative refits. A weak refit would let any model pass, so the checker needed a strong one that shares nothing with the engine.
+It was written without reading the engine's solver, and is `NonnegativeRefitter` in `tests/promises/refit.py`.
+
+## What was tried
+
+- **SciPy's sparse products.** Written, and never run: Debian's `python3-scipy` pulls in Boost 1.74's headers, which conflict with the 1.81 that we build on. The refit uses NumPy alone.
+- **The signed refit's pruning.** Rejected on paper. It lets the other components stand in for a dropped one with any signs, and clamping afterwards would undo that. Pairs are merged
+  into their best rank-1 fit instead, which is nonnegative by itself. That also joins two stretches of hours of one pattern, which dropping by weight cannot.
+- **Random starts alone.** The best of five had 0.81 to 1.00 of the seeded refit on 18 scenes, and 0.84 to 0.92 on the real logs. They stay, since on a 2 x 2 x 2 parity tensor they
+  reach 0.366 and the seeded refit only 0.293. A test that we wrote for another purpose showed that.
+- **The seeded refit** has 16 contests of four kinds: scouts with their modes in a random order, scouts from a whole destination, regrowth after a quarter is dropped, and splits. We did not
+  measure each kind alone. With 80 contests it gained under 0.0001 on each of the 18 scenes.
+
+A wrong guess: we expected the signed seeded refit to bound it from above. It lost to the nonnegative one on 4 of the 18, by up to 15%. So the study's signed figure is the best of that
+refit, signed sweeps from the version, and the nonnegative refits. The true signed optimum may be higher still, and the checker is weaker for signed clusters than for nonnegative ones.
+
+## The study
+
+`bench/sudden_fit.py` used to wait for each batch's version, on tensors of 4,000 cells. It now pins a version while further batches come, has crossing and overlapping scans, and goes up to
+2.3 million cells. A version of over a million cells gets one random start and four contests. `bench/pinned_fit.py` stays, for long streams against the engine's own refits.
+
+STUDY
+
+Nonnegative factors cannot follow clients that take turns among servers, as signed ones can. In the first run, the scenes with no such service had 336 versions, of which 17 were under 0.98 of the signed fit,
+and the worst had 0.914. Their 60 versions after crossing scans had 0.951 or more. The scenes with one had 704 versions, 172 under 0.98, and the worst had 0.480.
+
+On the real logs at rank 32, four versions of each had 0.9998 or more of the best independent refit. On `one-host-72h` the seeded refit and the cluster agree to 0.0001, from different starts.
