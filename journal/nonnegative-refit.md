@@ -21,7 +21,15 @@ refit, signed sweeps from the version, and the nonnegative refits. The true sign
 `bench/sudden_fit.py` used to wait for each batch's version, on tensors of 4,000 cells. It now pins a version while further batches come, has crossing and overlapping scans, and goes up to
 2.3 million cells. A version of over a million cells gets one random start and four contests. `bench/pinned_fit.py` stays, for long streams against the engine's own refits.
 
-STUDY
+| Build | Seeds | Versions | Below 0.98 | Worst | Fit error | Over the signed fit: median, worst | Minutes on 6 busy cores |
+|---|---|---|---|---|---|---|---|
+| The first nonnegative solver | 1001 to 1069 | 1,040 | **1** | 0.9787 | 0.0002 | 1.000, 0.480 | 21 |
+| d9802dc0, with two more moves in the search | 2002 to 2069 | 1,030 | 0 | 0.9917 | 0.0009 | 1.000, 0.498 | 16 |
+| 50067e19 | 3004 to 3070 | 1,018 | 0 | 0.9922 | 0.0005 | 1.000, 0.673 | 19 |
+
+The failure was the load of seed 1018, at rank 16 on binary values. Sweeps from the version gained nothing, so the search was at fault. Each run has only 6 versions of over a million cells.
+The best refit from nothing had as little as 0.86 of a version's fit, so in some scenes the engine's search is the stronger one, and the check there says little.
+Signed clusters of 0.5.0 had a worst ratio of 0.984 in 165 versions, on seeds 7 to 16, 22 and 33.
 
 Nonnegative factors cannot follow clients that take turns among servers, as signed ones can. In the first run, the scenes with no such service had 336 versions, of which 17 were under 0.98 of the signed fit,
 and the worst had 0.914. Their 60 versions after crossing scans had 0.951 or more. The scenes with one had 704 versions, 172 under 0.98, and the worst had 0.480.

@@ -2,6 +2,50 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## Cursors, sites and events
+
+The recorder gained `sensors.py`. Two collectors race for each log with different rows, so the cursor shows whose batch was stored. One address scans from every site, and every site has a host
+that would be a scanner if sites were merged. The record keeps a batch with its hosts as the cluster should label them, so the old checks of cells and resends cover sites unchanged.
+Forgetting broke the checker's assumption that coverage grows. It now puts back what a version may leave out, and any other loss still shows.
+
+| Commit | Run | Batches | Outcome |
+|---|---|---|---|
+| d2c9c34a | Soak, 5 nodes, seed 3 | 2,795 | The checker was wrong: it set aside a batch that was admitted just before its log expired |
+| d2c9c34a | Soak, 5 nodes, seed 6 | 6,636 | **Scans got no event.** Each new attempt began the surveys' timers anew, so in a rolling restart and the faults after it none came for 41 s. Fixed in c13a2ba0 |
+| 4f25660c | Soak, 3 nodes, seed 22 | 6,122 | Six events changed their `version`, which a resume had skipped. That is meant, as for an acknowledgement. The manual now says so, and the check allows only that |
+| 4f25660c | Soak, 5 nodes, seed 21 | 6,057 | Held |
+| 4f25660c | Bulk soak, 5 nodes, seed 23 | 1,112 | Held, but freshness reached 127 s in `wiped_behind_a_cut`, at a load average of up to 139. With two nodes cut off, two versions came in 42 s. Batches later got 429 for 30 s, while the one node with their data was barred |
+| 4f25660c | An upgrade from the real 0.5.0, 5 nodes, 14 faults | 2,226 | Held |
+| 6b26dce3 | Soaks, 5 nodes with seed 31, and 3 with seed 32 | 12,064 | Held |
+| 6b26dce3 | An upgrade from the real 0.5.0, 3 nodes | | **A pinned version was lost.** One node was upgraded, a second was wiped and upgraded, all were listed as `up`, and the first was then wiped. Either release alone keeps the pin. `State::must_rewrite` counted only the workers' fragments, and no standby's |
+
+`ingest` was compared with 0.5.0 on 300 random scenes of prefixes and joins. On 9f1bd10d a table that came again with a header among its rows counted twice, with exit 0. On ccf9df48 nothing that 0.5.0 got right counted twice.
+Six scenes that 0.5.0 refused still did, each with a part of a join that had no headers. Rotating logs with killed followers, wiped nodes and an upgrade were exact in all five runs.
+
+## The results of release 0.4.0
+
+Every check held in these runs of release 0.4.0, with TLS and retention, on busy virtual machines with AMD EPYC processors. Each of the nine machines had two cores, and
+ran a node of a light and of a bulk cluster. 
+
+| Run | Faults | Acknowledged batches | Versions with exact cells | Worst freshness |
+|---|---|---|---|---|
+| The soak, `--soak-seconds 600` | All 24 kinds | 12,034 | 715 | 34 s |
+| The soak, `--soak-seconds 480 --soak-scale bulk` | All 24 kinds | 2,445 | 1,255 | 26 s |
+| Nine machines, `record --seconds 480 --batches-per-second 8 --future-rows` | The upgrade from 0.3.0, power loss, a partition, wiped and old disks, `resume`, a rolling upgrade, a replaced machine | 3,823 | 1,439 | 21 s |
+| Nine machines, `record --seconds 480 --batches-per-second 5 --batch-entries 30000 --bulk 7000000` | The same | 2,392 | 1,186 | 22 s |
+
+The worst times on nine machines include the wait for `resume`. In the rolling upgrade the worst was 2.7 s. The light runs' refitted versions had at least
+0.999 of the best refit's fit. A version that 0.3.0 published has its fields in another order after the upgrade, and has no findings, so the check of the upgrade allows both.
+
+Longer soaks ran shortly before the last changes of release 0.4.0. Each figure is the median over a third of the run, for all nodes together.
+
+| `--soak-seconds`, and other flags | Memory, MiB | Disk, MiB | What grows |
+|---|---|---|---|
+| 3600, `--soak-scale bulk` | 488, 493, 508 | 88, 93, 96 | |
+| 3650 | 355, 386, 405 | 62, 73, 85 | The control log, which keeps [a digest for each batch](../docs/api.md#resends) up to a limit that an hour does not reach |
+| 2400, `--soak-scale bulk --soak-episodes lossy_network`, so that no node restarts | 741, 999, 1,132 | 93, 104, 104 | In 0.4.0, the gaps that the kernel fills in large pages. [A node now bounds them](bugs/K23.md) |
+
+### Not checked from outside
 ## Soaks of an hour
 
 No earlier soak had lasted more than 2,100 s, and in the light ones memory and disk still rose. We had guessed that the control log was the

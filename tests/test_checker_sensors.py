@@ -18,7 +18,8 @@ SETTINGS = Settings(rank=1)
 LATER = FIRST_HOUR + 3600
 LOG = [at_site(f"{HEADER}\n10.0.0.{seq},8.8.8.8,53,{FIRST_HOUR},1\n", "site-1") for seq in range(2)]
 SCAN = at_site(f"{HEADER}\n172.16.0.0,fd00::1,1,{LATER},1\n", "site-2")
-OPENED = {"id": 1, "type": "opened", "finding": {"id": 1, "kind": "port_scan", "src": ["172.16.0.0@site-2"]}}
+FINDING = {"id": 1, "kind": "port_scan", "born": 3, "src": ["172.16.0.0@site-2"]}
+OPENED = {"id": 1, "type": "opened", "version": 3, "finding": FINDING}
 ENDED = OPENED | {"id": 2, "type": "ended", "cause": "expired"}
 
 
@@ -97,7 +98,7 @@ def moved_cursor(record: Record) -> None:
 
 
 def from_source(source: str) -> Json:
-    return OPENED | {"finding": {"id": 1, "kind": "port_scan", "src": [source]}}
+    return OPENED | {"finding": FINDING | {"src": [source]}}
 
 
 DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
@@ -131,3 +132,11 @@ def test_a_doctored_history_is_caught(name: str, doctor: Callable[[Record], None
     record = true_history()
     doctor(record)
     assert name in violations(record)
+
+
+@pytest.mark.parametrize(("first", "again", "is_excused"), [(30, 10**12, True), (29, 10**12, False), (30, 31, False)])
+def test_an_event_changes_its_version_only_if_a_resume_skipped_it(first: int, again: int, is_excused: bool) -> None:
+    record = true_history()
+    for start, version in (301, first), (302, again):
+        read_events(record, start, 2, OPENED | {"id": 3, "version": version, "finding": FINDING | {"born": version}})
+    assert (not violations(record)) == is_excused

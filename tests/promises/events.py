@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from urllib.parse import parse_qs, urlsplit
 
 from .history import History, RunningMax
-from .protocol import Verdicts, unless
+from .protocol import VERSION_JUMP, Verdicts, unless
 from .record import Json, Lookup, Put
 from .sensors import HARMLESS_HOST, SCANS
 
@@ -31,13 +31,23 @@ def _stream(history: History) -> dict[int, tuple[Json, float]]:
     return dict(sorted(first.items()))
 
 
+def _renumbered(history: History, first: Json, again: Json) -> Json:
+    """An event may name the version to come. If a resume skips that number, it names the next that is published."""
+    skipped, published = first["version"], again["version"]
+    if skipped in history.documents or published < skipped + VERSION_JUMP // 2:
+        return first
+    born = published if first["finding"]["born"] == skipped else first["finding"]["born"]
+    return first | {"version": published, "finding": first["finding"] | {"born": born}}
+
+
 def events_form_one_stream(history: History) -> Verdicts:
     """An id is one event on every node, for good. A page skips none, and an empty one hides none that was seen."""
     stream = _stream(history)
     ids, newest = list(stream), RunningMax((seen, number) for number, (_, seen) in stream.items())
     for after, page in _pages(history):
         events, first = page.reply["events"], bisect.bisect_right(ids, after)
-        expected = [stream[number][0] for number in ids[first : first + len(events)]]
+        numbers = ids[first : first + len(events)]
+        expected = [_renumbered(history, stream[it][0], event) for it, event in zip(numbers, events, strict=False)]
         held = events == expected and page.reply["after"] == (events[-1]["id"] if events else after)
         yield unless(held, "other pages had", expected[:2], page)
         yield unless(bool(events) or newest.below(page.start) <= after, "later events had been seen:", page)
