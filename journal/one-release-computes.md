@@ -60,3 +60,11 @@ Under the promise checker, upgrades of the real 0.5.0 on 3, 4 and 5 nodes broke 
 
 `src/testing/simulation/upgrade_test.cc` upgrades 3 to 6 nodes, with crashes, returns to the old release and forged mixed attempts. `src/cluster/leader/upgrade_test.cc` has the rules for memory.
 `tests/test_rolling_upgrade.py` runs real processes under the promise checker, and takes the real 0.5.0 as `TIDECP_PREVIOUS`.
+
+## A pin that was lost in mid-upgrade
+
+The independent check found it: with one node of three standing by, a worker lost its disk, was listed as up, and a second lost disk then took a pinned version for good. No batch was lost.
+A pin is written again only if enough of its fragments are at hand, and that test counted the workers alone, as if every other node were away. With a standby holding one of the two fragments that were left,
+the pin looked beyond repair, so nothing repaired it and nothing waited. Standbys now count. `test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by` got 410 before.
+
+While 0.5.0 still computes, its own rule decides on the repair. By reading, an upgraded node then shows the emptied one as `repairing` until the new release takes over. That case was not run.

@@ -67,6 +67,29 @@ def test_pins_from_before_an_upgrade_outlast_a_restart(machines: Machines) -> No
     assert [path for path in paths if machines.transport.get(first.url + path).status != 200] == []
 
 
+def test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by(machines: Machines) -> None:
+    first, old, last = nodes = found(machines, [PREVIOUS] * 3)
+    url = old.url + pin_a_new_version(machines, old)
+
+    def read() -> tuple[int, str] | None:
+        reply = machines.transport.get(url)
+        return (reply.status, reply.text) if reply.status in (200, 410) else None
+
+    before = eventually("the rows", read)
+    assert before[0] == 200
+    upgrade(machines, nodes, last)
+    for node in (first, last):
+        kill([node])
+        node.wipe()
+        node.argv[0] = str(TIDECP)
+        node.start()
+        machines.await_up(nodes)
+    kill([old])  # It may have the rows in its memory.
+    old.start()
+    machines.await_up(nodes)
+    assert eventually("an answer", read) == before
+
+
 def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machines) -> None:
     nodes = found(machines, [PREVIOUS] * 3)
     request = machines.transport.request

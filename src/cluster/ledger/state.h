@@ -48,7 +48,7 @@ struct State {
   // The rows before this time, of a batch that was given to that version, are no longer stored.
   uint64_t dropped_before(Version version) const;
 
-  // Whether a version's rows are unsafe, and the workers have enough of them to write them again.
+  // Whether a version's rows are unsafe, and the workers and standbys have enough to rewrite them.
   bool must_rewrite(std::span<const Bundle> bundles,
                     std::span<const fragments::NodeSet> configurations) const;
 

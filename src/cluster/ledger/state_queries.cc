@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/ledger/state.h"
+#include "cluster/ledger/releases.h"
 
 namespace tidecp::ledger {
 
@@ -38,7 +38,8 @@ bool State::must_rewrite(std::span<const Bundle> bundles,
                          std::span<const fragments::NodeSet> configurations) const {
   const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.trusted(), configurations); };
   if (std::ranges::all_of(bundles, safe)) return false;
-  const fragments::NodeSet present(*work.workers);
+  fragments::NodeSet present = standbys(*this);
+  for (const NodeId worker : *work.workers) present.insert(worker);
   return std::ranges::all_of(bundles, [&](const Bundle& bundle) {
     return bundle.receipt.holders.count_in(present) >= bundle.receipt.k;
   });

@@ -26,7 +26,7 @@ Proposal proposal_of(const ledger::State& state) {
 // The cells of the bins that are still filling, as if they had just arrived. A small share has time
 // for all, and so for late rows too.
 tensor::Cells recent_cells(const tensor::CellStore& store) {
-  const tensor::Cells all = store.cells();
+  tensor::Cells all = store.cells();
   if (all.pieces() <= findings::kPolicy.most_rewatched_cells) return all;
   tensor::Runs runs = all.runs();
   std::erase_if(runs, [](const auto& it) { return it->kind().role == tensor::Run::Role::kSealed; });
