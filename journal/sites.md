@@ -43,3 +43,14 @@ The times differ by less than the runs do. The memory is real: a site's host tak
 could give the most common upper 96 bits short codes, with no change of format.
 
 On three nodes, 50 senders took 24 s for the first batches of 5,000 sites, each with a new IPv6 subnet, and 21 s for their second batches.
+
+## A public source's scans, site by site
+
+A public source that tried 25 ports, or 100 scattered hosts, at one site had its scan ended once it was an ordinary client at another: both rules divided by its fibres at all sites.
+The screen's vote, the nominations and the tripwire's sample did the same, and a public host that one site's clients made busy hid another site's scan of it.
+
+Now a source's fibres at each site are judged by themselves, and so are those with no site. A public host's cells are counted for each site of its callers, under hashes, in half a byte to a byte for each stored cell, and only once a source has a site.
+
+- Before, hosts with no site added to those of each site. That was dropped: a flow between two public hosts keeps no site, so another site could still have ended the scan. The price is that 40 hosts of a site and 30 public ones are no scan by a public source.
+- `Targets` are stored in control records, so a site that is swept whole is a key among `networks`, and no new field. Setting `is_anywhere` would have put other sites' probes into the finding.
+- With no site, `survey_bench 10000000` on a busy machine gave 58, 62 and 78 ns a cell for a full survey before, and 60, 66 and 75 after. Data with sites was not timed.

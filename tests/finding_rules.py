@@ -28,11 +28,6 @@ def site_of(host: int) -> int:
     return host >> 32
 
 
-def most_at_one_site(fibres: list[Fibre]) -> int:
-    sites = Counter(site_of(it[1]) for it in fibres)
-    return sites.pop(0, 0) + max(sites.values(), default=0)
-
-
 def figures(cells: Cells, fibres: list[Fibre]) -> Figures:
     src, dst, port = (set(labels) for labels in zip(*fibres, strict=True))
     hours = sorted({hour for it in fibres for hour in cells[it]})
@@ -82,11 +77,11 @@ def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
     for fan in grouped((it for it in own if is_probe(cells[it], it[2])), lambda it: it[2]):
         blocks = {block for block, hosts in Counter(it[1] >> 8 for it in fan).items() if hosts >= 64}
         fresh = sum(len(cells[it]) == 1 for it in fan)
-        is_wide = most_at_one_site(fan) >= 64 and len(fan) >= 0.75 * len(own)
+        is_wide = len(fan) >= max(64, 0.75 * len(own))
         if is_wide and fresh >= 0.8 * len(fan) and fan[0][2] not in EVERYDAY:
             others = [it for it in fan if it[1] >> 8 not in blocks]
             beside = {block + step for block in blocks for step in (-1, 1)}
-            blocks |= {it[1] >> 8 for it in others} if most_at_one_site(others) >= 64 else beside
+            blocks |= {it[1] >> 8 for it in others} if len(others) >= 64 else beside
         found += [it for it in fan if it[1] >> 8 in blocks]
     return found
 
@@ -108,10 +103,10 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
     """The fibres of each finding."""
     fibres = [it for it in cells if not is_good(it[0])]
     found: dict[Subject, list[Fibre]] = {}
-    for own in grouped(fibres, lambda it: it[0]):
+    for own in grouped(fibres, lambda it: (it[0], site_of(it[0]) or site_of(it[1]))):
         for rule in (port_scan, host_scan):
             if scan := rule(cells, own):
-                found[rule.__name__, own[0][0], 0] = scan
+                found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
     steady = {it for it in callers(cells, fibres) if not is_good(it[1])}.difference(*found.values())
     for flock in grouped(steady, lambda it: it[1:]):
         found["beacon", flock[0][1], flock[0][2]] = flock

@@ -217,6 +217,17 @@ def at_sites(seed: int) -> Cells:
             port, hours, flows = [(23, range(1, 2), 1), (8443, range(4), 12)][source % 2]
             for _ in range(dice.choice([0, 25, 60, 70])):
                 traffic.call((source, private(site, 1 << dice.choice([8, 24, 24])), port), hours, flows)
+        # Each of these scans one site, and is an ordinary client at the others.
+        for source in range(31 << 24, (31 << 24) + 6):
+            if source % 3 != site - 1:
+                for _ in range(300):
+                    traffic.call((source, private(site, 1 << 24), 443), range(1), 30)
+            elif source % 2:
+                for _ in range(100):
+                    traffic.call((source, private(site, 1 << 24), 23), range(1), 1)
+            else:
+                for port in range(1, 26):
+                    traffic.call((source, private(site, 1), port), range(1), 1)
     return traffic.cells
 
 
@@ -241,7 +252,7 @@ def test_the_rules_keep_sites_apart(start_cluster: StartCluster, nodes: int, see
     eventually("a survey", lambda: page(0).get("surveyed_batches") == 4)
     listed = [it for offset in range(0, page(0)["total"], 1000) for it in page(offset)["findings"]]
     check(listed, cells, rules.findings(cells, lambda _: False))
-    assert {it["kind"] for it in listed} == {"beacon", "host_scan"}
+    assert {it["kind"] for it in listed} == {"beacon", "host_scan", "port_scan"}
 
 
 def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: StartCluster) -> None:

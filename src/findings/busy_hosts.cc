@@ -1,6 +1,7 @@
 #include "findings/busy_hosts.h"
 
 #include <atomic>
+#include <bit>
 
 #include "base/parallel.h"
 #include "findings/policy.h"
@@ -12,21 +13,31 @@ namespace tidecp::findings {
 using flows::kDst;
 using flows::kSrc;
 
+size_t BusyHosts::spot_of(tensor::Index destination, uint64_t circle) const {
+  if (circle == 0 || shared_ == 0) return shared_ + destination;
+  return mix(circle << 32 | destination) & (shared_ - 1);
+}
+
 // Threads that race may lose a count, which is much cheaper than to prevent it.
 void BusyHosts::count(const tensor::Run& run, const tensor::Labels& sources) {
   tensor::Block block{};
   std::optional<tensor::Index> source;
   bool is_good = false;
+  Key caller;
+  const bool reads_sources = !known_good_.empty() || shared_ > 0;
   for (size_t b = 0; b < run.blocks(); ++b) {
     run.read_ahead(b);
     run.decode(b, kDst, block.index[kDst]);
-    if (!known_good_.empty()) run.decode(b, kSrc, block.index[kSrc]);
+    if (reads_sources) run.decode(b, kSrc, block.index[kSrc]);
     for (size_t i = 0; i < run.block_size(b); ++i) {
-      if (!known_good_.empty() &&
-          std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i])
-        is_good = known_good_.contains(sources[block.index[kSrc][i]]);
+      if (reads_sources && std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i]) {
+        caller = sources[block.index[kSrc][i]];
+        is_good = known_good_.contains(caller);
+      }
       if (is_good) continue;
-      const std::atomic_ref cells(cells_[block.index[kDst][i]]);
+      const tensor::Index host = block.index[kDst][i];
+      const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
+      const std::atomic_ref cells(cells_[spot_of(host, circle)]);
       const uint8_t before = cells.load(std::memory_order_relaxed);
       if (before < kPolicy.cells_of_busy_host) cells.store(before + 1, std::memory_order_relaxed);
     }
@@ -37,13 +48,20 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
                        const Networks& known_good) {
   const tensor::Labels destinations = store.labels()[kDst];
   const auto stored = static_cast<uint64_t>(store.nonzeros());
+  const tensor::Labels sources = store.labels()[kSrc];
+  sources_.update(sources);
+  const size_t shared = sources_.has_any() ? std::bit_ceil(stored / 2 + (1 << 16)) : 0;
   counted_ += changes.pieces();
   // Tiles that move in bring cells that were not counted, and counted cells expire.
   const bool is_current = destinations.agrees_with(known_) && counted_ >= stored - stored / 4 &&
                           counted_ <= 3 * stored && known_good == known_good_ &&
+                          shared <= shared_ &&
                           (changes.empty() || changes.labels(kDst).agrees_with(destinations));
-  if (!is_current) cells_.clear();
-  cells_.resize(destinations.size());
+  if (!is_current) {
+    cells_.clear();
+    shared_ = shared;
+  }
+  cells_.resize(shared_ + destinations.size());
   known_ = destinations;
   known_good_ = known_good;
   if (is_current) {
@@ -51,14 +69,13 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
     return;
   }
   counted_ = stored;
-  const tensor::Labels sources = store.labels()[kSrc];
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     for (const tensor::RunPointer& run : store.tiles()[i].runs()) count(*run, sources);
   });
 }
 
-bool BusyHosts::contains(tensor::Index destination) const {
-  return cells_[destination] == kPolicy.cells_of_busy_host;
+bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
+  return cells_[spot_of(destination, circle)] == kPolicy.cells_of_busy_host;
 }
 
 }  // namespace tidecp::findings

@@ -3,12 +3,14 @@
 #include <vector>
 
 #include "findings/networks.h"
+#include "findings/sites.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::findings {
 
 // The destinations that many of a worker's cells name. A source that calls mostly those is a client
-// of some service, or a monitor, however many they are. Known-good sources do not count.
+// of some service, or a monitor, however many they are. Known-good sources do not count, and a
+// destination is busy only for the circle of callers that makes it so.
 class BusyHosts {
  public:
   // `changes` are those since the last call. It counts only them, unless much else has happened to
@@ -19,14 +21,22 @@ class BusyHosts {
   // Whether the indexes of these labels are those that contains() takes.
   bool knows(const tensor::Labels& destinations) const { return destinations.agrees_with(known_); }
 
-  bool contains(tensor::Index destination) const;
+  bool contains(tensor::Index destination, uint64_t circle) const;
+
+  // Whether any source belongs to a site.
+  bool has_sites() const { return sources_.has_any(); }
 
  private:
   void count(const tensor::Run& run, const tensor::Labels& sources);
+  size_t spot_of(tensor::Index destination, uint64_t circle) const;
 
   tensor::Labels known_;
   Networks known_good_ = Networks::of({});
-  std::vector<uint8_t> cells_;  // By destination, up to the bar.
+  SiteWatch sources_;
+  // Up to the bar. The first `shared_` are of the circles of sites, under hashes, since a count for
+  // each could take as much memory as the cells. Then comes circle 0 of each destination.
+  std::vector<uint8_t> cells_;
+  size_t shared_ = 0;
   uint64_t counted_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "findings/finding.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
@@ -14,7 +15,15 @@ void unite(std::vector<Key>& keys, const std::vector<Key>& others) {
   keys = std::move(both);
 }
 
+// No network begins at an odd address.
+Key whole_site(uint64_t site) { return {site, 1}; }
+
 }  // namespace
+
+void Targets::Sweep::add_site(Key source, uint64_t site) {
+  if (site != 0) networks.insert(whole_site(site));
+  is_anywhere |= site_of(source) == site;
+}
 
 bool Targets::has_fibre_to(Key host, double flows) const {
   const auto found = destinations.find(host);
@@ -23,8 +32,11 @@ bool Targets::has_fibre_to(Key host, double flows) const {
 
 bool Targets::has_probe(Key host, Key port) const {
   const auto found = ports.find(port);
-  return found != ports.end() &&
-         (found->second.is_anywhere || found->second.networks.contains(network_of(host)));
+  if (found == ports.end()) return false;
+  const Sweep& sweep = found->second;
+  const uint64_t site = site_of(host);
+  return (site == 0 ? sweep.is_anywhere : sweep.networks.contains(whole_site(site))) ||
+         sweep.networks.contains(network_of(host));
 }
 
 void Targets::add(const Targets& other) {
@@ -39,16 +51,19 @@ void Fan::add(const Fan& other) {
   width += other.width;
   cells += other.cells;
   flows += other.flows;
-  seen_once += other.seen_once;
-  busy += other.busy;
   reply_ports += other.reply_ports;
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;
-  for (const auto& [site, count] : other.by_site) by_site[site] += count;
+  for (const auto& [site, spread] : other.by_site) {
+    Spread& own = by_site[site];
+    own.hosts += spread.hosts;
+    own.seen_once += spread.seen_once;
+    own.busy += spread.busy;
+  }
 }
 
 void SourceCounts::add(const SourceCounts& other) {
-  fibres += other.fibres;
+  for (const auto& [site, count] : other.fibres_by_site) fibres_by_site[site] += count;
   for (const auto& [destination, fan] : other.by_destination) by_destination[destination].add(fan);
   for (const auto& [port, fan] : other.by_port) by_port[port].add(fan);
 }

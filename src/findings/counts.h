@@ -17,8 +17,11 @@ namespace tidecp::findings {
 struct Targets {
   // The probes on one port.
   struct Sweep {
-    std::set<Key> networks;
-    bool is_anywhere = false;  // Also those outside these networks.
+    std::set<Key> networks;    // And a key that is no network's for each site that is swept whole.
+    bool is_anywhere = false;  // Also the hosts of no site outside these networks.
+
+    // Takes in all hosts that the source reaches at a site, or with 0 at none.
+    void add_site(Key source, uint64_t site);
   };
 
   static constexpr double kAnyFlows = std::numeric_limits<double>::infinity();
@@ -36,21 +39,26 @@ struct Targets {
 // A source's fibres to one destination, whose labels are then ports, or its probes on one port,
 // whose labels are then destinations.
 struct Fan {
+  // The destinations at one site.
+  struct Spread {
+    uint64_t hosts = 0;
+    uint64_t seen_once = 0;  // Those that have a cell in just one bin.
+    uint64_t busy = 0;       // Those that many others call.
+  };
+
   uint64_t width = 0;  // Distinct labels.
   uint64_t cells = 0;
   double flows = 0;
-  uint64_t seen_once = 0;    // Labels that have a cell in just one bin.
-  uint64_t busy = 0;         // Destinations that many others call.
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
-  std::map<Key, uint64_t> by_network;    // Destinations, in the networks that the targets name.
-  std::map<uint64_t, uint64_t> by_site;  // Destinations, of those that belong to one.
+  std::map<Key, uint64_t> by_network;  // Destinations, in the networks that the targets name.
+  std::map<uint64_t, Spread> by_site;  // Of probes.
 
   void add(const Fan& other);
 };
 
 struct SourceCounts {
-  uint64_t fibres = 0;
+  std::map<uint64_t, uint64_t> fibres_by_site;
   std::map<Key, Fan> by_destination;
   std::map<Key, Fan> by_port;
 

@@ -19,6 +19,7 @@ void Crowds::update(const tensor::Labels& destinations) {
     hosts == kUnmarked ? marked_.insert(index) : void(++hosts);
   }
   known_ = destinations;
+  sites_.update(destinations);
 }
 
 }  // namespace tidecp::findings

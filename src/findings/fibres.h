@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
 #include <vector>
 
@@ -42,6 +44,23 @@ struct Majority {
 
   // False if no label has this share of the votes, which is over a half.
   bool may_have(double share) const { return votes > 0 && lead >= (2 * share - 1) * votes; }
+};
+
+// That vote among one source's fibres at each site.
+class Majorities {
+ public:
+  void add(uint64_t site, tensor::Index label) { (site == 0 ? plain_ : by_site_[site]).add(label); }
+
+  // Calls visit(site, majority).
+  template <class Visit>
+  void for_each(Visit visit) const {
+    visit(0, plain_);
+    for (const auto& [site, majority] : by_site_) visit(site, majority);
+  }
+
+ private:
+  Majority plain_;
+  absl::flat_hash_map<uint64_t, Majority> by_site_;
 };
 
 // Calls visit(fibre) for the fibres of one tile's runs, or of one source in them, in the order of

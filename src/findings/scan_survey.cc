@@ -38,7 +38,7 @@ void ScanSurvey::add(size_t tile, tensor::Index source, Screen::Result screened,
   if (!is_whole) return parts_[tile].push_back(std::move(part));
 
   Targets targets = counter_.nominate(part, 1);
-  if (!targets.empty()) targets = judge(counter_.count(part, targets, Keep::kNone));
+  if (!targets.empty()) targets = judge(key, counter_.count(part, targets, Keep::kNone));
   if (targets.empty()) return;
   scans_[tile].add({describe_scans(key, targets, counter_.count(part, targets, Keep::kAll))});
 }
@@ -83,7 +83,8 @@ ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Pa
   }
   std::map<Key, Targets> scanned;
   for (const auto& [source, tally] : count(named, Keep::kNone).values) {
-    if (Targets targets = judge(tally); !targets.empty()) scanned[source] = std::move(targets);
+    if (Targets targets = judge(source, tally); !targets.empty())
+      scanned[source] = std::move(targets);
   }
   for (const auto& [source, tally] : count(scanned, Keep::kAll).values) {
     result.scans.add({describe_scans(source, scanned.at(source), tally)});

@@ -16,11 +16,11 @@ uint64_t most_of(const std::map<Key, uint64_t>& counts) {
   return counts.empty() ? 0 : std::ranges::max(std::views::values(counts));
 }
 
-bool is_port_scan(const Fan& fan, uint64_t fibres_of_source) {
+bool is_port_scan(const Fan& fan, uint64_t fibres_at_site) {
   if (fan.reply_ports >= kPolicy.most_reply_share * fan.width) return false;
   return fan.width >= kPolicy.ports_in_window || most_of(fan.by_bin) >= kPolicy.ports_in_bin ||
          (fan.width >= kPolicy.ports_of_quiet_source &&
-          fan.width >= kPolicy.quiet_source_share * fibres_of_source);
+          fan.width >= kPolicy.quiet_source_share * fibres_at_site);
 }
 
 // The few ports that the source uses far more than the others are no part of its scan.
@@ -31,43 +31,33 @@ double most_flows_of_scanned_port(const Fan& fan, const Busiest& busiest) {
   return used > 0 && is_scan_left ? most : Targets::kAnyFlows;
 }
 
-// The most of some hosts that one site has, with those that belong to none. A public source may
-// call a few hosts at each of many sites, and those do not add up.
-uint64_t most_at_one_site(uint64_t hosts, const std::map<uint64_t, uint64_t>& by_site) {
-  uint64_t most = 0;
-  for (const uint64_t count : std::views::values(by_site)) {
-    hosts -= count;
-    most = std::max(most, count);
+bool is_scattered(Key port, const Fan::Spread& spread, uint64_t fibres_at_site) {
+  return spread.hosts >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
+         spread.hosts >= kPolicy.scattered_source_share * fibres_at_site &&
+         spread.seen_once >= kPolicy.scattered_fresh_share * spread.hosts &&
+         spread.busy <= kPolicy.scattered_busy_share * spread.hosts;
+}
+
+Targets::Sweep sweep_of(Key source, Key port, const Fan& fan, const SourceCounts& counts) {
+  // For each site where the probes are scattered, the hosts outside its dense networks.
+  std::map<uint64_t, uint64_t> outside;
+  for (const auto& [site, spread] : fan.by_site) {
+    if (is_scattered(port, spread, counts.fibres_by_site.at(site))) outside[site] = spread.hosts;
   }
-  return hosts + most;
-}
-
-bool is_scattered(Key port, const Fan& fan, uint64_t fibres_of_source) {
-  return most_at_one_site(fan.width, fan.by_site) >= kPolicy.scattered_hosts &&
-         !kPolicy.is_everyday(port) &&
-         fan.width >= kPolicy.scattered_source_share * fibres_of_source &&
-         fan.seen_once >= kPolicy.scattered_fresh_share * fan.width &&
-         fan.busy <= kPolicy.scattered_busy_share * fan.width;
-}
-
-Targets::Sweep sweep_of(Key port, const Fan& fan, uint64_t fibres_of_source) {
   Targets::Sweep sweep;
-  const bool scattered = is_scattered(port, fan, fibres_of_source);
-  uint64_t outside = fan.width;
-  std::map<uint64_t, uint64_t> outside_by_site = fan.by_site;
   for (const auto& [network, hosts] : fan.by_network) {
     if (hosts < kPolicy.hosts_in_network) continue;
-    outside -= hosts;
-    if (site_of(network) != 0) outside_by_site[site_of(network)] -= hosts;
     sweep.networks.insert(network);
+    const auto scattered = outside.find(site_of(source, network));
+    if (scattered == outside.end()) continue;
+    scattered->second -= hosts;
     // A sweep may begin or end in the middle of the next network.
-    if (scattered) {
-      sweep.networks.insert({network.high, network.low - kNetworkHosts});
-      sweep.networks.insert({network.high, network.low + kNetworkHosts});
-    }
+    sweep.networks.insert({network.high, network.low - kNetworkHosts});
+    sweep.networks.insert({network.high, network.low + kNetworkHosts});
   }
-  sweep.is_anywhere =
-      scattered && most_at_one_site(outside, outside_by_site) >= kPolicy.scattered_hosts;
+  for (const auto& [site, hosts] : outside) {
+    if (hosts >= kPolicy.scattered_hosts) sweep.add_site(source, site);
+  }
   return sweep;
 }
 
@@ -148,16 +138,16 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
   finding.hours = std::move(bins);
 }
 
-Targets judge(const Tally& tally) {
+Targets judge(Key source, const Tally& tally) {
   const SourceCounts& counts = tally.counts;
   Targets targets;
   for (const auto& [destination, fan] : counts.by_destination) {
-    if (!is_port_scan(fan, counts.fibres)) continue;
+    if (!is_port_scan(fan, counts.fibres_by_site.at(site_of(source, destination)))) continue;
     targets.destinations[destination] =
         most_flows_of_scanned_port(fan, tally.busiest.at(destination));
   }
   for (const auto& [port, fan] : counts.by_port) {
-    Targets::Sweep sweep = sweep_of(port, fan, counts.fibres);
+    Targets::Sweep sweep = sweep_of(source, port, fan, counts);
     if (sweep.is_anywhere || !sweep.networks.empty()) targets.ports[port] = std::move(sweep);
   }
   return targets;

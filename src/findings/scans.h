@@ -6,7 +6,7 @@
 namespace tidecp::findings {
 
 // Those of a source's fans that meet the rule of a scan.
-Targets judge(const Tally& tally);
+Targets judge(Key source, const Tally& tally);
 
 // The port scan and the host scan, if any. The tally is of the targets that judge() chose.
 std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally);

@@ -4,6 +4,7 @@
 
 #include "findings/finding.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 
@@ -11,10 +12,12 @@ Screen::Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crow
     : labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void Screen::add(const Fibre& fibre) {
+  if (fibres_ == 0)
+    may_span_sites_ = crowds_.has_sites() && site_of(labels_[flows::kSrc][fibre.src]) == 0;
   if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;
   destination_ = fibre.dst;
   is_wide_ |= ++ports_ >= kPolicy.ports_of_quiet_source;
-  port_.add(fibre.port);
+  ports_by_site_.add(may_span_sites_ ? site_of(labels_[flows::kDst][fibre.dst]) : 0, fibre.port);
   if (!crowds_.contains(fibre.dst)) return;
 
   const uint64_t spot =
@@ -25,14 +28,17 @@ void Screen::add(const Fibre& fibre) {
 }
 
 Screen::Result Screen::finish() {
-  const bool scatters = fibres_ >= kPolicy.scattered_hosts &&
-                        port_.may_have(kPolicy.scattered_source_share) &&
-                        !kPolicy.is_everyday(labels_[flows::kPort][port_.leader]);
+  bool scatters = false;
+  ports_by_site_.for_each([&](uint64_t /*site*/, const Majority& port) {
+    scatters |= port.votes >= kPolicy.scattered_hosts &&
+                port.may_have(kPolicy.scattered_source_share) &&
+                !kPolicy.is_everyday(labels_[flows::kPort][port.leader]);
+  });
   const Result result{fibres_,
                       is_wide_ || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network)};
   fibres_ = 0;
   is_wide_ = is_dense_ = false;
-  port_ = {};
+  ports_by_site_ = {};
   return result;
 }
 

@@ -34,7 +34,8 @@ class Screen {
   uint64_t ports_ = 0;  // Of that destination.
   bool is_wide_ = false;
   bool is_dense_ = false;
-  Majority port_;
+  bool may_span_sites_ = false;
+  Majorities ports_by_site_;
 };
 
 }  // namespace tidecp::findings

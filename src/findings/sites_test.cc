@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "findings/quick_survey.h"
 #include "findings/traffic_test.h"
 
 namespace tidecp::findings {
@@ -24,6 +25,58 @@ TEST(Sites, TargetsAtSeveralDoNotAddUpToAScan) {
   for (uint32_t host = 1; host < 40; ++host)
     traffic.add(kAttacker, host_at("a", host << 8), 445, 0);
   EXPECT_EQ(traffic.survey().size(), 1);
+}
+
+// The one scan that a full survey finds, which a quick one must find too.
+Finding only_scan(const Traffic& traffic) {
+  tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+  const tensor::Cells changes = store.apply(traffic.entries);
+  SoloTeam team;
+  const std::vector<Finding> full = traffic.survey();
+  EXPECT_EQ(full.size(), 1);
+  EXPECT_EQ(findings_of(QuickSurveyor().survey(team, store, changes, {}, std::nullopt)), full);
+  return full.at(0);
+}
+
+TEST(Sites, OnesTrafficDoesNotHideAPortScanOfAnother) {
+  Traffic traffic;
+  traffic.add_port_scan(host_at("a", 9), 1, 25, 0);
+  for (uint32_t host = 0; host < 400; ++host) {
+    traffic.add(kAttacker, host_at("b", host << 8), 443, 0, 30);
+    traffic.add(kAttacker, ipv4(mix(host)), 443, 0, 30);
+  }
+  EXPECT_EQ(only_scan(traffic).ports, 25);
+  for (uint32_t host = 1; host < 400; ++host)
+    traffic.add(kAttacker, host_at("a", host << 8), 443, 0, 30);
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+}
+
+TEST(Sites, OnesTrafficNeitherHidesNorJoinsAScatteredScanOfAnother) {
+  Traffic traffic;
+  for (uint32_t host = 0; host < 300; ++host) {
+    traffic.add(kAttacker, host_at("a", host << 8), 23, 0);
+    for (uint64_t hour = 0; hour < 2; ++hour) {
+      traffic.add(kAttacker, host_at("b", host << 8), 443, hour, 30);
+      traffic.add(kAttacker, host_at("c", host << 8), 23, hour);
+    }
+  }
+  EXPECT_EQ(only_scan(traffic).destinations, 300);
+}
+
+TEST(Sites, APublicHostIsBusyOnlyForTheSiteThatCallsIt) {
+  Traffic traffic;
+  const auto add_clients = [&](const char* site) {
+    for (uint32_t host = 0; host < 300; ++host) {
+      for (uint32_t client = 2; client < 22; ++client)
+        traffic.add(host_at(site, client), ipv4(0x14000000 + (host << 8)), 443, 0);
+    }
+  };
+  for (uint32_t host = 0; host < 300; ++host)
+    traffic.add(host_at("a", 1), ipv4(0x14000000 + (host << 8)), 23, 0);
+  add_clients("b");
+  EXPECT_EQ(only_scan(traffic).destinations, 300);
+  add_clients("a");
+  EXPECT_THAT(traffic.survey(), IsEmpty());
 }
 
 TEST(Sites, OnesTrafficDoesNotEndAnothersBeacon) {

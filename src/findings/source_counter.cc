@@ -88,13 +88,13 @@ double Part::share() const {
 Targets SourceCounter::nominate(const Part& part, double share) const {
   Nominees destinations(part, share * static_cast<double>(kPolicy.ports_of_quiet_source));
   Nominees networks(part, share * static_cast<double>(kPolicy.hosts_in_network));
-  std::vector<Majority> ports(part.tiles.size());
+  std::vector<Majorities> ports(part.tiles.size());
   parallel_for(part.tiles.size(), [&](size_t i, int /*slot*/) {
     for_each_fibre(part.tiles[i]->runs(), part.index, [&](const Fibre& fibre) {
       const Key host = labels_[kDst][fibre.dst];
       destinations.add(i, {host, {}});
       networks.add(i, {network_of(host), labels_[kPort][fibre.port]});
-      ports[i].add(fibre.port);
+      ports[i].add(site_of(part.source, host), fibre.port);
       return true;
     });
   });
@@ -103,19 +103,22 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
                     kPolicy.least_nominees;
   for (const auto& [host, none] : destinations.take(most))
     targets.destinations[host] = Targets::kAnyFlows;
-  for (const auto& [network, port] : networks.take(most))
+  for (const auto& [network, port] : networks.take(most)) {
     targets.ports[port].networks.insert(network);
-  for (const Majority& port : ports) {
-    if (port.may_have(kPolicy.scattered_source_share) &&
-        !kPolicy.is_everyday(labels_[kPort][port.leader])) {
-      targets.ports.try_emplace(labels_[kPort][port.leader]);
-    }
+    targets.ports[port].add_site(part.source, site_of(part.source, network));
   }
-  for (auto& [port, sweep] : targets.ports) sweep.is_anywhere = true;
+  for (const Majorities& of_tile : ports) {
+    of_tile.for_each([&](uint64_t site, const Majority& port) {
+      if (port.may_have(kPolicy.scattered_source_share) &&
+          !kPolicy.is_everyday(labels_[kPort][port.leader])) {
+        targets.ports[labels_[kPort][port.leader]].add_site(part.source, site);
+      }
+    });
+  }
   return targets;
 }
 
-Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets& targets,
+Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Targets& targets,
                            Keep keep) const {
   Tally tally;
   absl::flat_hash_set<Key> ports;
@@ -123,17 +126,17 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
   const auto add = [&](Fan& fan, const Fibre& fibre, Key label, absl::flat_hash_set<Key>& all) {
     ++fan.width;
     fan.cells += fibre.cells.size();
-    fan.seen_once += fibre.cells.size() == 1;
     for (const Fibre::Cell& cell : fibre.cells) {
       fan.flows += cell.flows;
       ++fan.by_bin[labels_[kHour][cell.bin]];
     }
     if (keep == Keep::kAll) all.insert(label);
   };
-  for_each_fibre(tile.runs(), source, [&](const Fibre& fibre) {
-    ++tally.counts.fibres;
+  for_each_fibre(tile.runs(), part.index, [&](const Fibre& fibre) {
     const Key host = labels_[kDst][fibre.dst];
     const Key port = labels_[kPort][fibre.port];
+    const uint64_t site = site_of(part.source, host);
+    ++tally.counts.fibres_by_site[site];
     if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows)) {
       if (keep == Keep::kNone) tally.busiest[host].add(flows);
       Fan& fan = tally.counts.by_destination[host];
@@ -143,8 +146,10 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
     if (targets.has_probe(host, port) && is_probe(fibre, port, labels_[kHour], retained_bins_)) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
-      if (site_of(host) != 0) ++fan.by_site[site_of(host)];
-      fan.busy += busy_.contains(fibre.dst);
+      Fan::Spread& spread = fan.by_site[site];
+      ++spread.hosts;
+      spread.seen_once += fibre.cells.size() == 1;
+      spread.busy += busy_.contains(fibre.dst, circle_of(part.source, host));
       if (targets.ports.at(port).networks.contains(network_of(host)))
         ++fan.by_network[network_of(host)];
     }
@@ -158,7 +163,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
 Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep) const {
   std::vector<Tally> by_tile(part.tiles.size());
   parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
-    by_tile[i] = count(*part.tiles[i], part.index, targets, keep);
+    by_tile[i] = count(*part.tiles[i], part, targets, keep);
   });
   Tally all = std::move(by_tile.at(0));
   for (size_t i = 1; i < by_tile.size(); ++i) all.add(by_tile[i]);

@@ -35,8 +35,7 @@ class SourceCounter {
   Tally count(const Part& part, const Targets& targets, Keep keep) const;
 
  private:
-  Tally count(const tensor::Tile& tile, tensor::Index source, const Targets& targets,
-              Keep keep) const;
+  Tally count(const tensor::Tile& tile, const Part& part, const Targets& targets, Keep keep) const;
 
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;

@@ -2,6 +2,7 @@
 
 #include "findings/finding.h"
 #include "findings/policy.h"
+#include "findings/sites.h"
 #include "flows/schema.h"
 #include "tensor/run.h"
 
@@ -45,6 +46,7 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
   using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
   std::array<const tensor::Piece*, tensor::kBlockCells> fresh;
   const bool knows_busy = busy_.knows(labels[kDst]);
+  const bool has_sites = busy_.has_sites() || crowds_.has_sites();
   size_t size = 0;
   for (const tensor::Piece& piece : pieces) {
     fresh[size] = &piece;
@@ -63,8 +65,13 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
       const uint64_t seed = uint64_t{cell[kPort]} << 32 | cell[kSrc];
       trips |= counts_up(hash(network_of(labels[kDst][cell[kDst]]), seed));
     }
-    if ((spots[i] >> 24) % kSampleOneIn == 0 && !(knows_busy && busy_.contains(cell[kDst]))) {
-      trips |= is_scattering(mix(~uint64_t{cell[kSrc]}), labels[kPort][cell[kPort]].low);
+    if ((spots[i] >> 24) % kSampleOneIn == 0) {
+      const Key source = has_sites ? labels[kSrc][cell[kSrc]] : Key();
+      const Key host = has_sites ? labels[kDst][cell[kDst]] : Key();
+      if (!(knows_busy && busy_.contains(cell[kDst], circle_of(source, host)))) {
+        trips |= is_scattering(mix(~(site_of(source, host) << 32 | cell[kSrc])),
+                               labels[kPort][cell[kPort]].low);
+      }
     }
     if (trips) tripped.insert(labels[kSrc][cell[kSrc]]);
   }
