@@ -26,8 +26,9 @@ refit, signed sweeps from the version, and the nonnegative refits. The true sign
 | The first nonnegative solver | 1001 to 1069 | 1,040 | **1** | 0.9787 | 0.0002 | 1.000, 0.480 | 21 |
 | d9802dc0, with two more moves in the search | 2002 to 2069 | 1,030 | 0 | 0.9917 | 0.0009 | 1.000, 0.498 | 16 |
 | 50067e19 | 3004 to 3070 | 1,018 | 0 | 0.9922 | 0.0005 | 1.000, 0.673 | 19 |
+| 6b26dce3, which solves a scan's victims again | 4026 to 4036, 4059, 4092 | 169 | 0 | 0.9902 | 0.0001 | 0.998, 0.562 | 9 |
 
-The failure was the load of seed 1018, at rank 16 on binary values. Sweeps from the version gained nothing, so the search was at fault. Each run has only 6 versions of over a million cells.
+The failure was the load of seed 1018, at rank 16 on binary values. Sweeps from the version gained nothing, so the search was at fault. Each run has only 6 to 9 versions of over a million cells.
 The best refit from nothing had as little as 0.86 of a version's fit, so in some scenes the engine's search is the stronger one, and the check there says little.
 Signed clusters of 0.5.0 had a worst ratio of 0.984 in 165 versions, on seeds 7 to 16, 22 and 33.
 

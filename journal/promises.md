@@ -17,7 +17,9 @@ Forgetting broke the checker's assumption that coverage grows. It now puts back 
 | 4f25660c | Bulk soak, 5 nodes, seed 23 | 1,112 | Held, but freshness reached 127 s in `wiped_behind_a_cut`, at a load average of up to 139. With two nodes cut off, two versions came in 42 s. Batches later got 429 for 30 s, while the one node with their data was barred |
 | 4f25660c | An upgrade from the real 0.5.0, 5 nodes, 14 faults | 2,226 | Held |
 | 6b26dce3 | Soaks, 5 nodes with seed 31, and 3 with seed 32 | 12,064 | Held |
-| 6b26dce3 | An upgrade from the real 0.5.0, 3 nodes | | **A pinned version was lost.** One node was upgraded, a second was wiped and upgraded, all were listed as `up`, and the first was then wiped. Either release alone keeps the pin. `State::must_rewrite` counted only the workers' fragments, and no standby's |
+| 6b26dce3 | An upgrade from the real 0.5.0, 3 nodes | | **A pinned version was lost.** One node was upgraded, a second was wiped and upgraded, all were listed as `up`, and the first was then wiped. Either release alone keeps the pin. `State::must_rewrite` counted only the workers' fragments, and no standby's. Fixed in cb4b443f |
+| cb4b443f | Soak, 5 nodes, seed 35, and an upgrade of 5 nodes with 19 faults | 4,861 | Held |
+| cb4b443f | The upgrade of 3 nodes again | | **Stopped: the nodes were not all `up` within 120 s** after one went back to 0.5.0 with an empty disk, while a pin was held. Our guess is that 0.5.0 then computes, and does not count the standby's fragment. Whether the pin survived was not checked |
 
 `ingest` was compared with 0.5.0 on 300 random scenes of prefixes and joins. On 9f1bd10d a table that came again with a header among its rows counted twice, with exit 0. On ccf9df48 nothing that 0.5.0 got right counted twice.
 Six scenes that 0.5.0 refused still did, each with a part of a join that had no headers. Rotating logs with killed followers, wiped nodes and an upgrade were exact in all five runs.
