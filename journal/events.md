@@ -35,6 +35,7 @@ The root finds the growth, since it has both revisions unpacked, and the record 
 | No survey ran before the first version, and no read was served | Quick ones do, and `/v1/events` needs no version |
 | Suspects were lost with a record that failed, or with the attempt | They are put back. An attempt's first survey looks at the open bins, or at all of a share of up to 10 million cells |
 | Each attempt began the rests anew. A model that recorded histories saw no survey for 41 s of a rolling restart, and seven scans expire unseen | A quick survey, and a full one if it is cheap, start once the attempt has published. In its repeatable run the worst delay fell from 16.3 s to 1.5 s |
+| Rounds waited for a refresh that had to open the gate, and a batch may be admitted during one | They [do not](bugs/scan_waits_for_refresh.md) |
 
 Under a backlog of 250 million entries on three nodes of one thread, 28 scans had their events at most 2.5 s after their acknowledgements, while the latest version was up to 29 s stale.
 **Two of them waited 22 and 26 s for the acknowledgement,** behind a refresh. A batch that is not admitted may yet be refused, so we do not survey it.

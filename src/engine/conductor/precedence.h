@@ -69,15 +69,15 @@ class Precedence {
            (refresh_ == Refresh::kFinishing || (is_between_refreshes() && !refresh_is_due));
   }
 
-  // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
+  // A refresh that has to open the gate starts from all that is admitted.
   bool may_refresh(bool lacks_stripes) const {
     return !is_in_arrears() && is_between_refreshes() && !(is_closed() && lacks_stripes) &&
            !is_held();
   }
-  bool may_round() const {
-    return !is_held() &&
-           (!is_closed() || refresh_ == Refresh::kFinishing || is_between_refreshes());
-  }
+
+  // Surveys see only what rounds have stored, so no round waits for a refresh. Behind a closed gate
+  // there are few, since the root asks for more batches only between refreshes.
+  bool may_round() const { return !is_held(); }
 
   // A backlog outlives a few pauses, so a calm stream may follow it. That must not close the gate.
   bool may_run_ahead(bool load_presses) const {

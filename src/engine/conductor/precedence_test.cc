@@ -38,9 +38,10 @@ TEST(Precedence, AClosedGateTakesInWhatIsAdmittedAndThenWaitsForOneRefresh) {
                now.may_checkpoint());
   EXPECT_TRUE(now.may_refresh(false));
   now.start_refresh();
-  EXPECT_FALSE(now.may_round() || now.may_refresh(false));
+  EXPECT_FALSE(now.may_run_ahead(/*load_presses=*/true) || now.may_refresh(false));
   now = {Gate::kClosed, Cells::kWhole, Refresh::kRunning};
-  EXPECT_FALSE(now.may_round() || now.may_refresh(false));
+  EXPECT_FALSE(now.may_run_ahead(true) || now.may_refresh(false) || now.may_publish());
+  EXPECT_TRUE(now.may_round());
   now.finish_refresh();
   EXPECT_TRUE(now.may_round());
 }

@@ -136,9 +136,13 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
   for (JobKind* kind : kinds_) kind->note_entries(delivery.entries);
   delivery.entries = {};
-  share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
+  const cp::Accounts before = share_.model.summary.accounts;
+  share_.model = step.cells_only || !before.trusted()
                      ? cp::distrust(share_.model)
                      : cp::absorb(shop_.context(), share_.model, changes);
+  // The model of a running refresh will take these changes in, and a new doubt would void it.
+  if (!before.trusted() && refreshes_.is_running())
+    share_.model.summary.accounts.now.doubts = before.now.doubts;
   if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
 

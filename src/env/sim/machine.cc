@@ -165,10 +165,12 @@ int64_t Machine::wall_seconds() {
          conditions_.wall_skew_seconds;
 }
 
-void Machine::spawn(std::function<void()> task, Priority /*priority*/) {
-  scheduler_.spawn(process_, [this, task = std::move(task)] {
+void Machine::spawn(std::function<void()> task, Priority priority) {
+  const Duration delay = priority == Priority::kBackground ? conditions_.background_delay : 0s;
+  scheduler_.spawn(process_, [this, delay, task = std::move(task)] {
     std::string cause;
     try {
+      if (delay > 0s) sleep(delay);
       task();
       return;
     } catch (const std::exception& error) {

@@ -17,6 +17,7 @@ class Machine final : public Env, private Witness {
     Duration compute = 200us;  // The typical time of an unlocked() body.
     uint64_t memory_bytes = 0;
     int64_t wall_skew_seconds = 0;
+    Duration background_delay{};  // A background task starts this late, and so seems long.
   };
 
   Machine(Scheduler& scheduler, Fabric& fabric, NodeId self);

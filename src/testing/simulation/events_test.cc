@@ -69,6 +69,25 @@ TEST_F(LateScans, AreEventsWhileTheGateIsClosed) {
   EXPECT_EQ(state().latest_version(), before);
 }
 
+// A full admission that closes the gate makes the root ask for another, which comes late here.
+TEST_F(LateScans, AreEventsThoughAdmittedDuringTheRefreshThatOpensTheGate) {
+  constexpr Duration kRefresh = 30s;
+  Plan plan = slow_plan();
+  plan.options.engine.round_entries = 20;
+  found(plan);
+  for (const NodeId node : cluster().members())
+    cluster().machine(node).conditions().background_delay = kRefresh;
+  scan_from(7000, 1e9);
+  const Version before = state().latest_version();
+  world().run_for(5s);
+  scan_from(7001, 1);
+  ASSERT_EQ(state().latest_version(), before);
+  EXPECT_TRUE(has_event_within(10s, 7001));
+  EXPECT_EQ(state().latest_version(), before);
+  EXPECT_TRUE(
+      world().run_until([&] { return state().backlog.pending_entries == 0; }, 3 * kRefresh));
+}
+
 TEST_F(LateScans, AreEventsBeforeTheFirstVersion) {
   Plan plan = slow_plan();
   plan.network.latency = 150ms;
