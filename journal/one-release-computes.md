@@ -67,4 +67,5 @@ The independent check found it: with one node of three standing by, a worker los
 A pin is written again only if enough of its fragments are at hand, and that test counted the workers alone, as if every other node were away. With a standby holding one of the two fragments that were left,
 the pin looked beyond repair, so nothing repaired it and nothing waited. Standbys now count. `test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by` got 410 before.
 
-While 0.5.0 still computes, its own rule decides on the repair. By reading, an upgraded node then shows the emptied one as `repairing` until the new release takes over. That case was not run.
+While 0.5.0 still computes, its own rule decides, and it leaves such a pin alone. The check then waited 120 s in vain for the emptied node to be up. So the last standby of the newer release makes the repairs that
+the old workers would not: the node was up after 12 s, and the pin outlasted the next lost disk. Only a real 0.5.0 shows this, since `tidecp_previous` has the new rule, so the suite has no test of it.
