@@ -1,0 +1,25 @@
+# The stages of CI
+
+## The problem
+
+CI took 19 to 22 minutes on 32 cores, as five stages in a row: the linters, the build, the unit tests, the tests on real nodes, and the known issues.
+Eleven of those minutes were pytest on eight workers, which mostly wait for timeouts and leave the cores idle. The simulation never ran under the sanitizers.
+
+## What changed
+
+| Change | Measured |
+|---|---|
+| pytest has a worker for every two cores, and not every four | 841 s on 8 workers, 811 s on 10 with a sixth more tests, and 589 s on 16 |
+| The unit tests run beside it, at a lower priority | Their 173 to 385 s are hidden |
+| The linters run beside both, at the lowest priority, with their own build folder | Their 577 to 851 s are hidden |
+| 200 seeds of the simulation run under the address and undefined-behaviour sanitizers | 339 to 604 s, also hidden. From nothing the build takes 29 minutes of processor time, and a seed 2.5 s |
+
+The whole took 699 s. Each figure is one run, with a warm compiler cache, on a machine that other builds and tests kept at a load of 30 to 80. With under 16 jobs the stages still run in turn.
+
+## What was not changed
+
+- The known issues still run last and alone, for about 90 s. They fill memory and disks on purpose.
+- The tests keep their limits. More workers are safe only because they wait on conditions: three whole runs under that load had one failure, and that was a test which sent an argument that is now refused.
+- Reusing the fuzzer's build for the sanitizers would spare a preset, but it also counts every branch, which the simulation does not need. It was not timed.
+
+The longest single test is that of forgotten ids, at 240 s. The next gain would come from starting it first.
