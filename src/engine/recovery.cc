@@ -2,17 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bitset>
 #include <ranges>
 
-#include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
-#include "cluster/ledger/releases.h"
 #include "cp/gate.h"
-#include "cp/update/waiting.h"
-#include "engine/attempt/delivery.h"
-#include "engine/attempt/tasks.h"
-#include "engine/model/published_summary.h"
+#include "engine/lost_rows.h"
+#include "engine/replay.h"
 #include "engine/save/checkpoint.h"
 #include "engine/save/stretch.h"
 
@@ -20,15 +15,6 @@ namespace tidecp::engine {
 namespace {
 
 using partition::Placement;
-
-// A step of a replay reads about this many entries on each member, or a round's if that is less.
-constexpr uint64_t kReplayStepEntries = 500'000;
-
-// The steps that may be under way between two of its stages.
-constexpr size_t kLeastAhead = 3;
-constexpr size_t kMostAhead = 9;
-
-constexpr int kSieveBits = 14;
 
 struct Plan {
   fragments::NodeSet survivors;
@@ -50,156 +36,6 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
     plan.edits = deal_lost(before, by_owner, *attempt.heirs, attempt.site.options.strategy);
   }
   return team.agree(plan);
-}
-
-void store_replayed(const Attempt& attempt, const Stretch& stretch,
-                    std::vector<tensor::Entries> entries, Share& share) {
-  parallel_for(entries.size(),
-               [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
-  share.arrears->pay_for(attempt, entries, share.store);
-  // Some of the restored cells have that stamp already, and stamps must not fall.
-  share.store.compact(10 * share.store.apply(entries, share.through).pieces());
-}
-
-// Applies what the stripes of `stretch` have in `ranges`. Every member decodes a part of them,
-// whether it needs any. One step's stripes are fetched, the last one's are dealt out, and the
-// entries of the one before are stored, all at the same time.
-void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
-            std::span<const Range> ranges, Share& share) {
-  Env& env = attempt.env();
-  const std::vector<ledger::StripeNumber> ends = team.agree(locked(env, [&] {
-    attempt.insist_on_current();
-    const uint64_t most = std::min(kReplayStepEntries * team.size(), attempt.version_entries());
-    std::vector<ledger::StripeNumber> all{stretch.after};
-    while (all.back() < stretch.through) {
-      all.push_back(stripes_holding(most, attempt.state().catalog, all.back(), stretch.through));
-    }
-    return all;
-  }));
-  const size_t steps = ends.size() - 1;
-  std::vector<std::vector<Fetched>> stripes(steps);
-  std::vector<std::vector<tensor::Entries>> entries(steps);
-  const auto owner = owners_within(ranges, *share.placement, team);
-  // Most entries lie in no lost tile, and their first bits tell that without a search.
-  std::bitset<1 << kSieveBits> may_be_lost;
-  for (const auto [first, last] : ranges) {
-    for (size_t i = first >> (64 - kSieveBits); i <= last >> (64 - kSieveBits); ++i) {
-      may_be_lost.set(i);
-    }
-  }
-  const auto seat_at = [&](Position at) {
-    return may_be_lost[at >> (64 - kSieveBits)] ? owner(at) : team.size();
-  };
-  const std::array<Stage, 3> stages{
-      [&](size_t i) {
-        stripes[i] =
-            locked(env, [&] { return fetch_own_stripes(attempt, team, ends[i], ends[i + 1]); });
-      },
-      [&](size_t i) {
-        entries[i] =
-            deliver(team, std::exchange(stripes[i], {}), share.window_start, attempt.atom, seat_at)
-                .entries;
-      },
-      [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
-  // Storing pauses while it reads a period. If few entries are kept, the others can go on for long.
-  const size_t ahead = std::clamp(share.placement->size() / ranges.size(), kLeastAhead, kMostAhead);
-  run_pipeline(env, steps, stages, Priority::kNormal, ahead);
-}
-
-// Collective. Whether that version was computed by another release, whose nodes now stand by. They
-// still serve its rows and cells, but no message asks them for its summary.
-bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& latest) {
-  return team.agree(locked(attempt.env(), [&] {
-    return ledger::standbys(attempt.state()).count_in(fragments::NodeSet(*latest.workers)) > 0;
-  }));
-}
-
-// Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
-// there.
-size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
-                  std::span<const Range> adopted, bool of_standbys, factors::Rows& rows) {
-  std::map<NodeId, std::vector<Range>> by_owner;
-  for (const Range range : adopted)
-    by_owner[latest.placement->owner_at(range.first)].push_back(range);
-  versions::Location location = latest.location();
-  location.is_unwanted = [&] { return attempt.abandoned(); };  // The next waits for this node.
-  location.is_away = [&](NodeId node) {
-    return !std::ranges::binary_search(*attempt.workers, node);
-  };
-  size_t missing = 0;
-  for (const auto& [owner, ranges] : by_owner) {
-    const std::optional<NodeId> backup = location.backup_of(owner);
-    try {
-      if (!of_standbys && location.is_away(owner) && location.is_away(backup.value_or(owner))) {
-        throw Error(Code::kGone, "its backup is away too");
-      }
-      rows = rows.with(locked(attempt.env(),
-                              [&] { return attempt.site.reader.fetch(location, owner, ranges); }));
-    } catch (const Error& error) {
-      attempt.env().locked([&] { attempt.insist_on_current(); });
-      spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
-      missing += ranges.size();
-    }
-  }
-  return missing;
-}
-
-// A checkpoint's model may have components that have since been retired. They return as new ones.
-void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
-  for (cp::ComponentId& id : summary.ids) {
-    const bool published = std::ranges::count(latest.columns, id, &ledger::Column::id) > 0;
-    if (id != cp::kNoComponent && !published) id = summary.next_id++;
-  }
-}
-
-// A resume may have undone components, whose ids must not be used again.
-cp::ComponentId least_new_id(const Attempt& attempt) {
-  return locked(attempt.env(), [&] { return attempt.state().versions.least; });
-}
-
-void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
-                   const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
-                   const std::optional<Remembered>& known, Share& share) {
-  const Bytes summary = team.broadcast(
-      team.reduce(known ? wire::encode(*known) : Bytes(),
-                  [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
-  double missing_tiles = 0;
-  if (!summary.empty()) {
-    auto remembered = wire::decode<Remembered>(summary);
-    share.model.summary = std::move(remembered.summary);
-    if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
-    missing_tiles = fetch_rows(attempt, latest, adopted, false, share.model.rows);
-  }
-  team.sum({&missing_tiles, 1});
-  if (!summary.empty() && missing_tiles == 0) {
-    share.model = cp::regroup(team, share.model);
-    return;
-  }
-
-  // The checkpoint may have this very model. If it is older, it is still the better start when most
-  // rows are gone.
-  const bool is_latest = checkpoint.version == latest.version;
-  if (is_latest || summary.empty() || 2 * missing_tiles > share.placement->size()) {
-    share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
-  }
-  if (is_latest) return;
-  share.model =
-      cp::distrust(share.model, std::max(latest.figures.next_component_id, least_new_id(attempt)));
-  renew_retired_ids(latest.figures, share.model.summary);
-}
-
-// The latest version's rows are a far better start than the saved model, and keep their ids.
-void take_over_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
-                     const ledger::Checkpoint& checkpoint, Share& share) {
-  const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
-  cp::Model model = restore_model(attempt, checkpoint, {});
-  double missing_tiles = fetch_rows(attempt, latest, owned, true, model.rows);
-  team.sum({&missing_tiles, 1});
-  if (2 * missing_tiles > share.placement->size()) {
-    return recover_model(attempt, team, latest, checkpoint, owned, {}, share);
-  }
-  model.summary = published_summary(latest.figures, model.summary);
-  share.model = cp::distrust(std::move(model));
 }
 
 // The newest checkpoint that has objects and is of the last save's stripes, or null.
@@ -341,14 +177,11 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);
   }
   const Time replayed_at = attempt.env().now();
-  const ledger::Checkpoint& saved_model = saved.checkpoints[saved.model_place()].checkpoint;
-  if (takes_over(attempt, team, *latest) && plan.survivors.size() == 0) {
-    take_over_model(attempt, team, *latest, saved_model, share);
-  } else {
-    recover_model(attempt, team, *latest, saved_model, adopted,
-                  survived ? std::optional(Remembered{share.model.summary}) : remembered, share);
-  }
-  share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
+  recover_model(attempt, team, *latest,
+                {saved.checkpoints[saved.model_place()].checkpoint, adopted,
+                 survived ? std::optional(Remembered{share.model.summary}) : remembered,
+                 plan.survivors.size() > 0},
+                share);
   if (ahead) share.model = cp::distrust(share.model);
   const Time modelled_at = attempt.env().now();
   settle_cells(attempt, team, *latest, saved, ahead, share);

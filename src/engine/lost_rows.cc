@@ -1,0 +1,121 @@
+#include "engine/lost_rows.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/ledger/releases.h"
+#include "cp/gate.h"
+#include "cp/update/waiting.h"
+#include "engine/model/published_summary.h"
+#include "engine/save/checkpoint.h"
+
+namespace tidecp::engine {
+namespace {
+
+// Collective. Whether that version was computed by another release, whose nodes now stand by. They
+// still serve its rows and cells, but no message asks them for its summary.
+bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& latest) {
+  return team.agree(locked(attempt.env(), [&] {
+    return ledger::standbys(attempt.state()).count_in(fragments::NodeSet(*latest.workers)) > 0;
+  }));
+}
+
+// Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
+// there.
+size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
+                  std::span<const Range> adopted, bool of_standbys, factors::Rows& rows) {
+  std::map<NodeId, std::vector<Range>> by_owner;
+  for (const Range range : adopted)
+    by_owner[latest.placement->owner_at(range.first)].push_back(range);
+  versions::Location location = latest.location();
+  location.is_unwanted = [&] { return attempt.abandoned(); };  // The next waits for this node.
+  location.is_away = [&](NodeId node) {
+    return !std::ranges::binary_search(*attempt.workers, node);
+  };
+  size_t missing = 0;
+  for (const auto& [owner, ranges] : by_owner) {
+    const std::optional<NodeId> backup = location.backup_of(owner);
+    try {
+      if (!of_standbys && location.is_away(owner) && location.is_away(backup.value_or(owner))) {
+        throw Error(Code::kGone, "its backup is away too");
+      }
+      rows = rows.with(locked(attempt.env(),
+                              [&] { return attempt.site.reader.fetch(location, owner, ranges); }));
+    } catch (const Error& error) {
+      attempt.env().locked([&] { attempt.insist_on_current(); });
+      spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
+      missing += ranges.size();
+    }
+  }
+  return missing;
+}
+
+// A checkpoint's model may have components that have since been retired. They return as new ones.
+void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
+  for (cp::ComponentId& id : summary.ids) {
+    const bool published = std::ranges::count(latest.columns, id, &ledger::Column::id) > 0;
+    if (id != cp::kNoComponent && !published) id = summary.next_id++;
+  }
+}
+
+void gather_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                  const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
+                  const std::optional<Remembered>& known, Share& share) {
+  const Bytes summary = team.broadcast(
+      team.reduce(known ? wire::encode(*known) : Bytes(),
+                  [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  double missing_tiles = 0;
+  if (!summary.empty()) {
+    auto remembered = wire::decode<Remembered>(summary);
+    share.model.summary = std::move(remembered.summary);
+    if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
+    missing_tiles = fetch_rows(attempt, latest, adopted, false, share.model.rows);
+  }
+  team.sum({&missing_tiles, 1});
+  if (!summary.empty() && missing_tiles == 0) {
+    share.model = cp::regroup(team, share.model);
+    return;
+  }
+
+  // The checkpoint may have this very model. If it is older, it is still the better start when most
+  // rows are gone.
+  const bool is_latest = checkpoint.version == latest.version;
+  if (is_latest || summary.empty() || 2 * missing_tiles > share.placement->size()) {
+    share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
+  }
+  if (is_latest) return;
+  share.model =
+      cp::distrust(share.model, std::max(latest.figures.next_component_id, least_new_id(attempt)));
+  renew_retired_ids(latest.figures, share.model.summary);
+}
+
+// The latest version's rows are a far better start than the saved model, and keep their ids.
+void take_over_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                     const ledger::Checkpoint& checkpoint, Share& share) {
+  const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
+  cp::Model model = restore_model(attempt, checkpoint, {});
+  double missing_tiles = fetch_rows(attempt, latest, owned, true, model.rows);
+  team.sum({&missing_tiles, 1});
+  if (2 * missing_tiles > share.placement->size()) {
+    return gather_model(attempt, team, latest, checkpoint, owned, {}, share);
+  }
+  model.summary = published_summary(latest.figures, model.summary);
+  share.model = cp::distrust(std::move(model));
+}
+
+}  // namespace
+
+cp::ComponentId least_new_id(const Attempt& attempt) {
+  return locked(attempt.env(), [&] { return attempt.state().versions.least; });
+}
+
+void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                   const ModelRemains& remains, Share& share) {
+  if (takes_over(attempt, team, latest) && !remains.has_survivors) {
+    take_over_model(attempt, team, latest, remains.saved, share);
+  } else {
+    gather_model(attempt, team, latest, remains.saved, remains.adopted, remains.known, share);
+  }
+  share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
+}
+
+}  // namespace tidecp::engine
