@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/error.h"
 #include "flows/schema.h"
@@ -11,10 +10,19 @@
 namespace tidecp::serve {
 namespace {
 
-[[noreturn]] void refuse_unknown(const Arguments& taken, std::string_view name) {
-  const auto names = taken | std::views::transform(&Argument::name);
-  throw Error(Code::kInvalid, "unknown argument {}: this request takes {}", flows::excerpt(name),
-              taken.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
+[[noreturn]] void refuse_unknown(const Arguments& taken, std::string_view name, bool is_field) {
+  std::vector<std::string_view> names;
+  for (const Argument& argument : taken) {
+    if ((argument.form == Argument::kField) == is_field) {
+      names.push_back(argument.name);
+    } else if (argument.name == name) {
+      throw Error(Code::kInvalid, "give {} in {}", name,
+                  is_field ? "the query, as ?name=value" : "the body, which is a JSON object");
+    }
+  }
+  throw Error(Code::kInvalid, "unknown {} {}: this request takes {}",
+              is_field ? "field" : "argument", flows::excerpt(name),
+              names.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
 }
 
 }  // namespace
@@ -24,12 +32,28 @@ Arguments of_a_read(Arguments own) {
   return own;
 }
 
+Arguments with_body(std::initializer_list<std::string_view> fields, Arguments own) {
+  for (const std::string_view name : fields) own.push_back({name, Argument::kField});
+  return own;
+}
+
+bool has_body(const Arguments& taken) {
+  return std::ranges::count(taken, Argument::kField, &Argument::form) > 0;
+}
+
+void check_field(const Arguments& taken, std::string_view name) {
+  const auto field = std::ranges::find(taken, name, &Argument::name);
+  if (field == taken.end() || field->form != Argument::kField) refuse_unknown(taken, name, true);
+}
+
 void check_arguments(const Arguments& taken, boost::urls::params_view query) {
   std::vector<bool> is_given(taken.size());
   for (const auto& [name, value, has_value] : query) {
     if (name.empty() && !has_value) continue;  // A stray "?" or "&" asks for nothing.
     const auto argument = std::ranges::find(taken, name, &Argument::name);
-    if (argument == taken.end()) refuse_unknown(taken, name);
+    if (argument == taken.end() || argument->form == Argument::kField) {
+      refuse_unknown(taken, name, false);
+    }
     const Argument::Form form = argument->form;
     const bool is_list = form == Argument::kList || form == Argument::kListOrNone;
     if (!is_list && is_given[argument - taken.begin()]) {

@@ -17,6 +17,7 @@ struct Argument {
     kValueOrNone,  // The same, where an empty value has a meaning.
     kList,         // It has items between commas, and may be repeated.
     kListOrNone,   // The same, where an empty list has a meaning.
+    kField,        // It is a field of the body, which is a JSON object.
   };
 
   std::string_view name;
@@ -34,8 +35,15 @@ inline Arguments taking(Arguments own) { return own; }
 // These and the arguments that Call::query() reads, for a route that reads a version.
 Arguments of_a_read(Arguments own = {});
 
+// These and the fields of a JSON body, which Call::body() reads.
+Arguments with_body(std::initializer_list<std::string_view> fields, Arguments own = {});
+bool has_body(const Arguments& taken);
+
 // Throws kInvalid if the query has an argument that is not taken, or one in the wrong form.
 void check_arguments(const Arguments& taken, boost::urls::params_view query);
+
+// Throws kInvalid if the body has a field of that name, which is not taken.
+void check_field(const Arguments& taken, std::string_view name);
 
 inline constexpr size_t kMostEmptyBodyBytes = 256;
 

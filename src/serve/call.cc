@@ -65,6 +65,14 @@ void Call::accept(Arguments taken) {
   taken_ = std::move(taken);
 }
 
+void Call::accept_body() {
+  if (has_body(taken_)) {
+    body_ = Body(exchange_.take_body(), taken_);
+  } else {
+    check_body_is_empty(exchange_.take_body());
+  }
+}
+
 bool Call::takes(const std::string& name) const {
   return path_arguments_.contains(name) || std::ranges::count(taken_, name, &Argument::name) > 0;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "serve/arguments.h"
+#include "serve/body.h"
 #include "serve/exchange.h"
 #include "serve/json.h"
 #include "serve/version_service.h"
@@ -37,6 +38,10 @@ class Call {
   std::optional<double> real(const std::string& name, double least, double most) const;
   bool flag(const std::string& name) const;
 
+  // Checks the body against what the route takes. The server calls it on the route's thread.
+  void accept_body();
+  const Body& body() const { return body_; }  // Its fields are those of with_body().
+
   // The version that the path and the arguments of_a_read() ask for.
   Query query() const;
 
@@ -58,6 +63,7 @@ class Call {
   std::vector<std::string> path_;
   PathArguments path_arguments_;
   Arguments taken_;
+  Body body_;
 };
 
 }  // namespace tidecp::serve

@@ -19,6 +19,11 @@ void reserve_exactly(Bytes& bytes, size_t capacity) {
   bytes.swap(larger);
 }
 
+void check_body_size(size_t bytes, size_t limit) {
+  if (bytes > limit)
+    throw Rejection(413, fmt::format("this body may hold at most {} bytes", limit));
+}
+
 }  // namespace
 
 awaitable<void> Connection::serve() {
@@ -90,6 +95,8 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
     message.on_body_freed([&memory, loop = co_await boost::asio::this_coro::executor] {
       boost::asio::post(loop, [&memory] { memory->settle(0); });
     });
+  } else if (plan.body_limit) {
+    co_await read_body(message, plan, *memory);
   } else if (plan.most_body_bytes > 0 && !message.is_whole()) {
     co_await read_small_body(message, plan.most_body_bytes, *memory);
   }
@@ -138,16 +145,18 @@ awaitable<void> Connection::read_small_body(Message& message, size_t most, Quota
 // Memory is taken for what has arrived and as much again, and never for what is only declared.
 awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota::Lease& memory) {
   if (message.is_whole()) co_return;
+  const size_t limit = plan.body_limit.value_or(kMaxBodyBytes);
+  const std::optional<size_t> length = message.declared_length();
+  check_body_size(length.value_or(0), limit);
   co_await begin_body(message, memory);
   Bytes& body = message.body();
-  const std::optional<size_t> length = message.declared_length();
   size_t room = 0;
   while (!message.is_whole()) {
+    check_body_size(body.size(), limit);
     if (body.size() >= room) {
       const size_t at_hand = body.size() + socket_.available();
       // One byte past the limit leaves room to read what follows the last chunk.
-      room = std::min(2 * at_hand + ConnectionPolicy::kFirstReadBytes,
-                      length.value_or(kMaxBodyBytes + 1));
+      room = std::min(2 * at_hand + ConnectionPolicy::kFirstReadBytes, length.value_or(limit + 1));
       if (length) memory.note_unread(*length - body.size());
       co_await memory.grow_to(room);
       // A body that grows is there twice for a moment.
@@ -159,6 +168,7 @@ awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota:
     allow_for_body(body.size());
     co_await read_more(message, room - body.size());
   }
+  check_body_size(body.size(), limit);
   memory.note_unread(0);
   if (room == 0) co_await memory.grow_to(body.size());
 }

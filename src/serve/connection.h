@@ -18,6 +18,9 @@ struct Plan {
   // none.
   size_t most_body_bytes = 0;
 
+  // With this, such work gets its whole body instead, and a larger body gets 413.
+  std::optional<size_t> body_limit;
+
   // Optional. It is called on a thread as a body grows past its share, with the bytes that it takes
   // now and may take at most. If it throws, the body is dropped and the client gets the error.
   std::function<void(size_t held, size_t total)> check_memory;

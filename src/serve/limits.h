@@ -18,7 +18,8 @@ enum class Work : uint8_t {
   kList,  // A read whose reply may be megabytes, and several times that while it is being made.
   kExport,
   kDrillDown,
-  kBatch,  // The only kind that has a body.
+  kQuery,
+  kBatch,
 };
 
 // How a node shares itself among its clients. Tests shrink the members that are not constants.
@@ -35,13 +36,14 @@ struct ConnectionPolicy {
   uint64_t bytes() const;
 
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 8> work = {{{"requests", 1, 32},
+  std::array<Allowance, 9> work = {{{"requests", 1, 32},
                                     {"new connections", 8, 0},
                                     {"requests for its status", 32, 32},
                                     {"reads", 512, 32},
                                     {"reads of long lists", 4, 32},
                                     {"exports", 4, 256},
                                     {"drill-downs", 2, 16},
+                                    {"queries", 16, 64},
                                     {"batches", 4096, 192}}};
   size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
   size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
@@ -77,6 +79,8 @@ struct ConnectionPolicy {
 inline constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
 inline constexpr size_t kMaxHeaderFields = 256;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
+inline constexpr size_t kMaxQueryBytes = size_t{4} << 20;  // The body of a kQuery.
+inline constexpr size_t kMaxJsonBytes = size_t{64} << 10;  // Any other body that is JSON.
 
 // How long a batch waits for room to be decoded.
 inline constexpr Duration kPatience = 20s;

@@ -73,6 +73,9 @@ class Server::Impl {
     const bool takes_modes = std::ranges::count(route.arguments, kEachMode, &Argument::name) > 0;
     if (!takes_modes) call.accept(route.arguments);
     plan.most_body_bytes = kMostEmptyBodyBytes;
+    if (has_body(route.arguments)) {
+      plan.body_limit = route.work == Work::kQuery ? kMaxQueryBytes : kMaxJsonBytes;
+    }
     const bool wants_hundreds = call.takes("top") && call.text("top").value_or("").size() > 2;
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
     if (route.check_memory) {
@@ -84,7 +87,7 @@ class Server::Impl {
     plan.answer = [this, &route, takes_modes, call = std::move(call)]() mutable {
       if (route.audience != Audience::kAnyone) insist_on_cluster(call.exchange());
       if (takes_modes) call.accept(with_modes_named(route.arguments));
-      if (route.work != Work::kBatch) check_body_is_empty(call.exchange().take_body());
+      if (route.work != Work::kBatch) call.accept_body();
       answer(route, call);
     };
   }
