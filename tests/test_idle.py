@@ -1,14 +1,17 @@
 """A cluster whose stream stops, or only trickles, does what it had put off."""
 
 import itertools
+import time
+from pathlib import Path
 
 import pytest
 
+from machines import machines_in
 from promises.client import Client
-from promises.nemesis import eventually, kill, start
+from promises.nemesis import Node, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
-from trial import StartCluster, deliver, publish
+from trial import StartCluster, deliver, publish, tidecp
 
 
 @pytest.mark.parametrize("trickle", [False, True])
@@ -62,3 +65,25 @@ def test_changes_that_waited_at_a_crash_reach_their_rows(start_cluster: StartClu
     kill(cluster.nodes)
     start(cluster.nodes)
     eventually("a row in both services", lambda: strong_components() == 2)
+
+
+def test_nodes_that_waited_long_to_be_founded_stop_copying_their_messages(tmp_path: Path) -> None:
+    """After 5 s without a quorum, a node sends its requests through its peers as well."""
+    with machines_in(tmp_path) as machines:
+        late = machines.peers(7)
+        start(late)
+        prompt = machines.found(7)
+        time.sleep(7)
+        tidecp("init", "--url", late[0].url)
+        machines.await_up(late)
+
+        def sent(nodes: list[Node]) -> int:
+            return sum(entry["control_bytes_sent"] for entry in machines.describe(nodes[0])["nodes"])
+
+        def send_alike() -> bool:
+            before = sent(late), sent(prompt)
+            for node in (late + prompt) * 30:
+                machines.transport.get(f"{node.url}/v1/versions/latest")
+            return sent(late) - before[0] < 1.5 * (sent(prompt) - before[1])
+
+        eventually("both clusters to send alike", send_alike)

@@ -74,7 +74,8 @@ void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
   (rpc_.on_routed<Stamped<Messages>>(
        [this](NodeId from, const net::Path& back, Stamped<Messages> stamped) {
          if (!admit(from, stamped.cluster, stamped.inner)) return;
-         if (back.carrier && back.manner == net::Manner::kRelayed)
+         // A copied reply must not ask for copies, or two peers would keep each other copying.
+         if (!kIsReply<Messages> && back.carrier && back.manner == net::Manner::kRelayed)
            came_round_at_[from] = rpc_.env().now();
          if (std::is_same_v<Messages, Append>) {
            std::tie(appender_, back_, leaders_cluster_) = std::tuple(from, back, stamped.cluster);
