@@ -7,7 +7,6 @@
 namespace tidecp::leader {
 namespace {
 
-constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
 using ledger::kLacksMemory;
 
 // Whether the nodes that are there hold enough fragments of all that is stored. One that has not
@@ -79,9 +78,6 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   if (!full_disks.empty() && (2 * full_disks.size() > tolerated ||
                               state.work.workers->size() - full_disks.size() <= tolerated)) {
     return fmt::format("the disk of node {} {}", full_disks.front(), ledger::kLacksDisk);
-  }
-  if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
-    return "too much was written while many nodes were down";
   }
   return of_guesses.empty() ? of_large_batches : of_guesses;
 }

@@ -43,16 +43,12 @@ class LimitsTest : public testing::Test {
   uint64_t index_ = 0;
 };
 
-TEST_F(LimitsTest, IngestIsRefusedOnceTooMuchWasWrittenWhileDegraded) {
+TEST_F(LimitsTest, OnlyAFullDiskEndsIngestInALongOutage) {
   apply(ledger::Attempt{{0, 1, 2}});
-  write(kGiB);
-  write(kGiB - 1000);
+  for (int i = 0; i < 100; ++i) write(kGiB);
   EXPECT_EQ(refusal(), "");
-  write(2000);
-  EXPECT_EQ(refusal(), "too much was written while many nodes were down");
-
-  apply(ledger::Attempt{{0, 1, 2, 3}});
-  EXPECT_EQ(refusal(), "");
+  reports_[1].disk_full = true;
+  EXPECT_EQ(refusal(), "the disk of node 1 is full");
 }
 
 TEST_F(LimitsTest, ARestartDoesNotEndARefusalForMemory) {

@@ -12,7 +12,6 @@ struct Options {
   uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   uint64_t least_cells_in_arrears = 1'000'000;   // A worker with fewer reads all before any round.
-  uint64_t most_degraded_bytes_per_node = 1ULL << 30;  // A larger save waits for absent nodes.
   uint64_t pin_bundle_bytes = 8ULL << 20;  // A reader of one pinned share reads its whole bundle.
   double refresh_effort = 1;
   double search_bytes = 1e18;  // See cp::Settings.

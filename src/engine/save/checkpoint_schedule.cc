@@ -4,7 +4,6 @@
 #include <set>
 
 #include "cluster/ledger/refusals.h"
-#include "cluster/ledger/releases.h"
 #include "engine/save/checkpoint_plan.h"
 
 namespace tidecp::engine {
@@ -40,20 +39,6 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
   return catalog.checkpoints[catalog.model_place()];
 }
 
-// Near a bare majority each node would store a whole copy of the tensor. Standbys store it too.
-bool is_too_wasteful_to_save(const Attempt& attempt) {
-  const ledger::State& state = attempt.state();
-  const fragments::NodeSet voters = state.roster.voters();
-  const size_t minority = largest_minority(voters.size());
-  const size_t holders = state.work.workers->size() +
-                         std::ranges::count_if(ledger::standbys(state).list(),
-                                               [&](NodeId node) { return state.is_staying(node); });
-  if (!state.is_degraded() || holders >= voters.size()) return false;
-  const size_t k = holders - std::min(holders, minority);
-  const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
-  return bytes / std::max<size_t>(k, 1) > attempt.site.options.most_degraded_bytes_per_node;
-}
-
 }  // namespace
 
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
@@ -78,7 +63,6 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.catalog.needs_repair) return true;
-  if (is_too_wasteful_to_save(attempt)) return false;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
   if (occasion.idle && saved_model(catalog).checkpoint.version < state.latest_version())

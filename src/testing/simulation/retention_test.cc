@@ -98,10 +98,9 @@ INSTANTIATE_TEST_SUITE_P(Seed, Lengthening, testing::Range<uint64_t>(0, 12));
 
 class LengtheningWithANodeDown : public Scenario {};
 
-TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
+TEST_F(LengtheningWithANodeDown, TakesOldRows) {
   Plan plan = calm_plan(3);
   plan.options.retain_seconds = 2 * kHour;
-  plan.options.engine.most_degraded_bytes_per_node = 0;
   trial_.emplace(plan, false);
   for (const NodeId node : cluster().members()) {
     cluster().machine(node).conditions().wall_skew_seconds = 0;

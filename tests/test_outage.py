@@ -1,0 +1,43 @@
+"""Ingest, saves and expiry go on for as long as a node is down."""
+
+import pytest
+
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import Json
+from promises.transport import Transport
+from trial import StartCluster, tidecp
+
+
+def settled(cluster: Cluster) -> Json:
+    """The version that covers every acknowledged batch."""
+
+    def attempt() -> Json | None:
+        reply = cluster.transport.get(f"{cluster.running()[0].url}/v1/versions/latest")
+        return reply.json() if reply.status == 200 and not reply.json()["staleness"]["batches_behind"] else None
+
+    return eventually("a version with all batches", attempt, patience=600)
+
+
+def test_what_an_outage_wrote_outlives_the_disks_that_took_it(
+    start_cluster: StartCluster, pytestconfig: pytest.Config
+) -> None:
+    """Release 0.5.0 refused every batch from about 400 million entries on. `--outage-entries` sends that many."""
+    entries = pytestconfig.getoption("outage_entries")
+    cluster = start_cluster(3, rank=2, transport=Transport(timeout=30))
+    first, second, absent = cluster.nodes
+    cluster.await_repair()
+    kill([absent])
+    for part in range(4):
+        span = ("--from", entries * part // 4, "--to", entries * (part + 1) // 4)
+        tidecp("generate", "--url", f"{first.url},{second.url}", "--entries", entries, *span)
+    written = settled(cluster)
+    eventually("a save during the outage", lambda: cluster.entry_of(first)["checkpoints"] > 0)
+
+    start([absent])
+    cluster.await_repair()
+    eventually("the cells to be coded over all nodes", lambda: absent.disk_bytes() > 2 * written["nonzeros"], 600)
+    kill(cluster.nodes)
+    first.wipe()
+    start([second, absent])
+    eventually("the cells", lambda: sum(n["nonzeros"] for n in cluster.describe()["nodes"]) == written["nonzeros"], 600)
+    assert settled(cluster)["cell_digest"] == written["cell_digest"]
