@@ -147,6 +147,7 @@ class File {
   virtual void reserve(uint64_t size) = 0;  // Writes below `size` will find room. Keeps size().
   virtual void sync() = 0;
   virtual void uncache() {}  // The next reads of what is synced come from the device.
+  virtual void read_ahead(uint64_t /*offset*/, size_t /*size*/) {}  // A hint, which never waits.
 };
 
 // The node's one flat folder. A create, rename or remove is durable only after sync_names().
@@ -158,6 +159,8 @@ class Disk {
   virtual std::shared_ptr<File> open(const std::string& name) = 0;  // Creates it if missing.
   // The same, for a file that counts against the folder's quota but is never refused room by it.
   virtual std::shared_ptr<File> open_vital(const std::string& name) { return open(name); }
+  // For a file that is read again and again, and so stays in the page cache. Null if it is missing.
+  virtual std::shared_ptr<File> open_cached(const std::string& name) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
   virtual void sync_names() = 0;

@@ -24,14 +24,17 @@ constexpr uint64_t kCachedTailBytes = uint64_t{256} << 10;
 constexpr size_t kPageBytes = 4096;
 constexpr uint64_t kMostSmallReadBytes = uint64_t{4} << 20;
 
+constexpr size_t kMostBlindBytes = size_t{1} << 20;
+
 }  // namespace
 
 class Folder::PosixFile final : public File {
  public:
-  PosixFile(Folder& folder, const std::string& name)
+  PosixFile(Folder& folder, const std::string& name, bool stays_cached = false)
       : folder_(folder),
         env_(folder.env_),
         name_(name),
+        stays_cached_(stays_cached),
         fd_(openat(folder.descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
             name),
         charge_(folder.charges_.try_emplace(name, std::make_shared<Charge>()).first->second) {
@@ -46,7 +49,8 @@ class Folder::PosixFile final : public File {
 
   Bytes read(uint64_t offset, size_t size) override {
     return unlocked(env_, [&] {
-      const uint64_t end = this->size();
+      // Asking for the size only guards against a huge buffer, and costs a tenth of a small read.
+      const uint64_t end = stays_cached_ && size <= kMostBlindBytes ? offset + size : this->size();
       Bytes bytes(std::min(size, end - std::min(end, offset)), '\0');
       for (size_t done = 0; done < bytes.size();) {
         const ssize_t got = pread(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
@@ -98,16 +102,21 @@ class Folder::PosixFile final : public File {
     env_.unlocked([&] { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); });
   }
 
+  void read_ahead(uint64_t offset, size_t size) override {
+    posix_fadvise(fd_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
  private:
   void drop_cache(uint64_t size) {
     small_reads_ = 0;
     const uint64_t head = size / kCachedTailBytes * kCachedTailBytes;
-    if (head > 0) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
+    if (head > 0 && !stays_cached_) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
   }
 
   Folder& folder_;
   Env& env_;
   const std::string name_;
+  const bool stays_cached_;
   const Descriptor fd_;
   const std::shared_ptr<Charge> charge_;
   std::atomic<uint64_t> small_reads_ = 0;  // Bytes, since the cache was last dropped.
@@ -159,6 +168,15 @@ std::shared_ptr<File> Folder::open_vital(const std::string& name) {
     charges_.at(name)->vital = true;
   });
   return file;
+}
+
+std::shared_ptr<File> Folder::open_cached(const std::string& name) {
+  return unlocked(env_, [&] {
+    const std::lock_guard lock(names_mutex_);
+    const bool is_missing =
+        faccessat(descriptor_.get(), name.c_str(), F_OK, 0) != 0 && errno == ENOENT;
+    return is_missing ? nullptr : std::make_shared<PosixFile>(*this, name, /*stays_cached=*/true);
+  });
 }
 
 void Folder::rename(const std::string& from, const std::string& to) {

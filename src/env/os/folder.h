@@ -18,6 +18,7 @@ class Folder final : public Disk {
   std::vector<std::string> list() override;
   std::shared_ptr<File> open(const std::string& name) override;
   std::shared_ptr<File> open_vital(const std::string& name) override;
+  std::shared_ptr<File> open_cached(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync_names() override;

@@ -222,6 +222,14 @@ std::shared_ptr<File> Drive::open(const std::string& name) {
   return file;
 }
 
+std::shared_ptr<File> Drive::open_cached(const std::string& name) {
+  std::shared_ptr<File> file;
+  access([&] {
+    if (names_.contains(name)) file = names_.at(name);
+  });
+  return file;
+}
+
 void Drive::rename(const std::string& from, const std::string& to) {
   access([&] {
     if (!names_.contains(from)) throw Error(Code::kIo, "cannot rename {}: no such file", from);
