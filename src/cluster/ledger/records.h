@@ -12,6 +12,7 @@
 #include "cluster/ledger/finding_book.h"
 #include "cluster/ledger/founding.h"
 #include "cluster/ledger/kept.h"
+#include "cluster/ledger/object_book.h"
 #include "cluster/ledger/retention.h"
 #include "cluster/ledger/roster.h"
 #include "cluster/ledger/site_book.h"
@@ -43,9 +44,10 @@ struct Advance {
 };
 
 // A record is stored by its place in this list, so a new kind goes at the end.
-using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
-                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter,
-                            Raise, Enrol, PackedSurvey>;
+using Record =
+    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
+                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
+                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol,
+                 PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects>;
 
 }  // namespace tidecp::ledger

@@ -44,6 +44,7 @@ void State::set_members(const std::vector<consensus::Member>& members) {
   for (const NodeId gone : roster.update(members)) {
     catalog.remove_holder(gone);
     kept.remove_holder(gone);
+    objects.remove_holder(gone);
   }
   review_catalog();
   note_level(level);

@@ -15,6 +15,7 @@ struct State {
   CursorBook cursors;
   Backlog backlog;
   Catalog catalog;
+  ObjectBook objects;
   VersionBook versions;
   KeptBook kept;
   Retention retention;

@@ -47,7 +47,7 @@ bool State::must_rewrite(std::span<const Bundle> bundles,
 
 bool State::is_safe_to_change() const {
   const std::vector<fragments::NodeSet> configurations = roster.configurations();
-  return catalog.is_safe(configurations) &&
+  return catalog.is_safe(configurations) && objects.is_safe(configurations.back()) &&
          std::ranges::none_of(kept.versions, [&](const auto& copy) {
            return must_rewrite(copy.second, configurations);
          });

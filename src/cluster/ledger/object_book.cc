@@ -1,0 +1,84 @@
+#include "cluster/ledger/object_book.h"
+
+#include <algorithm>
+
+#include "cluster/ledger/state.h"
+
+namespace tidecp::ledger {
+namespace {
+
+bool awaits_repair(const fragments::Receipt& receipt, const fragments::NodeSet& voters) {
+  return receipt.holders.size() >= receipt.k && !fragments::is_safe(receipt, voters);
+}
+
+}  // namespace
+
+bool ObjectBook::accepts(const State& state, const fragments::Receipt& receipt) const {
+  return receipt.k > 0 && receipt.k <= receipt.width && receipt.segments > 0 &&
+         receipt.era >= oldest_era &&
+         ledger::is_safe(state.roster.vetted(receipt), state.roster.configurations());
+}
+
+void ObjectBook::apply(const Entry& entry, const AddObject& add) {
+  if (!accepts(entry.state, add.receipt)) return;
+  receipts.try_emplace(add.receipt.id, entry.state.roster.vetted(add.receipt));
+}
+
+void ObjectBook::apply(const Entry& entry, const RepairObjects& record) {
+  for (const auto& [object, read_from, written] : record.repairs) {
+    const auto found = receipts.find(object);
+    if (found == receipts.end() || found->second.id != read_from) continue;
+    const fragments::Receipt vetted = entry.state.roster.vetted(written);
+    if (written.id == read_from) {
+      for (const NodeId node : vetted.holders.list()) found->second.holders.insert(node);
+    } else if (accepts(entry.state, written)) {
+      found->second = vetted;
+    }
+  }
+}
+
+void ObjectBook::apply(const Entry& entry, const LoseFragments& loss) {
+  const Member* member = entry.state.roster.find(loss.node);
+  if (member == nullptr || member->boot != loss.boot) return;
+  for (fragments::Receipt& receipt : std::views::values(receipts)) {
+    if (std::ranges::binary_search(loss.receipts, receipt.id)) receipt.holders.erase(loss.node);
+  }
+}
+
+void ObjectBook::apply(const Entry& entry, const FreeObjects& free) {
+  const ObjectNames named = named_objects(entry.state);
+  for (const fragments::ObjectId object : free.objects) {
+    if (!named.contains(object)) receipts.erase(object);
+  }
+  oldest_era = std::max(oldest_era, free.oldest_era);
+}
+
+void ObjectBook::remove_holder(NodeId node) {
+  for (fragments::Receipt& receipt : std::views::values(receipts)) receipt.holders.erase(node);
+}
+
+bool ObjectBook::is_lost(fragments::ObjectId object) const {
+  const auto found = receipts.find(object);
+  return found == receipts.end() || found->second.holders.size() < found->second.k;
+}
+
+bool ObjectBook::is_safe(const fragments::NodeSet& voters) const {
+  return std::ranges::none_of(std::views::values(receipts),
+                              [&](const auto& receipt) { return awaits_repair(receipt, voters); });
+}
+
+bool ObjectBook::is_unsafe_without(NodeId node, const fragments::NodeSet& voters) const {
+  return std::ranges::any_of(std::views::values(receipts), [&](const auto& receipt) {
+    return !receipt.holders.contains(node) && awaits_repair(receipt, voters);
+  });
+}
+
+ObjectNames named_objects(const State& state) {
+  ObjectNames names;
+  boost::pfr::for_each_field(state, [&](const auto& book) {
+    if constexpr (requires { book.name_objects(names); }) book.name_objects(names);
+  });
+  return names;
+}
+
+}  // namespace tidecp::ledger
