@@ -12,6 +12,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/lineage.h"
@@ -135,6 +136,11 @@ class Network {
   virtual uint64_t received_bytes(Lane lane) const = 0;
 };
 
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 // Calls release the lock, and throw kFull or kIo. A failed sync never returns: it stops the node.
 class File {
  public:
@@ -148,6 +154,14 @@ class File {
   virtual void sync() = 0;
   virtual void uncache() {}  // The next reads of what is synced come from the device.
   virtual void read_ahead(uint64_t /*offset*/, size_t /*size*/) {}  // A hint, which never waits.
+
+  // A file whose reads go over the network has all of these in flight at once.
+  virtual std::vector<Bytes> read_many(std::span<const ByteRange> ranges) {
+    std::vector<Bytes> parts;
+    parts.reserve(ranges.size());
+    for (const ByteRange& range : ranges) parts.push_back(read(range.offset, range.size));
+    return parts;
+  }
 };
 
 // The node's one flat folder. A create, rename or remove is durable only after sync_names().

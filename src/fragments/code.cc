@@ -96,4 +96,19 @@ Bytes decode(Shape shape, std::span<const Fragment> fragments) {
   return segment;
 }
 
+std::vector<Bytes> evaluate(Shape shape, Interpolation job, std::span<const uint32_t> points) {
+  std::vector<Bytes> values(points.size());
+  for (size_t i = 0; i < points.size(); ++i) {
+    const auto known = std::ranges::find(job.known, points[i], &Interpolation::Known::point);
+    if (known != job.known.end()) {
+      values[i].assign(known->region, job.bytes);
+    } else {
+      values[i].resize(job.bytes);
+      job.wanted.push_back({points[i], values[i].data()});
+    }
+  }
+  interpolate(shape, job);
+  return values;
+}
+
 }  // namespace tidecp::fragments

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "fragments/interpolation.h"
 
 namespace tidecp::fragments {
 
@@ -25,5 +26,8 @@ std::vector<Bytes> encode(Shape shape, BytesView segment, std::span<const uint32
 
 // Takes k distinct fragments. Throws kCorrupt unless they give the segment that was encoded.
 Bytes decode(Shape shape, std::span<const Fragment> fragments);
+
+// The regions at the given distinct points, from the k that `job` knows. They have no headers.
+std::vector<Bytes> evaluate(Shape shape, Interpolation job, std::span<const uint32_t> points);
 
 }  // namespace tidecp::fragments

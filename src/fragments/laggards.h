@@ -10,12 +10,15 @@ namespace tidecp::fragments {
 // only if it has been heard from since.
 class Laggards {
  public:
-  explicit Laggards(const net::Rpc& rpc) : rpc_(rpc) {}
+  // The nodes for which `is_away` holds count as laggards too.
+  explicit Laggards(const net::Rpc& rpc, std::function<bool(NodeId)> is_away = {})
+      : rpc_(rpc), is_away_(std::move(is_away)) {}
 
   void add(NodeId node) { since_[node] = rpc_.env().now(); }
   void remove(NodeId node) { since_.erase(node); }
 
   bool contains(NodeId node) const {
+    if (is_away_ && is_away_(node)) return true;
     const auto found = since_.find(node);
     if (found == since_.end()) return false;
     return rpc_.env().now() < found->second + kMemory || rpc_.last_heard(node) <= found->second;
@@ -25,6 +28,7 @@ class Laggards {
   static constexpr Duration kMemory = 10s;
 
   const net::Rpc& rpc_;
+  const std::function<bool(NodeId)> is_away_;
   absl::flat_hash_map<NodeId, Time> since_;
 };
 

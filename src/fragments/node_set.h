@@ -25,6 +25,15 @@ class NodeSet {
   size_t size() const { return bits_.count(); }
   size_t count_in(const NodeSet& other) const { return (bits_ & other.bits_).count(); }
 
+  friend NodeSet operator|(NodeSet one, const NodeSet& other) {
+    one.bits_ |= other.bits_;
+    return one;
+  }
+  friend NodeSet operator-(NodeSet one, const NodeSet& other) {
+    one.bits_ &= ~other.bits_;
+    return one;
+  }
+
   // In ascending order.
   std::vector<NodeId> list() const;
 

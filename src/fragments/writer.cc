@@ -40,12 +40,6 @@ bool is_safe(const Receipt& receipt, const Targets& targets) {
                              [&](const NodeSet& members) { return is_safe(receipt, members); });
 }
 
-bool is_majority(const NodeSet& nodes, const Targets& targets) {
-  return std::ranges::all_of(targets.configurations, [&](const NodeSet& members) {
-    return 2 * nodes.count_in(members) > members.size();
-  });
-}
-
 // Each writer starts at itself, so that no node hears from all at once, while neighbours'
 // fragments still share packets.
 template <class Request>
@@ -62,6 +56,12 @@ void add_in_waves(NodeId self, net::Calls<Request>& calls,
 }
 
 }  // namespace
+
+bool is_majority(const NodeSet& nodes, const Targets& targets) {
+  return std::ranges::all_of(targets.configurations, [&](const NodeSet& members) {
+    return 2 * nodes.count_in(members) > members.size();
+  });
+}
 
 // A stripe always keeps one node of slack, so that a single pause costs it nothing. A checkpoint is
 // most of what a disk holds, and can afford to start over.

@@ -5,6 +5,9 @@
 
 namespace tidecp::fragments {
 
+// Whether the nodes are a majority of each of the configurations.
+bool is_majority(const NodeSet& nodes, const Targets& targets);
+
 // The largest k that leaves an object safe if the `prompt` nodes take it, less slack for slow ones.
 uint32_t choose_k(const NodeSet& prompt, std::span<const NodeSet> configurations,
                   Patience patience);

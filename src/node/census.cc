@@ -138,7 +138,7 @@ bool Census::lacks_pinned_rows(NodeId node) const {
   });
 }
 
-std::string Census::state_of(NodeId node, const ledger::Member& member, bool has_last_copy,
+std::string Census::state_of(NodeId node, const ledger::Member& member, bool awaits_copies,
                              uint32_t due_release) const {
   const ledger::State& state = site_.ledger.state();
   const auto answer = answers_.find(node);
@@ -161,7 +161,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool has
     }
   }
   const bool wants = member.repairing || wanting_.contains(node) || lacks_pinned_rows(node);
-  return wants || has_last_copy ? "repairing" : "up";
+  return wants || awaits_copies ? "repairing" : "up";
 }
 
 serve::ClusterStatus Census::cluster() {
@@ -173,7 +173,8 @@ serve::ClusterStatus Census::cluster() {
                               .refusing = intake_.refusing(),
                               .protocol = state.roster.protocol(),
                               .lineage = site_.ledger.consensus().lineage()};
-  const fragments::NodeSet exposed = leader::left_with_last_copies(state);
+  const fragments::NodeSet exposed =
+      leader::left_with_last_copies(state) | state.objects.wanting(state.roster.voters());
   const uint32_t due_release = leader::due_release(state);
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);

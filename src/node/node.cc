@@ -31,7 +31,8 @@ Node::Node(Env& env, Options options)
       holder_(rpc_, archiving(options_)),
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
-      site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, model_log_, options_.engine},
+      site_{rpc_,    teams_,  ledger_, log_,       objects_,
+            writer_, holder_, reader_, model_log_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries,
@@ -46,6 +47,7 @@ Node::Node(Env& env, Options options)
 
 void Node::start() {
   log_.start();
+  objects_.start();
   show_marked_boots(env_);
   ledger_.consensus().start();
   writer_.start();

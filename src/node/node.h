@@ -35,6 +35,7 @@ class Node {
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
   const fragments::Store& log() const { return log_; }
+  objects::Store& objects() { return objects_; }
   const versions::Holder& holder() const { return holder_; }
 
  private:
@@ -49,6 +50,7 @@ class Node {
   net::Teams teams_;
   ledger::Ledger ledger_;
   fragments::Store log_;
+  objects::Store objects_{rpc_, ledger_, boot_, options_.log, options_.objects};
   intake::StripeWriter writer_;
   intake::Intake intake_;
   intake::Window window_;

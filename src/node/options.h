@@ -7,6 +7,7 @@
 #include "consensus/consensus.h"
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
+#include "objects/policy.h"
 
 namespace tidecp::node {
 
@@ -35,6 +36,7 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;
+  objects::Policy objects;
   // Tells the allocator how long to keep freed pages.
   std::function<void(Duration)> keep_freed_pages = [](Duration) {};
   std::function<void(bool)> use_large_pages = [](bool) {};

@@ -127,7 +127,17 @@ void Presence::register_once() {
   }
   if (has_arrived() && state.roster.can_be_raised(state)) ledger.propose(ledger::Raise{});
   ledger.record_birth();
+  if (has_arrived()) audit_objects();
   if (has_arrived()) audit_disk();
+}
+
+// This comes before the Audit record, after which the node may count as up.
+void Presence::audit_objects() {
+  const ledger::LoseFragments loss{options_.self, boot_, site_.objects.audit()};
+  if (loss.receipts.empty()) return;
+  spdlog::warn("fragments of {} objects are missing or damaged here, and will be rebuilt",
+               loss.receipts.size());
+  site_.ledger.propose(loss);
 }
 
 void Presence::audit_disk() {

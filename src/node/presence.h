@@ -32,6 +32,7 @@ class Presence {
   void register_forever();
   void insist_on(const ledger::Settings& founded);
   void register_once();
+  void audit_objects();
   void audit_disk();
   void report_forever();
   void lead_the_upgrade_forever();

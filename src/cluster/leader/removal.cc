@@ -73,7 +73,9 @@ bool can_recode_without(NodeId node, const ledger::State& state, const Reports& 
   const std::array configurations{voters, staying};
   uint64_t bytes = 0;
   uint64_t freed_bytes = 0;  // On each node.
-  for (const fragments::Receipt& receipt : state.receipts()) {
+  std::vector<fragments::Receipt> receipts = state.receipts();
+  std::ranges::copy(std::views::values(state.objects.receipts), std::back_inserter(receipts));
+  for (const fragments::Receipt& receipt : receipts) {
     if (ledger::is_safe(receipt, configurations)) continue;
     bytes += receipt.bytes;
     freed_bytes += receipt.bytes / receipt.k;

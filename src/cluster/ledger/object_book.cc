@@ -67,10 +67,12 @@ bool ObjectBook::is_safe(const fragments::NodeSet& voters) const {
                               [&](const auto& receipt) { return awaits_repair(receipt, voters); });
 }
 
-bool ObjectBook::is_unsafe_without(NodeId node, const fragments::NodeSet& voters) const {
-  return std::ranges::any_of(std::views::values(receipts), [&](const auto& receipt) {
-    return !receipt.holders.contains(node) && awaits_repair(receipt, voters);
-  });
+fragments::NodeSet ObjectBook::wanting(const fragments::NodeSet& voters) const {
+  fragments::NodeSet nodes;
+  for (const fragments::Receipt& receipt : std::views::values(receipts)) {
+    if (awaits_repair(receipt, voters)) nodes = nodes | (voters - receipt.holders);
+  }
+  return nodes;
 }
 
 ObjectNames named_objects(const State& state) {

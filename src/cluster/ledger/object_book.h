@@ -62,7 +62,8 @@ struct ObjectBook {
 
   // These two leave out the objects that are lost, since waiting would not help them.
   bool is_safe(const fragments::NodeSet& voters) const;
-  bool is_unsafe_without(NodeId node, const fragments::NodeSet& voters) const;
+  // The voters that lack their fragment of an object that is not safe.
+  fragments::NodeSet wanting(const fragments::NodeSet& voters) const;
 
   Flaw flaw(const State& /*state*/) const { return {}; }
 

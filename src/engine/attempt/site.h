@@ -5,6 +5,7 @@
 #include "engine/attempt/options.h"
 #include "intake/stripe_writer.h"
 #include "net/teams.h"
+#include "objects/store.h"
 #include "versions/holder.h"
 #include "versions/reader.h"
 
@@ -17,6 +18,7 @@ struct Site {
   net::Teams& teams;
   ledger::Ledger& ledger;
   fragments::Store& log;
+  objects::Store& objects;
   intake::StripeWriter& writer;
   versions::Holder& holder;
   versions::Reader& reader;

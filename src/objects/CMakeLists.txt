@@ -1,0 +1,1 @@
+tidecp_folder(objects USES fragments ledger TEST_USES sim)

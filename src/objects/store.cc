@@ -1,0 +1,241 @@
+#include "objects/store.h"
+
+#include "env/read_only_file.h"
+#include "fragments/writer.h"
+#include "objects/coder.h"
+#include "objects/dealer.h"
+#include "objects/repairer.h"
+#include "objects/scrub.h"
+#include "objects/sweeper.h"
+
+namespace tidecp::objects {
+namespace {
+
+constexpr size_t kReadsAtOnce = 8;
+
+class BytesFile final : public ReadOnlyFile {
+ public:
+  explicit BytesFile(Bytes bytes) : bytes_(std::move(bytes)) {}
+
+  uint64_t size() override { return bytes_.size(); }
+  Bytes read(uint64_t offset, size_t size) override {
+    return bytes_.substr(std::min<uint64_t>(offset, bytes_.size()), size);
+  }
+
+ private:
+  const Bytes bytes_;
+};
+
+class ExtentFile final : public ReadOnlyFile {
+ public:
+  using Read = std::function<std::vector<Bytes>(std::span<const ByteRange>)>;
+
+  ExtentFile(Extent extent, Uses::Use use, Read read)
+      : extent_(extent), use_(std::move(use)), read_(std::move(read)) {}
+
+  uint64_t size() override { return extent_.bytes; }
+  Bytes read(uint64_t offset, size_t size) override {
+    return std::move(read_many(std::array{ByteRange{offset, size}}).front());
+  }
+  std::vector<Bytes> read_many(std::span<const ByteRange> ranges) override {
+    std::vector<ByteRange> in_object;
+    for (const ByteRange& range : ranges) {
+      const uint64_t offset = std::min(range.offset, extent_.bytes);
+      in_object.push_back({extent_.offset + offset, std::min(range.size, extent_.bytes - offset)});
+    }
+    return read_(in_object);
+  }
+
+ private:
+  const Extent extent_;
+  const Uses::Use use_;
+  const Read read_;
+};
+
+uint64_t bytes_of(std::span<const Source> sources) {
+  uint64_t bytes = 0;
+  for (const Source& source : sources) bytes += source.bytes;
+  return bytes;
+}
+
+std::vector<Extent> extents_of(ObjectId object, uint64_t offset, std::span<const Source> sources) {
+  std::vector<Extent> extents;
+  for (const Source& source : sources) {
+    extents.push_back({object, offset, source.bytes});
+    offset += source.bytes;
+  }
+  return extents;
+}
+
+}  // namespace
+
+struct Store::Parts {
+  Site site;
+  fragments::Options disk;
+  Shelf shelf{site.env(), site.rpc.self(), disk.reserve_bytes, site.policy.sync_bytes};
+  Reader reader{site.rpc, std::bind_front(&Site::is_away, &site)};
+  Coder coder{site, reader};
+  Repairer repairer{site};
+  Sweeper sweeper{site, shelf};
+
+  void serve_shelf();
+  std::vector<Source> offer(const Files& files);
+  ObjectId write(const std::vector<Source>& sources, const Insist& insist);
+  std::vector<Bytes> read(ObjectId object, std::span<const ByteRange> ranges);
+};
+
+void Store::Parts::serve_shelf() {
+  site.rpc.serve<Get>(
+      [this](NodeId, const Get& get) {
+        Get::Reply reply;
+        for (const Slice& slice : get.fragments) reply.push_back(shelf.get(slice));
+        return reply;
+      },
+      kReadsAtOnce);
+  site.rpc.serve<Check>(
+      [this](NodeId, const Check& check) { return shelf.check(check.fragment, check.span, true); });
+  site.rpc.serve<Put>([this](NodeId, const Put& put) {
+    shelf.put(put.fragment, put.era, put.chunks);
+    return true;
+  });
+  site.rpc.serve<Finish>([this](NodeId, const Finish& finish) {
+    Finish::Reply whole;
+    for (const Fragment& fragment : finish.fragments) {
+      if (finish.boot == site.boot && shelf.finish(fragment)) whole.push_back(fragment.id);
+    }
+    return whole;
+  });
+}
+
+std::vector<Source> Store::Parts::offer(const Files& files) {
+  std::vector<Source> sources;
+  site.env().locked([&] {
+    for (const std::shared_ptr<File>& file : files) sources.push_back(coder.offer(file));
+  });
+  return sources;
+}
+
+// Each try leaves out the nodes that failed before, and at k = 1 any majority is safe.
+ObjectId Store::Parts::write(const std::vector<Source>& sources, const Insist& insist) {
+  if (site.state().roster.protocol() < kLevel6) {
+    throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
+  }
+  for (Failures failures;;) {
+    fragments::Targets targets = site.ledger.targets();
+    for (fragments::Target& target : targets.nodes) {
+      target.up = !site.is_away(target.node) && !failures.nodes.contains(target.node);
+    }
+    const Uses::Use use = site.uses.write(targets.era);
+    Job job{fitted(widest_code(targets), bytes_of(sources), site.policy), sources};
+    const NodeSet planned = job.receipt.holders;
+    if (!is_majority(planned, targets)) {
+      const bool full = is_majority(planned | failures.full, targets);
+      throw Error(full ? Code::kFull : Code::kUnavailable, "only {} of {} nodes {}", planned.size(),
+                  targets.nodes.size(), full ? "have room on their disks" : "can store an object");
+    }
+    job.receipt.id = {site.env().random()};
+    Dealer(site, targets, {}).run({&job, 1}, insist);
+    if (job.error) throw Error(*job.error);
+    if (!job.is_hopeless(targets.configurations)) {
+      site.ledger.propose(ledger::AddObject{job.receipt});
+      if (site.state().objects.contains(job.receipt.id)) return job.receipt.id;
+      throw Error(Code::kUnavailable, "the cluster changed while an object was written");
+    }
+    failures.add(job.failures);
+  }
+}
+
+// A failure may only mean that this node has not yet heard of the object's newest receipt.
+std::vector<Bytes> Store::Parts::read(ObjectId object, std::span<const ByteRange> ranges) {
+  const ledger::ObjectBook& book = site.state().objects;
+  if (!book.contains(object)) site.ledger.confirm();
+  while (book.contains(object)) {
+    const Receipt receipt = book.receipts.at(object);
+    for (const ByteRange& range : ranges) {
+      if (range.offset + range.size > receipt.bytes) {
+        throw Error(Code::kCorrupt, "object {:x} has only {} bytes", object.value, receipt.bytes);
+      }
+    }
+    std::string cause;
+    try {
+      return reader.read(receipt, ranges);
+    } catch (const Error& error) {
+      cause = error.what();
+    }
+    site.ledger.confirm();
+    if (book.contains(object) && book.receipts.at(object) == receipt) {
+      throw Error(Code::kUnavailable, "{}", cause);
+    }
+  }
+  throw Error(Code::kGone, "object {:x} has been freed", object.value);
+}
+
+Store::Store(net::Rpc& rpc, ledger::Ledger& ledger, BootId boot, const fragments::Options& disk,
+             const Policy& policy)
+    : parts_(new Parts{{rpc, ledger, boot, policy}, disk}) {}
+
+Store::~Store() = default;
+
+void Store::start() {
+  Parts& parts = *parts_;
+  parts.shelf.load();
+  parts.serve_shelf();
+  parts.repairer.start();
+  parts.sweeper.start();
+  if (parts.disk.scrub_bytes_per_second == 0) return;
+  parts.site.env().spawn(
+      [&parts] { scrub_forever(parts.site, parts.shelf, parts.disk.scrub_bytes_per_second); });
+}
+
+std::vector<Extent> Store::write(const Files& files, const Insist& insist) {
+  SoloTeam team(parts_->site.rpc.self());
+  return write_together(team, files, insist);
+}
+
+std::vector<Extent> Store::write_together(Team& team, const Files& mine, const Insist& insist) {
+  struct Outcome {
+    ObjectId object;
+    std::vector<uint64_t> offsets;  // By seat.
+    std::optional<std::pair<Code, std::string>> failure;
+  };
+  const std::vector<Source> own = parts_->offer(mine);
+  std::vector<Source> all;
+  Outcome outcome;
+  for (uint64_t offset = 0; const std::vector<Source>& sources : team.gather(own)) {
+    outcome.offsets.push_back(std::exchange(offset, offset + bytes_of(sources)));
+    all.insert(all.end(), sources.begin(), sources.end());
+  }
+  try {
+    if (team.is_root()) {
+      outcome.object = locked(parts_->site.env(), [&] { return parts_->write(all, insist); });
+    }
+  } catch (const Error& error) {
+    outcome.failure = {error.code(), error.what()};
+  }
+  outcome = team.agree(outcome);
+  if (outcome.failure) throw Error(outcome.failure->first, "{}", outcome.failure->second);
+  return extents_of(outcome.object, outcome.offsets.at(team.seat()), own);
+}
+
+std::shared_ptr<File> Store::open(Extent extent) {
+  const auto read = [parts = parts_.get(), extent](std::span<const ByteRange> ranges) {
+    return locked(parts->site.env(), [&] { return parts->read(extent.object, ranges); });
+  };
+  return std::make_shared<ExtentFile>(extent, parts_->site.uses.read(extent.object), read);
+}
+
+std::vector<ObjectId> Store::audit() const {
+  std::vector<ObjectId> lacking;
+  for (const Receipt& receipt : std::views::values(parts_->site.state().objects.receipts)) {
+    if (receipt.holders.contains(parts_->site.rpc.self()) &&
+        !parts_->shelf.holds(Fragment::of(receipt))) {
+      lacking.push_back(receipt.id);
+    }
+  }
+  std::ranges::sort(lacking);
+  return lacking;
+}
+
+std::shared_ptr<File> file_of(Bytes bytes) { return std::make_shared<BytesFile>(std::move(bytes)); }
+
+}  // namespace tidecp::objects
