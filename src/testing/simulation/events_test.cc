@@ -22,14 +22,21 @@ TEST(Events, KeepTheirPromisesUnderRandomFaults) {
 }
 
 TEST(Events, ThatWentMissingWouldBeCaught) {
-  Plan plan(1);
-  plan.attack_chance = 0.2;
-  Trial trial(plan);
-  trial.play();
-  History history = trial.clients.history();
-  history.events.back().events = {};
-  history.events.back().listed = {};
-  EXPECT_THROW(check_events(history), Violation);
+  size_t tried = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Plan plan(seed);
+    plan.attack_chance = 0.2;
+    Trial trial(plan);
+    trial.play();
+    History history = trial.clients.history();
+    const auto is_empty = [](const auto& read) { return read.events.kept().all().empty(); };
+    if (std::all_of(history.events.begin(), history.events.end() - 1, is_empty)) continue;
+    ++tried;
+    history.events.back().events = {};
+    history.events.back().listed = {};
+    EXPECT_THROW(check_events(history), Violation) << seed;
+  }
+  EXPECT_GT(tried, 0);
 }
 
 // A slow network makes a refresh last far longer than a survey.
