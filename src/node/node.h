@@ -4,6 +4,7 @@
 #include "cluster/leader/membership.h"
 #include "cluster/leader/supervisor.h"
 #include "intake/window.h"
+#include "node/access_service.h"
 #include "node/batch_service.h"
 #include "node/census.h"
 #include "node/cluster_service.h"
@@ -23,7 +24,7 @@ class Node {
  public:
   Node(Env& env, Options options);
 
-  serve::Services services() { return {batches_, versions_, findings_, cluster_, sites_}; }
+  serve::Services services() { return {batches_, versions_, findings_, cluster_, sites_, access_}; }
   BatchService& batches() { return batches_; }
   VersionService& versions() { return versions_; }
   FindingService& findings() { return findings_; }
@@ -77,6 +78,7 @@ class Node {
   FindingService findings_{env_, ledger_, readiness_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
   SiteService sites_{env_, ledger_, readiness_};
+  AccessService access_{rpc_, ledger_, readiness_};
 };
 
 }  // namespace tidecp::node

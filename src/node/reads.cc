@@ -11,7 +11,7 @@ constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 constexpr Duration kStalePeerPatience = 300ms;
 
-serve::VersionInfo info_of(const ledger::Published& published, const ledger::State& state) {
+serve::VersionInfo info_of(const ledger::Published& published) {
   const ledger::Figures& figures = published.figures;
   serve::VersionInfo info{.version = published.version,
                           .retired = *published.retired,
@@ -162,8 +162,7 @@ ledger::Producers Reads::producers_of(Version version) const {
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
   const Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
-    last_info_ =
-        std::make_shared<const serve::VersionInfo>(info_of(*published, site_.ledger.state()));
+    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(*published));
   }
   auto view = std::make_shared<const VersionView>(*this, published, last_info_,
                                                   site_.ledger.learnt_at(version), confirmed);

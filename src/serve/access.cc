@@ -28,33 +28,60 @@ bool is_local(std::string_view host_header, const std::string& own_name) {
 
 }  // namespace
 
-void Access::require(Audience audience, Exchange& exchange) const {
-  if (audience == Audience::kAnyone) return;
-  if (tokens_) {
-    require_token(audience, exchange);
-  } else {
-    refuse_other_sites(exchange);
-  }
+std::string Caller::objection(Audience audience) const {
+  using enum access::Role;
+  if (role == kAdmin) return "";
+  if (audience == Audience::kAdmin) return "this needs the admin token";
+  if (audience == Audience::kAnalyst && role != kAnalyst) return "this needs an analyst's token";
+  if (audience == Audience::kReader && role == kIngest) return "this needs the read token";
+  if (audience == Audience::kCollector && role != kIngest) return "this needs the ingest token";
+  return "";
 }
 
-void Access::require_token(Audience audience, Exchange& exchange) const {
+Caller Access::identify(Exchange& exchange, bool is_write) const {
+  if (!tokens_) {
+    refuse_other_sites(exchange);
+    return {};
+  }
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view header = exchange.header("Authorization");
   const std::string_view given =
       iequals(header.substr(0, kScheme.size()), kScheme) ? header.substr(kScheme.size()) : "";
-  const bool reader = is_token(given, tokens_->read);
-  const bool collector = is_token(given, tokens_->ingest);
-  if (is_token(given, tokens_->admin)) return;
-  if (!reader && !collector) {
-    exchange.set_header("WWW-Authenticate", "Bearer");
-    throw Rejection(401, given.empty() ? "this cluster needs a bearer token"
-                                       : "the token is not one of this cluster's");
+  if (is_token(given, tokens_->admin)) return {"admin.token", access::Role::kAdmin};
+  // One secret may be in both of the other files.
+  const bool collects = is_token(given, tokens_->ingest);
+  if (is_token(given, tokens_->read) && !(collects && is_write))
+    return {"read.token", access::Role::kRead};
+  if (collects) return {"ingest.token", access::Role::kIngest};
+  try {
+    return holder_of(given, is_write);
+  } catch (const Rejection& rejection) {
+    if (rejection.status() == 401) exchange.set_header("WWW-Authenticate", "Bearer");
+    throw;
   }
-  if (audience == Audience::kAdmin) throw Rejection(403, "this needs the admin token");
-  if (audience == Audience::kReader && !reader) throw Rejection(403, "this needs the read token");
-  if (audience == Audience::kCollector && !collector) {
-    throw Rejection(403, "this needs the ingest token");
+}
+
+Caller Access::holder_of(std::string_view secret, bool is_write) const {
+  using enum access::Standing;
+  constexpr const char* kUnknown = "the token is not one of this cluster's";
+  const std::optional<std::string> name = access::name_in(secret);
+  if (!name) throw Rejection(401, secret.empty() ? "this cluster needs a bearer token" : kUnknown);
+  const AccessService::KnownTokens known = service_.known_tokens();
+  const auto found = known.named->find(*name);
+  const bool matches =
+      found != known.named->end() && is_token(access::hash_of(secret), found->second.hash);
+  if (matches && found->second.standing == kRevoked) throw Rejection(401, "the token was revoked");
+  const bool is_active = matches && found->second.standing == kActive;
+  if (known.age > (is_active && !is_write ? kTrustForReads : kTrustForWrites)) {
+    throw Rejection(503, "this node is out of touch with its cluster, and cannot check that token");
   }
+  if (!matches) throw Rejection(401, kUnknown);
+  if (!is_active) {
+    throw Rejection(401,
+                    "the token is suspended, since the cluster was resumed or restored: an admin "
+                    "must run `tidecp tokens reinstate`");
+  }
+  return {*name, found->second.role};
 }
 
 void Access::refuse_other_sites(const Exchange& exchange) const {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "serve/access.h"
 #include "serve/arguments.h"
 #include "serve/body.h"
 #include "serve/exchange.h"
@@ -21,6 +22,9 @@ class Call {
   explicit Call(Exchange& exchange);
 
   Exchange& exchange() { return exchange_; }
+
+  const Caller& caller() const { return caller_; }
+  void set_caller(Caller caller) { caller_ = std::move(caller); }
 
   // Whether the path is like "/v1/versions/{version}". If so, its parts become arguments. A part
   // such as "{mode=hour}" matches only that value.
@@ -58,6 +62,7 @@ class Call {
   void insist_on_taking(const std::string& name) const;
 
   Exchange& exchange_;
+  Caller caller_;
   boost::urls::url_view
       url_;  // Its query is decoded on demand, which could take 50 times its size.
   std::vector<std::string> path_;

@@ -46,11 +46,25 @@ void found(const Services& services, Call& call) {
   call.reply(json::object{{"founded", true}});
 }
 
+// It is null if the cluster cannot tell yet, which must not hide that a resume has succeeded.
+json::value count_suspended(const Services& services) {
+  try {
+    const auto tokens = services.access.tokens();
+    return std::ranges::count(std::views::values(*tokens), access::Standing::kSuspended,
+                              &access::Token::standing);
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
 void resume(const Services& services, Call& call) {
   const std::optional<consensus::Shortfall> risk =
       services.cluster.resume(call.flag("only_copies"));
   const consensus::Shortfall nodes = risk.value_or(consensus::Shortfall());
+  const bool has_tokens = !call.caller().name.empty();
+  const json::value suspended = risk && has_tokens ? count_suspended(services) : 0;
   call.reply(json::object{{"resumed", risk.has_value()},
+                          {"suspended_tokens", suspended},
                           {"retired", json::value_from(nodes.absent)},
                           {"unproven", json::value_from(nodes.unproven)},
                           {"damaged", json::value_from(nodes.damaged)}});

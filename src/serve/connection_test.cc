@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "serve/access.h"
+#include "serve/access_fake.h"
 #include "serve/listener.h"
 
 namespace tidecp::serve {
@@ -44,7 +45,7 @@ class Http : public testing::Test {
   void restart() {
     listener_.emplace("127.0.0.1", 0, nullptr, policy_);
     listener_->start([this](Exchange& exchange, Plan& plan) {
-      access_.require(Audience::kAdmin, exchange);
+      access_.identify(exchange, true);
       plan.work = exchange.method() == "PUT" ? Work::kBatch : Work::kExport;
       if (exchange.target() == "/healthz") plan.work = Work::kInstant;
       plan.answer = [this, &exchange] { answer(exchange); };
@@ -101,7 +102,8 @@ class Http : public testing::Test {
     return heard;
   }
 
-  Access access_{std::nullopt, "127.0.0.1"};
+  FakeAccess service_;
+  Access access_{service_, std::nullopt, "127.0.0.1"};
   std::latch asleep_{1};
   std::latch woken_{1};
   ConnectionPolicy policy_;

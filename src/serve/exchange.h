@@ -36,6 +36,7 @@ class Exchange {
 
   // As much of the body as the Plan asks for. Call it at most once.
   virtual Bytes take_body() = 0;
+  virtual BytesView peek_body() const = 0;  // Until it is taken.
 
   // Lets other uploads have the body's memory, while this request still waits for its answer.
   virtual void note_body_freed() = 0;

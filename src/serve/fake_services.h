@@ -1,5 +1,6 @@
 #pragma once
 
+#include "serve/access_fake.h"
 #include "serve/batch_fake.h"
 #include "serve/cluster_fake.h"
 #include "serve/finding_fake.h"
@@ -11,13 +12,14 @@ namespace tidecp::serve {
 
 // For tests of routes, which need no node.
 struct FakeServices {
-  Services all() { return {batches, versions, findings, cluster, sites}; }
+  Services all() { return {batches, versions, findings, cluster, sites, access}; }
 
   FakeBatches batches;
   FakeVersions versions;
   FakeFindings findings;
   FakeCluster cluster;
   FakeSites sites;
+  FakeAccess access;
 };
 
 }  // namespace tidecp::serve

@@ -1,6 +1,6 @@
 #include "serve/message.h"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/status.hpp>
@@ -88,17 +88,17 @@ void Message::reply(int status, std::string_view content_type, BytesView body) {
   // The rest of an unread body would be taken for the next request.
   keeps_alive_ = !is_last_ && is_whole() && parser_.keep_alive();
   begin(status, content_type);
-  if (parser_.get().method() != http::verb::head) output_ += body;
+  if (!is_head()) output_ += body;
 }
 
 void Message::stream(std::string_view content_type, BytesView first, Source rest) {
   if (!rest && !has_chunks()) return reply(200, content_type, first);
-  source_ = std::move(rest);
+  if (!is_head()) source_ = std::move(rest);
   // HTTP/1.0 has no chunks, and ends a body by closing.
   if (has_chunks()) set_header("Transfer-Encoding", "chunked");
   keeps_alive_ = !is_last_ && is_whole() && parser_.keep_alive() && has_chunks();
   begin(200, content_type);
-  add_piece(first);
+  if (!is_head()) add_piece(first);
 }
 
 void Message::make_more() {
@@ -113,6 +113,7 @@ void Message::begin(int status, std::string_view content_type) {
   fmt::format_to(out, "HTTP/1.{} {} {}\r\nContent-Type: {}\r\n", has_chunks() ? 1 : 0, status,
                  std::string_view(http::obsolete_reason(http::int_to_status(status))),
                  content_type);
+  fmt::format_to(out, "Date: {:%a, %d %b %Y %T} GMT\r\n", fmt::gmtime(time(nullptr)));
   for (const auto& [name, value] : headers_) fmt::format_to(out, "{}: {}\r\n", name, value);
   if (!keeps_alive_) output_ += "Connection: close\r\n";
   if (keeps_alive_ && !has_chunks()) output_ += "Connection: keep-alive\r\n";

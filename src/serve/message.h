@@ -45,6 +45,7 @@ class Message final : public Exchange {
   std::string_view target() const override { return parser_.get().target(); }
   std::string_view header(std::string_view name) const override { return parser_.get()[name]; }
   Bytes take_body() override { return std::exchange(body(), {}); }
+  BytesView peek_body() const override { return parser_.get().body(); }
   void note_body_freed() override { on_body_freed_(); }
   void set_header(std::string_view name, std::string_view value) override;
   void reply(int status, std::string_view content_type, BytesView body) override;
@@ -71,6 +72,7 @@ class Message final : public Exchange {
   };
 
   bool has_chunks() const { return parser_.get().version() > 10; }
+  bool is_head() const { return parser_.get().method() == boost::beast::http::verb::head; }
   void check_fields();
   [[noreturn]] void refuse(int status, const std::string& cause);
   void begin(int status, std::string_view content_type);

@@ -23,6 +23,9 @@ struct Route {
   std::function<void(Call&)> answer;
   Work work = Work::kRead;
   std::function<void(Call&, size_t held, size_t total)> check_memory;  // See Plan.
+
+  // A query and a pin are POSTs, but whoever may read may make them.
+  bool is_write() const { return method != "GET" && audience != Audience::kReader; }
 };
 
 using Routes = std::vector<Route>;
@@ -34,6 +37,7 @@ Routes component_routes(const Services& services);
 Routes finding_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
+Routes access_routes(const Services& services, bool has_credentials);
 Routes console_routes();
 
 }  // namespace tidecp::serve

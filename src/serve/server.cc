@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "serve/audit.h"
 #include "serve/listener.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
@@ -21,6 +22,7 @@ class Server::Impl {
                   options.policy, options.prepare_batch_thread) {
     const bool loopback = listener_.endpoint().address().is_loopback();
     access_.emplace(
+        services.access,
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
         loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
@@ -37,6 +39,8 @@ class Server::Impl {
       if (!warning.empty()) spdlog::warn(warning);
     }
     std::ranges::move(cluster_routes(services, expiry), std::back_inserter(routes_));
+    std::ranges::move(access_routes(services, options.credentials.has_value()),
+                      std::back_inserter(routes_));
     routes_.push_back({"GET", "/metrics", no_arguments(), Audience::kReader,
                        [this](Call& call) {
                          call.exchange().reply(200, Metrics::kContentType,
@@ -68,7 +72,13 @@ class Server::Impl {
     Call call(exchange);
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
-    access_->require(route.audience, exchange);
+    if (route.audience != Audience::kAnyone)
+      call.set_caller(access_->identify(exchange, route.is_write()));
+    if (const std::string cause = call.caller().objection(route.audience); !cause.empty()) {
+      plan.work = Work::kStatus;
+      plan.answer = [this, cause, call]() mutable { forbid(services_.access, call, cause); };
+      return;
+    }
     // Learning the modes may take a wait, so such a route's arguments are checked on its thread.
     const bool takes_modes = std::ranges::count(route.arguments, kEachMode, &Argument::name) > 0;
     if (!takes_modes) call.accept(route.arguments);
@@ -87,8 +97,10 @@ class Server::Impl {
     plan.answer = [this, &route, takes_modes, call = std::move(call)]() mutable {
       if (route.audience != Audience::kAnyone) insist_on_cluster(call.exchange());
       if (takes_modes) call.accept(with_modes_named(route.arguments));
-      if (route.work != Work::kBatch) call.accept_body();
-      answer(route, call);
+      audited(services_.access, route, call, [&] {
+        if (route.work != Work::kBatch) call.accept_body();
+        answer(route, call);
+      });
     };
   }
 
@@ -134,11 +146,13 @@ class Server::Impl {
 
   const Route& route_for(Call& call) const {
     Exchange& exchange = call.exchange();
-    std::vector<std::string_view> allowed;
+    const std::string_view method = exchange.method() == "HEAD" ? "GET" : exchange.method();
+    std::set<std::string_view> allowed;
     for (const Route& route : routes_) {
       if (!call.match(route.pattern)) continue;
-      if (route.method == exchange.method()) return route;
-      if (std::ranges::count(allowed, route.method) == 0) allowed.push_back(route.method);
+      if (route.method == method) return route;
+      allowed.insert(route.method);
+      if (route.method == "GET") allowed.insert("HEAD");
     }
     if (allowed.empty()) throw Error(Code::kNotFound, "nothing is at {:.200}", exchange.target());
     const std::string methods = fmt::to_string(fmt::join(allowed, ", "));

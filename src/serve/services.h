@@ -1,5 +1,6 @@
 #pragma once
 
+#include "serve/access_service.h"
 #include "serve/batch_service.h"
 #include "serve/cluster_service.h"
 #include "serve/finding_service.h"
@@ -17,6 +18,7 @@ struct Services {
   FindingService& findings;
   ClusterService& cluster;
   SiteService& sites;
+  AccessService& access;
 };
 
 }  // namespace tidecp::serve

@@ -53,6 +53,17 @@ void Ledger::confirm_by(Time deadline) {
   const Time asked_at = env_.now();
   consensus_.barrier(deadline);
   note_complete(state_.catalog.last(), asked_at);
+  show_tokens(asked_at);
+}
+
+Ledger::ShownTokens Ledger::shown_tokens() const {
+  const std::lock_guard lock(shown_mutex_);
+  return shown_;
+}
+
+void Ledger::show_tokens(std::optional<Time> confirmed_at) {
+  const std::lock_guard lock(shown_mutex_);
+  shown_ = {state_.tokens.named, std::max(shown_.confirmed_at, confirmed_at)};
 }
 
 std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
@@ -168,6 +179,7 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
   const Flaw flaw = state_.flaw();
   check(flaw.empty(), flaw);
   if (const auto* boot = std::get_if<Boot>(&record)) show_last_boot(boot->node);
+  show_tokens();
 
   const Version latest = state_.latest_version();
   if (latest != before) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "cluster/ledger/producers.h"
 #include "consensus/consensus.h"
@@ -29,6 +30,13 @@ class Ledger : private consensus::StateMachine {
 
   // Whether the last confirm() to end succeeded.
   bool is_in_touch() const { return in_touch_; }
+
+  // The named tokens, and a time before which they lack no change. It needs no lock.
+  struct ShownTokens {
+    Shared<access::Tokens> named;
+    std::optional<Time> confirmed_at;
+  };
+  ShownTokens shown_tokens() const;
 
   // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
   std::optional<consensus::Shortfall> resume(bool only_copies);
@@ -84,6 +92,7 @@ class Ledger : private consensus::StateMachine {
   std::function<Bytes()> snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
   void show_last_boot(NodeId member);
+  void show_tokens(std::optional<Time> confirmed_at = {});
 
   template <class T>
   T decode_or_die(T (*decode)(BytesView), BytesView bytes);
@@ -96,6 +105,8 @@ class Ledger : private consensus::StateMachine {
   State state_;
   std::atomic<size_t> snapshot_bytes_ = 0;  // Of the last one.
   bool in_touch_ = true;
+  mutable std::mutex shown_mutex_;
+  ShownTokens shown_;
   std::map<Version, Times> times_;
   std::map<std::string, Time> pinned_until_;
   std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.

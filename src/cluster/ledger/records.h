@@ -17,6 +17,7 @@
 #include "cluster/ledger/roster.h"
 #include "cluster/ledger/site_book.h"
 #include "cluster/ledger/skip.h"
+#include "cluster/ledger/token_book.h"
 #include "cluster/ledger/versions.h"
 #include "cluster/ledger/work.h"
 
@@ -48,6 +49,6 @@ using Record =
     std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
                  Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
                  DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol,
-                 PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects>;
+                 PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke, Reinstate>;
 
 }  // namespace tidecp::ledger

@@ -142,6 +142,7 @@ void State::on(const Entry& entry, const Renumber& renumber) {
   versions.least = number_after(renumber, next_version());
   restart_attempt(entry);
   findings.give_ids_from(versions.least);
+  tokens.suspend_all();
 }
 
 void State::publish(const Entry& entry, const Publication& publication) {

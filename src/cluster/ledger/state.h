@@ -21,6 +21,7 @@ struct State {
   Retention retention;
   FindingBook findings;
   SiteBook sites;
+  TokenBook tokens;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

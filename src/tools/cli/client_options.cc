@@ -56,6 +56,17 @@ boost::json::value ClientOptions::post_patiently(const std::string& target,
   }
 }
 
+void warn_of_suspended_tokens(const boost::json::value& reply) {
+  const boost::json::value* count = reply.as_object().if_contains("suspended_tokens");
+  if (count == nullptr || *count == 0) return;
+  fmt::print(
+      stderr,
+      "Named tokens are suspended ({}), since a revocation may have been undone. With "
+      "admin.token, check `tidecp tokens list`, revoke any that should not be there, and run "
+      "`tidecp tokens reinstate`.\n",
+      count->is_null() ? "if any" : boost::json::serialize(*count));
+}
+
 void await_acknowledged(client::Cluster& cluster) {
   constexpr Duration kPatience = 5s;
   std::optional<Version> behind;  // Any later version covers what this one lacks.

@@ -30,4 +30,7 @@ struct ClientOptions {
 // has just run `tidecp ingest` expects. Says so if there is only an older one.
 void await_acknowledged(client::Cluster& cluster);
 
+// Tells of the named tokens that the reply to a resume calls suspended, if there are any.
+void warn_of_suspended_tokens(const boost::json::value& reply);
+
 }  // namespace tidecp::cli

@@ -28,6 +28,7 @@ void run(const ClientOptions& options) {
       "tensor may be left, and then no new version can be published.\n"
       "Compare `covers` with what the senders sent. Version numbers have jumped, so none is "
       "reused.\n");
+  warn_of_suspended_tokens(outcome);
 }
 
 }  // namespace

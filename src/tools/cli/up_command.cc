@@ -13,6 +13,7 @@
 #include "env/os/credentials.h"
 #include "env/os/descriptor.h"
 #include "env/os/durable.h"
+#include "tools/cli/client_options.h"
 #include "tools/cli/node_flags.h"
 #include "tools/client/connection.h"
 
@@ -192,6 +193,7 @@ void set_going(const Flags& flags, const Child& asked) {
              response.json().at("damaged").as_array().empty()
                  ? "This machine has rebooted"
                  : flags.dir.string() + " was copied or restored");
+  warn_of_suspended_tokens(response.json());
 }
 
 // The children that are members, once all of those are up. Nodes that were added since the

@@ -1,0 +1,66 @@
+#include "access/tokens.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace tidecp::access {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRoles = {"read", "ingest", "analyst", "admin"};
+constexpr std::array<std::string_view, 3> kStandings = {"active", "suspended", "revoked"};
+
+}  // namespace
+
+std::string_view name_of(Role role) { return kRoles.at(static_cast<size_t>(role)); }
+
+std::string_view name_of(Standing standing) { return kStandings.at(static_cast<size_t>(standing)); }
+
+Role role_named(std::string_view name) {
+  const auto* const found = std::ranges::find(kRoles, name);
+  if (found == kRoles.end()) {
+    throw Error(Code::kInvalid, "role must be one of {}, not '{:.40}'", fmt::join(kRoles, ", "),
+                name);
+  }
+  return static_cast<Role>(found - kRoles.begin());
+}
+
+// The audit log calls the holder of a token file by that file's name.
+void check_name(std::string_view name) {
+  const auto is_allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("._@+-").find(c) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxNameBytes || !absl::ascii_isalnum(name[0]) ||
+      !std::ranges::all_of(name, is_allowed) || name.ends_with(".token")) {
+    throw Error(Code::kInvalid,
+                "a token's name is an ASCII letter or digit, and up to {} more of those or of "
+                "._@+-, and does not end in .token; '{:.70}' is not",
+                kMaxNameBytes - 1, name);
+  }
+}
+
+std::string new_secret(std::string_view name) {
+  std::array<unsigned char, 32> bits{};
+  if (RAND_bytes(bits.data(), bits.size()) != 1) throw Error(Code::kIo, "no random bytes");
+  return fmt::format("{}~{:02x}", name, fmt::join(bits, ""));
+}
+
+Bytes hash_of(std::string_view secret) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), hash.data());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::optional<std::string> name_in(std::string_view secret) {
+  const size_t end = secret.find('~');
+  if (end > kMaxNameBytes) return std::nullopt;
+  return std::string(secret.substr(0, end));
+}
+
+}  // namespace tidecp::access

@@ -1,0 +1,118 @@
+#include "node/access_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::node {
+namespace {
+
+constexpr uint64_t kChangesBytes = uint64_t{64} << 20;
+constexpr uint64_t kQueriesBytes = uint64_t{512} << 20;
+constexpr Duration kSpreadPatience = 2s;
+constexpr Duration kAuditPatience = 15s;
+constexpr size_t kAuditedAtOnce = 16;  // Each of these nodes may send a whole page.
+
+struct AwaitRecord {
+  static constexpr net::MessageKind kKind = 120;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = bool;
+  uint64_t index = 0;
+};
+
+struct SelectAudit {
+  static constexpr net::MessageKind kKind = 121;
+  static constexpr Lane kLane = Lane::kRead;
+  using Reply = access::Lines;
+  access::Selection selection;
+};
+
+}  // namespace
+
+AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      ledger_(ledger),
+      readiness_(readiness),
+      changes_(env_, rpc.self(), "changes", kChangesBytes),
+      queries_(env_, rpc.self(), "queries", kQueriesBytes) {
+  rpc.serve<AwaitRecord>([this](NodeId, const AwaitRecord& wanted) {
+    return ledger_.wait_until(env_.now() + kSpreadPatience,
+                              [&] { return ledger_.consensus().applied_index() >= wanted.index; });
+  });
+  rpc.serve<SelectAudit>(
+      [this](NodeId, const SelectAudit& request) {
+        access::Lines lines;
+        for (access::AuditLog* log : {&changes_, &queries_}) log->select(request.selection, lines);
+        return lines;
+      },
+      /*tasks=*/1);
+}
+
+AccessService::KnownTokens AccessService::known_tokens() {
+  const ledger::Ledger::ShownTokens shown = ledger_.shown_tokens();
+  return {shown.named, shown.confirmed_at ? env_.now() - *shown.confirmed_at : Duration::max()};
+}
+
+void AccessService::insist_on_level() const {
+  if (ledger_.state().roster.protocol() < kLevel6)
+    throw Error(Code::kUnavailable, "this begins once every node has been upgraded");
+}
+
+Shared<access::Tokens> AccessService::tokens() {
+  return locked(env_, [&] {
+    readiness_.await_quorum();
+    ledger_.confirm();
+    return ledger_.state().tokens.named;
+  });
+}
+
+Shared<access::Tokens> AccessService::change_tokens(const ledger::Record& change) {
+  return locked(env_, [&] {
+    readiness_.await_quorum();
+    const uint64_t index = ledger_.propose(change);
+    const Shared<access::Tokens> changed = ledger_.state().tokens.named;
+    net::Calls<AwaitRecord> calls(rpc_);
+    for (const auto& [node, member] : ledger_.state().roster.members) {
+      if (!rpc_.is_unreachable(node)) calls.add(node, {index});
+    }
+    for (const Time deadline = env_.now() + kSpreadPatience; calls.next(deadline);) {
+    }
+    return changed;
+  });
+}
+
+// A bad disk must not keep an admin from revoking a token or removing this node.
+void AccessService::log(Series series, const access::Request& request) {
+  const bool is_change = series == Series::kChanges;
+  try {
+    env_.locked([&] { (is_change ? changes_ : queries_).append(request, is_change); });
+  } catch (const Error& error) {
+    spdlog::error("the audit log lacks {} {:.1000} by {}: {}", request.method, request.target,
+                  request.who, error.what());
+  }
+}
+
+AccessService::AuditPage AccessService::audit(const access::Selection& selection) {
+  return locked(env_, [&] {
+    readiness_.await_arrival();
+    insist_on_level();
+    const auto ids = std::views::keys(ledger_.state().roster.members);
+    const std::vector<NodeId> members(ids.begin(), ids.end());
+    std::set<NodeId> absent(members.begin(), members.end());
+    access::Lines lines;
+    for (auto next = members.begin(); next != members.end();) {
+      net::Calls<SelectAudit> calls(rpc_);
+      for (; next != members.end() && calls.outstanding() < kAuditedAtOnce; ++next) {
+        if (!rpc_.is_unreachable(*next)) calls.add(*next, {selection});
+      }
+      for (const Time deadline = env_.now() + kAuditPatience; auto answer = calls.next(deadline);) {
+        if (!answer->reply) continue;
+        absent.erase(answer->from);
+        lines.merge(*answer->reply);
+        selection.trim(lines);
+      }
+    }
+    return AuditPage{std::move(lines), {absent.begin(), absent.end()}};
+  });
+}
+
+}  // namespace tidecp::node

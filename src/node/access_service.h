@@ -1,0 +1,31 @@
+#pragma once
+
+#include "node/readiness.h"
+#include "serve/access_service.h"
+
+namespace tidecp::node {
+
+// The node's side of named tokens and the audit log. Make it under the node's lock, which its
+// methods take. It borrows all that it is given.
+class AccessService final : public serve::AccessService {
+ public:
+  AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness);
+
+  KnownTokens known_tokens() override;
+  Shared<access::Tokens> tokens() override;
+  Shared<access::Tokens> change_tokens(const ledger::Record& change) override;
+  void log(Series series, const access::Request& request) override;
+  AuditPage audit(const access::Selection& selection) override;
+
+ private:
+  void insist_on_level() const;
+
+  net::Rpc& rpc_;
+  Env& env_;
+  ledger::Ledger& ledger_;
+  Readiness& readiness_;
+  access::AuditLog changes_;
+  access::AuditLog queries_;
+};
+
+}  // namespace tidecp::node

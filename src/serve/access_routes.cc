@@ -1,0 +1,101 @@
+#include <boost/json/parse.hpp>
+#include <boost/json/value_from.hpp>
+
+#include "base/error.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+constexpr uint64_t kMaxAuditLines = 1000;
+
+json::object document_of(const std::string& name, const access::Token& token) {
+  return {{"name", name},
+          {"role", access::name_of(token.role)},
+          {"state", access::name_of(token.standing)},
+          {"created", token.created}};
+}
+
+void reply_with(const access::Tokens& tokens, Call& call) {
+  json::array list;
+  for (const auto& [name, token] : tokens) list.push_back(document_of(name, token));
+  call.reply(json::object{{"tokens", std::move(list)}});
+}
+
+void list_tokens(const Services& services, Call& call) {
+  reply_with(*services.access.tokens(), call);
+}
+
+void add_token(const Services& services, bool has_credentials, Call& call) {
+  const std::string name = *call.text("name");
+  access::check_name(name);
+  const std::string secret = access::new_secret(name);
+  const access::Token token{access::role_named(call.text("role").value_or("")),
+                            call.text("sha256").value_or(access::hash_of(secret)), time(nullptr)};
+  if (token.hash.size() != 64 || token.hash.find_first_not_of("0123456789abcdef") != Bytes::npos)
+    throw Error(Code::kInvalid, "sha256 must be 64 hexadecimal digits, in lower case");
+  if (!has_credentials) {
+    throw Error(Code::kConflict, "this cluster asks for no tokens: start it with --credentials");
+  }
+  const auto tokens = services.access.change_tokens(ledger::Grant{name, token});
+  const auto stored = tokens->find(name);
+  if (stored == tokens->end()) {
+    throw Error(Code::kConflict, "a cluster holds at most {} tokens: revoke some",
+                access::kMaxTokens);
+  }
+  if (stored->second.hash != token.hash || stored->second.role != token.role)
+    throw Error(Code::kConflict, "there is a token named {}: revoke it first", name);
+  json::object document = document_of(name, stored->second);
+  if (!call.text("sha256")) document["token"] = secret;
+  call.reply(document);
+}
+
+template <class Change>
+void change_token(const Services& services, Call& call) {
+  const std::string name = call.text("name").value_or("");
+  if (call.text("name") && !services.access.tokens()->contains(name))
+    throw Error(Code::kNotFound, "no token is named '{:.70}'", name);
+  reply_with(*services.access.change_tokens(Change{name}), call);
+}
+
+void get_audit(const Services& services, Call& call) {
+  const access::Selection selection{
+      .after = call.text("after").value_or(""),
+      .from = call.integer("from").value_or(0),
+      .to = call.integer("to").value_or(UINT64_MAX),
+      .who = call.text("who").value_or(""),
+      .limit = static_cast<uint32_t>(call.integer("limit", 1, kMaxAuditLines).value_or(100))};
+  const AccessService::AuditPage page = services.access.audit(selection);
+  json::array entries;
+  for (const std::string& line : page.lines) entries.push_back(json::parse(line));
+  json::object document{{"entries", std::move(entries)},
+                        {"absent", json::value_from(page.absent)},
+                        {"next", nullptr}};
+  if (page.lines.size() == selection.limit) document["next"] = access::id_of(*page.lines.rbegin());
+  call.reply(document);
+}
+
+}  // namespace
+
+Routes access_routes(const Services& services, bool has_credentials) {
+  return {
+      {"GET", "/v1/tokens", no_arguments(), Audience::kAdmin,
+       std::bind_front(list_tokens, services)},
+      {"POST", "/v1/tokens/{name}", taking({{"role"}, {"sha256"}}), Audience::kAdmin,
+       std::bind_front(add_token, services, has_credentials)},
+      {"DELETE", "/v1/tokens/{name}", no_arguments(), Audience::kAdmin,
+       std::bind_front(change_token<ledger::Revoke>, services)},
+      {"POST", "/v1/reinstate-tokens", taking({{"name"}}), Audience::kAdmin,
+       std::bind_front(change_token<ledger::Reinstate>, services)},
+      {"GET", "/v1/whoami", no_arguments(), Audience::kAnyToken,
+       [](Call& call) {
+         call.reply(json::object{{"name", call.caller().name},
+                                 {"role", access::name_of(call.caller().role)}});
+       },
+       Work::kStatus},
+      {"GET", "/v1/audit", taking({{"after"}, {"from"}, {"to"}, {"who"}, {"limit"}}),
+       Audience::kAdmin, std::bind_front(get_audit, services), Work::kList},
+  };
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,46 @@
+#include "serve/audit.h"
+
+namespace tidecp::serve {
+namespace {
+
+using enum AccessService::Series;
+
+// Whether it asks about particular labels, or takes data out in bulk. Consoles poll all else.
+bool is_query(const Route& route, const Call& call) {
+  const auto is_given = [&](const char* name) { return call.takes(name) && call.text(name); };
+  return route.work == Work::kQuery || route.work == Work::kDrillDown ||
+         route.work == Work::kExport || is_given("label") || is_given("host") ||
+         (route.audience == Audience::kAdmin && route.pattern != "/v1/audit");
+}
+
+access::Request request_of(Call& call) {
+  const Exchange& exchange = call.exchange();
+  return {call.caller().name, std::string(exchange.method()), std::string(exchange.target())};
+}
+
+}  // namespace
+
+void audited(AccessService& access, const Route& route, Call& call,
+             absl::FunctionRef<void()> answer) {
+  const bool changes = route.is_write() && route.audience != Audience::kCollector;
+  if (!changes && (call.caller().name.empty() || !is_query(route, call))) return answer();
+  access::Request request = request_of(call);
+  if (route.work != Work::kBatch) request.body = call.exchange().peek_body();
+  access.log(changes ? kChanges : kQueries, request);
+  try {
+    answer();
+  } catch (const std::exception& error) {
+    request.error = error.what();
+    access.log(changes ? kChanges : kQueries, request);
+    throw;
+  }
+}
+
+void forbid(AccessService& access, Call& call, const std::string& cause) {
+  access::Request request = request_of(call);
+  request.error = cause;
+  access.log(kQueries, request);
+  throw Rejection(403, cause);
+}
+
+}  // namespace tidecp::serve
