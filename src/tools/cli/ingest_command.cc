@@ -10,6 +10,7 @@
 #include "tools/cli/client_options.h"
 #include "tools/ingest/dry_run.h"
 #include "tools/ingest/ingest.h"
+#include "tools/kafka/consumer.h"
 
 namespace tidecp::cli {
 namespace {
@@ -17,6 +18,9 @@ namespace {
 struct Flags {
   ClientOptions client;
   ingest::Plan plan;
+  kafka::Source kafka;
+  std::string kafka_file;
+  std::vector<std::string> kafka_settings;
   std::vector<std::string> columns;
   std::string time_format;
   std::string time_zone = "UTC";
@@ -64,9 +68,10 @@ client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::
   }
 }
 
-ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
+// Fills in `cluster`, which the destination borrows, and the options that the cluster decides.
+std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client::Cluster>& cluster,
+                                             Duration patience, ingest::Report& report) {
   parsers::Options& options = flags.plan.options;
-  std::optional<client::Cluster> cluster;
   if (!flags.client.urls.empty()) {
     const client::Settings settings =
         discover(cluster.emplace(flags.client.urls, flags.client.credentials()), flags, report);
@@ -79,20 +84,38 @@ ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& repo
   if (!flags.plan.site.empty() && !options.schema.is_flows()) {
     throw Error(Code::kInvalid, "--site is for flows, and this cluster holds a generic tensor");
   }
-  const auto destination =
-      flags.dry_run
-          ? std::make_unique<ingest::DryRun>(ingest::printer(options.schema))
-          : ingest::to_cluster(*cluster, {.schema = options.schema,
-                                          .site = flags.plan.site,
-                                          .patience = patience_of(flags),
-                                          .acknowledged = [] { was_acknowledged = true; }});
+  if (flags.dry_run) return std::make_unique<ingest::DryRun>(ingest::printer(options.schema));
+  return ingest::to_cluster(*cluster, {.schema = options.schema,
+                                       .site = flags.plan.site,
+                                       .keep = !flags.kafka.topic.empty(),
+                                       .patience = patience,
+                                       .acknowledged = [] { was_acknowledged = true; }});
+}
+
+ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
+  std::optional<client::Cluster> cluster;
+  const auto destination = connect(flags, cluster, patience_of(flags), report);
   return ingest::ingest(flags.plan, watcher, *destination, report, stop);
 }
 
+ingest::Totals send_topic(Flags& flags, ingest::Report& report) {
+  const kafka::Policy policy;
+  std::optional<client::Cluster> cluster;
+  const auto destination = connect(flags, cluster, policy.request_patience, report);
+  if (!flags.plan.options.schema.is_flows()) {
+    throw Error(Code::kInvalid, "--kafka is for flows, and this cluster holds a generic tensor");
+  }
+  if (!flags.dry_run) flags.kafka.cluster = cluster->first_id();
+  kafka::consume(flags.kafka, {flags.plan.options, *destination, report, policy}, stop);
+  return report.finish();
+}
+
 // Ends the process if a follower is still waiting some time after a signal. The cursors tell the
-// next run what became of the batches in flight.
-ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
-  auto totals = std::async(std::launch::async, [&] { return send(flags, watcher, report); });
+// next run what became of the batches in flight. `watcher` is null for a topic.
+ingest::Totals follow(Flags& flags, ingest::Watcher* watcher, ingest::Report& report) {
+  auto totals = std::async(std::launch::async, [&] {
+    return watcher != nullptr ? send(flags, *watcher, report) : send_topic(flags, report);
+  });
   while (!stop && totals.wait_for(100ms) != std::future_status::ready) {
   }
   const auto now = std::chrono::steady_clock::now;
@@ -101,7 +124,7 @@ ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& re
     if (totals.wait_for(100ms) == std::future_status::ready) return totals.get();
     if (was_acknowledged.exchange(false)) end = now() + kGrace;
   }
-  for (const std::string& path : watcher.behind()) {
+  for (const std::string& path : watcher != nullptr ? watcher->behind() : std::vector<std::string>()) {
     report.say(fmt::format("{}: error: not all of it is acknowledged", path));
   }
   report.say(fmt::format("stopped while waiting for the cluster: {}", report.finish().summary()));
@@ -134,10 +157,25 @@ void complete_options(Flags& flags) {
                                  options.one_way == true, options.one_way == false);
 }
 
-void run(Flags& flags) {
+void print_summary(const Flags& flags, const ingest::Totals& totals) {
+  ingest::Report(flags.dry_run ? stderr : stdout, false)
+      .say(fmt::format("{}{}", flags.dry_run ? "dry run: " : "", totals.summary()));
+}
+
+void run_on_topic(Flags& flags) {
+  flags.kafka.settings = kafka::read_settings(flags.kafka_file, flags.kafka_settings);
+  flags.kafka.sensor = flags.plan.sensor;
+  flags.waits_for_ever = true;
+  ingest::Report report(stderr, flags.progress && !flags.dry_run);
+  stop_at_signals();
+  const ingest::Totals totals = follow(flags, nullptr, report);
+  print_summary(flags, totals);
+  if (flags.strict && totals.tally.broken > 0) throw CLI::RuntimeError(1);
+}
+
+void run_on_logs(Flags& flags) {
   ingest::Plan& plan = flags.plan;
   const parsers::Options& options = plan.options;
-  complete_options(flags);
   if (plan.paths.empty()) {
     if (isatty(STDIN_FILENO))
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
@@ -156,16 +194,10 @@ void run(Flags& flags) {
     plan.follow = plan.paths[0] != "-";  // A named pipe may get another writer.
   }
 
-  if (flags.client.urls.empty() && !flags.dry_run) {
-    throw Error(Code::kInvalid, "--url is required, except with --dry-run");
-  }
   constexpr size_t kDescriptorsOfJob = 10;  // Its file, and connections with their event loops.
   plan.jobs = std::clamp<size_t>(ingest::half_of_file_limit() / kDescriptorsOfJob, 1,
                                  std::max<size_t>(plan.jobs, 1));
-  if (flags.dry_run) {
-    plan.jobs = 1;
-    std::signal(SIGPIPE, SIG_DFL);  // As other programs do whose output goes to `head`.
-  }
+  if (flags.dry_run) plan.jobs = 1;
 
   std::signal(SIGXFSZ, SIG_IGN);  // A spool does without its file if that may not grow.
 
@@ -173,9 +205,8 @@ void run(Flags& flags) {
   if (plan.follow) stop_at_signals();
   ingest::Watcher watcher(plan, report);
   const ingest::Totals totals =
-      plan.follow ? follow(flags, watcher, report) : send(flags, watcher, report);
-  ingest::Report(flags.dry_run ? stderr : stdout, false)
-      .say(fmt::format("{}{}", flags.dry_run ? "dry run: " : "", totals.summary()));
+      plan.follow ? follow(flags, &watcher, report) : send(flags, watcher, report);
+  print_summary(flags, totals);
   if (totals.files == 0 && !plan.follow) throw Error(Code::kInvalid, "no flow log was found");
   if (totals.tally.others > 0 && totals.tally.others == totals.tally.rows() && !plan.follow) {
     throw Error(Code::kInvalid, "no row is a connection; --all-records sends the others");
@@ -183,6 +214,34 @@ void run(Flags& flags) {
   const bool strict = flags.strict || !options.schema.is_flows();
   const uint64_t unsent = totals.tally.broken + (plan.follow ? 0 : totals.tally.left);
   if (totals.failed_files > 0 || (strict && unsent > 0)) throw CLI::RuntimeError(1);
+}
+
+void run(Flags& flags) {
+  complete_options(flags);
+  if (flags.client.urls.empty() && !flags.dry_run) {
+    throw Error(Code::kInvalid, "--url is required, except with --dry-run");
+  }
+  // A dry run ends as other programs do whose output goes to `head`.
+  if (flags.dry_run) std::signal(SIGPIPE, SIG_DFL);
+  flags.kafka.topic.empty() ? run_on_logs(flags) : run_on_topic(flags);
+}
+
+void add_kafka_flags(CLI::App& command, Flags& flags) {
+  CLI::Option* const brokers =
+      command.add_option("--kafka", flags.kafka.brokers, "Follow a topic of these brokers: HOST:PORT,...")
+          ->excludes("paths", "--by-name");
+  CLI::Option* const topic =
+      command.add_option("--topic", flags.kafka.topic, "A topic of JSON rows, or of goflow2's protobuf");
+  brokers->needs(topic->needs(brokers)->each(kafka::check_topic_name));
+  command.add_option("--kafka-config", flags.kafka_file,
+                  "A file of librdkafka's settings, such as those for TLS and SASL")
+      ->needs(brokers);
+  command.add_option("-X,--kafka-option", flags.kafka_settings, "One such setting: NAME=VALUE")
+      ->allow_extra_args(false)
+      ->needs(brokers);
+  command.add_flag("--skip-gaps", flags.kafka.skips_gaps,
+                "Go on although unread messages were deleted, or the topic was made anew")
+      ->needs(brokers);
 }
 
 }  // namespace
@@ -232,6 +291,7 @@ void add_ingest_command(CLI::App& app) {
   command.add_option("--modes", flags->modes, "For a dry run of .tns files with no cluster")
       ->needs(dry_run)
       ->excludes(url);
+  add_kafka_flags(command, *flags);
   command.callback([flags] { run(*flags); });
 }
 

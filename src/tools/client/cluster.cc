@@ -114,6 +114,11 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   return settings;
 }
 
+std::string Cluster::first_id() const {
+  const std::string ids = credentials().cluster;
+  return ids.substr(0, ids.find(','));
+}
+
 std::vector<std::string> Cluster::urls() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> urls(nodes_.size());

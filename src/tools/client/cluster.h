@@ -46,6 +46,9 @@ class Cluster {
   // on, requests are for this cluster only.
   Settings discover(bool adopt_nodes = true, Duration patience = 10s);
 
+  // The id that the cluster was founded with, once discover() has learnt it.
+  std::string first_id() const;
+
   std::vector<std::string> urls() const;
   Credentials credentials() const;
 

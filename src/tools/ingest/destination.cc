@@ -72,6 +72,7 @@ class ToCluster final : public Destination {
     std::string query = "cursor=" + cursor;
     if (!slot.cursor.empty()) query += "&previous=" + slot.cursor;
     if (!slot.epoch.empty()) query += "&epoch=" + percent_encode(slot.epoch);
+    if (settings_.keep && slot.cursor.empty()) query += "&keep=true";
     if (time) query += fmt::format("&time={}", *time);
     if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
     const tensor::Entries none(settings_.schema.modes());

@@ -66,6 +66,7 @@ class Destination {
 struct ClusterSettings {
   flows::Schema schema;
   std::string site;
+  bool keep = false;          // Whether new cursors outlast their rows.
   Duration patience = 10min;  // For each request.
   Duration round = 30s;       // A look-up that has had no answer for this long is made again.
   std::function<void()> acknowledged;  // If set, it is called after each batch, from any thread.

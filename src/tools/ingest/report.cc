@@ -31,7 +31,7 @@ void Totals::advance(const Totals& before, const Totals& now) { add_change(*this
 
 std::string Totals::summary() const {
   std::string text = fmt::format("{} in {}: {} sent", counted(tally.rows(), "row", "rows"),
-                                 counted(files, "file", "files"), sent);
+  messages > 0 ? counted(messages, "message", "messages") : counted(files, "file", "files"), sent);
   const auto mention = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };

@@ -15,6 +15,7 @@ struct Totals {
   uint64_t outside_window = 0;  // Of those, the ones that retention leaves out of the tensor.
   uint64_t bytes = 0;           // Read so far, of `expected_bytes`.
   uint64_t expected_bytes = 0;
+  uint64_t messages = 0;
   uint64_t files = 0;
   uint64_t failed_files = 0;
   uint64_t other_logs = 0;

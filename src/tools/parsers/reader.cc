@@ -45,6 +45,11 @@ void Reader::read(std::string_view text, Output& out) {
   }
 }
 
+void Reader::add(Row& row, Output& out) {
+  has_format_ = true;
+  take(row, row.text, out);
+}
+
 void Reader::finish(Output& out) {
   connections_.finish(out.flows);
   give_up_row();

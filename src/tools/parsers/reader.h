@@ -42,6 +42,9 @@ class Reader {
   // can be read.
   void read(std::string_view text, Output& out);
 
+  // For rows that come parsed, in place of read(). The row must not be broken.
+  void add(Row& row, Output& out);
+
   // The log has ended, so its flows wait no longer. Throws kInvalid if no row could be read.
   void finish(Output& out);
 

@@ -1,0 +1,91 @@
+"""Times one `tidecp ingest --kafka` on a full topic, and checks the number of entries that the cluster acknowledged."""
+
+import argparse
+import json
+import os
+import random
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
+
+from local_cluster import local_cluster
+from plant import Flow, Kafka, Program
+from trial import TIDECP
+
+
+def messages(partition: int, form: str, count: int, connections: int) -> list[bytes]:
+    """Each connection has a request and a reply. Popular hosts and ports are far busier than the rest."""
+    dice = random.Random(partition)
+
+    def skewed(most: int) -> int:
+        return int(most ** dice.random())
+
+    found = []
+    for number in range(connections):
+        src, dst = skewed(65535), skewed(65535)
+        hosts = f"10.{partition}.{src >> 8}.{src & 255}", f"198.18.{dst >> 8}.{dst & 255}"
+        flow = Flow(*hosts, skewed(1000), 32768 + number % 30000, second=number // 1000)
+        found += [it.json() if form == "json" else it.protobuf() for it in (flow, flow.reply())]
+    return [(b"\n" if form == "json" else b"").join(found[at : at + count]) for at in range(0, len(found), count)]
+
+
+def get(url: str) -> Any:
+    with urllib.request.urlopen(url) as reply:
+        return json.load(reply)
+
+
+def acknowledged(url: str, sensor: str) -> int:
+    names = [quote(it["producer"], safe="") for it in get(f"{url}/v1/cursors?prefix={sensor}")["cursors"]]
+    return sum(it["entries"] for name in names for it in get(f"{url}/v1/producers/{name}")["receipts"])
+
+
+def time_run(url: str, kafka: Kafka, sensor: str, entries: int) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        source = ["--kafka", kafka.brokers, "--topic", kafka.topic, "--sensor", sensor]
+        consumer = Program(Path(folder) / "log", TIDECP, "ingest", "--url", url, *source)
+        try:
+            while "reading partitions" not in consumer.log.read_text():  # Joining the group takes 3 s.
+                time.sleep(0.005)
+            began = time.monotonic()
+            while acknowledged(url, sensor) < entries:
+                time.sleep(0.05)
+            seconds = time.monotonic() - began
+            peak = Path(f"/proc/{consumer.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        finally:
+            consumer.process.terminate()
+        usage = os.wait4(consumer.process.pid, 0)[2]
+    assert acknowledged(url, sensor) == entries
+    flows, cpu = 2 * entries, usage.ru_utime + usage.ru_stime
+    print(f"{flows / seconds / 1e6:.2f}M flows/s, {1e6 * cpu / flows:.2f} us of CPU each, {int(peak) >> 10} MiB at most")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("form", choices=["json", "protobuf"])
+    parser.add_argument("--partitions", type=int, default=16)
+    parser.add_argument("--connections", type=int, default=300_000, help="of a partition, which must fit 5 MB packed")
+    parser.add_argument("--flows-per-message", type=int, default=1)
+    parser.add_argument("--runs", type=int, default=3)
+    flags = parser.parse_args()
+    with ProcessPoolExecutor(8) as pool:
+        shape = flags.form, flags.flows_per_message, flags.connections
+        made = [pool.submit(messages, partition, *shape) for partition in range(flags.partitions)]
+    with closing(Kafka(flags.partitions, 3, "zstd")) as kafka:
+        for partition in reversed(range(flags.partitions)):
+            kafka.produce(made.pop().result(), partition)
+            assert not (lost := kafka.first_offset(partition)), f"the mock had no room for {lost} messages"
+        for run in range(flags.runs):
+            with local_cluster(3, "--rank", 8, "--threads", 1) as url:
+                time_run(url, kafka, f"run{run}", flags.partitions * flags.connections)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,2 @@
+pkg_check_modules(rdkafka REQUIRED IMPORTED_TARGET rdkafka)
+tidecp_folder(kafka USES ingest PkgConfig::rdkafka)

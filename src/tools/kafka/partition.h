@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "tools/kafka/run.h"
+#include "tools/kafka/trail.h"
+
+namespace tidecp::kafka {
+
+// The name that the producers of a topic's partitions begin with.
+std::string feed_name(const Source& source);
+
+// A thread that carries one partition to the cluster. Borrows what it is given.
+class Partition {
+ public:
+  // What the thread is to do. It only moves down this list.
+  enum class Order : uint8_t {
+    kCarry,
+    kFinish,  // Send what has been read, and end.
+    kDrop,    // End as soon as no request is under way.
+  };
+
+  Partition(const Source& source, const Run& run, Client& client, int32_t number);
+  Partition(const Partition&) = delete;
+  ~Partition();
+
+  void tell(Order order) { order_ = std::max(order_.load(), order); }
+
+  // Throws what the thread has failed with. Not to be called again once it has returned true.
+  bool has_ended();
+
+  // The offset of the first message that the cluster lacks, or -1 while that is unknown.
+  int64_t next_offset() const { return next_offset_; }
+
+ private:
+  void work();
+  void carry();
+  void outlast(absl::FunctionRef<void()> step);
+  void say(std::string_view what) const;
+  void complain(int64_t offset, std::string_view fault);
+  void meet_gap(const std::string& what) const;
+
+  const Source& source_;
+  const Run& run_;
+  Client& client_;
+  const int32_t number_;
+  std::atomic<Order> order_ = Order::kCarry;
+  std::atomic<int64_t> next_offset_ = -1;
+
+  std::optional<int64_t> origin_;  // See Trail.
+  uint64_t faults_ = 0;
+  Time last_complaint_;
+  Time last_wait_;  // When the thread last said that it waits.
+
+  std::future<void> thread_;
+};
+
+}  // namespace tidecp::kafka

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace tidecp::kafka {
+
+struct Policy {
+  // A stretch of a partition ends after this many rows, or this much of its messages' time. The
+  // time is above the longest active timeout of an exporter. See Stream.
+  uint64_t stretch_rows = 4'000'000;
+  Duration stretch_time = 32min;
+
+  size_t piece_entries = 4096;  // A batch that is too large can be split down to this.
+  size_t batch_entries = 500'000;
+  Duration batch_interval = 200ms;  // A batch that is not full waits this long after the last.
+  Duration request_patience = 20s;  // A request is then reported, and made again.
+  Duration cursor_check = 3s;       // A quiet partition looks this often for a restore.
+
+  // At a partition's end, flows stop waiting for their opposites after this silence, or this long.
+  Duration quiet = 2s;
+  Duration longest_wait = 30s;
+
+  // After this long without a message, the topic may have been made anew.
+  Duration doubtful_pause = 1s;
+
+  // So many of a partition's broken rows are each reported, and then one in each interval.
+  uint64_t listed_faults = 100;
+  Duration fault_interval = 10s;
+
+  size_t clients = 8;  // Each has a thread for each broker, which unpacks what it fetches.
+  Duration commit_interval = 5s;
+};
+
+}  // namespace tidecp::kafka

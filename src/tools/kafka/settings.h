@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+namespace tidecp::kafka {
+
+// Settings of librdkafka, by name.
+using Settings = std::map<std::string, std::string>;
+
+// A topic, and who reads it.
+struct Source {
+  std::string brokers;
+  std::string topic;
+  Settings settings;
+  std::string sensor;
+  std::string cluster;  // The id of the cluster that gets the flows. It is empty in a dry run.
+  bool skips_gaps = false;
+};
+
+// Reads the NAME=VALUE lines of `file`, unless that is empty, and then `more`. Throws kInvalid.
+Settings read_settings(const std::string& file, std::span<const std::string> more);
+
+// Throws kInvalid unless Kafka allows the name.
+void check_topic_name(const std::string& name);
+
+}  // namespace tidecp::kafka

@@ -1,0 +1,132 @@
+#include "tools/kafka/stream.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tools/ingest/dry_run.h"
+#include "tools/kafka/upload.h"
+
+namespace tidecp::kafka {
+namespace {
+
+// Few hosts and ports, so that most rows are replies or further records of others, and many wait.
+std::vector<std::string> random_messages(std::mt19937& random) {
+  constexpr int kPorts[] = {53, 123, 443, 5000, 5001, 40000, 40001};
+  constexpr int kFlags[] = {2, 16, 18, 19, 20, 24};
+  std::vector<std::string> messages(400);
+  for (size_t at = 0; at < messages.size(); ++at) {
+    for (size_t rows = random() % 8; rows > 0; --rows) {
+      if (random() % 20 == 0) messages[at] += "{\"broken\n";
+      messages[at] += fmt::format(
+          R"({{"time_flow_start_ns":{}000000000,"src_addr":"10.0.0.{}","dst_addr":"10.0.0.{}",)"
+          R"("src_port":{},"dst_port":{},"proto":{},"tcp_flags":{}}})"
+          "\n",
+          1767225600 + at, 1 + random() % 4, 1 + random() % 4, kPorts[random() % 7],
+          kPorts[random() % 7], random() % 2 == 0 ? 6 : 17, kFlags[random() % 6]);
+    }
+  }
+  return messages;
+}
+
+// Reads on from `stored`, and takes the pieces at random moments.
+std::vector<Piece> pieces_of(const std::vector<std::string>& messages, const Policy& policy,
+                             std::optional<Cursor> stored, std::mt19937& random) {
+  const parsers::Options options;
+  Stream stream(options, policy, stored, [](int64_t, std::string_view) {});
+  std::vector<Piece> pieces;
+  for (int64_t at = stored ? stored->context : 0; at < messages.size(); ++at) {
+    const Message message{at, at * 1000, messages[at]};
+    stream.read(message, Mark::of(message));
+    const bool is_last = at + 1 == messages.size();
+    if (is_last) stream.stop_waiting();
+    if (is_last || random() % 5 == 0) std::ranges::move(stream.take_pieces(), std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+TEST(Stream, GivesTheSameFlowsWhereverItIsInterrupted) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    const Policy policy{.stretch_rows = 1 + random() % 700,
+                        .stretch_time = 1s * (1 + random() % 400),
+                        .piece_entries = 1 + random() % 20};
+    const std::vector<std::string> messages = random_messages(random);
+    tensor::Entries whole;
+    for (const Piece& piece : pieces_of(messages, policy, {}, random)) {
+      if (!piece.entries.empty()) whole.append(piece.entries);
+    }
+    ASSERT_GT(whole.size(), 200);
+
+    tensor::Entries parts;
+    for (std::optional<Cursor> stored; !stored || stored->next() < messages.size();) {
+      const std::vector<Piece> pieces = pieces_of(messages, policy, stored, random);
+      ASSERT_FALSE(pieces.empty()) << seed;
+      for (const Piece& piece : std::span(pieces).first(std::min(pieces.size(), 1 + random() % 30))) {
+        if (!piece.entries.empty()) parts.append(piece.entries);
+        stored = Cursor::decode(piece.cursor.encode());
+      }
+    }
+    ASSERT_TRUE(parts == whole) << seed;
+  }
+}
+
+TEST(Stream, ReadsAtMostTwoStretchesAgain) {
+  std::mt19937 random(1);
+  const std::vector<std::string> messages = random_messages(random);
+  for (const Piece& piece : pieces_of(messages, {.stretch_time = 30s}, {}, random)) {
+    const int64_t offset = piece.cursor.last.offset;
+    EXPECT_EQ(piece.cursor.context, std::max<int64_t>(offset / 30 - 1, 0) * 30) << offset;
+  }
+}
+
+// It is busy at every third call, has room only for small batches, and loses some of its answers.
+class Strained : public ingest::DryRun {
+ public:
+  using DryRun::DryRun;
+
+  uint64_t put(const ingest::Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+               const tensor::Entries& entries, bool can_split) override {
+    if (cursor == last_) return 0;
+    if (++calls_ % 3 == 0) throw Error(Code::kBusy, "busy");
+    if (entries.size() > 7 && can_split) throw Error(Code::kTooLarge, "too large");
+    DryRun::put(slot, cursor, time, entries, can_split);
+    last_ = cursor;
+    if (calls_ % 4 == 0) throw Error(Code::kUnavailable, "no answer");
+    return 0;
+  }
+
+ private:
+  size_t calls_ = 0;
+  std::string last_;
+};
+
+TEST(Upload, SendsEachPieceOnceThroughBackpressure) {
+  tensor::Entries sent;
+  tensor::Entries stored;
+  Strained destination([&](const tensor::Entries& entries) { stored.append(entries); });
+  const parsers::Options options;
+  const Policy policy{.batch_entries = 50, .batch_interval = 0s};
+  ingest::Report report(stderr, false);
+  const kafka::Run run{options, destination, report, policy};
+  Upload upload(run, "topic:0");
+  for (int offset = 0; offset < 200; ++offset) {
+    Piece piece{.cursor = {.last = {.offset = offset}}};
+    piece.entries.append({Key(), Key(), Key(), Key()}, 1 + offset);
+    sent.append(piece.entries);
+    upload.add(piece);
+  }
+  EXPECT_TRUE(upload.is_full());
+  while (!upload.is_empty()) {
+    try {
+      upload.advance(1ms);
+    } catch (const Error& error) {
+      ASSERT_TRUE(error.code() == Code::kBusy || error.code() == Code::kUnavailable) << error.what();
+    }
+  }
+  EXPECT_TRUE(stored == sent);
+  EXPECT_EQ(report.finish().sent, 200);
+}
+
+}  // namespace
+}  // namespace tidecp::kafka
