@@ -71,7 +71,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("form", choices=["json", "protobuf"])
     parser.add_argument("--partitions", type=int, default=16)
-    parser.add_argument("--connections", type=int, default=300_000, help="of a partition, which must fit 5 MB packed")
+    parser.add_argument("--connections", type=int, default=140_000, help="of a partition, which must fit 5 MB packed")
     parser.add_argument("--flows-per-message", type=int, default=1)
     parser.add_argument("--runs", type=int, default=3)
     flags = parser.parse_args()
