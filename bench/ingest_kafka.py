@@ -64,7 +64,9 @@ def time_run(url: str, kafka: Kafka, sensor: str, entries: int) -> None:
         usage = os.wait4(consumer.process.pid, 0)[2]
     assert acknowledged(url, sensor) == entries
     flows, cpu = 2 * entries, usage.ru_utime + usage.ru_stime
-    print(f"{flows / seconds / 1e6:.2f}M flows/s, {1e6 * cpu / flows:.2f} us of CPU each, {int(peak) >> 10} MiB at most")
+    print(
+        f"{flows / seconds / 1e6:.2f}M flows/s, {1e6 * cpu / flows:.2f} us of CPU each, {int(peak) >> 10} MiB at most"
+    )
 
 
 def main() -> None:

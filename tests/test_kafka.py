@@ -37,7 +37,9 @@ class Scene:
 
     def await_progress(self, partitions: int) -> None:
         before = eventually("all cursors", lambda: it if len(it := self.batches()) == partitions else None)
-        eventually("more batches", lambda: sum(n > before[name] + 1 for name, n in self.batches().items()) == partitions)
+        eventually(
+            "more batches", lambda: sum(n > before[name] + 1 for name, n in self.batches().items()) == partitions
+        )
 
 
 @pytest.fixture
@@ -214,7 +216,9 @@ def test_a_topic_that_needed_other_flags_is_read_from_its_start(scene: Scene) ->
 def test_a_dry_run_needs_no_cluster(tmp_path: Path) -> None:
     with closing(Kafka()) as kafka:
         produce(kafka, range(22, 23))
-        with running(tmp_path / "log", TIDECP, "ingest", "--dry-run", "--kafka", kafka.brokers, "--topic", "flows") as it:
+        with running(
+            tmp_path / "log", TIDECP, "ingest", "--dry-run", "--kafka", kafka.brokers, "--topic", "flows"
+        ) as it:
             it.await_output(f"10.0.0.1,192.0.2.9,22,{HOUR}")
 
 

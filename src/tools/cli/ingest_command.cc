@@ -124,7 +124,8 @@ ingest::Totals follow(Flags& flags, ingest::Watcher* watcher, ingest::Report& re
     if (totals.wait_for(100ms) == std::future_status::ready) return totals.get();
     if (was_acknowledged.exchange(false)) end = now() + kGrace;
   }
-  for (const std::string& path : watcher != nullptr ? watcher->behind() : std::vector<std::string>()) {
+  for (const std::string& path :
+       watcher != nullptr ? watcher->behind() : std::vector<std::string>()) {
     report.say(fmt::format("{}: error: not all of it is acknowledged", path));
   }
   report.say(fmt::format("stopped while waiting for the cluster: {}", report.finish().summary()));
@@ -227,19 +228,22 @@ void run(Flags& flags) {
 }
 
 void add_kafka_flags(CLI::App& command, Flags& flags) {
-  CLI::Option* const brokers =
-      command.add_option("--kafka", flags.kafka.brokers, "Follow a topic of these brokers: HOST:PORT,...")
-          ->excludes("paths", "--by-name");
-  CLI::Option* const topic =
-      command.add_option("--topic", flags.kafka.topic, "A topic of JSON rows, or of goflow2's protobuf");
+  CLI::Option* const brokers = command
+                                   .add_option("--kafka", flags.kafka.brokers,
+                                               "Follow a topic of these brokers: HOST:PORT,...")
+                                   ->excludes("paths", "--by-name");
+  CLI::Option* const topic = command.add_option("--topic", flags.kafka.topic,
+                                                "A topic of JSON rows, or of goflow2's protobuf");
   brokers->needs(topic->needs(brokers)->each(kafka::check_topic_name));
-  command.add_option("--kafka-config", flags.kafka_file,
+  command
+      .add_option("--kafka-config", flags.kafka_file,
                   "A file of librdkafka's settings, such as those for TLS and SASL")
       ->needs(brokers);
   command.add_option("-X,--kafka-option", flags.kafka_settings, "One such setting: NAME=VALUE")
       ->allow_extra_args(false)
       ->needs(brokers);
-  command.add_flag("--skip-gaps", flags.kafka.skips_gaps,
+  command
+      .add_flag("--skip-gaps", flags.kafka.skips_gaps,
                 "Go on although unread messages were deleted, or the topic was made anew")
       ->needs(brokers);
 }

@@ -30,8 +30,10 @@ void add_change(T& total, const T& before, const T& now) {
 void Totals::advance(const Totals& before, const Totals& now) { add_change(*this, before, now); }
 
 std::string Totals::summary() const {
-  std::string text = fmt::format("{} in {}: {} sent", counted(tally.rows(), "row", "rows"),
-  messages > 0 ? counted(messages, "message", "messages") : counted(files, "file", "files"), sent);
+  std::string text = fmt::format(
+      "{} in {}: {} sent", counted(tally.rows(), "row", "rows"),
+      messages > 0 ? counted(messages, "message", "messages") : counted(files, "file", "files"),
+      sent);
   const auto mention = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };

@@ -40,12 +40,14 @@ const Settings& fixed() {
 }
 
 using Conf = std::unique_ptr<rd_kafka_conf_t, void (*)(rd_kafka_conf_t*)>;
-using List = std::unique_ptr<rd_kafka_topic_partition_list_t,
-                             void (*)(rd_kafka_topic_partition_list_t*)>;
+using List =
+    std::unique_ptr<rd_kafka_topic_partition_list_t, void (*)(rd_kafka_topic_partition_list_t*)>;
 using Received = std::unique_ptr<rd_kafka_message_t, void (*)(rd_kafka_message_t*)>;
 using Cause = std::array<char, 512>;
 
-List new_list() { return {rd_kafka_topic_partition_list_new(0), rd_kafka_topic_partition_list_destroy}; }
+List new_list() {
+  return {rd_kafka_topic_partition_list_new(0), rd_kafka_topic_partition_list_destroy};
+}
 
 void configure(const Settings& settings, const Conf& conf) {
   for (Cause cause; const auto& [name, value] : settings) {
@@ -63,9 +65,11 @@ Conf new_conf(const Source& source) {
   own.erase("group.id");
   for (const Settings& settings : {defaults(), own, fixed()}) configure(settings, conf);
   configure({{"bootstrap.servers", source.brokers}}, conf);
-  rd_kafka_conf_set_log_cb(conf.get(), [](const rd_kafka_t*, int, const char* topic, const char* text) {
-    if (std::string_view(topic) != "CONFWARN") spdlog::warn("Kafka: {}", text);
-  });
+  rd_kafka_conf_set_log_cb(conf.get(),
+                           [](const rd_kafka_t*, int, const char* topic, const char* text) {
+                             if (std::string_view(topic) != "CONFWARN")
+                               spdlog::warn("Kafka: {}", text);
+                           });
   return conf;
 }
 
@@ -97,8 +101,8 @@ Handle new_member(const Source& source, const std::string& name, std::set<int32_
   // A dry run must take no partition from those who store them.
   const bool is_named = source.settings.contains("group.id") && !source.cluster.empty();
   configure({{"group.id", is_named ? source.settings.at("group.id") : name},
-         {"partition.assignment.strategy", "range"}},
-        conf);
+             {"partition.assignment.strategy", "range"}},
+            conf);
   rd_kafka_conf_set_opaque(conf.get(), &partitions);
   rd_kafka_conf_set_rebalance_cb(conf.get(), rebalance);
   return new_handle(std::move(conf));

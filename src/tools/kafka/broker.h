@@ -52,7 +52,8 @@ class Client {
   std::unique_ptr<rd_kafka_topic_s, void (*)(rd_kafka_topic_s*)> topic_;
 };
 
-// Reads one partition. A client, which it borrows, has one at a time for each. One thread at a time.
+// Reads one partition. A client, which it borrows, has one at a time for each. One thread at a
+// time.
 class Fetcher {
  public:
   struct Range {

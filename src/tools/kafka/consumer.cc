@@ -12,8 +12,9 @@ namespace {
 
 // Each cluster has a group of its own, since each needs all partitions.
 std::string group_name(const Source& source) {
-  return fmt::format("tidecp-{}-{}-{}", source.sensor, source.topic,
-                     source.cluster.empty() ? fmt::format("dry-{}", std::random_device()()) : source.cluster);
+  return fmt::format(
+      "tidecp-{}-{}-{}", source.sensor, source.topic,
+      source.cluster.empty() ? fmt::format("dry-{}", std::random_device()()) : source.cluster);
 }
 
 }  // namespace
@@ -31,13 +32,15 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
   for (Time last_commit; !stop || !partitions.empty();) {
     if (const std::set<int32_t>& dealt = group.poll(100ms); dealt != own) {
       own = dealt;
-      run.report.say(fmt::format("topic {}: reading partitions [{}]", source.topic, fmt::join(own, ", ")));
+      run.report.say(
+          fmt::format("topic {}: reading partitions [{}]", source.topic, fmt::join(own, ", ")));
     }
     std::map<int32_t, int64_t> offsets;
     for (auto it = partitions.begin(); it != partitions.end();) {
       auto& [number, partition] = *it;
       partition.tell(!own.contains(number) ? kDrop : stop ? kFinish : kCarry);
-      if (own.contains(number) && partition.next_offset() >= 0) offsets[number] = partition.next_offset();
+      if (own.contains(number) && partition.next_offset() >= 0)
+        offsets[number] = partition.next_offset();
       it = partition.has_ended() ? partitions.erase(it) : std::next(it);
     }
     for (const int32_t number : own) {
@@ -45,7 +48,8 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
       Client& client = clients.try_emplace(number % run.policy.clients, source).first->second;
       partitions.try_emplace(number, source, run, client, number);
     }
-    if (const Time now = std::chrono::steady_clock::now(); now > last_commit + run.policy.commit_interval) {
+    if (const Time now = std::chrono::steady_clock::now();
+        now > last_commit + run.policy.commit_interval) {
       group.commit(offsets);
       last_commit = now;
     }

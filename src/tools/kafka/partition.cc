@@ -17,7 +17,8 @@ Time now() { return std::chrono::steady_clock::now(); }
 std::string feed_name(const Source& source) {
   constexpr size_t kLongest = 100;  // A producer's name must hold it, a hash and a partition.
   const std::string name = fmt::format("{}/{}", source.sensor, source.topic);
-  return name.size() <= kLongest ? name : fmt::format("{:.{}}{:016x}", name, kLongest, checksum(name));
+  return name.size() <= kLongest ? name
+                                 : fmt::format("{:.{}}{:016x}", name, kLongest, checksum(name));
 }
 
 Partition::Partition(const Source& source, const Run& run, Client& client, int32_t number)
@@ -41,7 +42,8 @@ void Partition::work() {
       outlast([&] { carry(); });
     } catch (const Error& error) {
       if (error.code() != Code::kConflict) {
-        throw Error(error.code(), "topic {}, partition {}: {}", source_.topic, number_, error.what());
+        throw Error(error.code(), "topic {}, partition {}: {}", source_.topic, number_,
+                    error.what());
       }
       say("another consumer or a restore has moved its cursor, so it goes on from there");
       std::this_thread::sleep_for(kTick);
@@ -68,8 +70,10 @@ void Partition::carry() {
       silence = 0s;
     });
     if (!stream->is_waiting() || !trail.is_at_end()) last_settled = now();
-    const bool is_overdue = silence >= run_.policy.quiet || now() > last_settled + run_.policy.longest_wait;
-    if (stream->is_waiting() && (!is_same || (trail.is_at_end() && is_overdue))) stream->stop_waiting();
+    const bool is_overdue =
+        silence >= run_.policy.quiet || now() > last_settled + run_.policy.longest_wait;
+    if (stream->is_waiting() && (!is_same || (trail.is_at_end() && is_overdue)))
+      stream->stop_waiting();
     run_.report.add(stream->take_totals());
     for (Piece& piece : stream->take_pieces()) upload.add(std::move(piece));
     if (!is_same) stream = new_stream({});
@@ -84,9 +88,7 @@ void Partition::carry() {
 }
 
 // Returns after a pause if the step fails in a way that may pass.
-void Partition::outlast(absl::FunctionRef<void()> step) try {
-  step();
-} catch (const Error& error) {
+void Partition::outlast(absl::FunctionRef<void()> step) try { step(); } catch (const Error& error) {
   if (error.code() != Code::kUnavailable && error.code() != Code::kBusy) throw;
   if (now() > last_wait_ + run_.policy.fault_interval) {
     say(fmt::format("waiting: {}", error.what()));
@@ -103,7 +105,8 @@ void Partition::complain(int64_t offset, std::string_view fault) {
   if (++faults_ <= run_.policy.listed_faults) {
     say(fmt::format("offset {}: {}", offset, fault));
   } else if (now() > last_complaint_ + run_.policy.fault_interval) {
-    say(fmt::format("offset {}: {} ({} broken rows so far, not all listed)", offset, fault, faults_));
+    say(fmt::format("offset {}: {} ({} broken rows so far, not all listed)", offset, fault,
+                    faults_));
     last_complaint_ = now();
   }
 }

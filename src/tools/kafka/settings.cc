@@ -21,7 +21,9 @@ Settings read_settings(const std::string& file, std::span<const std::string> mor
 
 void check_topic_name(const std::string& name) {
   constexpr size_t kLongest = 249;
-  const auto fits = [](char c) { return absl::ascii_isalnum(c) || flows::contains("._-", {&c, 1}); };
+  const auto fits = [](char c) {
+    return absl::ascii_isalnum(c) || flows::contains("._-", {&c, 1});
+  };
   if (name.empty() || name.size() > kLongest || !std::ranges::all_of(name, fits)) {
     throw Error(Code::kInvalid, "{} is not the name of one topic", flows::excerpt(name));
   }

@@ -95,7 +95,8 @@ void Stream::end_piece(uint64_t rows) {
   while (spans_.size() > 1 && (spans_[1].begin < rows || spans_[1].end <= rows)) spans_.pop_front();
   const Span& span = spans_.front();
   check(span.begin <= rows, "a piece ends in a message that is remembered");
-  const int64_t part = span.end <= rows ? Cursor::kAllRows : static_cast<int64_t>(rows - span.begin);
+  const int64_t part =
+      span.end <= rows ? Cursor::kAllRows : static_cast<int64_t>(rows - span.begin);
   pieces_.push_back({std::exchange(entries_, {}), {span.mark, part, judge_.first_offset}});
   has_news_ = false;
 }

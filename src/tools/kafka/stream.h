@@ -71,7 +71,7 @@ class Stream {
   const std::optional<Cursor> stored_;
 
   Judge judge_;
-  Judge successor_;  // It has no reader during the first stretch.
+  Judge successor_;                       // It has no reader during the first stretch.
   std::optional<int64_t> stretch_began_;  // The time of the stretch's first message.
   uint64_t first_new_row_ = 0;  // The flows of earlier rows are stored, or were given already.
   std::deque<Span> spans_;      // From the message that the last piece ended in.

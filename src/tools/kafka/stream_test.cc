@@ -40,7 +40,8 @@ std::vector<Piece> pieces_of(const std::vector<std::string>& messages, const Pol
     stream.read(message, Mark::of(message));
     const bool is_last = at + 1 == messages.size();
     if (is_last) stream.stop_waiting();
-    if (is_last || random() % 5 == 0) std::ranges::move(stream.take_pieces(), std::back_inserter(pieces));
+    if (is_last || random() % 5 == 0)
+      std::ranges::move(stream.take_pieces(), std::back_inserter(pieces));
   }
   return pieces;
 }
@@ -62,7 +63,8 @@ TEST(Stream, GivesTheSameFlowsWhereverItIsInterrupted) {
     for (std::optional<Cursor> stored; !stored || stored->next() < messages.size();) {
       const std::vector<Piece> pieces = pieces_of(messages, policy, stored, random);
       ASSERT_FALSE(pieces.empty()) << seed;
-      for (const Piece& piece : std::span(pieces).first(std::min(pieces.size(), 1 + random() % 30))) {
+      for (const Piece& piece :
+           std::span(pieces).first(std::min(pieces.size(), 1 + random() % 30))) {
         if (!piece.entries.empty()) parts.append(piece.entries);
         stored = Cursor::decode(piece.cursor.encode());
       }
@@ -121,7 +123,8 @@ TEST(Upload, SendsEachPieceOnceThroughBackpressure) {
     try {
       upload.advance(1ms);
     } catch (const Error& error) {
-      ASSERT_TRUE(error.code() == Code::kBusy || error.code() == Code::kUnavailable) << error.what();
+      ASSERT_TRUE(error.code() == Code::kBusy || error.code() == Code::kUnavailable)
+          << error.what();
     }
   }
   EXPECT_TRUE(stored == sent);

@@ -15,8 +15,8 @@ class Trail {
   // Hears what is missing. If it returns, the trail goes on behind the gap.
   using OnGap = std::function<void(const std::string& what)>;
 
-  // Starts at the context of `stored`, or with no cursor at the partition's start. `origin` is where
-  // an earlier trail with no cursor has started, and is set by the first.
+  // Starts at the context of `stored`, or with no cursor at the partition's start. `origin` is
+  // where an earlier trail with no cursor has started, and is set by the first.
   Trail(Client& client, int32_t partition, const Policy& policy, std::optional<Cursor> stored,
         std::optional<int64_t>& origin, OnGap on_gap);
 
@@ -36,9 +36,9 @@ class Trail {
   std::optional<int64_t>& origin_;
   const OnGap on_gap_;
 
-  int64_t next_ = 0;              // The messages before this offset are not given again.
+  int64_t next_ = 0;               // The messages before this offset are not given again.
   std::optional<int64_t> needed_;  // Those from this one on must not be missing.
-  std::optional<Mark> landmark_;  // The latest message that is known, as stored or as given.
+  std::optional<Mark> landmark_;   // The latest message that is known, as stored or as given.
   bool awaits_landmark_ = false;
   std::optional<int64_t> old_time_;  // Messages are passed over until one is later than this.
   Time last_message_;

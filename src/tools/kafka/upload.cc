@@ -45,12 +45,14 @@ void Upload::advance(Duration timeout) {
     throw Error(Code::kConflict, "the cursor has moved");
   }
   if (batch_.empty()) {
-    if (waiting_entries_ < most_entries_ && now < last_request_ + run_.policy.batch_interval) return;
+    if (waiting_entries_ < most_entries_ && now < last_request_ + run_.policy.batch_interval)
+      return;
     batch_entries_ = 0;
     do {
       batch_entries_ += batch_.emplace_back(std::move(waiting_.front())).entries.size();
       waiting_.pop_front();
-    } while (!waiting_.empty() && batch_entries_ + waiting_.front().entries.size() <= most_entries_);
+    } while (!waiting_.empty() &&
+             batch_entries_ + waiting_.front().entries.size() <= most_entries_);
     waiting_entries_ -= batch_entries_;
   }
   last_request_ = now;
@@ -67,7 +69,8 @@ void Upload::land() try {
 } catch (const Error& error) {
   if (error.code() != Code::kTooLarge || batch_.size() == 1) throw;
   // If an earlier attempt at the whole batch was stored after all, its first part gets kConflict.
-  waiting_.insert(waiting_.begin(), std::move_iterator(batch_.begin()), std::move_iterator(batch_.end()));
+  waiting_.insert(waiting_.begin(), std::move_iterator(batch_.begin()),
+                  std::move_iterator(batch_.end()));
   waiting_entries_ += batch_entries_;
   most_entries_ = batch_entries_ / 4;
   batch_.clear();

@@ -8,8 +8,8 @@
 namespace tidecp::kafka {
 
 // Sends one partition's pieces, one batch at a time, while the next batch grows. Calls throw
-// kUnavailable or kBusy if they can be repeated, and kConflict once the cluster's cursor is not this
-// upload's: another consumer has moved it, or a restore has. One thread at a time.
+// kUnavailable or kBusy if they can be repeated, and kConflict once the cluster's cursor is not
+// this upload's: another consumer has moved it, or a restore has. One thread at a time.
 class Upload {
  public:
   // Reads the producer's cursor.

@@ -40,10 +40,22 @@ enum Member : uint8_t {
 
 constexpr std::array<uint8_t, kMembers> kTags = {6,  7,  11,  1,   3,   9, 10, 20, 21, 22, 26,
                                                  36, 42, 110, 111, 112, 2, 38, 5,  63, 64};
-constexpr std::array<std::string_view, kReceivedSeconds> kNames = {
-    "src_addr", "dst_addr", "sampler_address", "type", "sampling_rate", "bytes", "packets", "proto",
-    "src_port", "dst_port", "tcp_flags", "fragment_offset", "flow_direction", "time_received_ns",
-    "time_flow_start_ns", "time_flow_end_ns"};
+constexpr std::array<std::string_view, kReceivedSeconds> kNames = {"src_addr",
+                                                                   "dst_addr",
+                                                                   "sampler_address",
+                                                                   "type",
+                                                                   "sampling_rate",
+                                                                   "bytes",
+                                                                   "packets",
+                                                                   "proto",
+                                                                   "src_port",
+                                                                   "dst_port",
+                                                                   "tcp_flags",
+                                                                   "fragment_offset",
+                                                                   "flow_direction",
+                                                                   "time_received_ns",
+                                                                   "time_flow_start_ns",
+                                                                   "time_flow_end_ns"};
 
 constexpr auto kMemberOfTag = [] {
   std::array<Member, 128> members{};
@@ -65,7 +77,8 @@ bool decode(std::string_view bytes, Message& message) try {
   using enum protozero::pbf_wire_type;
   auto& [addresses, numbers] = message;
   for (protozero::pbf_reader reader(bytes.data(), bytes.size()); reader.next();) {
-    const Member member = reader.tag() < kMemberOfTag.size() ? kMemberOfTag[reader.tag()] : kMembers;
+    const Member member =
+        reader.tag() < kMemberOfTag.size() ? kMemberOfTag[reader.tag()] : kMembers;
     // Early builds of 1.x had an address under the tag that became a time in milliseconds.
     if (member == kMembers || (member == kStartMs && reader.wire_type() != varint)) {
       reader.skip();
@@ -157,7 +170,8 @@ bool Goflow::parse_bare(std::string_view bytes, std::vector<Row>& rows) const {
   Message message;
   if (!decode(bytes, message)) return false;
   std::array<Text, kNames.size()> texts;
-  const Fields fields = gather(columns_, [&](size_t at) { return text_of(message, at, texts[at]); });
+  const Fields fields =
+      gather(columns_, [&](size_t at) { return text_of(message, at, texts[at]); });
   rows.push_back(columns_.fault.empty()
                      ? parse_flow(fields, flows::DecimalMark::kPoint, columns_, options_)
                      : Row::broken("goflow2's protobuf has {}", columns_.fault));
