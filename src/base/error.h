@@ -19,7 +19,7 @@ enum class Code : uint8_t {
   kCorrupt,      // Bytes that fail their checksum or do not decode.
   kFull,         // No room on the disk.
   kIo,           // Any other failure of the disk.
-  kTooLarge,     // It can only succeed in smaller parts. Never sent to a peer.
+  kTooLarge,     // It can only succeed in smaller parts. Peers know it from protocol 6.
 };
 
 // The one type of operating error. Programmer errors crash through check() instead.

@@ -21,6 +21,8 @@ class CellReads {
   Found find(const std::vector<std::vector<Key>>& among, size_t limit,
              const std::optional<std::vector<Key>>& after) const;
 
+  CellSource& source() { return source_; }
+
  private:
   template <class Request>
   using Replies = std::optional<std::vector<typename Request::Reply>>;

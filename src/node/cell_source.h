@@ -36,15 +36,16 @@ struct HoldCells {
 // lives as long as the node, and borrows all that it is given.
 class CellSource {
  public:
-  CellSource(const engine::Site& site, const engine::Worker& worker);
-
- private:
   using SharePointer = std::shared_ptr<const engine::Share>;
 
-  AskCells::Reply answer(const AskCells& ask);
+  CellSource(const engine::Site& site, const engine::Worker& worker);
+
   void await_version(Version version) const;
-  SharePointer await_latest_share(std::span<const Range> ranges) const;
   SharePointer release(uint64_t hold, Version version);
+
+ private:
+  AskCells::Reply answer(const AskCells& ask);
+  SharePointer await_latest_share(std::span<const Range> ranges) const;
   Version begin_hold(const HoldCells& request);
   void keep_shares(uint64_t hold);
 

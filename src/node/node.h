@@ -11,6 +11,7 @@
 #include "node/copies.h"
 #include "node/finding_service.h"
 #include "node/presence.h"
+#include "node/query_service.h"
 #include "node/reads.h"
 #include "node/site_service.h"
 #include "node/version_service.h"
@@ -24,10 +25,13 @@ class Node {
  public:
   Node(Env& env, Options options);
 
-  serve::Services services() { return {batches_, versions_, findings_, cluster_, sites_, access_}; }
+  serve::Services services() {
+    return {batches_, versions_, findings_, queries_, cluster_, sites_, access_};
+  }
   BatchService& batches() { return batches_; }
   VersionService& versions() { return versions_; }
   FindingService& findings() { return findings_; }
+  QueryService& queries() { return queries_; }
   ClusterService& cluster() { return cluster_; }
 
   // Returns once the process may end at no cost to the others, or waiting would not help.
@@ -76,6 +80,7 @@ class Node {
   BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes};
   VersionService versions_{env_, ledger_, readiness_, reads_};
   FindingService findings_{env_, ledger_, readiness_};
+  QueryService queries_{reads_, options_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
   SiteService sites_{env_, ledger_, readiness_};
   AccessService access_{rpc_, ledger_, readiness_};

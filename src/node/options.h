@@ -8,6 +8,7 @@
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
 #include "objects/policy.h"
+#include "query/policy.h"
 
 namespace tidecp::node {
 
@@ -37,6 +38,7 @@ struct Options {
   engine::Options engine;
   fragments::Options log;
   objects::Policy objects;
+  query::Policy queries;
   // Tells the allocator how long to keep freed pages.
   std::function<void(Duration)> keep_freed_pages = [](Duration) {};
   std::function<void(bool)> use_large_pages = [](bool) {};

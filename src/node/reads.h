@@ -27,6 +27,7 @@ class Reads {
                              bool confirmed) const;
   ledger::Producers producers_of(Version version) const;  // Throws unless that is retained.
   const CellReads& cells() const { return cells_; }
+  CellSource& cell_source() { return cells_.source(); }
   const Keeper& keeper() const { return keeper_; }
 
  private:

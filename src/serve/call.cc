@@ -127,12 +127,11 @@ void Call::reply(const json::value& document, int status) {
   exchange_.reply(status, kJsonType, to_text(document));
 }
 
-Staleness Call::stamp(const View& view) {
-  Staleness staleness = view.staleness();
+Staleness Call::stamp(Version version, Staleness staleness) {
   // Rounding up keeps it an upper bound.
   staleness.seconds = std::ceil(staleness.seconds * 1000) / 1000;
   staleness.age_seconds = std::ceil(staleness.age_seconds * 1000) / 1000;
-  exchange_.set_header("Tidecp-Version", std::to_string(view.info().version));
+  exchange_.set_header("Tidecp-Version", std::to_string(version));
   exchange_.set_header("Tidecp-Staleness-Seconds", staleness.seconds == Staleness::kUnknown
                                                        ? "Infinity"
                                                        : fmt::format("{:.3f}", staleness.seconds));

@@ -53,7 +53,8 @@ class Call {
 
   // Sets the headers of a reply that carries model data, and returns the staleness that they state.
   // Call it last, so that the time spent on the reply is counted.
-  Staleness stamp(const View& view);
+  Staleness stamp(const View& view) { return stamp(view.info().version, view.staleness()); }
+  Staleness stamp(Version version, Staleness staleness);
   void reply(const View& view, const json::value& document);
 
  private:

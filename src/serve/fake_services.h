@@ -4,6 +4,7 @@
 #include "serve/batch_fake.h"
 #include "serve/cluster_fake.h"
 #include "serve/finding_fake.h"
+#include "serve/query_fake.h"
 #include "serve/services.h"
 #include "serve/site_fake.h"
 #include "serve/version_fake.h"
@@ -12,11 +13,12 @@ namespace tidecp::serve {
 
 // For tests of routes, which need no node.
 struct FakeServices {
-  Services all() { return {batches, versions, findings, cluster, sites, access}; }
+  Services all() { return {batches, versions, findings, queries, cluster, sites, access}; }
 
   FakeBatches batches;
   FakeVersions versions;
   FakeFindings findings;
+  FakeQueries queries;
   FakeCluster cluster;
   FakeSites sites;
   FakeAccess access;

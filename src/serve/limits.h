@@ -89,6 +89,6 @@ inline constexpr size_t kMaxProducerBytes = 128;
 inline constexpr uint64_t kMaxSeq = (uint64_t{1} << 63) - 1;
 inline constexpr double kMaxPinSeconds = 3600;
 inline constexpr uint64_t kMaxTop = 1000;
-inline constexpr uint64_t kMaxCells = 10'000;  // In a page of one host's.
+inline constexpr uint64_t kMaxCells = 10'000;  // In a page of one host's, or of a query's rows.
 
 }  // namespace tidecp::serve

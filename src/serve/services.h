@@ -4,6 +4,7 @@
 #include "serve/batch_service.h"
 #include "serve/cluster_service.h"
 #include "serve/finding_service.h"
+#include "serve/query_service.h"
 #include "serve/site_service.h"
 #include "serve/version_service.h"
 
@@ -16,6 +17,7 @@ struct Services {
   BatchService& batches;
   VersionService& versions;
   FindingService& findings;
+  QueryService& queries;
   ClusterService& cluster;
   SiteService& sites;
   AccessService& access;

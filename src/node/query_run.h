@@ -1,0 +1,54 @@
+#pragma once
+
+#include "node/query_source.h"
+#include "node/reads.h"
+#include "serve/query_service.h"
+
+namespace tidecp::node {
+
+// One try at a query, from the node that was asked. It has the owners hold their cells, chooses a
+// version that all of them have, and adds up their rows. Use it under the node's lock. It borrows
+// its arguments.
+class QueryRun {
+ public:
+  struct Outcome {
+    std::shared_ptr<const serve::View> view;
+    query::Query query;
+    query::Result rows;
+  };
+
+  QueryRun(Reads& reads, QuerySource& source, query::Effort& effort);
+
+  // Throws kUnavailable if another try may do better.
+  Outcome run(std::shared_ptr<const serve::View> view, const serve::QueryService::Plan& plan,
+              query::Order order);
+
+ private:
+  using Tiles = std::map<NodeId, std::vector<Range>>;
+
+  void prepare(Version version, const serve::QueryService::Plan& plan);
+  Version hold();
+  void end();
+  void add_up(query::Tally& tally);
+  void add_rest(NodeId owner, query::Page page, query::Tally& tally);
+
+  template <class Request>
+  std::pair<NodeId, typename Request::Reply> next(net::Calls<Request>& calls,
+                                                  std::set<NodeId>& awaited, Time deadline);
+
+  Reads& reads_;
+  QuerySource& source_;
+  query::Effort& effort_;
+  net::Rpc& rpc_;
+  Env& env_;
+  const ledger::State& state_;
+  const uint64_t id_;
+  const ledger::AttemptNumber attempt_;
+
+  std::shared_ptr<const serve::View> view_;
+  query::Query query_;
+  Tiles tiles_;
+  std::set<NodeId> engaged_;  // The nodes that keep something for this try.
+};
+
+}  // namespace tidecp::node

@@ -1,0 +1,109 @@
+#include "node/query_service.h"
+
+#include "engine/attempt/tasks.h"
+
+namespace tidecp::node {
+namespace {
+
+constexpr Duration kPause = 100ms;  // Between tries.
+constexpr Duration kPagePatience = 5s;
+
+}  // namespace
+
+QueryService::QueryService(Reads& reads, const Options& options)
+    : reads_(reads),
+      rpc_(reads.site().rpc),
+      env_(rpc_.env()),
+      state_(reads.site().ledger.state()),
+      source_(reads.site(), reads.cell_source(), options.queries, options.memory_limit_bytes) {
+  rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) { return read(request); });
+}
+
+// Call it without the lock.
+QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
+                                       const Plan& plan, query::Order order,
+                                       query::Effort& effort) {
+  return locked(env_, [&] {
+    if (state_.roster.protocol() < kLevel6) {
+      throw Error(Code::kUnavailable, "queries begin once every node has been upgraded");
+    }
+    for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
+      try {
+        return QueryRun(reads_, source_, effort).run(least, plan, order);
+      } catch (const Error& error) {
+        if (error.code() != Code::kUnavailable || env_.now() > end) throw;
+        effort.note_delay();
+      }
+    }
+  });
+}
+
+serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const Plan& plan,
+                                query::Order order, uint64_t question, size_t limit) {
+  serve::Answer answer;
+  const auto work = [&](size_t) {
+    query::Effort effort = source_.effort();
+    QueryRun::Outcome outcome = gather(least, plan, order, effort);
+    const Version version = outcome.view->info().version;
+    Kept kept{.view = outcome.view,
+              .heading = {version, question, outcome.query.group_by, outcome.query.times},
+              .rows = std::move(outcome.rows),
+              .made_at = env_.now()};
+    env_.locked([&] {
+      const uint64_t id = env_.random();
+      answer = page_of(kept, id, 0, limit);
+      if (answer.next) kept_.put(id, std::move(kept));
+    });
+  };
+  engine::run_together(env_, 1, work, Priority::kBackground);
+  return answer;
+}
+
+serve::Answer QueryService::page_of(const Kept& kept, uint64_t id, uint64_t first,
+                                    size_t limit) const {
+  serve::Answer answer{kept.heading, kept.view->staleness().seconds, kept.rows.page(first, limit)};
+  const uint64_t now_ms = (env_.now() - kept.made_at) / 1ms;
+  if (answer.page.end < answer.page.total) answer.next = {rpc_.self(), id, answer.page.end, now_ms};
+  return answer;
+}
+
+// A result stays after its last page, since the client may not have got that.
+serve::Answer QueryService::read(const ReadPage& request) {
+  const serve::Ticket& ticket = request.ticket;
+  const Duration life = source_.policy().result_life;
+  const Kept* kept = kept_.use(ticket.result);
+  if (kept == nullptr || to_seconds(env_.now() - kept->made_at - life) > 1e-3 * ticket.issued_ms) {
+    throw Error(Code::kGone,
+                "that next is over {:g} s old, or its node has restarted: start the query again",
+                to_seconds(life));
+  }
+  return page_of(*kept, ticket.result, ticket.row, request.limit);
+}
+
+serve::Answer QueryService::resume(const serve::Ticket& ticket, size_t limit) {
+  return locked(env_, [&] {
+    if (ticket.node == rpc_.self()) return read({ticket, limit});
+    const Time asked_at = env_.now();
+    const auto is_gone = [&] {
+      return !state_.roster.members.contains(ticket.node) ||
+             env_.network().has_refused(ticket.node, env_.now() - asked_at);
+    };
+    try {
+      if (!is_gone()) {
+        auto answer = rpc_.call(ticket.node, ReadPage{ticket, limit}, kPagePatience, is_gone);
+        answer.staleness_seconds += to_seconds(env_.now() - asked_at);
+        return answer;
+      }
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable || (!is_gone() && state_.is_worker(ticket.node)))
+        throw;
+    }
+    throw Error(Code::kGone, "the node that kept these rows is down: start the query again");
+  });
+}
+
+flows::Sites QueryService::sites() {
+  return locked(env_, [&] { return state_.sites.known; });
+}
+
+}  // namespace tidecp::node

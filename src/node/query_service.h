@@ -1,0 +1,51 @@
+#pragma once
+
+#include "node/options.h"
+#include "node/query_run.h"
+
+namespace tidecp::node {
+
+// Asks the node that keeps a result for a page of it. It needs protocol 6.
+struct ReadPage {
+  static constexpr net::MessageKind kKind = 113;
+  static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
+  using Reply = serve::Answer;
+
+  serve::Ticket ticket;
+  uint64_t limit = 0;
+};
+
+// The node's side of the query routes. The node that is asked makes the whole result, and keeps it
+// while it is being paged through. Its methods take the node's lock. It borrows `reads`.
+class QueryService final : public serve::QueryService {
+ public:
+  QueryService(Reads& reads, const Options& options);
+
+  serve::Answer ask(std::shared_ptr<const serve::View> least, const Plan& plan, query::Order order,
+                    uint64_t question, size_t limit) override;
+  serve::Answer resume(const serve::Ticket& ticket, size_t limit) override;
+  flows::Sites sites() override;
+
+ private:
+  struct Kept {
+    std::shared_ptr<const serve::View> view;
+    serve::Heading heading;
+    query::Result rows;
+    Time made_at;
+  };
+
+  QueryRun::Outcome gather(const std::shared_ptr<const serve::View>& least, const Plan& plan,
+                           query::Order order, query::Effort& effort);
+  serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const;
+  serve::Answer read(const ReadPage& request);
+
+  Reads& reads_;
+  net::Rpc& rpc_;
+  Env& env_;
+  const ledger::State& state_;
+  QuerySource source_;
+  Expiring<Kept> kept_{env_, source_.policy().result_life};
+};
+
+}  // namespace tidecp::node

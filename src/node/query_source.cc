@@ -1,0 +1,82 @@
+#include "node/query_source.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "engine/attempt/tasks.h"
+#include "intake/policy.h"
+#include "query/scan.h"
+
+namespace tidecp::node {
+namespace {
+
+// A query that waited for a task would outlast its hold, and a short one would wait for long ones.
+constexpr size_t kMostRunning = 64;
+
+}  // namespace
+
+QuerySource::QuerySource(const engine::Site& site, CellSource& cells, const query::Policy& policy,
+                         uint64_t memory_limit)
+    : site_(site),
+      env_(site.rpc.env()),
+      cells_(cells),
+      memory_limit_(memory_limit),
+      policy_(memory_limit == 0 ? policy : policy.within(memory_limit)) {
+  site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) { return run(it); }, kMostRunning);
+  site.rpc.serve<ReadRows>([this](NodeId, const ReadRows& it) { return read(it); });
+  site.rpc.serve<EndQuery>([this](NodeId, const EndQuery& it) { return end(it.id); });
+}
+
+// A node that is full of cells leaves queries half of its spare memory.
+query::Memory& QuerySource::memory() {
+  if (memory_limit_ > 0) {
+    const double most = memory_limit_ * (1 - intake::kPolicy.spare_memory / 2);
+    const double room = std::max<double>(most - env_.memory_bytes(), policy_.least_memory_bytes);
+    memory_.set_capacity(std::min<double>(policy_.memory_bytes, memory_.used() + room));
+  }
+  return memory_;
+}
+
+query::Page QuerySource::run(const RunQuery& request) {
+  cells_.await_version(request.version);
+  auto share = cells_.release(request.id, request.version);
+  if (!share || (share->arrears && !share->arrears->empty()) ||
+      !query::has_tiles(share->store, request.tiles)) {
+    throw Error(Code::kUnavailable, "node {} does not have its cells of version {}",
+                site_.rpc.self(), request.version);
+  }
+  query::Effort effort = this->effort();
+  running_[request.id] = &effort;
+  const absl::Cleanup forget = [&] { running_.erase(request.id); };
+  std::optional<query::Result> rows;
+  const auto work = [&](size_t) { rows.emplace(sum(*std::exchange(share, {}), request, effort)); };
+  engine::run_together(env_, 1, work, Priority::kBackground);
+  effort.check();
+  query::Page page = rows->page(0, request.rows);
+  if (page.end < page.total) parts_.put(request.id, *std::move(rows));
+  return page;
+}
+
+query::Result QuerySource::sum(const engine::Share& share, const RunQuery& request,
+                               query::Effort& effort) {
+  const auto query = wire::decode<query::Query>(request.query);
+  query::Tally tally(query.group_by.size(), memory(), policy_);
+  query::scan(share.store, request.tiles, query, tally, effort);
+  return tally.finish(std::nullopt, effort);
+}
+
+query::Page QuerySource::read(const ReadRows& request) {
+  const query::Result* rows = parts_.use(request.id);
+  if (rows == nullptr) throw Error(Code::kUnavailable, "a node has lost its rows of this query");
+  query::Page page = rows->page(request.first, request.rows);
+  if (page.end == page.total) parts_.erase(request.id);
+  return page;
+}
+
+bool QuerySource::end(uint64_t id) {
+  cells_.release(id, 0);
+  parts_.erase(id);
+  if (running_.contains(id)) running_.at(id)->abandon();
+  return true;
+}
+
+}  // namespace tidecp::node

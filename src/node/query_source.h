@@ -1,0 +1,76 @@
+#pragma once
+
+#include "node/cell_source.h"
+#include "node/expiring.h"
+#include "query/tally.h"
+
+namespace tidecp::node {
+
+// The messages of this file need protocol 6.
+
+// Sums an owner's cells. It keeps the rows that the reply lacks, for ReadRows.
+struct RunQuery {
+  static constexpr net::MessageKind kKind = 110;
+  static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
+  using Reply = query::Page;
+
+  uint64_t id = 0;  // That of a HoldCells, which this ends.
+  Version version = 0;
+  std::vector<Range> tiles;
+  Bytes query;  // Encoded once for all owners.
+  uint64_t rows = 0;
+};
+
+struct ReadRows {
+  static constexpr net::MessageKind kKind = 111;
+  static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRelayed = true;
+  using Reply = query::Page;
+
+  uint64_t id = 0;
+  uint64_t first = 0;
+  uint64_t rows = 0;
+};
+
+// Frees all that an owner has for a query. If it is lost, that happens a little later.
+struct EndQuery {
+  static constexpr net::MessageKind kKind = 112;
+  static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
+  using Reply = bool;
+
+  uint64_t id = 0;
+};
+
+// This node's part of every node's queries, and the memory and cores that all of them share. Use it
+// under the node's lock. It lives as long as the node, and borrows the site and the cells.
+class QuerySource {
+ public:
+  QuerySource(const engine::Site& site, CellSource& cells, const query::Policy& policy,
+              uint64_t memory_limit);
+
+  const query::Policy& policy() const { return policy_; }
+
+  // These need no lock.
+  query::Effort effort() { return {env_, cores_, policy_}; }
+  query::Memory& memory();
+
+ private:
+  query::Page run(const RunQuery& request);
+  query::Result sum(const engine::Share& share, const RunQuery& request, query::Effort& effort);
+  query::Page read(const ReadRows& request);
+  bool end(uint64_t id);
+
+  const engine::Site& site_;
+  Env& env_;
+  CellSource& cells_;
+  const uint64_t memory_limit_;
+  const query::Policy policy_;
+  query::Memory memory_{policy_.memory_bytes};
+  query::Cores cores_{env_, policy_};
+  std::map<uint64_t, query::Effort*> running_;
+  Expiring<query::Result> parts_{env_, policy_.longest};
+};
+
+}  // namespace tidecp::node

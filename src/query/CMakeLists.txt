@@ -1,0 +1,1 @@
+tidecp_folder(query USES sealed TEST_USES sim)

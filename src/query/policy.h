@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace tidecp::query {
+
+// The limits of queries on one node. docs/queries.md states those that users meet.
+struct Policy {
+  // The same, within a node's memory limit.
+  Policy within(uint64_t memory_limit) const {
+    Policy policy = *this;
+    policy.memory_bytes = std::min(memory_bytes, memory_limit / 10);
+    policy.most_rows = std::min(most_rows, policy.memory_bytes / 256);
+    return policy;
+  }
+
+  uint64_t memory_bytes = uint64_t{2} << 30;  // Of all rows that are being summed or paged.
+  uint64_t least_memory_bytes = 2 << 20;      // What they may take however full the node is.
+  uint64_t most_rows = 4'000'000;             // Of one result.
+  Duration longest = 25s;                     // That one query may take.
+  Duration patience = 15s;                    // For the cells to have owners that answer.
+  Duration result_life = 60s;                 // After a page of it was last read.
+
+  // Over time, queries take at most this share of a node's threads. After a rest they may take all
+  // threads for a burst. They stop to check after each slice.
+  double core_share = 0.5;
+  Duration burst = 10s;
+  Duration slice = 25ms;
+  Duration short_query = 200ms;  // Until a query has run this long, it goes before the others.
+
+  size_t step_blocks = 1024;        // A thread takes so many blocks of a run at once,
+  size_t step_pages = 32;           // or so many pages of a file.
+  size_t thread_rows = 16'384;      // It sums so many rows before it adds them to the result.
+  size_t chunk_rows = 2048;         // Rows are encoded together,
+  size_t rows_in_flight = 1 << 20;  // and a node asks its peers for so many at once.
+};
+
+}  // namespace tidecp::query

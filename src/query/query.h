@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "flows/key_ranges.h"
+#include "tensor/times.h"
+
+namespace tidecp::query {
+
+// Asks for the cells whose key in each mode is in that mode's set, summed over the modes that
+// `group_by` lacks. A mode without a set allows any key.
+struct Query {
+  std::array<std::optional<flows::KeyRanges>, kMaxModes> keys;
+  tensor::Times times;
+  std::vector<uint8_t> group_by;  // A row has its keys in this order.
+
+  // The set of the last mode, less what lies outside `times` or `part`.
+  flows::KeyRanges times_within(int modes, tensor::Times part = {}) const;
+};
+
+enum class Order : uint8_t {
+  kLabels,
+  kCount,  // The largest first, and then by labels.
+  kCells,  // The same.
+};
+
+}  // namespace tidecp::query

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <span>
+
+#include "base/key.h"
+#include "query/sum.h"
+
+namespace tidecp::query {
+
+// What some cells, or changes to them, come to.
+struct Total {
+  Sum count;
+  int64_t cells = 0;
+
+  void change(double before, double after) {
+    count.add(after);
+    if (before != 0) count.add(-before);
+    cells += (after != 0) - (before != 0);
+  }
+
+  void add(const Total& other) {
+    count.add(other.count);
+    cells += other.cells;
+  }
+};
+
+// Rows of a result. Each has `width` keys and a total.
+class Rows {
+ public:
+  explicit Rows(size_t width = 0) : width_(width) {}
+
+  size_t width() const { return width_; }
+  size_t size() const { return totals_.size(); }
+
+  std::span<const Key> keys(size_t row) const { return {keys_.data() + row * width_, width_}; }
+  const Total& total(size_t row) const { return totals_[row]; }
+  Total& total(size_t row) { return totals_[row]; }
+
+  Total& append(std::span<const Key> keys) {
+    for (const Key key : keys) keys_.push_back(key);
+    return totals_.emplace_back();
+  }
+
+  void clear() {
+    keys_.clear();
+    totals_.clear();
+  }
+
+  void write(wire::Writer& writer) const;
+  static Rows read(wire::Reader& reader);
+
+ private:
+  size_t width_;
+  std::vector<Key> keys_;
+  std::vector<Total> totals_;
+};
+
+}  // namespace tidecp::query

@@ -1,0 +1,164 @@
+#include "query/tally.h"
+
+#include "base/parallel.h"
+#include "base/secret_seed.h"
+#include "tensor/loops.h"
+
+namespace tidecp::query {
+namespace {
+
+using tensor::divide_up;
+
+constexpr size_t kShards = 32;
+
+// A row, with what decides most comparisons beside it.
+struct Entry {
+  Key lead;
+  const Key* keys;
+  const Total* total;
+};
+
+// It rises as the number falls.
+uint64_t descending(double number) {
+  const auto bits = std::bit_cast<uint64_t>(number);
+  return number < 0 ? bits : ~bits & INT64_MAX;
+}
+
+Key lead_of(std::span<const Key> keys, const Total& total, Order order) {
+  if (order == Order::kLabels) return keys.empty() ? Key() : keys[0];
+  return {0, descending(order == Order::kCount ? total.count.value() : total.cells)};
+}
+
+// Sorts pieces side by side, and then merges them in pairs.
+void sort(std::vector<Entry>& entries, size_t width, Effort& effort) {
+  const auto precedes = [width](const Entry& a, const Entry& b) {
+    if (a.lead != b.lead) return a.lead < b.lead;
+    return std::lexicographical_compare(a.keys, a.keys + width, b.keys, b.keys + width);
+  };
+  const auto at = [&](size_t place) { return entries.begin() + std::min(place, entries.size()); };
+  size_t piece = effort.policy().thread_rows;
+  effort.for_each(divide_up(entries.size(), piece), [&](size_t i, int /*slot*/) {
+    std::sort(at(i * piece), at((i + 1) * piece), precedes);
+  });
+  for (; piece < entries.size(); piece *= 2) {
+    effort.for_each(divide_up(entries.size(), 2 * piece), [&](size_t i, int /*slot*/) {
+      const size_t first = 2 * i * piece;
+      std::inplace_merge(at(first), at(first + piece), at(first + 2 * piece), precedes);
+    });
+  }
+}
+
+}  // namespace
+
+void refuse_rows(const Policy& policy) {
+  throw Error(
+      Code::kTooLarge,
+      "the result would have more than {} rows: narrow the query, or group it by fewer modes",
+      policy.most_rows);
+}
+
+uint64_t Groups::hash_of(std::span<const Key> keys) {
+  static const uint64_t seed = secret_seed();
+  uint64_t sum = seed;
+  for (const Key key : keys) sum = mix((key.high == 0 ? sum : mix(sum ^ key.high)) ^ key.low);
+  return sum;
+}
+
+Total& Groups::at(std::span<const Key> keys, uint64_t hash) {
+  if (2 * rows_.size() >= slots_.size()) grow();
+  for (size_t place = hash;; ++place) {
+    Slot& slot = slots_[place & (slots_.size() - 1)];
+    if (slot.row == 0) {
+      slot = {static_cast<uint32_t>(hash), static_cast<uint32_t>(rows_.size() + 1)};
+      return rows_.append(keys);
+    }
+    if (slot.hash == static_cast<uint32_t>(hash) &&
+        std::ranges::equal(keys, rows_.keys(slot.row - 1))) {
+      return rows_.total(slot.row - 1);
+    }
+  }
+}
+
+void Groups::grow() {
+  const size_t rows = std::max<size_t>(slots_.size(), 8);
+  lease_.resize(rows * (2 * sizeof(Slot) + rows_.width() * sizeof(Key) + sizeof(Total)));
+  for (const Slot slot : std::exchange(slots_, std::vector<Slot>(2 * rows))) {
+    if (slot.row == 0) continue;
+    size_t place = slot.hash;
+    while (slots_[place &= slots_.size() - 1].row != 0) ++place;
+    slots_[place] = slot;
+  }
+}
+
+void Groups::clear() {
+  rows_.clear();
+  std::ranges::fill(slots_, Slot());
+}
+
+Tally::Tally(size_t width, Memory& memory, const Policy& policy)
+    : width_(width), memory_(memory), policy_(policy) {
+  for (int slot = 0; slot < thread_count(); ++slot) by_slot_.emplace_back(width, memory);
+  for (size_t shard = 0; shard < kShards; ++shard) shards_.emplace_back(width, memory);
+}
+
+void Tally::hand_in(Groups& own) {
+  const Rows& rows = own.rows();
+  std::array<std::vector<std::pair<uint32_t, uint32_t>>, kShards> by_shard;
+  for (uint32_t row = 0; row < rows.size(); ++row) {
+    const uint64_t hash = Groups::hash_of(rows.keys(row));
+    by_shard[(hash >> 32) % kShards].emplace_back(row, hash);
+  }
+  const size_t start = (&own - by_slot_.data()) * kShards / by_slot_.size();
+  for (size_t i = start; i < start + kShards; ++i) {
+    auto& [groups, mutex] = shards_[i % kShards];
+    const std::lock_guard lock(mutex);
+    const size_t before = groups.rows().size();
+    for (const auto [row, hash] : by_shard[i % kShards]) {
+      groups.at(rows.keys(row), hash).add(rows.total(row));
+    }
+    rows_ += groups.rows().size() - before;
+    if (rows_ > policy_.most_rows) refuse_rows(policy_);
+  }
+  own.clear();
+}
+
+void Tally::add(const Page& page, Effort& effort) {
+  effort.for_each(page.chunks.size(), [&](size_t chunk, int slot) {
+    page.for_each(chunk, [&](auto keys, const Total& total) { at(slot, keys).add(total); });
+  });
+}
+
+Result Tally::finish(std::optional<Order> order, Effort& effort) {
+  std::vector<Groups*> used;
+  for (Groups& own : by_slot_) {
+    if (own.rows().size() > 0) used.push_back(&own);
+  }
+  effort.for_each(used.size(), [&](size_t i, int /*slot*/) { hand_in(*used[i]); });
+
+  Memory::Lease lease(memory_);
+  lease.resize(rows_ * sizeof(Entry) * 3 / 2);
+  std::vector<Entry> entries;
+  entries.reserve(rows_);
+  for (const Shard& shard : shards_) {
+    const Rows& rows = shard.groups.rows();
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (rows.total(row).cells == 0) continue;
+      const Key lead = lead_of(rows.keys(row), rows.total(row), order.value_or(Order::kLabels));
+      entries.push_back({lead, rows.keys(row).data(), &rows.total(row)});
+    }
+  }
+  if (order) sort(entries, width_, effort);
+
+  std::vector<Bytes> chunks(divide_up(entries.size(), policy_.chunk_rows));
+  effort.for_each(chunks.size(), [&](size_t i, int /*slot*/) {
+    Rows rows(width_);
+    for (const Entry& entry : tensor::slice(entries, i * policy_.chunk_rows, policy_.chunk_rows)) {
+      rows.append({entry.keys, width_}).add(*entry.total);
+    }
+    chunks[i] = wire::encode(rows);
+    chunks[i].shrink_to_fit();
+  });
+  return {std::move(chunks), policy_.chunk_rows, entries.size(), memory_};
+}
+
+}  // namespace tidecp::query

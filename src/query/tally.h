@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "query/cores.h"
+#include "query/query.h"
+#include "query/result.h"
+
+namespace tidecp::query {
+
+// A hash table of rows, by their keys. One thread at a time.
+class alignas(64) Groups {
+ public:
+  Groups(size_t width, Memory& memory) : rows_(width), lease_(memory) {}
+
+  static uint64_t hash_of(std::span<const Key> keys);
+
+  // Adds the row if it is new. The reference lasts until the next call.
+  Total& at(std::span<const Key> keys, uint64_t hash);
+
+  const Rows& rows() const { return rows_; }
+  void clear();
+
+ private:
+  struct Slot {
+    uint32_t hash = 0;
+    uint32_t row = 0;  // It counts from one.
+  };
+
+  void grow();
+
+  Rows rows_;
+  std::vector<Slot> slots_;
+  Memory::Lease lease_;
+};
+
+// Sums the rows that the threads of a parallel loop find. It throws kTooLarge once there are more
+// than the policy allows, and kBusy if the memory runs out. It borrows its arguments.
+class Tally {
+ public:
+  Tally(size_t width, Memory& memory, const Policy& policy);
+
+  // The total to add to for these keys. It lasts until that slot's next call.
+  Total& at(int slot, std::span<const Key> keys) {
+    Groups& own = by_slot_[slot];
+    if (own.rows().size() >= policy_.thread_rows) hand_in(own);
+    return own.at(keys, Groups::hash_of(keys));
+  }
+
+  void add(const Page& page, Effort& effort);
+
+  // The rows that have cells, in that order or else in any.
+  Result finish(std::optional<Order> order, Effort& effort);
+
+ private:
+  struct Shard {
+    Groups groups;
+    std::mutex mutex;
+
+    Shard(size_t width, Memory& memory) : groups(width, memory) {}
+  };
+
+  void hand_in(Groups& own);
+
+  const size_t width_;
+  Memory& memory_;
+  const Policy& policy_;
+  std::vector<Groups> by_slot_;
+  std::deque<Shard> shards_;
+  std::atomic<size_t> rows_ = 0;  // Of the shards.
+};
+
+[[noreturn]] void refuse_rows(const Policy& policy);
+
+}  // namespace tidecp::query

@@ -1,0 +1,110 @@
+#include "serve/cell_filter.h"
+
+#include <absl/strings/ascii.h>
+
+#include "flows/timestamp.h"
+
+namespace tidecp::serve {
+namespace {
+
+using flows::KeyRange;
+using flows::Schema;
+
+// Puts the field's name before the cause of an error.
+auto of_field(std::string_view name, auto parse) {
+  try {
+    return parse();
+  } catch (const Error& error) {
+    throw Error(error.code(), "{}: {}", name, error.what());
+  }
+}
+
+// One label, or "1-1024".
+KeyRange parse_range(const Schema& schema, int mode, std::string_view text) {
+  if (const size_t dash = text.find('-'); dash != text.npos) {
+    const std::optional<Key> first = schema.try_parse_label(mode, text.substr(0, dash));
+    const std::optional<Key> last = schema.try_parse_label(mode, text.substr(dash + 1));
+    if (first && last && *first <= *last) return {*first, *last};
+    if (first && last)
+      throw Error(Code::kInvalid, "{} ends before it begins", flows::excerpt(text));
+  }
+  const Key key = schema.parse_label(mode, text);
+  return {key, key};
+}
+
+std::optional<Key> time_of(const Body& body, std::string_view name, const Schema& schema) {
+  const std::optional<std::string> text = body.scalar(name);
+  if (!text) return std::nullopt;
+  return of_field(name, [&] { return schema.unbinned().parse_label(schema.modes() - 1, *text); });
+}
+
+}  // namespace
+
+Arguments CellFilter::with(std::initializer_list<std::string_view> fields) {
+  return with_body(fields, with_body({kEachMode, "from", "to"}, of_a_read()));
+}
+
+CellFilter::CellFilter(const Body& body, const Schema& schema)
+    : first_(time_of(body, "from", schema)), end_(time_of(body, "to", schema)) {
+  if (first_ && end_ && *end_ < *first_) throw Error(Code::kInvalid, "from is later than to");
+  if (schema.is_flows() && first_ != end_) {
+    // A bin counts whole if any of it lies between the two.
+    if (first_) first_ = schema.bin_of(first_->low);
+    if (end_) end_ = schema.bin_of(end_->low + schema.bin_seconds() - 1);
+  }
+  for (int mode = 0; mode < schema.modes(); ++mode) {
+    const std::string_view name = schema.mode_name(mode);
+    std::optional<std::vector<std::string>> items = body.list(name);
+    if (!items) continue;
+    if (items->empty()) {
+      throw Error(Code::kInvalid, "{} is empty: list some labels, or leave it out for any", name);
+    }
+    of_field(name, [&] {
+      for (std::string& item : *items) {
+        absl::StripAsciiWhitespace(&item);
+        schema.is_flows() && mode < flows::kPort
+            ? networks_[mode].push_back(flows::parse_network(item))
+            : ranges_[mode].push_back(parse_range(schema, mode, item));
+      }
+    });
+  }
+  // Times that are listed may lie before the window.
+  const std::vector<KeyRange>& times = ranges_[schema.modes() - 1];
+  if (!first_ && !times.empty()) first_ = std::ranges::min(times).first;
+}
+
+tensor::Times CellFilter::times_at(const VersionInfo& info) const {
+  const Key window = info.window_start.value_or(Key());
+  const Key oldest = window;
+  const Key usual = end_ && *end_ <= window ? oldest : window;
+  tensor::Times times{.first = std::max(first_.value_or(usual), oldest)};
+  if (!end_) return times;
+  if (*end_ <= times.first) times.first.low = std::max<uint64_t>(times.first.low, 1);
+  times.last = {0, std::max(*end_, times.first).low - 1};
+  return times;
+}
+
+query::Query CellFilter::at(const View& view, std::vector<uint8_t> group_by) const {
+  query::Query query{.times = times_at(view.info()), .group_by = std::move(group_by)};
+  for (int mode = 0; mode < kMaxModes; ++mode) {
+    if (networks_[mode].empty() && ranges_[mode].empty()) continue;
+    std::vector<KeyRange> ranges = ranges_[mode];
+    for (const flows::Network& network : networks_[mode]) {
+      std::ranges::copy(view.notation().sites().keys_of(network), std::back_inserter(ranges));
+    }
+    query.keys[mode].emplace(std::move(ranges));
+  }
+  return query;
+}
+
+json::object CellFilter::describe(Version version, tensor::Times read) const {
+  json::object fields{{"version", version}, {"from", nullptr}, {"to", nullptr}};
+  if (read.first != Key()) fields["from"] = read.first.low;
+  if (read.last != tensor::Times().last) fields["to"] = read.last.low + 1;
+  if (first_ && first_ != end_ && *first_ < read.first) {
+    fields["warning"] = "nothing is stored from before " + flows::format_timestamp(read.first.low);
+  }
+  return fields;
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "query/query.h"
+#include "serve/body.h"
+#include "serve/view.h"
+
+namespace tidecp::serve {
+
+// The fields of a body that choose cells: a list for each mode, `from` and `to`.
+class CellFilter {
+ public:
+  // The arguments of a route that has those fields, and these.
+  static Arguments with(std::initializer_list<std::string_view> fields);
+
+  CellFilter(const Body& body, const flows::Schema& schema);  // Throws kInvalid.
+
+  query::Query at(const View& view, std::vector<uint8_t> group_by) const;
+
+  // The fields of a reply that say which times were read, with a warning if some are not stored.
+  json::object describe(Version version, tensor::Times read) const;
+
+ private:
+  tensor::Times times_at(const VersionInfo& info) const;
+
+  std::array<std::vector<flows::Network>, kMaxModes> networks_;  // For the modes of hosts.
+  std::array<std::vector<flows::KeyRange>, kMaxModes> ranges_;   // For the others.
+  std::optional<Key> first_;
+  std::optional<Key> end_;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "serve/query_service.h"
+
+namespace tidecp::serve {
+
+// For tests. It has no cells.
+class FakeQueries final : public QueryService {
+ public:
+  Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order /*order*/,
+             uint64_t question, size_t /*limit*/) override {
+    const query::Query query = plan(*least);
+    return {{least->info().version, question, query.group_by, query.times}};
+  }
+
+  Answer resume(const Ticket& /*ticket*/, size_t /*limit*/) override {
+    throw Error(Code::kGone, "no result is kept");
+  }
+
+  flows::Sites sites() override { return {}; }
+};
+
+}  // namespace tidecp::serve

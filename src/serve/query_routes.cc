@@ -1,0 +1,114 @@
+#include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
+
+#include "base/bytes.h"
+#include "serve/cell_filter.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+constexpr size_t kUsualRows = 1000;
+
+std::vector<uint8_t> group_by_of(const Body& body, const flows::Schema& schema) {
+  std::vector<uint8_t> modes;
+  for (const std::string& name : body.list("group_by").value_or(schema.mode_names())) {
+    const std::optional<int> mode = schema.mode_named(name);
+    if (!mode) {
+      throw Error(Code::kInvalid, "group_by: there is no mode {}, only {}", flows::excerpt(name),
+                  fmt::join(schema.mode_names(), ", "));
+    }
+    if (std::ranges::count(modes, *mode) > 0) {
+      throw Error(Code::kInvalid, "group_by names {} twice", name);
+    }
+    modes.push_back(*mode);
+  }
+  return modes;
+}
+
+query::Order order_of(const Body& body) {
+  const std::string name = body.text("order_by").value_or("labels");
+  if (name == "labels") return query::Order::kLabels;
+  if (name == "count") return query::Order::kCount;
+  if (name == "cells") return query::Order::kCells;
+  throw Error(Code::kInvalid, "order_by must be labels, count or cells, not {}",
+              flows::excerpt(name));
+}
+
+// Zero for a body that has only the fields of paging.
+uint64_t question_of(const Body& body) {
+  uint64_t sum = 0;
+  for (const auto& [name, value] : body.fields()) {
+    if (name == "limit" || name == "after" || value.is_null()) continue;
+    sum += checksum(std::string(name) + to_text(value));
+  }
+  return sum;
+}
+
+Ticket ticket_of(const std::string& text) {
+  Bytes bytes;
+  try {
+    if (absl::WebSafeBase64Unescape(text, &bytes)) return wire::decode<Ticket>(bytes);
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+  }
+  throw Error(Code::kInvalid, "after must be a page's next, not {}", flows::excerpt(text));
+}
+
+json::array rows_json(const Answer& answer, const flows::Notation& notation) {
+  const std::vector<uint8_t>& modes = answer.heading.group_by;
+  json::array rows;
+  const auto add = [&](std::span<const Key> keys, const query::Total& total) {
+    json::object& row = rows.emplace_back(json::object(modes.size() + 2)).get_object();
+    for (size_t i = 0; i < modes.size(); ++i) {
+      row[notation.schema().mode_name(modes[i])] = label_json(notation, modes[i], keys[i]);
+    }
+    row["count"] = total.count.value();
+    row["cells"] = total.cells;
+  };
+  answer.page.for_each(add);
+  if (modes.empty() && rows.empty()) add({}, {});
+  return rows;
+}
+
+void post_query(const Services& services, Call& call) {
+  const Body& body = call.body();
+  const flows::Schema schema = services.cluster.settings().schema;
+  const CellFilter filter(body, schema);
+  const std::vector<uint8_t> group_by = group_by_of(body, schema);
+  const query::Order order = order_of(body);
+  const size_t limit = body.integer("limit", 1, kMaxCells).value_or(kUsualRows);
+  const std::string after = body.text("after").value_or("");
+  const std::optional<Ticket> ticket = after.empty() ? std::optional<Ticket>() : ticket_of(after);
+  const uint64_t question = question_of(body);
+
+  const auto least = services.versions.view(call.query());
+  const auto plan = [&](const View& view) { return filter.at(view, group_by); };
+  const Answer answer = ticket ? services.queries.resume(*ticket, limit)
+                               : services.queries.ask(least, plan, order, question, limit);
+  const Heading& heading = answer.heading;
+  if (question != 0 && question != heading.question) {
+    throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
+  }
+  json::object document = filter.describe(heading.version, heading.times);
+  json::array& names = document["group_by"].emplace_array();
+  for (const uint8_t mode : heading.group_by) names.emplace_back(schema.mode_name(mode));
+  document["total"] = heading.group_by.empty() ? 1 : answer.page.total;
+  document["next"] = nullptr;
+  if (answer.next) document["next"] = absl::WebSafeBase64Escape(wire::encode(*answer.next));
+  document["rows"] = rows_json(answer, {schema, services.queries.sites()});
+  const std::string text = to_text(document);
+  call.stamp(heading.version, {.seconds = answer.staleness_seconds});
+  call.exchange().reply(200, kJsonType, text);
+}
+
+}  // namespace
+
+Routes query_routes(const Services& services) {
+  return {
+      {"POST", "/v1/query", CellFilter::with({"group_by", "order_by", "limit", "after"}),
+       Audience::kReader, std::bind_front(post_query, services), Work::kQuery},
+  };
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+
+#include "query/query.h"
+#include "query/result.h"
+#include "serve/view.h"
+
+namespace tidecp::serve {
+
+// Where the rest of a result is kept.
+struct Ticket {
+  NodeId node = 0;
+  uint64_t result = 0;
+  uint64_t row = 0;
+  uint64_t issued_ms = 0;  // Since the result was made.
+};
+
+// What all pages of a result have in common.
+struct Heading {
+  Version version = 0;
+  uint64_t question = 0;  // A hash of the request, which tells a page of another one.
+  std::vector<uint8_t> group_by;
+  tensor::Times times;
+};
+
+struct Answer {
+  Heading heading;
+  double staleness_seconds = 0;
+  query::Page page;
+  std::optional<Ticket> next;
+};
+
+class QueryService {
+ public:
+  // Gives the query for a version, whose sites, window and findings it may depend on. Its last call
+  // is for the version that is read.
+  using Plan = std::function<query::Query(const View&)>;
+
+  virtual ~QueryService() = default;
+
+  // The first page of the result for `least` or a later version.
+  virtual Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order order,
+                     uint64_t question, size_t limit) = 0;
+
+  // Throws kGone if the ticket has expired, or its node has lost the result.
+  virtual Answer resume(const Ticket& ticket, size_t limit) = 0;
+
+  // Those of every version that this node has heard of.
+  virtual flows::Sites sites() = 0;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,27 @@
+#include "tensor/condition.h"
+
+#include "tensor/block_kernels.h"
+
+namespace tidecp::tensor {
+
+Condition::Condition(int mode, LabelSet allowed, size_t labels)
+    : mode_(mode),
+      allowed_(std::move(allowed)),
+      size_(allowed_.size()),
+      share_(static_cast<double>(size_) / std::max<size_t>(labels, 1)) {
+  for (Index start = 0; const uint32_t word : allowed_.words) {
+    if (word != 0 && end_ == 0) first_ = start + std::countr_zero(word);
+    if (word != 0) end_ = start + std::bit_width(word);
+    start += 32;
+  }
+}
+
+// Two comparisons of a vector are quicker than a load for each cell.
+Marks Condition::passing(const Block& block) const {
+  if (end_ - first_ != size_) return cells_in(block, mode_, allowed_.words.data());
+  const Marks from = cells_from(block, mode_, first_);
+  const Marks past = cells_from(block, mode_, end_);
+  return {{from.words[0] & ~past.words[0], from.words[1] & ~past.words[1]}};
+}
+
+}  // namespace tidecp::tensor

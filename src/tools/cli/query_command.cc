@@ -1,0 +1,132 @@
+#include <fmt/ranges.h>
+
+#include <boost/json/value_from.hpp>
+#include <boost/json/value_to.hpp>
+
+#include "flows/timestamp.h"
+#include "serve/json.h"
+#include "serve/limits.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/filter_options.h"
+#include "tools/cli/table.h"
+
+namespace tidecp::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr uint64_t kTableRows = 100;
+
+struct QueryOptions {
+  ClientOptions client;
+  FilterOptions filter;
+  std::vector<std::string> group_by;
+  bool total = false;
+  std::string order_by = "labels";
+  std::optional<uint64_t> limit;
+  bool csv = false;
+  bool json = false;
+};
+
+// Prints one page after another, so that only a table has to be kept.
+class Printer {
+ public:
+  explicit Printer(const QueryOptions& options) : options_(options) {}
+
+  void begin(json::object page);
+  void add(const json::value& row);
+  void end(const json::value& page);
+  uint64_t rows() const { return rows_; }
+
+ private:
+  void add(TableRow fields);
+
+  const QueryOptions& options_;
+  std::vector<TableRow> table_;
+  uint64_t rows_ = 0;
+};
+
+void Printer::begin(json::object page) {
+  if (options_.json) {
+    page.erase("next");
+    page.erase("rows");
+    const std::string text = serve::to_text(page);
+    return fmt::print("{}, \"rows\": [\n", text.substr(0, text.rfind('}')));
+  }
+  auto names = json::value_to<TableRow>(page.at("group_by"));
+  names.insert(names.end(), {"count", "cells"});
+  add(std::move(names));
+}
+
+void Printer::add(const json::value& row) {
+  if (++rows_; options_.json) return fmt::print("{}{}", rows_ > 1 ? "," : " ", serve::to_text(row));
+  TableRow fields;
+  for (const auto& [name, value] : row.as_object()) {
+    const bool is_time = name == "hour" && !options_.csv;
+    fields.push_back(is_time ? flows::format_timestamp(value.to_number<uint64_t>()) : plain(value));
+  }
+  add(std::move(fields));
+}
+
+// No label can hold a comma or a quote, or begin a formula.
+void Printer::add(TableRow fields) {
+  options_.csv ? fmt::print("{}\n", fmt::join(fields, ",")) : table_.push_back(std::move(fields));
+}
+
+void Printer::end(const json::value& page) {
+  if (options_.json) fmt::print("]}}\n");
+  if (table_.size() > 1) print_table(table_, table_[0].size() - 2);
+  const auto total = page.at("total").to_number<uint64_t>();
+  if (std::fflush(stdout) != 0) throw Error(Code::kIo, "could not write the output");
+  fmt::print(stderr, "Version {} has {} such row{}.{}\n", plain(page.at("version")),
+             with_commas(total), total == 1 ? "" : "s",
+             rows_ < total ? fmt::format(" These are the first {}: raise --limit.", rows_) : "");
+}
+
+void run(const QueryOptions& options) {
+  json::object body = options.filter.body();
+  if (options.total || !options.group_by.empty()) {
+    std::vector<std::string> modes = options.group_by;
+    std::erase(modes, "");
+    body["group_by"] = json::value_from(modes);
+  }
+  body["order_by"] = options.order_by;
+  client::Cluster cluster = options.client.cluster();
+  await_acknowledged(cluster);
+  const uint64_t limit =
+      options.limit.value_or(options.csv || options.json ? UINT64_MAX : kTableRows);
+  for (Printer printer(options);;) {
+    body["limit"] = std::min(limit - printer.rows(), serve::kMaxCells);
+    const json::value page = post_read(cluster, "/v1/query", body);
+    if (printer.rows() == 0) printer.begin(page.as_object());
+    for (const json::value& row : page.at("rows").as_array()) printer.add(row);
+    body["after"] = page.at("next");
+    if (body["after"].is_null() || printer.rows() == limit) {
+      printer.end(page);
+      return print_warning(page);
+    }
+  }
+}
+
+}  // namespace
+
+void add_query_command(CLI::App& app) {
+  auto options = std::make_shared<QueryOptions>();
+  CLI::App* command = app.add_subcommand("query", "List or sum stored cells: who talked to whom");
+  options->client.add_to(*command)->required();
+  options->filter.add_to(*command);
+  CLI::Option* group_by =
+      command->add_option("--group-by", options->group_by, "The modes to keep apart [all]")
+          ->delimiter(',');
+  command->add_flag("--total", options->total, "Sum all into one row")->excludes(group_by);
+  command->add_option("--order-by", options->order_by, "labels, or count or cells, largest first")
+      ->capture_default_str();
+  command
+      ->add_option("--limit", options->limit, "How many rows to print [100 in a table, else all]")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* csv = command->add_flag("--csv", options->csv, "Print CSV");
+  command->add_flag("--json", options->json, "Print one JSON document")->excludes(csv);
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace tidecp::cli
