@@ -69,8 +69,9 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
     return;
   }
   counted_ = stored;
-  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
-    for (const tensor::RunPointer& run : store.tiles()[i].runs()) count(*run, sources);
+  const tensor::Cells all = store.cells();
+  parallel_for(all.parts(), [&](size_t part, int /*slot*/) {
+    all.read_part(part, [&](const tensor::Run& run) { count(run, sources); });
   });
 }
 

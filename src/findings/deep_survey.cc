@@ -7,8 +7,6 @@
 #include "findings/scan_survey.h"
 #include "findings/sites.h"
 #include "findings/sweeps.h"
-#include "tensor/block_kernels.h"
-#include "tensor/run_builder.h"
 
 namespace tidecp::findings {
 namespace {
@@ -19,11 +17,11 @@ using tensor::Index;
 
 // Calls visit(fibre) for the fibres whose source is not known to be good.
 template <class Visit>
-void for_each_doubtful(const tensor::Runs& runs, const tensor::Labels& sources, const Terms& terms,
-                       Visit visit) {
+void for_each_doubtful(const tensor::Tile& tile, tensor::Selection selection,
+                       const tensor::Labels& sources, const Terms& terms, Visit visit) {
   std::optional<Index> source;
   bool is_good = false;
-  for_each_fibre(runs, std::nullopt, [&](const Fibre& fibre) {
+  for_each_fibre(tile, sources, selection, [&](const Fibre& fibre) {
     if (!terms.known_good.empty() && std::exchange(source, fibre.src) != fibre.src)
       is_good = terms.known_good.contains(sources[fibre.src]);
     if (!is_good) visit(fibre);
@@ -48,7 +46,7 @@ Scans count_everything(Team& team, const tensor::CellStore& store,
     const auto finish = [&] {
       if (source) scans.add(i, *source, screen.finish());
     };
-    for_each_doubtful(tile.runs(), labels[kSrc], terms, [&](const Fibre& fibre) {
+    for_each_doubtful(tile, {}, labels[kSrc], terms, [&](const Fibre& fibre) {
       if (fibre.src != source) finish();
       source = fibre.src;
       screen.add(fibre);
@@ -59,47 +57,17 @@ Scans count_everything(Team& team, const tensor::CellStore& store,
   return scans.finish(team).scans;
 }
 
-// Null if nothing is left. Most blocks are left after a look at one column.
-tensor::RunPointer without(const tensor::Run& run, int of_mode, const tensor::LabelSet& labels) {
-  tensor::RunBuilder builder(run.kind().as(tensor::Run::Role::kPassing, 0), 0);
-  tensor::Block block{};
-  tensor::Run::Pieces pieces;
-  for (size_t b = 0; b < run.blocks(); ++b) {
-    run.read_ahead(b);
-    block.size = run.block_size(b);
-    run.decode(b, of_mode, block.index[of_mode]);
-    const tensor::Marks passed = tensor::cells_in(block, of_mode, labels.words.data());
-    tensor::Marks kept = tensor::Marks::first(block.size);
-    for (size_t word = 0; word < kept.words.size(); ++word) kept.words[word] &= ~passed.words[word];
-    if (kept.empty()) continue;
-    run.decode_indexes(b, block);
-    run.decode_counts(b, kept, pieces);
-    kept.for_each([&](size_t i) {
-      pieces[i].cell = {};
-      for (int mode = 0; mode < flows::kFlowModes; ++mode)
-        pieces[i].cell[mode] = block.index[mode][i];
-      builder.add(pieces[i]);
-    });
-  }
-  return builder.finish();
-}
-
-tensor::Runs without(const tensor::Tile& tile, int mode, const tensor::LabelSet& labels) {
-  tensor::Runs runs = tile.runs();
-  for (tensor::RunPointer& run : runs) run = without(*run, mode, labels);
-  std::erase(runs, nullptr);
-  return runs;
-}
-
 // Most destinations prove popular within the first tiles, and later tiles then pass over them.
 void count_unpopular(const tensor::CellStore& store, const tensor::Labels& sources,
                      const Terms& terms, tensor::LabelSet& popular, CallerCounter& callers) {
   const size_t tiles = store.tiles().size();
   for (size_t first = 0, end = 0; first < tiles; first = end) {
     end = std::min(std::max(2 * first, tiles / 8 + 1), tiles);
+    tensor::LabelSet unpopular = popular;
+    for (uint32_t& word : unpopular.words) word = ~word;
     parallel_for(end - first, [&](size_t i, int /*slot*/) {
       CallerCounter::Intake intake(callers);
-      for_each_doubtful(without(store.tiles()[first + i], kDst, popular), sources, terms,
+      for_each_doubtful(store.tiles()[first + i], {kDst, &unpopular}, sources, terms,
                         [&](const Fibre& fibre) { intake.add(fibre); });
     });
     callers.mark_popular(popular);
@@ -127,17 +95,17 @@ struct FlockReader {
   // Calls visit(fibre, sum) for the fibres to those of the destinations that `wants` them read.
   template <class Sum, class Wants, class Visit>
   ByHost<Sum> read(std::span<const Key> destinations, Wants wants, Visit visit) const {
-    tensor::LabelSet others = tensor::LabelSet::all(labels[kDst].size());
+    tensor::LabelSet wanted(labels[kDst].size());
     bool wants_any = false;
     for (const Index index : store.indexes_of(kDst, destinations)) {
       if (index >= labels[kDst].size() || !wants(index)) continue;
-      others.erase(index);
+      wanted.insert(index);
       wants_any = true;
     }
     std::vector<ByHost<Sum>> by_tile(wants_any ? store.tiles().size() : 0);
     parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
       for_each_doubtful(
-          without(store.tiles()[i], kDst, others), labels[kSrc], terms,
+          store.tiles()[i], {kDst, &wanted}, labels[kSrc], terms,
           [&](const Fibre& it) { visit(it, by_tile[i].values[labels[kDst][it.dst]]); });
     });
     ByHost<Sum> all;
@@ -221,13 +189,13 @@ RayWidths count_steady(Team& team, const tensor::CellStore& store,
   sources.reserve(rays.size());
   for (const Ray& ray : rays) sources.push_back(ray.source);
   make_distinct(sources);
-  tensor::LabelSet others = tensor::LabelSet::all(labels[kSrc].size());
+  tensor::LabelSet wanted(labels[kSrc].size());
   for (const Index index : store.indexes_of(kSrc, sources)) {
-    if (index < labels[kSrc].size()) others.erase(index);
+    if (index < labels[kSrc].size()) wanted.insert(index);
   }
   std::vector<RayWidths> by_tile(store.tiles().size());
   parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
-    for_each_fibre(without(store.tiles()[i], kSrc, others), std::nullopt, [&](const Fibre& fibre) {
+    for_each_fibre(store.tiles()[i], labels[kSrc], {kSrc, &wanted}, [&](const Fibre& fibre) {
       if (!steadiness(fibre, labels[flows::kHour])) return true;
       for (const Ray& ray : rays_of(labels[kSrc][fibre.src], labels[kDst][fibre.dst],
                                     labels[flows::kPort][fibre.port])) {

@@ -7,7 +7,7 @@
 
 #include "flows/schema.h"
 #include "tensor/merge.h"
-#include "tensor/tile.h"
+#include "tensor/walk.h"
 
 namespace tidecp::findings {
 
@@ -63,25 +63,61 @@ class Majorities {
   absl::flat_hash_map<uint64_t, Majority> by_site_;
 };
 
-// Calls visit(fibre) for the fibres of one tile's runs, or of one source in them, in the order of
-// their indexes, for as long as it returns true.
+// Joins the cells of sorted tables into fibres, and calls visit(fibre) for as long as that returns
+// true. A fibre may go on in the next table.
 template <class Visit>
-void for_each_fibre(const tensor::Runs& runs, std::optional<tensor::Index> source, Visit visit) {
-  tensor::Merger merger(runs, {source.value_or(0)},
-                        source ? tensor::Tuple{*source + 1} : tensor::kAfterAllCells);
-  std::vector<Fibre::Cell> cells;
-  tensor::Piece piece;
-  for (bool more = merger.next(piece); more;) {
-    Fibre fibre{piece.cell[flows::kSrc], piece.cell[flows::kDst], piece.cell[flows::kPort]};
-    cells.clear();
-    do {
-      if (piece.after != 0) cells.push_back({piece.cell[flows::kHour], piece.after});
-      more = merger.next(piece);
-    } while (more && piece.cell[flows::kPort] == fibre.port &&
-             piece.cell[flows::kDst] == fibre.dst && piece.cell[flows::kSrc] == fibre.src);
-    fibre.cells = cells;
-    if (!cells.empty() && !visit(fibre)) return;
+class FibreJoiner {
+ public:
+  explicit FibreJoiner(Visit& visit) : visit_(visit) {}
+
+  // Returns whether more is wanted.
+  bool add(const tensor::Table& table) {
+    const auto& index = table.index;
+    for (size_t row = 0; row < table.size() && wants_more_; ++row) {
+      const Fibre next{index[flows::kSrc][row], index[flows::kDst][row], index[flows::kPort][row]};
+      if (next.dst != fibre_.dst || next.port != fibre_.port || next.src != fibre_.src) {
+        finish();
+        fibre_ = next;
+      }
+      if (table.after[row] != 0) cells_.push_back({index[flows::kHour][row], table.after[row]});
+    }
+    return wants_more_;
   }
+
+  void finish() {
+    fibre_.cells = cells_;
+    if (wants_more_ && !cells_.empty()) wants_more_ = visit_(fibre_);
+    cells_.clear();
+  }
+
+ private:
+  Visit& visit_;
+  Fibre fibre_;
+  std::vector<Fibre::Cell> cells_;
+  bool wants_more_ = true;
+};
+
+// Calls visit(fibre) for the fibres of one source in a tile, in the order of their indexes, for as
+// long as it returns true. `sources` are the store's labels in that mode.
+template <class Visit>
+void for_each_fibre(const tensor::Tile& tile, const tensor::Labels& sources, tensor::Index source,
+                    Visit visit) {
+  const tensor::Runs runs = tensor::runs_with_source(tile, sources[source]);
+  tensor::Merger merger(runs, {source}, {source + 1});
+  FibreJoiner joiner(visit);
+  while (const tensor::Table* table = merger.next_table()) {
+    if (!joiner.add(*table)) return;
+  }
+  joiner.finish();
+}
+
+// The same for the selected cells of each source in turn.
+template <class Visit>
+void for_each_fibre(const tensor::Tile& tile, const tensor::Labels& sources,
+                    tensor::Selection selection, Visit visit) {
+  FibreJoiner joiner(visit);
+  tensor::walk(tile, sources, selection, [&](const tensor::Table& table) { joiner.add(table); });
+  joiner.finish();
 }
 
 }  // namespace tidecp::findings

@@ -10,9 +10,10 @@ using flows::kSrc;
 using tensor::Index;
 
 // Returns false if the source is too large.
-bool screen_quickly(const tensor::Runs& runs, Index source, Screen& screen) {
+bool screen_quickly(const tensor::Tile& tile, const tensor::Labels& sources, Index source,
+                    Screen& screen) {
   uint64_t cells = 0;
-  for_each_fibre(runs, source, [&](const Fibre& fibre) {
+  for_each_fibre(tile, sources, source, [&](const Fibre& fibre) {
     screen.add(fibre);
     cells += fibre.cells.size();
     return cells <= kPolicy.most_quickly_counted_cells;
@@ -46,7 +47,7 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
         continue;
       }
       if (!screen) screen.emplace(labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());
-      const bool is_done = screen_quickly(tile.runs(), indexes[s], *screen);
+      const bool is_done = screen_quickly(tile, labels[kSrc], indexes[s], *screen);
       const Screen::Result screened = screen->finish();
       if (screened.fibres > 0) scans.add(i, indexes[s], screened, !is_done);
     }

@@ -90,7 +90,7 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
   Nominees networks(part, share * static_cast<double>(kPolicy.hosts_in_network));
   std::vector<Majorities> ports(part.tiles.size());
   parallel_for(part.tiles.size(), [&](size_t i, int /*slot*/) {
-    for_each_fibre(part.tiles[i]->runs(), part.index, [&](const Fibre& fibre) {
+    for_each_fibre(*part.tiles[i], labels_[flows::kSrc], part.index, [&](const Fibre& fibre) {
       const Key host = labels_[kDst][fibre.dst];
       destinations.add(i, {host, {}});
       networks.add(i, {network_of(host), labels_[kPort][fibre.port]});
@@ -132,7 +132,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
     }
     if (keep == Keep::kAll) all.insert(label);
   };
-  for_each_fibre(tile.runs(), part.index, [&](const Fibre& fibre) {
+  for_each_fibre(tile, labels_[flows::kSrc], part.index, [&](const Fibre& fibre) {
     const Key host = labels_[kDst][fibre.dst];
     const Key port = labels_[kPort][fibre.port];
     const uint64_t site = site_of(part.source, host);

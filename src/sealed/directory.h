@@ -19,8 +19,7 @@
 
 #include "base/key.h"
 #include "env/env.h"
-#include "tensor/times.h"
-#include "tensor/values.h"
+#include "tensor/cell_file.h"
 
 namespace tidecp::sealed {
 
@@ -43,25 +42,8 @@ struct Part {
   void expect(BytesView found, std::string_view what) const;
 };
 
-// Sums over some cells, as a tensor::CellStore gives them.
-struct Totals {
-  uint64_t nonzeros = 0;
-  uint64_t digest = 0;
-  double energy = 0;
-
-  void operator+=(const Totals& other) {
-    *this = {nonzeros + other.nonzeros, digest + other.digest, energy + other.energy};
-  }
-};
-
-// The file has every nonzero of the tensor that lies in `tiles` and `times`.
-struct Summary {
-  uint8_t modes = 0;
-  tensor::Values values{};
-  Atom atom{};
-  tensor::Times times;
-  std::vector<Range> tiles;  // They ascend, and do not overlap.
-};
+using Totals = tensor::Totals;
+using Summary = tensor::CellFile::Summary;
 
 // Pages ascend by position. Two share a position only if its cells do not fit in one.
 struct PageEntry {

@@ -130,6 +130,18 @@ void Page::decode_counts(size_t block, BlockCounts& out) const {
   }
 }
 
+void Page::check_cells() const {
+  tensor::Block numbers;
+  BlockCounts doubles;
+  for (size_t block = 0; block < blocks(); ++block) {
+    for (int mode = 0; mode < directory_.summary.modes; ++mode) {
+      if (blocks_[block][mode].coding.most() >= directory_.modes[mode].labels)
+        decode_numbers(block, mode, numbers);
+    }
+    if (counts(block).coding.style == Style::kDoubles) decode_counts(block, doubles);
+  }
+}
+
 void Page::decode_values(size_t block, tensor::Block& out) const {
   const Column& column = counts(block);
   const tensor::ValueTable& value = tensor::ValueTable::of(directory_.summary.values);

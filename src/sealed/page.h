@@ -43,6 +43,9 @@ class Page {
   void decode_counts(size_t block, BlockCounts& out) const;
   void decode_values(size_t block, tensor::Block& out) const;
 
+  // Throws whatever decoding all of the cells would.
+  void check_cells() const;
+
  private:
   using Columns = std::array<tensor::Column, kMaxModes + 1>;
 

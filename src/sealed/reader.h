@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -11,13 +13,22 @@ namespace tidecp::sealed {
 // An open sealed file. It keeps only the directory in memory, and checks a part whenever it reads
 // it. So any call may throw kCorrupt, with the cause, or what the file throws. It is immutable, and
 // any thread that may read the file may use it.
-class Reader {
+class Reader final : public tensor::CellFile {
  public:
-  Reader(std::shared_ptr<File> file, Identity expected)
-      : file_(std::move(file)), directory_(read_directory(*file_, expected)) {}
+  // Gives the same bytes from another copy, after the file's own have failed for this cause. What
+  // it gives is checked too. Calls come from any thread.
+  using Reread = std::function<Bytes(const Error& cause, uint64_t offset, size_t size)>;
 
+  Reader(std::shared_ptr<File> file, Identity expected, Reread reread = {});
+
+  const std::shared_ptr<File>& file() const { return file_; }
+  Identity identity() const { return identity_; }
   const Directory& directory() const { return directory_; }
-  const Summary& summary() const { return directory_.summary; }
+  uint64_t checksum() const override { return identity_.checksum; }
+  const Summary& summary() const override { return directory_.summary; }
+  size_t page_count() const override { return directory_.pages.size(); }
+  Range page_range(size_t page) const override { return directory_.pages[page].range; }
+  Totals page_totals(size_t page) const override { return directory_.pages[page].totals; }
   size_t bytes() const;  // Of memory.
 
   // The numbers of the pages that may have cells in the range, ascending.
@@ -28,9 +39,12 @@ class Reader {
   void read_pages(std::span<const uint32_t> numbers,
                   absl::FunctionRef<bool(const Page&)> visitor) const;
 
+  void read_blocks(std::span<const uint32_t> numbers, BlocksVisitor visitor) const override;
+  void read_ahead(std::span<const uint32_t> numbers) const override;
+
   // The keys of one part of a mode, or of all, by number.
   std::vector<Key> read_keys(int mode, size_t part) const;
-  std::vector<Key> read_keys(int mode) const;
+  std::vector<Key> read_keys(int mode) const override;
 
   // Calls the visitor with the pages of each of these labels, whose numbers ascend, for as long as
   // it returns true.
@@ -40,8 +54,20 @@ class Reader {
  private:
   Bytes read(const Part& part, std::string_view what) const;
 
+  // Calls visitor(number, bytes) with checked pages, for as long as it returns true.
+  void read_checked(std::span<const uint32_t> numbers,
+                    absl::FunctionRef<bool(size_t, BytesView)> visitor) const;
+
+  // The part from the other copy. Throws `cause` if there is none.
+  Bytes reread(const Part& part, std::string_view what, const Error& cause) const;
+
   const std::shared_ptr<File> file_;
+  const Identity identity_;
+  const Reread reread_;
   const Directory directory_;
+
+  // By page: whether its cells were found to be valid. Its checksum then vouches for that.
+  mutable std::vector<std::atomic<bool>> is_valid_;
 };
 
 }  // namespace tidecp::sealed

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <fstream>
 #include <random>
 
@@ -12,11 +13,10 @@
 #include "env/os/descriptor.h"
 #include "env/os/scratch_folder.h"
 #include "flows/batch.h"
-#include "sealed/mttkrp.h"
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "tensor/adder.h"
+#include "tensor/kernels.h"
 #include "tensor/run_builder.h"
 #include "tools/generator/stream.h"
 
@@ -120,7 +120,8 @@ CellStore load(const Options& options) {
 tensor::Runs sealed_runs(const CellStore& store) {
   tensor::Runs runs;
   for (const tensor::Tile& tile : store.tiles()) {
-    const tensor::Cells cells = tensor::Cells(store.values(), store.labels(), tile.runs()).merged();
+    const tensor::Cells cells =
+        tensor::Cells(store.values(), store.labels(), tile.unsealed_runs()).merged();
     if (cells.empty()) continue;
     runs.push_back(tensor::rewrite(*cells.runs()[0],
                                    {store.modes(), store.values(), tensor::Run::Role::kSealed},
@@ -145,42 +146,37 @@ void report_size(const Directory& directory, Identity identity, double cells) {
   fmt::print("\n");
 }
 
-void scan_runs(const tensor::Runs& runs, absl::FunctionRef<void(const tensor::Block&)> visitor) {
-  tensor::Block block{};
-  for (const tensor::RunPointer& run : runs) {
-    for (size_t i = 0; i < run->blocks(); ++i) {
-      run->read_ahead(i);
-      run->decode(i, block);
-      visitor(block);
-    }
-  }
-}
-
-void report_kernels(const CellStore& store, const tensor::Runs& runs, const Reader& reader,
-                    const Binding& binding, int trials) {
-  std::vector<tensor::Matrix> factors;
-  for (const tensor::Labels& labels : store.labels()) {
-    tensor::Matrix& factor = factors.emplace_back(labels.size(), kRank);
-    std::fill_n(factor.data(), labels.size() * kRank, 0.5F);
-  }
-  const auto compare = [&](std::string_view name, auto on_runs, auto on_file) {
-    const std::vector<double> least = least_seconds(trials, {on_runs, on_file});
+// `filed` has the same cells and labels as `in_runs`, in a file.
+void report_kernels(const tensor::Cells& in_runs, const tensor::Cells& filed, int trials) {
+  const auto compare = [&](std::string_view name, auto pass) {
+    const std::vector<double> least =
+        least_seconds(trials, {[&] { pass(in_runs); }, [&] { pass(filed); }});
     fmt::print("  {}, ns a cell: runs {:.2f}, file {:.2f}\n", name,
-               1e9 * least[0] / store.nonzeros(), 1e9 * least[1] / store.nonzeros());
+               1e9 * least[0] / filed.nonzeros(), 1e9 * least[1] / filed.nonzeros());
   };
-  const auto ignore = [](const tensor::Block& /*block*/) {};
-  compare("decoding", [&] { scan_runs(runs, ignore); }, [&] { scan(reader, {}, ignore); });
-  const tensor::Cells cells(store.values(), store.labels(), runs);
-  Mttkrp mttkrp;
-  for (int mode = 0; mode < store.modes(); ++mode) {
-    tensor::Matrix out(factors[mode].rows(), kRank);
-    const auto on_runs = [&] {
-      tensor::Adder adder(tensor::operands_of(cells, factors, mode), mode, out.data());
-      scan_runs(runs, [&](const tensor::Block& block) { adder.add(block); });
-      adder.finish();
-    };
-    compare(fmt::format("MTTKRP of mode {}", mode), on_runs,
-            [&] { mttkrp.add(reader, binding, {}, factors, mode, out); });
+  compare("decoding",
+          [](const tensor::Cells& cells) { cells.visit([](const tensor::Block&, int) {}); });
+  // A refresh mostly has rows only for some sources and destinations.
+  for (const uint64_t one_in : {1, 4}) {
+    std::deque<tensor::Subset> kept;
+    tensor::Subsets subsets{};
+    std::vector<tensor::Matrix> factors;
+    for (int mode = 0; mode < filed.modes(); ++mode) {
+      size_t rows = filed.labels(mode).size();
+      if (one_in > 1 && mode < 2) {
+        subsets[mode] = &kept.emplace_back(
+            tensor::LabelSet::where(rows, [&](size_t i) { return mix(i + 1) % one_in == 0; }));
+        rows = subsets[mode]->size() + 1;
+      }
+      std::fill_n(factors.emplace_back(rows, kRank).data(), rows * kRank, 0.5F);
+    }
+    tensor::Matrix out;
+    for (int mode = 0; mode < filed.modes(); ++mode) {
+      compare(fmt::format("MTTKRP of mode {}, one host in {}", mode, one_in),
+              [&](const tensor::Cells& cells) { mttkrp(cells, {factors, subsets}, mode, out); });
+    }
+    if (one_in > 1)
+      compare("among those", [&](const tensor::Cells& cells) { cells.among(subsets); });
   }
 }
 
@@ -246,23 +242,18 @@ void measure(const CellStore& store, const tensor::Runs& runs, const Policy& pol
   const double cells = store.nonzeros();
   const os::ScratchFolder folder;
   const auto file = std::make_shared<CachedFile>(folder / "sealed");
-  std::vector<std::shared_ptr<tensor::Dictionary>> dictionaries;
-  for (const tensor::Labels& labels : store.labels()) {
-    dictionaries.emplace_back(std::make_shared<tensor::Dictionary>())->add(labels.to_vector());
-  }
   Identity identity;
   std::shared_ptr<const Reader> reader;
-  std::optional<Binding> binding;
+  CellStore filed = store;
   const double write = seconds_of([&] { identity = write_file(*file, store, {}, policy); });
   const double open = seconds_of([&] { reader = std::make_shared<Reader>(file, identity); });
-  const double bind = seconds_of([&] { binding.emplace(*reader, dictionaries); });
+  const double bind = seconds_of([&] { filed.seal(reader, 0); });
   const double check = seconds_of([&] { verify(*reader); });
   report_size(reader->directory(), identity, cells);
-  fmt::print("  heap, bytes a cell: reader {:.3f}, binding {:.3f}\n", reader->bytes() / cells,
-             binding->bytes() / cells);
+  fmt::print("  heap, bytes a cell: {:.3f}\n", (filed.bytes() - filed.blank().bytes()) / cells);
   fmt::print("  ns a cell: write {:.0f}, verify {:.0f}; ms: open {:.2f}, bind {:.1f}\n",
              1e9 * write / cells, 1e9 * check / cells, 1e3 * open, 1e3 * bind);
-  report_kernels(store, runs, *reader, *binding, trials);
+  report_kernels({store.values(), store.labels(), runs}, filed.cells(), trials);
   report_searches(*reader, *file, trials);
   std::fflush(stdout);
 }
@@ -272,12 +263,12 @@ void measure_one_tile(CellStore store) {
   std::vector<tensor::Tile> tiles = store.tiles();
   std::ranges::sort(tiles, {}, &tensor::Tile::nonzeros);
   store.recut({&tiles[tiles.size() / 2].range, 1});
-  const Sample sample(store);
+  const auto reader = written(store);
   const double cells = store.nonzeros();
-  const Binding binding(sample.reader, empty_dictionaries(store.modes()));
+  store.seal(reader, 0);
   fmt::print("one tile of {} cells; heap {:.2f} bytes a cell\n", cells,
-             (sample.reader.bytes() + binding.bytes()) / cells);
-  report_size(sample.reader.directory(), sample.identity, cells);
+             (store.bytes() - store.blank().bytes()) / cells);
+  report_size(reader->directory(), reader->identity(), cells);
 }
 
 void run(const Options& options) {

@@ -4,10 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include <Eigen/Core>
-
 #include "flows/address.h"
-#include "sealed/mttkrp.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
 #include "tensor/test_data.h"
@@ -18,7 +15,6 @@ namespace {
 using tensor::CellStore;
 using tensor::Counts;
 using tensor::Entries;
-using tensor::Matrix;
 using tensor::Values;
 
 Counts searched(const Reader& reader, const Filter& filter = {}) {
@@ -189,52 +185,12 @@ TEST_P(RandomStore, AnyRangeHasItsTotals) {
   }
 }
 
-// The node that reads the files numbers its labels in another order than the one that wrote them.
-TEST_P(RandomStore, MttkrpsOfFilesAddUpToThatOfTheCells) {
-  constexpr size_t kRank = 5;
-  const Sample one_time(store_, shape_.policy, {.last = {0, 1}});
-  const Sample other_times(store_, shape_.policy, {.first = {0, 2}});
-  ASSERT_EQ(one_time.reader.directory().modes.back().labels, 1);
-  const Dictionaries dictionaries = empty_dictionaries(shape_.modes);
-  const Binding later(other_times.reader, dictionaries);
-  const Binding earlier(one_time.reader, dictionaries);
-  std::vector<Matrix> factors;
-  for (const auto& dictionary : dictionaries) {
-    Matrix& factor = factors.emplace_back(dictionary->labels().size(), kRank);
-    for (size_t i = 0; i < factor.rows() * kRank; ++i)
-      factor(i / kRank, i % kRank) = random_() % 9 + 1;
-  }
-  const Range range = any_range();
-  const Counts cells = filtered(counts_, {range}, shape_.atom);
-  Mttkrp mttkrp;
-  for (int mode = 0; mode < shape_.modes; ++mode) {
-    Matrix out(factors[mode].rows(), kRank);
-    mttkrp.add(one_time.reader, earlier, range, factors, mode, out);
-    mttkrp.add(other_times.reader, later, range, factors, mode, out);
-    Eigen::ArrayXXd sums = Eigen::ArrayXXd::Zero(out.rows(), kRank);
-    Eigen::ArrayXXd sizes = sums;
-    for (const auto& [cell, count] : cells) {
-      const auto index = [&](int k) { return dictionaries[k]->add({&cell[k], 1})[0]; };
-      for (size_t r = 0; r < kRank; ++r) {
-        double term = value_of(shape_.values, count);
-        for (int k = 0; k < shape_.modes; ++k) term *= k == mode ? 1 : factors[k](index(k), r);
-        sums(index(mode), r) += term;
-        sizes(index(mode), r) += std::abs(term);
-      }
-    }
-    for (size_t i = 0; i < out.rows(); ++i) {
-      for (size_t r = 0; r < kRank; ++r) ASSERT_NEAR(out(i, r), sums(i, r), 1e-4 * sizes(i, r));
-    }
-  }
-}
-
 TEST(Search, AnEmptyFileHasNothing) {
   const Sample sample(CellStore(4, Values::kLog1p));
   verify(sample.reader);
   Filter filter;
   filter.keys[1] = {{Key{}, Key{1, 1}}};
   EXPECT_TRUE(searched(sample.reader, filter).empty());
-  EXPECT_TRUE(Binding(sample.reader, empty_dictionaries(4)).indexes(1).empty());
 }
 
 TEST(Search, ExtremeKeysAndCountsComeBackExactly) {

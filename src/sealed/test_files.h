@@ -26,7 +26,7 @@ class MemoryFile final : public File {
   void sync() override {}
 
   Bytes bytes;
-  uint64_t read_bytes = 0;
+  std::atomic<uint64_t> read_bytes = 0;
 };
 
 // A file that has just been written and opened.
@@ -40,12 +40,12 @@ struct Sample {
   Reader reader{file, identity};
 };
 
-using Dictionaries = std::vector<std::shared_ptr<tensor::Dictionary>>;
-
-inline Dictionaries empty_dictionaries(size_t modes) {
-  Dictionaries dictionaries(modes);
-  for (auto& dictionary : dictionaries) dictionary = std::make_shared<tensor::Dictionary>();
-  return dictionaries;
+// Writes the store's cells of those times to a file in memory, and opens it.
+inline std::shared_ptr<const Reader> written(const tensor::CellStore& store,
+                                             tensor::Times times = {}, const Policy& policy = {}) {
+  const auto file = std::make_shared<MemoryFile>();
+  const Identity identity = write_file(*file, store, times, policy);
+  return std::make_shared<Reader>(file, identity);
 }
 
 }  // namespace tidecp::sealed

@@ -2,11 +2,13 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include <numeric>
+
 #include "base/bytes.h"
 #include "sealed/index.h"
 #include "sealed/page.h"
 #include "tensor/loops.h"
-#include "tensor/merge.h"
+#include "tensor/walk.h"
 
 namespace tidecp::sealed {
 namespace {
@@ -44,32 +46,35 @@ class Appender {
   Bytes waiting_;
 };
 
-// Calls the visitor with the tile's nonzeros of those times, some at a time and each once.
-void for_each_table(const tensor::Tile& tile, tensor::Times times, const Labels& time_labels,
-                    absl::FunctionRef<void(const Table&)> visitor) {
-  std::vector<uint32_t> kept;
-  for (const tensor::SlabPointer& slab : tile.slabs_meeting(times)) {
-    tensor::Merger merger(slab->runs());
-    while (Table* table = merger.next_table()) {
-      kept.clear();
-      for (uint32_t row = 0; row < table->size(); ++row) {
-        const Key time = time_labels[table->index[table->modes - 1][row]];
-        if (table->after[row] != 0 && times.contains(time)) kept.push_back(row);
+// How many nonzeros name each label of a mode.
+std::vector<int64_t> count_by_label(const tensor::Cells& cells, int mode) {
+  std::vector<int64_t> counts(cells.labels(mode).size());
+  std::array<Index, tensor::kBlockCells> indexes;
+  tensor::Run::Pieces pieces;
+  const auto count = [&](const tensor::Run& run) {
+    const bool are_all_new = std::cmp_equal(run.nonzeros(), run.size());
+    for (size_t block = 0; block < run.blocks(); ++block) {
+      const size_t size = run.block_size(block);
+      run.read_ahead(block);
+      run.decode(block, mode, indexes);
+      if (!are_all_new) run.decode_counts(block, tensor::Marks::first(size), pieces);
+      for (size_t i = 0; i < size; ++i) {
+        counts[indexes[i]] += are_all_new ? 1 : (pieces[i].after != 0) - (pieces[i].before != 0);
       }
-      if (kept.size() < table->size()) table->gather(*table, kept);
-      visitor(*table);
     }
-  }
+  };
+  for (size_t part = 0; part < cells.parts(); ++part) cells.read_part(part, count);
+  return counts;
 }
 
 struct Label {
   Key key;
   Index index;  // In the store.
-  uint64_t cells;
+  int64_t cells;
 };
 
 // The labels that some cell names, in the order of their keys. `cells` are by index.
-std::vector<Label> list_labels(const Labels& keys, std::span<const uint64_t> cells) {
+std::vector<Label> list_labels(const Labels& keys, std::span<const int64_t> cells) {
   std::vector<Label> labels;
   for (Index index = 0; index < keys.size(); ++index) {
     if (cells[index] > 0) labels.push_back({keys[index], index, cells[index]});
@@ -101,115 +106,245 @@ std::vector<Range> cut_into_pages(Buffer<Position> positions, size_t most_cells)
   return ranges;
 }
 
+// The file's numbers for the labels that its cells name. Both lists go by mode.
+struct Numbering {
+  Numbering(const tensor::Cells& cells, const Policy& policy)
+      : keys(cells.modes()), numbers(cells.modes()) {
+    parallel_for(cells.modes(), [&](size_t mode, int /*slot*/) {
+      const Labels& labels = cells.labels()[mode];
+      std::vector<Label> named = list_labels(labels, count_by_label(cells, static_cast<int>(mode)));
+      // Sources are stored as steps, and times are few, so tiers would not shorten either.
+      if (mode != 0 && mode + 1 != keys.size()) arrange_in_tiers(named, policy.tier_growth);
+      numbers[mode].resize(labels.size());
+      std::vector<Key> in_order(named.size());
+      for (Index number = 0; number < named.size(); ++number) {
+        numbers[mode][named[number].index] = number;
+        in_order[number] = named[number].key;
+      }
+      keys[mode] = Labels(in_order);
+    });
+  }
+
+  std::vector<Labels> keys;                 // By number.
+  std::vector<std::vector<Index>> numbers;  // By the store's index.
+};
+
+struct EncodedPage {
+  Bytes bytes;
+  Range range;
+  Totals totals;
+};
+
+// Makes the pages of one tile. A page ends where a slice does, unless that slice is too large for a
+// page. So a source is found in one page, and threads can take pages that share no source.
+class Pager {
+ public:
+  Pager(const Numbering& numbering, const Summary& summary, size_t page_cells)
+      : numbering_(numbering),
+        summary_(summary),
+        page_cells_(page_cells),
+        batch_(summary.modes),
+        open_(summary.modes),
+        sorted_(summary.modes) {}
+
+  // These two take what tensor::walk_by_position() gives.
+  void add(Table& table);
+  void end_batch();
+
+  std::vector<EncodedPage> finish() {
+    end_page();
+    return std::move(pages_);
+  }
+
+ private:
+  // The rows of `batch_` that have one source.
+  struct Source {
+    Position slice;
+    size_t first;
+    size_t end;
+  };
+
+  void add_slice(std::span<const Source> sources);
+  void end_page();
+  void divide_slice();
+  void add_page(Range range);
+  Buffer<Position> positions(size_t first, size_t end) const;
+
+  const Numbering& numbering_;
+  const Summary& summary_;
+  const size_t page_cells_;
+  Table batch_;
+  Table open_;  // The slices of the next page, in order.
+  size_t first_slice_end_ = 0;
+  size_t last_slice_start_ = 0;
+  Table sorted_;
+  std::vector<EncodedPage> pages_;
+};
+
+void Pager::add(Table& table) {
+  std::ranges::fill(table.before, 0);
+  table.drop_unchanged();
+  for (int mode = 0; mode < table.modes; ++mode) {
+    tensor::gather(numbering_.numbers[mode].data(), table.index[mode], table.index[mode].data());
+  }
+  batch_.append(table, 0, table.size());
+}
+
+void Pager::end_batch() {
+  std::vector<Source> sources;
+  tensor::for_each_streak(std::span(batch_.index[0]), [&](size_t first, size_t end) {
+    sources.push_back({row_position(0, numbering_.keys[0][batch_.index[0][first]]), first, end});
+  });
+  std::ranges::stable_sort(sources, {}, &Source::slice);
+  for (auto first = sources.begin(), end = first; first != sources.end(); first = end) {
+    while (end != sources.end() && end->slice == first->slice) ++end;
+    add_slice({first, end});
+  }
+  batch_.resize(0);
+}
+
+void Pager::add_slice(std::span<const Source> sources) {
+  size_t cells = 0;
+  for (const Source& source : sources) cells += source.end - source.first;
+  if (open_.size() + cells > page_cells_) end_page();
+  last_slice_start_ = open_.size();
+  for (const Source& source : sources) open_.append(batch_, source.first, source.end);
+  if (last_slice_start_ == 0) first_slice_end_ = cells;
+  if (cells > page_cells_) divide_slice();
+}
+
+void Pager::end_page() {
+  if (open_.size() == 0) return;
+  tensor::sort_and_join(open_, sorted_);
+  add_page({std::ranges::min(positions(0, first_slice_end_)),
+            std::ranges::max(positions(last_slice_start_, open_.size()))});
+  open_.resize(0);
+}
+
+void Pager::divide_slice() {
+  const Buffer<Position> all = positions(0, open_.size());
+  const std::vector<Range> ranges = cut_into_pages(all, page_cells_);
+  Buffer<uint32_t> range_of(all.size());
+  for (size_t row = 0; row < all.size(); ++row) {
+    range_of[row] = tensor::first_failing(0, ranges.size(),
+                                          [&](size_t i) { return ranges[i].last < all[row]; });
+  }
+  const tensor::Groups groups(range_of, ranges.size());
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    for (size_t first = 0; first < groups[i].size(); first += page_cells_) {
+      tensor::sort_and_join(open_, tensor::slice(groups[i], first, page_cells_), sorted_);
+      add_page(ranges[i]);
+    }
+  }
+  open_.resize(0);
+}
+
+void Pager::add_page(Range range) {
+  pages_.push_back(
+      {encode_page(sorted_), range, totals_of(sorted_, numbering_.keys, summary_.values)});
+  pages_.back().bytes.shrink_to_fit();
+}
+
+// Those of some rows of `open_`.
+Buffer<Position> Pager::positions(size_t first, size_t end) const {
+  constexpr size_t kRowsAtOnce = 4096;
+  Buffer<Position> all;
+  for (Table some(open_.modes); first < end; first += kRowsAtOnce) {
+    some.resize(0);
+    some.append(open_, first, std::min(first + kRowsAtOnce, end));
+    std::ranges::copy(positions_of(some, numbering_.keys, summary_.atom), std::back_inserter(all));
+  }
+  return all;
+}
+
 class Writer {
  public:
   Writer(File& file, const tensor::CellStore& store, tensor::Times times, const Policy& policy)
       : file_(file),
         parts_(file),
         store_(store),
-        store_labels_(store.labels()),
         policy_(policy),
-        directory_{{static_cast<uint8_t>(store.modes()), store.values(), store.atom(), times}} {}
+        directory_{{static_cast<uint8_t>(store.modes()), store.values(), store.atom(), times}},
+        numbering_(store.cells(times), policy) {
+    for (const Labels& keys : numbering_.keys) {
+      directory_.modes.push_back({static_cast<uint32_t>(keys.size())});
+      indexes_.emplace_back(keys.size());
+    }
+  }
 
   Identity write() {
-    number_labels();
-    for (const tensor::Tile& tile : store_.tiles()) add_tile(tile);
+    for (size_t first = 0; first < store_.tiles().size(); first += thread_count()) {
+      add_tiles(tensor::slice(store_.tiles(), first, thread_count()));
+    }
     for (int mode = 0; mode < store_.modes(); ++mode) add_mode(mode);
     return write_directory(file_, parts_.flush(), directory_);
   }
 
  private:
-  void read(const tensor::Tile& tile, absl::FunctionRef<void(const Table&)> visitor) const {
-    for_each_table(tile, directory_.summary.times, store_labels_.back(), visitor);
-  }
-
-  void number_labels();
-  void add_tile(const tensor::Tile& tile);
-  void add_page(const Table& cells, Range range);
+  void add_tiles(std::span<const tensor::Tile> tiles);
+  void index_pages(int mode, size_t first, std::span<const Bytes> pages);
   void add_mode(int mode);
 
   File& file_;
   Appender parts_;
   const tensor::CellStore& store_;
-  const std::vector<Labels> store_labels_;
   const Policy policy_;
   Directory directory_;
-
-  // These have an item for each mode.
-  std::vector<Labels> labels_;               // The keys by number.
-  std::vector<std::vector<Index>> numbers_;  // The number of each of the store's indexes.
-  std::vector<IndexBuilder> indexes_;
+  const Numbering numbering_;
+  std::vector<IndexBuilder> indexes_;  // By mode.
 };
 
-void Writer::number_labels() {
-  const int modes = store_.modes();
-  std::vector<std::vector<uint64_t>> cells(modes);
-  for (int mode = 0; mode < modes; ++mode) cells[mode].resize(store_labels_[mode].size());
-  for (const tensor::Tile& tile : store_.tiles()) {
-    read(tile, [&](const Table& table) {
-      for (int mode = 0; mode < modes; ++mode) {
-        for (const Index index : table.index[mode]) ++cells[mode][index];
-      }
-    });
+void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
+  std::vector<std::vector<EncodedPage>> by_tile(tiles.size());
+  // This takes the dictionaries' locks, which a thread of the lowest priority must not.
+  std::vector<tensor::Cells> of_tiles(tiles.size());
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    of_tiles[i] = store_.cells_of(tiles.subspan(i, 1), directory_.summary.times);
   }
-  for (int mode = 0; mode < modes; ++mode) {
-    std::vector<Label> named = list_labels(store_labels_[mode], cells[mode]);
-    // Sources are stored as steps, and times are few, so tiers would not shorten either.
-    if (mode != 0 && mode != modes - 1) arrange_in_tiers(named, policy_.tier_growth);
-    std::vector<Index>& numbers = numbers_.emplace_back(cells[mode].size());
-    std::vector<Key> keys;
-    for (const Label& label : named) {
-      numbers[label.index] = keys.size();
-      keys.push_back(label.key);
-    }
-    labels_.emplace_back(keys);
-    indexes_.emplace_back(keys.size());
-  }
-}
-
-void Writer::add_tile(const tensor::Tile& tile) {
-  directory_.summary.tiles.push_back(tile.range);
-  Table cells(store_.modes());
-  Buffer<Position> positions;
-  read(tile, [&](const Table& table) {
-    const size_t held = cells.size();
-    cells.resize(held + table.size());
-    for (int mode = 0; mode < cells.modes; ++mode) {
-      tensor::gather(numbers_[mode].data(), table.index[mode], cells.index[mode].data() + held);
-    }
-    std::ranges::copy(table.after, cells.after.begin() + held);
-    std::ranges::copy(positions_of(table, store_labels_, store_.atom()),
-                      std::back_inserter(positions));
+  parallel_for(tiles.size(), [&](size_t i, int /*slot*/) {
+    const tensor::Cells& cells = of_tiles[i];
+    Pager pager(numbering_, directory_.summary, policy_.page_cells);
+    tensor::walk_by_position(
+        cells.unsealed_runs(), cells.extents(), cells.labels(0), {},
+        [&](Table& table) { pager.add(table); }, [&] { pager.end_batch(); });
+    by_tile[i] = pager.finish();
   });
-  std::ranges::fill(cells.before, 0);
-
-  const std::vector<Range> ranges = cut_into_pages(positions, policy_.page_cells);
-  Buffer<uint32_t> range_of(positions.size());
-  for (size_t row = 0; row < positions.size(); ++row) {
-    range_of[row] = tensor::first_failing(
-        0, ranges.size(), [&](size_t i) { return ranges[i].last < positions[row]; });
-  }
-  const tensor::Groups groups(range_of, ranges.size());
-  Table page(cells.modes);
-  for (size_t i = 0; i < ranges.size(); ++i) {
-    for (size_t first = 0; first < groups[i].size(); first += policy_.page_cells) {
-      tensor::sort_and_join(cells, tensor::slice(groups[i], first, policy_.page_cells), page);
-      add_page(page, ranges[i]);
+  const size_t first = directory_.pages.size();
+  std::vector<Bytes> pages;
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    directory_.summary.tiles.push_back(tiles[i].range);
+    for (EncodedPage& page : by_tile[i]) {
+      directory_.pages.push_back({parts_.add(page.bytes), page.range, page.totals});
+      pages.push_back(std::move(page.bytes));
     }
   }
+  parallel_for(store_.modes(), [&](size_t mode, int /*slot*/) {
+    index_pages(static_cast<int>(mode), first, pages);
+  });
 }
 
-void Writer::add_page(const Table& cells, Range range) {
-  for (int mode = 0; mode < cells.modes; ++mode) {
-    indexes_[mode].add(directory_.pages.size(), cells.index[mode]);
+// Decoding a column again is cheaper than to hold it unpacked.
+void Writer::index_pages(int mode, size_t first, std::span<const Bytes> pages) {
+  Page page(directory_);
+  Bytes padded;
+  tensor::Block block;
+  std::vector<uint32_t> numbers;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    padded.assign(pages[i]).append(tensor::kPackingSlack, '\0');
+    page.open(first + i, {padded.data(), pages[i].size()});
+    numbers.clear();
+    for (size_t b = 0; b < page.blocks(); ++b) {
+      page.decode_numbers(b, mode, block);
+      numbers.insert(numbers.end(), block.index[mode].begin(),
+                     block.index[mode].begin() + block.size);
+    }
+    indexes_[mode].add(first + i, numbers);
   }
-  directory_.pages.push_back(
-      {parts_.add(encode_page(cells)), range, totals_of(cells, labels_, store_.values())});
 }
 
 void Writer::add_mode(int mode) {
-  const std::vector<Key> keys = labels_[mode].to_vector();
-  Mode& added = directory_.modes.emplace_back(Mode{static_cast<uint32_t>(keys.size())});
+  const std::vector<Key> keys = numbering_.keys[mode].to_vector();
+  Mode& added = directory_.modes[mode];
   for (size_t first = 0; first < keys.size(); first += kPartKeys) {
     const auto some = tensor::slice(keys, first, kPartKeys);
     wire::Writer writer;

@@ -20,8 +20,8 @@ struct Policy {
 };
 
 // Replaces the file's contents by the store's nonzeros of those times. It does not sync. It works
-// on one thread, and holds about 50 bytes for each such cell of one tile, beside the index. Throws
-// what the file throws.
+// on all threads. Beside the index, each holds the pages of one tile, and one slice unpacked.
+// Throws what the file throws, or a file under the store.
 Identity write_file(File& file, const tensor::CellStore& store, tensor::Times times = {},
                     const Policy& policy = {});
 

@@ -13,21 +13,6 @@ namespace {
 // Cells are sorted this many blocks at a time, and then those are merged.
 constexpr size_t kBlocksAtOnce = 128;
 
-// Cuts `keep` so that each range is within one tile, or within none.
-std::vector<Range> cut_at_tiles(Range keep, std::span<const Tile> tiles) {
-  std::vector<Range> ranges{keep};
-  const auto cut_at = [&](Position first) {
-    if (first <= ranges.back().first || first > keep.last) return;
-    ranges.back().last = first - 1;
-    ranges.push_back({first, keep.last});
-  };
-  for (const Tile& tile : tiles) {
-    cut_at(tile.range.first);
-    cut_at(tile.range.last + 1);
-  }
-  return ranges;
-}
-
 // The range that holds the whole slice of every source, if there is one.
 std::optional<size_t> sole_range(const Labels& sources, std::span<const Range> ranges) {
   Range all{~Position{0}, 0};
@@ -66,7 +51,9 @@ std::vector<Arrival> Arrival::divide(const Cells& cells, Stamp stamp, Range keep
     runs = counts_by_time(runs, {&times, 1}, cells.labels().back(), runs[0]->kind());
     std::erase(runs, nullptr);
   }
-  const std::vector<Range> ranges = cut_at_tiles(keep, tiles);
+  std::vector<Range> ranges(tiles.size());
+  std::ranges::transform(tiles, ranges.begin(), &Tile::range);
+  ranges = cut_at(keep, ranges);
   const std::optional<size_t> sole = sole_range(cells.labels(0), ranges);
   std::map<size_t, Runs> by_range;
   for (const RunPointer& run : runs) {
@@ -137,7 +124,8 @@ std::vector<Slab> Arrival::take_slabs(const Labels& times) {
   Table sorted(kind.modes);
   Runs runs;
   const auto translate = [&](Table& table) {
-    if (std::ranges::count(table.before, 0) != table.size()) {
+    if (old_counts_ == OldCounts::kUnknown) std::ranges::fill(table.before, 0);
+    if (old_counts_ == OldCounts::kZeros && std::ranges::count(table.before, 0) != table.size()) {
       throw Error(Code::kCorrupt, "an encoded tile holds changes");
     }
     tally(table, bins);

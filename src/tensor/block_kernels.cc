@@ -122,9 +122,13 @@ Marks renumber_column(Block& block, int mode, const Subset& subset) {
       return inside;
     });
   };
-  // Mode 0 is sorted, so its few words usually fit in a vector.
+  // Mode 0 is mostly sorted, so its few words usually fit in a vector.
   const Index first = index[0] / 32;
-  if (mode == 0 && index[block.size - 1] / 32 - first < hn::Lanes(d)) {
+  const auto is_far = [&](size_t i) HWY_ATTR {
+    const auto word = hn::Sub(hn::ShiftRight<5>(hn::Load(d, index + i)), hn::Set(d, first));
+    return hn::Lt(hn::Set(d, hn::Lanes(d) - 1), word);
+  };
+  if (mode == 0 && mark(block.size, is_far).empty()) {
     auto all_bits = one;
     auto all_earlier = one;
     hn::LoadInterleaved2(d, &subset.words()[first].bits, all_bits, all_earlier);

@@ -44,37 +44,54 @@ std::vector<Labels> CellStore::labels() const {
 
 size_t CellStore::label_count() const { return Cells(values_, labels(), {}).label_count(); }
 
-Cells CellStore::cells(Times times) const {
+Cells CellStore::cells_of(std::span<const Tile> tiles, Times times) const {
   std::vector<Labels> labels = this->labels();
   Runs runs;
-  std::vector<std::pair<size_t, const Slab*>> partial;
-  for (const Tile& tile : tiles_) {
+  Extents extents;
+  std::vector<std::pair<size_t, SlabPointer>> partial;
+  for (const Tile& held : tiles) {
+    Tile tile{.slabs = held.slabs, .extents = held.extents};
+    tile.load_cancelled();
+    std::ranges::move(tile.extents_meeting(times), std::back_inserter(extents));
     for (const SlabPointer& slab : tile.slabs_meeting(times)) {
-      if (times.contains(slab->times) && !slab->cancels()) {
+      if (times.contains(slab->times) && !tile.cancels(*slab)) {
         runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
       } else {
-        partial.emplace_back(runs.size(), slab.get());
+        partial.emplace_back(runs.size(), slab);
         runs.emplace_back();
       }
     }
   }
+  parallel_for(times == Times() ? 0 : extents.size(), [&](size_t i, int /*slot*/) {
+    extents[i] = Extent::part_of(extents[i], {}, times);
+  });
   parallel_if_large(
       partial.size() * kStorePolicy.least_run_pieces, partial.size(), [&](size_t i, int /*slot*/) {
-        const auto [place, slab] = partial[i];
+        const auto& [place, slab] = partial[i];
         runs[place] =
             counts_by_time(slab->runs(), {&times, 1}, labels.back(), {modes(), values_})[0];
       });
-  return {values_, std::move(labels), std::move(runs)};
+  return {values_, std::move(labels), std::move(runs), std::move(extents)};
 }
 
-int64_t CellStore::nonzeros() const { return sum(&Slab::nonzeros); }
+Extents CellStore::extents() const {
+  Extents all;
+  for (const Tile& tile : tiles_) all.insert(all.end(), tile.extents.begin(), tile.extents.end());
+  return all;
+}
 
-double CellStore::energy() const { return sum(&Slab::energy); }
+int64_t CellStore::nonzeros() const { return sum(&Tile::nonzeros); }
 
-uint64_t CellStore::digest() const { return sum(&Slab::digest); }
+double CellStore::energy() const { return sum(&Tile::energy); }
+
+uint64_t CellStore::digest() const { return sum(&Tile::digest); }
 
 size_t CellStore::bytes() const {
-  size_t bytes = sum(&Slab::bytes);
+  size_t bytes = sum([](const Tile& tile) { return tile.sum(&Slab::bytes); });
+  for (const Extents& of_file : by_binding(extents())) {
+    bytes += of_file[0]->binding().bytes();
+    for (const ExtentPointer& extent : of_file) bytes += extent->bytes();
+  }
   for (const auto& dictionary : dictionaries_) bytes += dictionary->bytes();
   return bytes;
 }
@@ -95,7 +112,7 @@ void CellStore::recut(std::span<const Range> ranges) {
     check(ranges[i].first <= ranges[i].last && (i == 0 || ranges[i - 1].last < ranges[i].first),
           "tiles ascend and do not overlap");
   }
-  const size_t pieces = sum(&Slab::pieces);
+  const size_t pieces = sum(&Tile::pieces);
   const std::vector<Labels> labels = this->labels();
   std::vector<std::vector<Tile>> parts(tiles_.size());
   parallel_if_large(pieces, parts.size(), [&](size_t i, int /*slot*/) {
@@ -107,26 +124,32 @@ void CellStore::recut(std::span<const Range> ranges) {
   for (const std::vector<Tile>& of_one : parts) {
     for (const Tile& part : of_one) tiles[tile_at(tiles, part.range.first)].join(part);
   }
-  tiles_ = std::move(tiles);
-  shed_dead_labels(pieces);
+  replace_tiles(std::move(tiles));
 }
 
 void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
   const auto is_within = [&](const Tile& tile) { return !overlapping(ranges, tile.range).empty(); };
-  const size_t pieces = sum(&Slab::pieces);
-  std::erase_if(tiles_, is_within);
-  for (size_t i = 0; i < other.tiles_.size(); ++i) {
-    const Tile& tile = other.tiles_[i];
-    if (!is_within(tile)) continue;
-    const auto place = std::ranges::lower_bound(tiles_, tile.range, {}, &Tile::range);
-    if (dictionaries_ == other.dictionaries_) {
-      tiles_.insert(place, tile);
-    } else {
-      tiles_.insert(place, {.range = tile.range});
-      adopt(std::array{Part{tile.range, other.encode(i)}});
+  CellStore given = other;
+  std::erase_if(given.tiles_, std::not_fn(is_within));
+  if (dictionaries_ != other.dictionaries_) {
+    CellStore copy = given.blank();
+    copy.dictionaries_ = dictionaries_;
+    copy.add_extents(given.extents(), given.labels());
+    for (size_t i = 0; i < given.tiles_.size(); ++i) {
+      copy.adopt(std::array{Part{given.tiles_[i].range, given.encode_unsealed(i)}});
     }
+    given = std::move(copy);
   }
-  shed_dead_labels(std::max(pieces, sum(&Slab::pieces)));
+  std::ranges::copy_if(tiles_, std::back_inserter(given.tiles_), std::not_fn(is_within));
+  std::ranges::sort(given.tiles_, {}, &Tile::range);
+  replace_tiles(std::move(given.tiles_));
+}
+
+void CellStore::replace_tiles(std::vector<Tile> tiles) {
+  CellStore next = *this;
+  next.tiles_ = std::move(tiles);
+  next.shed_dead_labels(std::max(sum(&Tile::pieces), next.sum(&Tile::pieces)));
+  *this = std::move(next);
 }
 
 CellStore CellStore::blank() const {
@@ -143,17 +166,23 @@ void CellStore::join(const CellStore& other) {
 }
 
 void CellStore::keep_times(Times kept) {
-  const size_t pieces = sum(&Slab::pieces);
   const std::vector<Labels> labels = this->labels();
-  parallel_if_large(pieces, tiles_.size(),
-                    [&](size_t i, int /*slot*/) { tiles_[i].keep_times(kept, labels); });
-  shed_dead_labels(pieces);
+  std::vector<Tile> tiles = tiles_;
+  parallel_if_large(sum(&Tile::pieces), tiles.size(),
+                    [&](size_t i, int /*slot*/) { tiles[i].keep_times(kept, labels); });
+  replace_tiles(std::move(tiles));
+}
+
+Runs CellStore::unsealed_runs() const {
+  Runs runs;
+  for (const Tile& tile : tiles_) std::ranges::move(tile.unsealed_runs(), std::back_inserter(runs));
+  return runs;
 }
 
 // Finding dead labels reads every cell, and shedding them rewrites every cell. So it looks only
 // once the labels have doubled or the cells have halved, and sheds only if a third are dead.
 void CellStore::shed_dead_labels(size_t pieces_before) {
-  const size_t pieces = sum(&Slab::pieces);
+  const size_t pieces = sum(&Tile::pieces);
   if (pieces == pieces_before) return;
   const std::vector<Labels> old = labels();
   size_t known = 0;
@@ -163,8 +192,8 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
   most_pieces = std::max(most_pieces, pieces_before);
   if (known < 2 * live && 2 * pieces > most_pieces) return;
 
-  const auto renumberings =
-      std::make_shared<const std::vector<Renumbering>>(Renumbering::of(cells().runs(), old));
+  const auto renumberings = std::make_shared<const std::vector<Renumbering>>(
+      Renumbering::of(unsealed_runs(), old, extents(), Renumbering::Files::kUnread));
   live = 0;
   most_pieces = pieces;
   for (const Renumbering& mode : *renumberings) live += mode.named().size();
@@ -173,29 +202,38 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
 
 void CellStore::shed_all_dead_labels() {
   const std::vector<Labels> old = labels();
-  renumber_labels(
-      old, std::make_shared<const std::vector<Renumbering>>(Renumbering::of(cells().runs(), old)));
-  last_live_ = {label_count(), sum(&Slab::pieces)};
+  renumber_labels(old, std::make_shared<const std::vector<Renumbering>>(
+                           Renumbering::of(unsealed_runs(), old, extents())));
+  last_live_ = {label_count(), sum(&Tile::pieces)};
 }
 
 void CellStore::renumber_labels(
     std::span<const Labels> old,
     const std::shared_ptr<const std::vector<Renumbering>>& renumberings) {
+  CellStore next = *this;
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
-    dictionaries_[mode] = std::make_shared<Dictionary>();
-    dictionaries_[mode]->add((*renumberings)[mode].keys(old[mode]));
+    next.dictionaries_[mode] = std::make_shared<Dictionary>();
+    next.dictionaries_[mode]->add((*renumberings)[mode].keys(old[mode]));
   });
   parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
-    for (SlabPointer& slab : tiles_[i].slabs) slab = renumbered(*slab, renumberings);
+    for (SlabPointer& slab : next.tiles_[i].slabs) slab = renumbered(*slab, renumberings);
   });
+  const Extents rebound = renumber(extents(), next.labels(), *renumberings);
+  for (auto each = rebound.begin(); Tile & tile : next.tiles_) {
+    for (ExtentPointer& extent : tile.extents) extent = *each++;
+  }
+  *this = std::move(next);
 }
 
 std::map<Key, int64_t> CellStore::nonzeros_by_time() const {
   const Labels times = labels().back();
   std::vector<std::map<Key, int64_t>> by_slot(thread_count());
-  parallel_if_large(sum(&Slab::pieces), tiles_.size(), [&](size_t i, int slot) {
+  parallel_if_large(sum(&Tile::pieces), tiles_.size(), [&](size_t i, int slot) {
     for (const SlabPointer& slab : tiles_[i].slabs) {
       for (const auto& [time, count] : slab->nonzeros_by_time(times)) by_slot[slot][time] += count;
+    }
+    for (const ExtentPointer& extent : tiles_[i].extents) {
+      for (const auto& [time, count] : extent->nonzeros_by_time()) by_slot[slot][time] += count;
     }
   });
   std::map<Key, int64_t> sums;

@@ -16,6 +16,9 @@ class Renumbering;
 // The cells of one node's tiles. It is a value: a copy is a cheap snapshot, which another thread
 // may read while the original changes, and which may itself be changed, as after a rollback.
 // Methods that take long run on all threads.
+//
+// Its *sealed* cells stay in files, which it keeps open. A method that cannot read one throws that
+// Error, and has no effect on the cells.
 class CellStore {
  public:
   // The cells of an encoded tile whose positions lie in `keep`.
@@ -58,18 +61,42 @@ class CellStore {
   void drop_before(Key first_kept) { keep_times({.first = first_kept}); }
 
   // Forgets the labels that no cell names, which otherwise happens only once they are many.
-  // It reads every cell.
+  // It reads every cell, except those of the files that it has whole.
   void shed_all_dead_labels();
+
+  // Takes on the cells of a file that lie in the tiles, in these ascending ranges and in `times`.
+  // It has no cell there yet. The file holds the changes up to `stamp`. Throws kCorrupt if the file
+  // is of another kind of tensor. It takes on all of the file's labels. It reads only those, and
+  // the pages that a range's end cuts, unless the file has other times too.
+  void attach(std::shared_ptr<const CellFile> file, std::span<const Range> ranges, Times times,
+              Stamp stamp);
+
+  // Frees the cells that a file has, and uses the file in their place. It was written from a copy
+  // of this store that had the changes up to `stamp`, and `window` are the times that were kept
+  // since. Throws kConflict, with no effect, if the swap would change the cells' digest. It leaves
+  // alone what lies outside the file's tiles, and the tiles that use the file already.
+  void seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times window = {});
+
+  // Reads the extents that meet these times into memory, and drops them.
+  void load(Times times);
+
+  // Each file that holds some of the cells, once.
+  std::vector<std::shared_ptr<const CellFile>> files() const;
+
+  // The pieces in memory, in the slabs that meet these times.
+  size_t unsealed(Times times = {}) const;
 
   // About how many cells encode() would write. Zero only if none changed after `since`.
   size_t changed(size_t tile, Times times, Stamp since) const;
 
   // A tile's cells with their keys, which any node can adopt. Given `since`, it is an *overlay*:
   // the present counts of at least those cells that changed under a later stamp. Only the whole of
-  // a tile carries its arriving load. `keys` must be of all the runs of the slabs that meet
-  // `times`.
+  // a tile carries its arriving load. `keys` must be of at least cells_of(tile, times).
   Bytes encode(size_t tile, Times times = {}, std::optional<Stamp> since = {},
                const SharedKeys* keys = nullptr) const;
+
+  // The same for a tile without its extents, which whoever adopts it must attach first.
+  Bytes encode_unsealed(size_t tile, const SharedKeys* keys = nullptr) const;
 
   // Sets the counts of the cells of encoded tiles, one part after another, and adds their arriving
   // load. Throws, with no effect on the cells,
@@ -94,7 +121,11 @@ class CellStore {
   std::vector<Position> cuts(size_t tile, size_t pieces, Load load) const;
 
   // It shares the runs, except those of small bins that lie beside others outside `times`.
-  Cells cells(Times times = {}) const;
+  Cells cells(Times times = {}) const { return cells_of(tiles_, times); }
+  Cells cells_of(size_t tile, Times times = {}) const {
+    return cells_of({&tiles_.at(tile), 1}, times);
+  }
+  Cells cells_of(std::span<const Tile> tiles, Times times = {}) const;
 
   // The `limit` cells with the largest counts, largest first, among those whose key in every mode
   // is one of wanted[mode]. A list that is empty or missing allows any key; for mode 0 that means
@@ -122,12 +153,20 @@ class CellStore {
  private:
   template <class Figure>
   auto sum(Figure figure) const {
-    decltype(tiles_[0].sum(figure)) total = 0;
-    for (const Tile& tile : tiles_) total += tile.sum(figure);
+    std::invoke_result_t<Figure, const Tile&> total = 0;
+    for (const Tile& tile : tiles_) total += std::invoke(figure, tile);
     return total;
   }
 
+  Extents extents() const;
+  Runs unsealed_runs() const;
+
+  // Takes on extents that have other labels, and that each lie within a tile.
+  void add_extents(const Extents& foreign, const std::vector<Labels>& their_labels);
+
   void adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts);
+  // Holds these tiles from now on, and sheds the dead labels if that is due.
+  void replace_tiles(std::vector<Tile> tiles);
   void shed_dead_labels(size_t pieces_before);
   void renumber_labels(std::span<const Labels> old,
                        const std::shared_ptr<const std::vector<Renumbering>>& renumberings);

@@ -142,8 +142,9 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
 
   std::vector<Labels> labels = this->labels();
   std::vector<Runs> changes(tiles_.size());
-  parallel_if_large(entries, tiles_.size(), [&](size_t i, int /*slot*/) {
-    Tile& tile = tiles_[i];
+  std::vector<Tile> tiles = tiles_;  // A look-up in a file may fail.
+  parallel_if_large(entries, tiles.size(), [&](size_t i, int /*slot*/) {
+    Tile& tile = tiles[i];
     Table table(modes());
     const Buffer<uint64_t> names = collect(chunks, i, table);
     tile.arriving *= arrival_decay(table.size() > 0);
@@ -153,6 +154,7 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
     const Run::Kind kind{modes(), values_, Run::Role::kYoung, stamp};
     changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels.back());
   });
+  tiles_ = std::move(tiles);
   Runs all;
   for (Runs& runs : changes) std::ranges::move(runs, std::back_inserter(all));
   return {values_, std::move(labels), std::move(all)};

@@ -3,6 +3,7 @@
 #include "tensor/cell_store.h"
 #include "tensor/loops.h"
 #include "tensor/merge.h"
+#include "tensor/walk.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -65,20 +66,21 @@ class Strongest {
   std::optional<Piece> floor_;
 };
 
-void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Strongest& strongest) {
-  const auto scan = [&](Index first, Index end) {
-    for (const SlabPointer& slab : tile.slabs) {
-      Merger merger(slab->runs(), {first}, {end});
-      for (Piece piece; merger.next(piece);) {
-        if (piece.after != 0 && allows(allowed, piece.cell)) strongest.offer(piece);
-      }
+void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Selection selection,
+            Strongest& strongest) {
+  const auto offer = [&](const Table& table) {
+    for (size_t row = 0; row < table.size(); ++row) {
+      if (table.after[row] != 0 && allows(allowed, table.cell(row)))
+        strongest.offer(table.piece(row));
     }
   };
-  if (!allowed[0]) return scan(0, ~Index{0});
+  if (!allowed[0]) return walk(tile, sources, selection, offer);
   for (const Index source : *allowed[0]) {
-    const Position slice = row_position(0, sources[source]);
-    if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask))
-      scan(source, source + 1);
+    const Range slice = slice_of(sources[source]);
+    if (tile.range.last < slice.first || slice.last < tile.range.first) continue;
+    const Runs runs = runs_with_source(tile, sources[source]);
+    Merger merger(runs, {source}, {source + 1});
+    while (const Table* table = merger.next_table()) offer(*table);
   }
 }
 
@@ -104,9 +106,16 @@ std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> 
   }
 
   const std::vector<Labels> labels = this->labels();
+  Selection selection;
+  LabelSet selected;
+  for (int mode = 1; mode < modes() && !allowed[0] && selection.labels == nullptr; ++mode) {
+    if (!allowed[mode]) continue;
+    selected = LabelSet::of(labels[mode].size(), *allowed[mode]);
+    selection = {mode, &selected};
+  }
   std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels, after));
   parallel_for(tiles_.size(), [&](size_t tile, int slot) {
-    search(tiles_[tile], allowed, labels[0], by_slot[slot]);
+    search(tiles_[tile], allowed, labels[0], selection, by_slot[slot]);
   });
   Strongest overall(limit, labels, after);
   for (Strongest& strongest : by_slot) {

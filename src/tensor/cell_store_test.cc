@@ -321,7 +321,7 @@ TEST(CellStore, StaysSmallAndFreesWhatExpires) {
   EXPECT_LT(store.encode(0).size(), 6 * store.tiles()[0].nonzeros());
   for (const Tile& tile : store.tiles()) {
     EXPECT_LE(tile.slabs.size(), tile.nonzeros() / kStorePolicy.least_slab_cells + 2);
-    EXPECT_LT(tile.runs().size(), tile.slabs.size() + 14);
+    EXPECT_LT(tile.unsealed_runs().size(), tile.slabs.size() + 14);
   }
 
   const size_t full = store.bytes();

@@ -17,10 +17,33 @@ namespace {
 Run::Kind kind_of(const Cells& cells) { return {cells.modes(), cells.values()}; }
 
 Runs map_runs(const Cells& cells, absl::FunctionRef<RunPointer(const Run&)> make) {
-  Runs made(cells.runs().size());
-  parallel_if_large(cells.pieces(), made.size(),
-                    [&](size_t i, int /*slot*/) { made[i] = make(*cells.runs()[i]); });
+  const Runs& runs = cells.unsealed_runs();
+  Runs made(runs.size());
+  parallel_if_large(count_pieces(runs), made.size(),
+                    [&](size_t i, int /*slot*/) { made[i] = make(*runs[i]); });
   return made;
+}
+
+// Calls pick(run, out) for all pieces, and returns what that gave to out.add(), which must keep the
+// order of a sorted run. Given `sources`, it may leave out the pieces of others.
+template <class Pick>
+Runs pick_pieces(const Cells& cells, Pick pick, const LabelSet* sources = nullptr) {
+  const PageFinder finder(cells.extents(), cells.labels(0), sources);
+  std::vector<Runs> by_extent(cells.extents().size());
+  parallel_for(by_extent.size(), [&](size_t i, int /*slot*/) {
+    const Extent& extent = *cells.extents()[i];
+    RunSorter sorter(kind_of(cells));
+    extent.read(finder.pages_of(extent), [&](const Run& page) { pick(page, sorter); });
+    by_extent[i] = sorter.finish();
+  });
+  by_extent.push_back(map_runs(cells, [&](const Run& run) {
+    RunBuilder builder(kind_of(cells), 0);
+    pick(run, builder);
+    return builder.finish();
+  }));
+  Runs picked;
+  for (Runs& some : by_extent) std::ranges::move(some, std::back_inserter(picked));
+  return picked;
 }
 
 Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
@@ -29,7 +52,7 @@ Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
   for (const Cells& wide : parts) {
     if (wide.empty()) continue;
     check(wide.modes() == kind.modes && wide.values() == kind.values, "parts are of one kind");
-    const Cells part = wide.narrowed();
+    const Cells part = wide.loaded().narrowed();
     std::vector<std::vector<Index>> indexes(kind.modes);
     for (int mode = 0; mode < kind.modes; ++mode) {
       indexes[mode] = dictionaries[mode].add(part.labels(mode).to_vector());
@@ -47,8 +70,12 @@ Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
 
 }  // namespace
 
-Cells::Cells(Values values, std::vector<Labels> labels, Runs runs)
-    : values_(values), labels_(std::move(labels)), runs_(std::move(runs)) {
+Cells::Cells(Values values, std::vector<Labels> labels, Runs runs, Extents extents)
+    : values_(values),
+      labels_(std::move(labels)),
+      runs_(std::move(runs)),
+      extents_(std::move(extents)) {
+  std::erase(extents_, nullptr);
   std::erase(runs_, nullptr);
 }
 
@@ -84,6 +111,7 @@ bool Cells::share_runs(const Cells& later) {
     return true;
   }
   if (later.empty()) return true;
+  if (!later.extents_.empty()) return false;
   if (!std::ranges::equal(labels_, later.labels_, &Labels::agrees_with)) return false;
   narrow_ = false;
   for (int mode = 0; mode < modes(); ++mode) {
@@ -93,10 +121,24 @@ bool Cells::share_runs(const Cells& later) {
   return true;
 }
 
+Cells Cells::loaded() const {
+  if (extents_.empty()) return *this;
+  Runs runs;
+  for (const ExtentPointer& extent : extents_)
+    std::ranges::move(extent->load(), std::back_inserter(runs));
+  runs.insert(runs.end(), runs_.begin(), runs_.end());
+  return {values_, labels_, std::move(runs)};
+}
+
+void Cells::read_part(size_t part, absl::FunctionRef<void(const Run&)> visitor) const {
+  if (part >= extents_.size()) return visitor(*runs_[part - extents_.size()]);
+  extents_[part]->read(extents_[part]->pages(), visitor);
+}
+
 std::vector<Index> Cells::named(int mode) const {
   std::vector<Labels> just_one(modes());
   just_one[mode] = labels_[mode];
-  return std::move(Renumbering::of(runs_, just_one)[mode]).named();
+  return std::move(Renumbering::of(runs_, just_one, extents_)[mode]).named();
 }
 
 std::vector<std::vector<Index>> Cells::named() const {
@@ -108,7 +150,8 @@ std::vector<std::vector<Index>> Cells::named() const {
     }
     return all;
   }
-  for (Renumbering& mode : Renumbering::of(runs_, labels_)) all.push_back(std::move(mode).named());
+  for (Renumbering& mode : Renumbering::of(runs_, labels_, extents_))
+    all.push_back(std::move(mode).named());
   return all;
 }
 
@@ -118,16 +161,17 @@ size_t Cells::label_count() const {
   return count;
 }
 
-size_t Cells::pieces() const { return count_pieces(runs_); }
+size_t Cells::pieces() const { return count_cells(extents_) + count_pieces(runs_); }
 
 int64_t Cells::nonzeros() const {
-  int64_t sum = 0;
+  auto sum = static_cast<int64_t>(count_cells(extents_));
   for (const RunPointer& run : runs_) sum += run->nonzeros();
   return sum;
 }
 
 double Cells::energy() const {
   double sum = 0;
+  for (const ExtentPointer& extent : extents_) sum += extent->energy();
   for (const RunPointer& run : runs_) sum += run->energy();
   return sum;
 }
@@ -144,6 +188,7 @@ double Cells::turnover() const {
     });
     sums[r] = sum;
   });
+  for (const ExtentPointer& extent : extents_) sums.push_back(extent->energy());
   return std::reduce(sums.begin(), sums.end());
 }
 
@@ -151,19 +196,21 @@ uint64_t Cells::digest() const {
   std::vector<uint64_t> sums(runs_.size());
   parallel_if_large(pieces(), runs_.size(),
                     [&](size_t i, int /*slot*/) { sums[i] = digest_of(*runs_[i], labels_); });
+  for (const ExtentPointer& extent : extents_) sums.push_back(extent->digest());
   return std::reduce(sums.begin(), sums.end());
 }
 
 Cells Cells::narrowed() const {
   if (narrow_) return *this;
-  const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
+  const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_, extents_);
   std::vector<Labels> kept(modes());
   parallel_if_large(pieces(), modes(), [&](size_t mode, int /*slot*/) {
     kept[mode] = Labels(renumberings[mode].keys(labels_[mode]));
   });
-  Cells narrow(values_, std::move(kept), map_runs(*this, [&](const Run& run) {
-                 return renumber(run, kind_of(*this), renumberings);
-               }));
+  Cells narrow(
+      values_, kept,
+      map_runs(*this, [&](const Run& run) { return renumber(run, kind_of(*this), renumberings); }),
+      renumber(extents_, kept, renumberings));
   narrow.narrow_ = true;
   return narrow;
 }
@@ -184,8 +231,7 @@ Cells Cells::among(const Subsets& kept) const {
     labels(mode).gather(indexes, keys.data());
     left[mode] = Labels(keys);
   }
-  const auto restrict = [&](const Run& run) {
-    RunBuilder builder(kind_of(*this), 0);
+  const auto restrict = [&](const Run& run, auto& builder) {
     Block block{};
     Run::Pieces pieces;
     for (size_t b = 0; b < run.blocks(); ++b) {
@@ -204,9 +250,9 @@ Cells Cells::among(const Subsets& kept) const {
         builder.add(piece);
       });
     }
-    return builder.finish();
   };
-  return {values_, std::move(left), map_runs(*this, restrict)};
+  const LabelSet* sources = kept[0] != nullptr ? &kept[0]->labels() : nullptr;
+  return {values_, std::move(left), pick_pieces(*this, restrict, sources)};
 }
 
 Cells Cells::naming_all() const {
@@ -216,23 +262,21 @@ Cells Cells::naming_all() const {
 }
 
 Cells Cells::merged() const {
+  if (!extents_.empty()) return loaded().merged();
   if (runs_.size() < 2) return *this;
   return {values_, labels_, {merge(runs_, kind_of(*this), pieces())}};
 }
 
 Cells Cells::scaled(double factor) const {
-  return {values_, labels_, map_runs(*this, [&](const Run& run) {
-            RunBuilder builder(kind_of(*this), run.size());
+  return {values_, labels_, pick_pieces(*this, [&](const Run& run, auto& builder) {
             run.for_each([&](const Piece& piece) {
               builder.add({piece.cell, factor * piece.before, factor * piece.after});
             });
-            return builder.finish();
           })};
 }
 
 Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const {
-  return {values_, labels_, map_runs(*this, [&](const Run& run) {
-            RunBuilder builder(kind_of(*this), 0);
+  return {values_, labels_, pick_pieces(*this, [&](const Run& run, auto& builder) {
             Block block;
             Run::Pieces pieces;
             for (size_t b = 0; b < run.blocks(); ++b) {
@@ -242,7 +286,6 @@ Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) 
                 if (keep(block, i)) builder.add(pieces[i]);
               }
             }
-            return builder.finish();
           })};
 }
 
@@ -252,8 +295,7 @@ Cells Cells::sample(double share, uint64_t seed, double large) const {
   const auto below = static_cast<uint32_t>(share * 0x1p32);
   const double least = energy() != 0 ? large * std::abs(energy()) / pieces() : HUGE_VAL;
   const LargePieces by_size{least, least / share, seed};
-  const auto draw = [&](const Run& run) {
-    RunBuilder builder(kind_of(*this), 0);
+  const auto draw = [&](const Run& run, auto& builder) {
     Block block{};
     for (size_t b = 0; b < run.blocks(); ++b) {
       run.read_ahead(b);
@@ -263,22 +305,20 @@ Cells Cells::sample(double share, uint64_t seed, double large) const {
       std::ranges::transform(drawn.words, more.words, drawn.words.begin(), std::bit_or());
       drawn.for_each([&](size_t i) { builder.add(run.at(b * kBlockCells + i)); });
     }
-    return builder.finish();
   };
-  return Cells(values_, labels_, map_runs(*this, draw)).merged();
+  return Cells(values_, labels_, pick_pieces(*this, draw)).merged();
 }
 
 void Cells::visit(Visitor visitor) const {
-  const std::vector<Stretch> stretches = stretches_of(runs_);
+  const std::vector<Stretch> stretches = stretches_of(*this);
   const size_t slots = std::min<size_t>(thread_count(), stretches.size());
   parallel_if_large(pieces(), slots, [&](size_t slot, int /*thread*/) {
     Block block;
     for (size_t i = slot; i < stretches.size(); i += slots) {
-      const auto [run, first, last] = stretches[i];
-      for (size_t b = first; b < last; ++b) {
-        run->decode(b, block);
+      stretches[i].for_each_block([&](const Run& run, size_t b) {
+        run.decode(b, block);
         visitor(block, slot);
-      }
+      });
     }
   });
 }
@@ -287,11 +327,12 @@ Entries Cells::entries() const {
   Entries listed(modes());
   listed.reserve(pieces());
   std::array<Key, kMaxModes> keys;
-  for (const RunPointer& run : runs_) {
-    run->for_each([&](const Piece& piece) {
-      for (int mode = 0; mode < modes(); ++mode) keys[mode] = labels(mode)[piece.cell[mode]];
-      listed.append(slice(keys, 0, modes()), Piece::sum(piece.after, -piece.before));
-    });
+  const auto list = [&](const Piece& piece) {
+    for (int mode = 0; mode < modes(); ++mode) keys[mode] = labels(mode)[piece.cell[mode]];
+    listed.append(slice(keys, 0, modes()), Piece::sum(piece.after, -piece.before));
+  };
+  for (size_t part = 0; part < parts(); ++part) {
+    read_part(part, [&](const Run& run) { run.for_each(list); });
   }
   return listed;
 }

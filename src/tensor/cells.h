@@ -15,6 +15,7 @@
 
 namespace tidecp::tensor {
 
+struct LabelSet;
 class SharedKeys;
 class Subset;
 using Subsets = std::array<const Subset*, kMaxModes>;  // By mode. Null stands for all labels.
@@ -22,19 +23,24 @@ using Subsets = std::array<const Subset*, kMaxModes>;  // By mode. Null stands f
 class Run;
 using Runs = std::vector<std::shared_ptr<const Run>>;
 
-// A sparse tensor, or changes to one: the sum of some runs, with the labels that their indexes
-// stand for. It is the input of the kernels. Cheap to copy, and any thread may read a copy.
+class Extent;
+using Extents = std::vector<std::shared_ptr<const Extent>>;
+
+// A sparse tensor, or changes to one: the sum of some runs and extents, with the labels that their
+// indexes stand for. It is the input of the kernels. Cheap to copy, and any thread may read a copy.
 //
 // A cell that changed several times may have a *piece* in several runs, and its value is their
 // sum. That is all that linear kernels need. Use merged() to see each cell once.
+//
+// The cells of extents are *sealed*: they lie in files, so whatever reads them may throw an Error.
 class Cells {
  public:
   using Visitor = absl::FunctionRef<void(const Block& block, int slot)>;
 
   Cells() : Cells(kMinModes, Values::kLog1p) {}
   Cells(int modes, Values values) : values_(values), labels_(modes) {}
-  // Where runs share a cell, the older comes first.
-  Cells(Values values, std::vector<Labels> labels, Runs runs);
+  // Where runs share a cell, the older comes first. Extents are older still, and share none.
+  Cells(Values values, std::vector<Labels> labels, Runs runs, Extents extents = {});
 
   // The tensor that holds just these entries.
   static Cells of(const Entries& entries, Values values);
@@ -47,8 +53,24 @@ class Cells {
 
   int modes() const { return static_cast<int>(labels_.size()); }
   Values values() const { return values_; }
-  const Runs& runs() const { return runs_; }
-  bool empty() const { return runs_.empty(); }
+  bool empty() const { return runs_.empty() && extents_.empty(); }
+
+  const Extents& extents() const { return extents_; }
+  const Runs& unsealed_runs() const { return runs_; }
+  const Runs& runs() const {
+    check(extents_.empty(), "the runs are all of the cells");
+    return runs_;
+  }
+
+  // With the same labels: the extents alone, the runs alone, and everything as runs.
+  Cells sealed() const { return {values_, labels_, {}, extents_}; }
+  Cells unsealed() const { return {values_, labels_, runs_}; }
+  Cells loaded() const;
+
+  // A *part* is an extent or a run. This calls the visitor with a part's pieces, as runs that last
+  // only for the call and need not be sorted.
+  size_t parts() const { return extents_.size() + runs_.size(); }
+  void read_part(size_t part, absl::FunctionRef<void(const Run&)> visitor) const;
 
   // Keys by index, in no particular order. Unless narrowed, it has keys that no cell names.
   const Labels& labels(int mode) const { return labels_[mode]; }
@@ -113,7 +135,8 @@ class Cells {
 
   Values values_;
   std::vector<Labels> labels_;
-  Runs runs_;            // None is empty.
+  Runs runs_;  // None is empty.
+  Extents extents_;
   bool narrow_ = false;  // Every label is known to be named.
 };
 

@@ -103,6 +103,7 @@ RunPointer read_run(wire::Reader& reader, uint32_t format, Values values,
 }  // namespace
 
 void Cells::write(wire::Writer& writer, const SharedKeys* shared) const {
+  if (!extents_.empty()) return loaded().write(writer, shared);
   const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
   writer.put(kFormat);
   writer.put(values_);

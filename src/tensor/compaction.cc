@@ -48,7 +48,7 @@ size_t count_late_runs(const Slab& slab) {
 std::optional<Merge> due_in(Tile& tile, size_t number) {
   const StorePolicy& policy = kStorePolicy;
   const Slab& slab = *tile.slabs[number];
-  if (slab.cancels()) return Merge{&tile, number, 0, Role::kOpen, 1};
+  if (tile.cancels(slab)) return Merge{&tile, number, 0, Role::kOpen, 1};
   std::optional<Merge> tier;
   double young = 0;
   for (size_t i = slab.runs().size(); i-- > slab.base().size();) {
@@ -125,6 +125,7 @@ void finish(Merge& merge) {
 size_t compact(std::span<Tile* const> tiles, std::span<const Labels> labels, size_t budget) {
   std::vector<Merge> merges;
   for (Tile* tile : tiles) {
+    tile->load_cancelled();
     for (size_t slab = 0; slab < tile->slabs.size(); ++slab) {
       if (auto merge = due_in(*tile, slab)) merges.push_back(*std::move(merge));
     }

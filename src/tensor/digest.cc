@@ -5,6 +5,11 @@
 
 namespace tidecp::tensor {
 
+Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom) {
+  return cell_position(static_cast<int>(labels.size()), atom,
+                       [&](int mode) { return labels[mode][cell[mode]]; });
+}
+
 Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels) {
   Buffer<uint64_t> names(table.size());
   std::ranges::fill(names, 0);

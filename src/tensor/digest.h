@@ -5,6 +5,8 @@
 
 namespace tidecp::tensor {
 
+Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom);
+
 // The name of each cell, as in cell_digest(). `labels` has each mode's.
 Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels);
 

@@ -35,17 +35,16 @@ double modelled(const Factors& factors, const Tuple& cell, Eigen::ArrayXd& produ
 
 double exact_inner(const Cells& cells, Factors factors) {
   const ValueTable& value = ValueTable::of(cells.values());
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  const std::vector<Stretch> stretches = stretches_of(cells);
   return sum_of(cells.pieces(), stretches.size(), 0.0, [&](size_t i) {
-    const auto [run, first, last] = stretches[i];
     Eigen::ArrayXd products(factors[0].cols());
     Run::Pieces pieces;
     double sum = 0;
-    for (size_t block = first; block < last; ++block) {
-      for (const Piece& piece : run->decode(block, pieces)) {
+    stretches[i].for_each_block([&](const Run& run, size_t block) {
+      for (const Piece& piece : run.decode(block, pieces)) {
         sum += (value(piece.after) - value(piece.before)) * modelled(factors, piece.cell, products);
       }
-    }
+    });
     return sum;
   });
 }
@@ -59,20 +58,19 @@ Eigen::VectorXd sums_on_nonzeros(const Cells& cells, Factors factors) {
     }
     return true;
   };
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  const std::vector<Stretch> stretches = stretches_of(cells);
   const Eigen::ArrayXd zeros = Eigen::ArrayXd::Zero(factors[0].cols());
   return sum_of(cells.pieces(), stretches.size(), zeros, [&](size_t i) {
-    const auto [run, first, last] = stretches[i];
     Eigen::ArrayXd products = zeros;
     Eigen::ArrayXd sums = zeros;
     Run::Pieces pieces;
-    for (size_t block = first; block < last; ++block) {
-      for (const Piece& piece : run->decode(block, pieces)) {
+    stretches[i].for_each_block([&](const Run& run, size_t block) {
+      for (const Piece& piece : run.decode(block, pieces)) {
         const int added = int{piece.after != 0} - int{piece.before != 0};
         if (added != 0 && is_used(piece.cell) && modelled(factors, piece.cell, products) != 0)
           sums += added * products;
       }
-    }
+    });
     return sums;
   });
 }

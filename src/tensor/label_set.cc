@@ -88,22 +88,29 @@ Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
 }
 
 bool Subset::may_meet(const Run& run, size_t block) const {
+  if (!run.is_sorted()) return labels_.may_meet(run, block);
   const auto [first, last] = run.span_of(block);
   return before(first) < before(last + 1);
 }
 
-size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {
-  for (; block < end; ++block) {
-    const auto [first, last] = run.span_of(block);
-    if (last - first > kMostSpan) return block;
-    for (Index word = first / 32; word <= last / 32; ++word) {
-      uint32_t bits = words[word];
-      if (word == first / 32) bits &= ~0U << first % 32;
-      if (word == last / 32) bits &= ~0U >> (31 - last % 32);
-      if (bits != 0) return block;
-    }
+bool LabelSet::may_meet(const Run& run, size_t block) const {
+  if (!run.is_sorted()) {
+    Block sources;
+    sources.size = run.block_size(block);
+    run.decode(block, 0, sources.index[0]);
+    const Index first = sources.index[0][0];
+    return contains(first) || (first != sources.index[0][sources.size - 1] &&
+                               !cells_in(sources, 0, words.data()).empty());
   }
-  return end;
+  const auto [first, last] = run.span_of(block);
+  if (last - first > kMostSpan) return true;
+  for (Index word = first / 32; word <= last / 32; ++word) {
+    uint32_t bits = words[word];
+    if (word == first / 32) bits &= ~0U << first % 32;
+    if (word == last / 32) bits &= ~0U >> (31 - last % 32);
+    if (bits != 0) return true;
+  }
+  return false;
 }
 
 }  // namespace tidecp::tensor

@@ -39,9 +39,9 @@ struct LabelSet {
   void erase(Index index) { words[index / 32] &= ~(1U << index % 32); }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
 
-  // For a set in mode 0, by which runs are sorted: the first block from `block` to before `end`
-  // that may name one of its labels, or else `end`. It reads no cells.
-  size_t next_block(const Run& run, size_t block, size_t end) const;
+  // For a set in mode 0: whether a block may name one of its labels. Of a sorted run it reads no
+  // cells.
+  bool may_meet(const Run& run, size_t block) const;
 };
 
 // A set whose labels are numbered from zero, in their order.
@@ -71,7 +71,7 @@ class Subset {
   // Bounds on the labels: the first, and one past the last.
   std::pair<size_t, size_t> span() const { return {first_, end_}; }
 
-  // For a set in mode 0: whether a block may name one of its labels. It reads no cells.
+  // As LabelSet::may_meet.
   bool may_meet(const Run& run, size_t block) const;
 
   const Word* words() const { return words_.data(); }

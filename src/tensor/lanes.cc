@@ -28,10 +28,10 @@ using Wave = std::vector<std::vector<Stretch>>;  // By lane.
 
 // Deals stretches, each to the lightest lane, and starts a new wave once all hold `pieces`.
 // Neighbours are alike in how many cold rows they name, so they must go to different lanes.
-std::vector<Wave> deal(const Cells& cells, size_t lanes, size_t pieces) {
+std::vector<Wave> deal(const Cells& cells, Reading reading, size_t lanes, size_t pieces) {
   std::vector<Wave> waves;
   std::vector<size_t> held(lanes, pieces);
-  for (const Stretch& stretch : stretches_of(cells.runs())) {
+  for (const Stretch& stretch : stretches_of(cells, reading.sources)) {
     if (std::ranges::min(held) >= pieces) {
       waves.emplace_back(lanes);
       held.assign(lanes, 0);
@@ -74,7 +74,9 @@ void add_copies(const Matrix& copies, size_t lanes, Matrix& out) {
 
 void add_to_whole_copies(const Cells& cells, Reading reading, size_t lanes, const Operands& factors,
                          int mode, Matrix& copies) {
-  const Wave wave = deal(cells, lanes, cells.pieces()).front();
+  const std::vector<Wave> waves = deal(cells, reading, lanes, ~size_t{0});
+  if (waves.empty()) return;
+  const Wave& wave = waves.front();
   parallel_for(lanes, [&](size_t lane, int /*slot*/) {
     Adder adder(factors, mode, copies.row(lane * copies.rows() / lanes).data());
     reading.read(wave[lane], [&](const Block& block) { adder.add(block); });
@@ -91,7 +93,7 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
   for (size_t i = 0; i < tasks; ++i)
     adders.emplace_back(factors, mode, i < lanes ? copies.row(i * own_rows).data() : out.data());
 
-  const std::vector<Wave> waves = deal(cells, lanes, kWavePiecesPerLane);
+  const std::vector<Wave> waves = deal(cells, reading, lanes, kWavePiecesPerLane);
   std::vector<Post> posts;
   while (posts.size() < std::min(2 * kLagWaves, waves.size()))
     posts.emplace_back(lanes, mode, kWavePiecesPerLane + Stretch::kMostBlocks * kBlockCells);

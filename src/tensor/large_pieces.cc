@@ -7,8 +7,8 @@ Marks LargePieces::draw(const Run& run, size_t block) const {
   if (!run.may_exceed(block, std::sqrt(least))) return drawn;
   const ValueTable& value = ValueTable::of(run.kind().values);
   const size_t size = run.block_size(block);
-  // Pieces that lie at like places in different runs are told apart by their runs' first cells.
-  const uint64_t salt = mix(mix(seed) + head(run.first_cell())) + block * kBlockCells;
+  // Pieces that lie at like places in different runs are told apart by their runs' salts.
+  const uint64_t salt = mix(mix(seed) + run.salt()) + block * kBlockCells;
   Run::Pieces pieces;
   run.decode_counts(block, Marks::first(size), pieces);
   for (size_t i = 0; i < size; ++i) {

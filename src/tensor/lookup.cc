@@ -33,6 +33,14 @@ class Lookup {
     for (size_t first = 0; first < count; first += kGroup) search_group(run, first, count);
   }
 
+  void search(std::span<const ExtentPointer> extents) {
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 0; row < table_.size(); ++row) {
+      if (found_[row] == 0) rows.push_back(row);
+    }
+    for (const ExtentPointer& extent : extents) extent->look_up(rows, table_);
+  }
+
  private:
   static constexpr size_t kGroup = 16;
   static constexpr size_t kWordsAhead = 128;
@@ -145,10 +153,12 @@ class Lookup {
   std::array<Marks, kGroup> marks_;
 };
 
-void look_up(std::span<const RunPointer> runs, Table& table) {
-  if (runs.empty()) return;
+void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
+             Table& table) {
+  if (runs.empty() && extents.empty()) return;
   Lookup lookup(table);
   for (size_t i = runs.size(); i-- > 0;) lookup.search(*runs[i]);
+  if (!extents.empty()) lookup.search(extents);
 }
 
 }  // namespace tidecp::tensor

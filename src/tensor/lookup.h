@@ -1,11 +1,13 @@
 #pragma once
 
-#include "tensor/run.h"
+#include "tensor/extent.h"
 
 namespace tidecp::tensor {
 
 // Sets the old count of each of the table's cells, which ascend, to its count in the newest of the
-// runs that has it. The runs are given oldest first. Other cells are left as they are.
-void look_up(std::span<const RunPointer> runs, Table& table);
+// runs that has it, or else in the extents. The runs are given oldest first. Other cells are left
+// as they are.
+void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
+             Table& table);
 
 }  // namespace tidecp::tensor

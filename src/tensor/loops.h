@@ -27,6 +27,15 @@ size_t first_failing(size_t first, size_t last, IsBefore is_before) {
   return first + is_before(first);
 }
 
+// Calls visit(first, end) for each longest series of equal neighbours.
+template <class Item, class Visit>
+void for_each_streak(std::span<Item> items, Visit visit) {
+  for (size_t first = 0, end = 0; first < items.size(); first = end) {
+    while (end < items.size() && items[end] == items[first]) ++end;
+    visit(first, end);
+  }
+}
+
 // At most `size` items from `first` on.
 template <class Range>
 auto slice(Range&& items, size_t first, size_t size) {

@@ -5,7 +5,6 @@
 
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
-#include "tensor/merge.h"
 #include "tensor/scatter.h"
 #include "tensor/sieve.h"
 
@@ -47,7 +46,7 @@ std::vector<Index> commonest(const Cells& cells, int mode, size_t count) {
   }
   std::map<Index, size_t> seen;
   const size_t step = std::max<size_t>(cells.pieces() / kSamplesEach / count, 1);
-  for (const Piece& piece : sample_evenly(cells.runs(), step)) ++seen[piece.cell[mode]];
+  for_each_sampled(cells, step, [&](const Run& run, size_t i) { ++seen[run.at(i).cell[mode]]; });
   for (const auto& [index, times] : seen) {
     if (times > 1) indexes.push_back(index);
   }
@@ -67,17 +66,19 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
     keep_cells(sieve.sift(block), operands, block);
   };
-  scatter(cells, {choose, edit}, operands, mode, out);
+  scatter(cells, {choose, edit, sieve.sources()}, operands, mode, out);
 }
 
 // Call the last two modes port and time. A few ports have most cells, and for those one pass sums
 // the other modes' products by (port, time). Either MTTKRP then follows from the sums. The cells of
 // the other ports are marked, with a bit for each piece, so that only they are worked on twice.
+// Files have too many cells for that, so theirs are sifted again.
 struct Sweep::Pairs {
   std::vector<Index> ports;  // The common ones.
   size_t times;
   Matrix sums;  // By port and then time. All other ports come last as one, already multiplied.
   absl::flat_hash_map<const Run*, Buffer<Marks>> others;  // By block.
+  std::optional<Sieve> sieve;
 
   std::span<const float> at(size_t port, size_t time) const {
     return sums.row(port * times + time);
@@ -95,7 +96,7 @@ void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   const int time = cells.modes() - 1;
   const int port = time - 1;
   Operands operands = operands_of(cells, factors, time);
-  const Sieve sieve(cells, operands, port, time);
+  sieve.emplace(cells, operands, port, time);
   const Index first_other = ports.size() * times;
   std::vector<Index> shifts(cells.labels(port).size(), first_other);
   Matrix other_ports = factors[port];
@@ -106,17 +107,17 @@ void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   operands.rows[port] = other_ports.data();
 
   sums.reset(first_other + times, other_ports.cols());
-  for (const RunPointer& run : cells.runs()) others[run.get()].assign(run->blocks(), {});
-  const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
+  for (const RunPointer& run : cells.unsealed_runs()) others[run.get()].assign(run->blocks(), {});
+  const auto choose = [&](const Run& run, size_t number) { return sieve->choose(run, number); };
   const auto edit = [&](const Run& run, size_t number, Block& block) {
-    Marks passed = sieve.sift(block);
+    Marks passed = sieve->sift(block);
     pair_indexes(block, port, shifts.data());
     const Marks rare = cells_from(block, time, first_other);
     keep_cells(passed, operands, block);
     passed &= rare;
-    others.at(&run)[number] = passed;
+    if (const auto marks = others.find(&run); marks != others.end()) marks->second[number] = passed;
   };
-  scatter(cells, {choose, edit}, operands, time, sums);
+  scatter(cells, {choose, edit, sieve->sources()}, operands, time, sums);
 }
 
 void Sweep::Pairs::add_by_time(const Matrix& port_factor, Matrix& out) const {
@@ -133,8 +134,22 @@ void Sweep::Pairs::add_by_port(const Cells& cells, const Operands& operands,
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
     renumber_block(block, operands.subsets);
   };
-  if (ports.size() < cells.labels(operands.modes - 2).size()) {
-    scatter(cells, {choose, edit}, operands, operands.modes - 2, out);
+  const int port = operands.modes - 2;
+  LabelSet rare = LabelSet::all(cells.labels(port).size());
+  for (const Index common : ports) rare.erase(common);
+  const auto choose_again = [&](const Run& run, size_t number) {
+    if (sieve->choose(run, number).empty()) return Marks();
+    Block block;
+    block.size = run.block_size(number);
+    run.decode(number, port, block.index[port]);
+    return cells_in(block, port, rare.words.data());
+  };
+  const auto sift_again = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
+    keep_cells(sieve->sift(block), operands, block);
+  };
+  if (ports.size() < cells.labels(port).size()) {
+    scatter(cells.unsealed(), {choose, edit}, operands, port, out);
+    scatter(cells.sealed(), {choose_again, sift_again, sieve->sources()}, operands, port, out);
   }
   for (size_t i = 0; i < ports.size(); ++i) {
     const auto rows = [&](size_t time) { return std::pair(at(i, time), time_factor.row(time)); };

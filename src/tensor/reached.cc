@@ -40,7 +40,7 @@ LabelSet reached(const Cells& cells, Factors factors, int mode, const Sizes& siz
   const float scale = least > 0 ? kBar / least : std::numeric_limits<float>::infinity();
   const size_t labels = cells.labels(mode).size();
   std::vector<std::vector<uint8_t>> scores(thread_count());
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  const std::vector<Stretch> stretches = stretches_of(cells, sieve.sources());
   const auto score = [&](size_t item, int slot) {
     scores[slot].resize(labels);
     Reading{choose, edit}.read(

@@ -15,23 +15,26 @@ void Reading::read(std::span<const Stretch> stretches,
   std::array<Chosen, kLag> queue{};
   size_t oldest = 0;
   Block block{};
+  const auto take = [&](const Chosen& due) {
+    due.run->decode(due.number, due.cells, block);
+    edit(*due.run, due.number, block);
+    if (block.size > 0) visitor(block);
+  };
   const auto push = [&](const Chosen& chosen) {
     const Chosen due = std::exchange(queue[oldest], chosen);
     oldest = (oldest + 1) % kLag;
     if (const Chosen& soon = queue[(oldest + 2) % kLag]; soon.run != nullptr)
       soon.run->prefetch(soon.number);
-    if (due.run == nullptr) return;
-    due.run->decode(due.number, due.cells, block);
-    edit(*due.run, due.number, block);
-    if (block.size > 0) visitor(block);
+    if (due.run != nullptr) take(due);
   };
-  for (const auto [run, first, last] : stretches) {
-    for (size_t number = first; number < last; ++number) {
-      const Marks cells = choose(*run, number);
-      if (cells.empty()) continue;
-      run->prefetch_header(number);
-      push({run, number, cells});
-    }
+  for (const Stretch& stretch : stretches) {
+    stretch.for_each_block([&](const Run& run, size_t number) {
+      const Marks cells = choose(run, number);
+      if (cells.empty()) return;
+      if (stretch.extent != nullptr) return take({&run, number, cells});  // A page cannot wait.
+      run.prefetch_header(number);
+      push({&run, number, cells});
+    });
   }
   for (size_t i = 0; i < kLag; ++i) push({});
 }

@@ -2,6 +2,8 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include <atomic>
+
 #include "tensor/block_kernels.h"
 #include "tensor/merge.h"
 #include "tensor/run_builder.h"
@@ -22,33 +24,50 @@ constexpr uint64_t kGatherLowBits = 0x0102040810204080;
 using Seen = std::array<std::vector<uint8_t>, kMaxModes>;
 
 void see(Stretch stretch, Seen& seen) {
-  const auto [run, first, last] = stretch;
   std::array<Index, kBlockCells> column;
-  for (size_t block = first; block < last; ++block) {
-    run->read_ahead(block);
+  stretch.for_each_block([&](const Run& run, size_t block) {
+    run.read_ahead(block);
     for (int mode = 0; mode < kMaxModes; ++mode) {
       if (seen[mode].empty()) continue;
       uint8_t* const bytes = seen[mode].data();
-      if (const auto [least, most] = run->span_of(block); mode == 0 && least == most) {
+      if (const auto [least, most] = run.span_of(block); mode == 0 && least == most) {
         bytes[least] = 1;
         continue;
       }
-      run->decode(block, mode, column);
-      for (const Index index : slice(column, 0, run->block_size(block))) bytes[index] = 1;
+      run.decode(block, mode, column);
+      for (const Index index : slice(column, 0, run.block_size(block))) bytes[index] = 1;
     }
-  }
+  });
+}
+
+// Reads extents that have one binding.
+Binding::Named named_by(const Extents& extents) {
+  const Cells cells(extents[0]->kind().values, extents[0]->binding().labels(), {}, extents);
+  Binding::Named named;
+  for (const Labels& labels : cells.labels()) named.emplace_back(divide_up(labels.size(), 64));
+  cells.visit([&](const Block& block, int /*slot*/) {
+    for (int mode = 0; mode < cells.modes(); ++mode) {
+      for (const Index index : slice(block.index[mode], 0, block.size)) {
+        const std::atomic_ref word(named[mode][index / 64]);
+        const uint64_t bit = uint64_t{1} << index % 64;
+        if ((word.load(std::memory_order_relaxed) & bit) == 0) word |= bit;
+      }
+    }
+  });
+  return named;
 }
 
 }  // namespace
 
 std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
-                                         std::span<const Labels> labels) {
+                                         std::span<const Labels> labels,
+                                         std::span<const ExtentPointer> extents, Files files) {
   const size_t pieces = count_pieces(runs);
   std::vector<Renumbering> all(labels.size());
   size_t marked = 0;
   for (size_t mode = 0; mode < all.size(); ++mode) {
     const size_t words = divide_up(labels[mode].size(), 64);
-    if (words > kMostWordsPerPiece * pieces) {
+    if (extents.empty() && words > kMostWordsPerPiece * pieces) {
       all[mode].list(runs, static_cast<int>(mode));
     } else {
       all[mode].marks_.resize(words);
@@ -63,11 +82,30 @@ std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
       parts[part][mode].resize(64 * all[mode].marks_.size());
     for (size_t i = part; i < stretches.size(); i += parts.size()) see(stretches[i], parts[part]);
   });
+  for (const Extents& of_file : by_binding(extents)) mark_file(of_file, files, all);
   parallel_if_large(pieces, all.size(), [&](size_t mode, int /*slot*/) {
     for (const Seen& seen : parts) all[mode].mark(seen[mode]);
     all[mode].list_marks();
   });
   return all;
+}
+
+void Renumbering::mark_file(const Extents& extents, Files files, std::span<Renumbering> modes) {
+  const Binding& binding = extents[0]->binding();
+  Totals held;
+  for (const ExtentPointer& extent : extents) held += extent->totals();
+  const auto some = files == Files::kUnread || held.nonzeros == binding.nonzeros()
+                        ? nullptr
+                        : binding.named_by(held, [&] { return named_by(extents); });
+  parallel_if_large(held.nonzeros / 64, modes.size(), [&](size_t mode, int /*slot*/) {
+    std::vector<uint64_t>& marks = modes[mode].marks_;
+    if (marks.empty()) return;
+    if (some)
+      return void(std::ranges::transform((*some)[mode], marks, marks.begin(), std::bit_or()));
+    for (const Index index : binding.indexes(static_cast<int>(mode))) {
+      if (index != Dictionary::kAbsent) marks[index / 64] |= uint64_t{1} << index % 64;
+    }
+  });
 }
 
 void Renumbering::list(std::span<const RunPointer> runs, int mode) {
@@ -107,6 +145,15 @@ void Renumbering::apply(std::span<Index> indexes) const {
   for (Index& index : indexes) index = (*this)(index);
 }
 
+void Renumbering::apply_if_named(std::span<Index> indexes) const {
+  for (Index& index : indexes) {
+    const bool is_named =
+        marks_.empty() ? std::ranges::binary_search(named_, index)
+                       : index / 64 < marks_.size() && (marks_[index / 64] >> index % 64 & 1) != 0;
+    index = is_named ? (*this)(index) : Dictionary::kAbsent;
+  }
+}
+
 std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
   std::vector<Key> kept(named_.size());
   for (size_t i = 0; i < kept.size(); ++i) {
@@ -124,6 +171,12 @@ RunPointer renumber(const Run& run, Run::Kind kind, std::span<const Renumbering>
     builder.add(table);
   });
   return builder.finish();
+}
+
+Extents renumber(std::span<const ExtentPointer> extents, const std::vector<Labels>& labels,
+                 std::span<const Renumbering> modes) {
+  return rebind(extents, labels,
+                [&](int mode, std::span<Index> indexes) { modes[mode].apply_if_named(indexes); });
 }
 
 std::vector<Piece> translate(const Run& run, std::span<const std::vector<Index>> indexes) {

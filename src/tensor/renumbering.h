@@ -4,8 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "tensor/labels.h"
-#include "tensor/run.h"
+#include "tensor/extent.h"
 
 namespace tidecp::tensor {
 
@@ -13,9 +12,17 @@ namespace tidecp::tensor {
 // follow the runs' size, however many labels the mode has. Any thread may read it.
 class Renumbering {
  public:
+  // What counts as named by extents that are not the whole of their file.
+  enum class Files : uint8_t {
+    kExact,   // Their own labels. The first call for those extents reads them.
+    kUnread,  // All that their binding has.
+  };
+
   // One for each mode, from one pass over the runs. A mode whose labels are left empty is skipped.
   static std::vector<Renumbering> of(std::span<const RunPointer> runs,
-                                     std::span<const Labels> labels);
+                                     std::span<const Labels> labels,
+                                     std::span<const ExtentPointer> extents = {},
+                                     Files files = Files::kExact);
 
   // The old indexes, ascending.
   const std::vector<Index>& named() const& { return named_; }
@@ -32,7 +39,12 @@ class Renumbering {
   // The same for many, in place.
   void apply(std::span<Index> indexes) const;
 
+  // The same for any indexes. One that is not named becomes Dictionary::kAbsent.
+  void apply_if_named(std::span<Index> indexes) const;
+
  private:
+  static void mark_file(const Extents& extents, Files files, std::span<Renumbering> modes);
+
   void list(std::span<const RunPointer> runs, int mode);
   void mark(std::span<const uint8_t> seen);
   void list_marks();
@@ -44,6 +56,10 @@ class Renumbering {
 
 // The run with each mode's indexes renumbered.
 RunPointer renumber(const Run& run, Run::Kind kind, std::span<const Renumbering> modes);
+
+// The extents with each mode's indexes renumbered, so that they are those of `labels`.
+Extents renumber(std::span<const ExtentPointer> extents, const std::vector<Labels>& labels,
+                 std::span<const Renumbering> modes);
 
 // The pieces, no longer sorted, with index i of a mode replaced by indexes[mode][i].
 std::vector<Piece> translate(const Run& run, std::span<const std::vector<Index>> indexes);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "tensor/binding.h"
 #include "tensor/block_kernels.h"
 #include "tensor/loops.h"
 #include "tensor/renumbering.h"
@@ -62,13 +63,36 @@ Run::Run(RunPointer original, std::shared_ptr<const std::vector<Renumbering>> mo
   });
 }
 
+Run::Run(Kind kind, BytesView blocks, Totals totals, const Binding& binding)
+    : kind_(kind),
+      size_(totals.nonzeros),
+      nonzeros_(static_cast<int64_t>(totals.nonzeros)),
+      energy_(totals.energy),
+      memory_(std::in_place, divide_up(size_, kBlockCells) * sizeof(Start), /*lives_long=*/false),
+      starts_(reinterpret_cast<Start*>(memory_->data()), divide_up(size_, kBlockCells)),
+      packed_(reinterpret_cast<const uint8_t*>(blocks.data()), blocks.size() + kPackingSlack),
+      binding_(&binding),
+      page_digest_(totals.digest) {
+  for (size_t block = 0, offset = 0; block < starts_.size(); ++block) {
+    starts_[block] = {0, offset, false};
+    const uint8_t* const codings = &packed_[offset];
+    for (int column = 0; column <= kind_.modes; ++column) {
+      Coding coding;
+      std::memcpy(&coding, codings + column * sizeof coding, sizeof coding);
+      offset += sizeof coding + coding.bytes(block_size(block));
+    }
+  }
+}
+
 void Run::unpack_indexes(const Columns& columns, int mode, Index* out) const {
   columns.index[mode].numbers(out);
   if (original_) (*renumberings_)[mode].apply({out, columns.after.size});
+  if (binding_ != nullptr) binding_->translate(mode, {out, columns.after.size});
 }
 
 Index Run::index_at(const Columns& columns, int mode, size_t i) const {
   const uint32_t number = columns.index[mode].number(i);
+  if (binding_ != nullptr) return binding_->indexes(mode)[number];
   return original_ ? (*renumberings_)[mode](number) : number;
 }
 
@@ -202,6 +226,21 @@ void Run::append_blocks(size_t first, size_t end, Table& table) const {
   table.resize(row);
 }
 
+void Run::append_marked(size_t block, const Marks& marks, Table& table) const {
+  if (marks.empty()) return;
+  const size_t first = table.size();
+  append_blocks(block, block + 1, table);
+  if (marks == Marks::first(block_size(block))) return;
+  const auto keep = [&](auto& column) {
+    size_t row = first;
+    marks.for_each([&](size_t i) { column[row++] = column[first + i]; });
+  };
+  for (int mode = 0; mode < kind_.modes; ++mode) keep(table.index[mode]);
+  keep(table.before);
+  keep(table.after);
+  table.resize(first + marks.count());
+}
+
 void Run::for_each_table(absl::FunctionRef<void(Table&)> visitor, size_t blocks_at_once) const {
   Table table(kind_.modes);
   for (size_t first = 0; first < blocks(); first += blocks_at_once) {
@@ -232,7 +271,8 @@ size_t Run::block_of(const Tuple& cell, size_t first, size_t end) const {
 
 void Run::read_ahead(size_t block) const {
   constexpr size_t kBlocksAhead = 3;
-  if (block + kBlocksAhead < blocks()) prefetch(block + kBlocksAhead);
+  // A page has just been read, and so is in the cache.
+  if (is_sorted() && block + kBlocksAhead < blocks()) prefetch(block + kBlocksAhead);
 }
 
 void Run::prefetch(size_t block) const {

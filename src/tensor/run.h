@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "tensor/cell_file.h"
 #include "tensor/column.h"
 #include "tensor/table.h"
 #include "tensor/times.h"
@@ -15,6 +16,7 @@
 
 namespace tidecp::tensor {
 
+class Binding;
 class Renumbering;
 
 // Pieces of distinct cells, sorted by cell, in blocks of packed columns. Immutable, so any thread
@@ -49,6 +51,15 @@ class Run {
   // original's blocks and renumbers them whenever they are decoded, which is slower.
   Run(std::shared_ptr<const Run> original, std::shared_ptr<const std::vector<Renumbering>> modes);
   bool is_renumbered() const { return original_ != nullptr; }
+
+  // A view of a file's page, which borrows the blocks and the binding. It gives the binding's
+  // indexes, and is not sorted by those, though the cells of a source are adjacent. So it has no
+  // first_cell(), last_cell(), span_of(), overlaps() or block_of().
+  Run(Kind kind, BytesView blocks, Totals totals, const Binding& binding);
+  bool is_sorted() const { return binding_ == nullptr; }
+
+  // A number that tells this run from most others.
+  uint64_t salt() const { return is_sorted() ? head(first_cell_) : page_digest_; }
 
   Kind kind() const { return kind_; }
   size_t size() const { return size_; }
@@ -94,6 +105,7 @@ class Run {
 
   // Appends the pieces of the blocks from `first` to before `end`.
   void append_blocks(size_t first, size_t end, Table& table) const;
+  void append_marked(size_t block, const Marks& marks, Table& table) const;
 
   // In a tight run this costs about half of what it does to decode a block.
   Piece at(size_t i) const;
@@ -167,9 +179,11 @@ class Run {
   std::optional<Pages> memory_;  // Holds these three.
   std::span<uint64_t> filter_;
   std::span<Start> starts_;
-  std::span<uint8_t> packed_;
+  std::span<const uint8_t> packed_;
   std::shared_ptr<const Run> original_;
   std::shared_ptr<const std::vector<Renumbering>> renumberings_;
+  const Binding* binding_ = nullptr;
+  uint64_t page_digest_ = 0;
 
   mutable std::once_flag tallied_;
   mutable std::map<Index, int64_t> nonzeros_by_time_;

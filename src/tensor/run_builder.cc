@@ -135,10 +135,11 @@ RunPointer RunBuilder::finish() {
   std::byte* next = run.memory_.emplace(bytes, run.kind_.role == Run::Role::kSealed).data();
   run.filter_ = take<uint64_t>(next, filter_.size());
   run.starts_ = take<Run::Start>(next, starts_.size());
-  run.packed_ = take<uint8_t>(next, packed_.size());
+  const std::span<uint8_t> packed = take<uint8_t>(next, packed_.size());
+  run.packed_ = packed;
   std::ranges::copy(filter_, run.filter_.begin());
   std::ranges::copy(starts_, run.starts_.begin());
-  std::ranges::copy(packed_, run.packed_.begin());
+  std::ranges::copy(packed_, packed.begin());
   return std::move(run_);
 }
 
@@ -152,6 +153,36 @@ RunPointer build_run(Run::Kind kind, const Table& table) {
   RunBuilder builder(kind, table.size());
   builder.add(table);
   return builder.finish();
+}
+
+RunPointer sort_into_run(Run::Kind kind, const Table& table) {
+  if (table.size() == 0) return nullptr;
+  Table sorted(table.modes);
+  sort_and_join(table, sorted);
+  return build_run(kind, sorted);
+}
+
+void RunSorter::add(const Piece& piece) {
+  Table& rows = table();
+  for (int mode = 0; mode < kind_.modes; ++mode) rows.index[mode].push_back(piece.cell[mode]);
+  rows.before.push_back(piece.before);
+  rows.after.push_back(piece.after);
+}
+
+Table& RunSorter::table() {
+  constexpr size_t kMostRows = size_t{1} << 16;
+  if (table_.size() >= kMostRows) flush();
+  return table_;
+}
+
+Runs RunSorter::finish() {
+  if (table_.size() > 0) flush();
+  return std::exchange(runs_, {});
+}
+
+void RunSorter::flush() {
+  runs_.push_back(sort_into_run(kind_, table_));
+  table_.resize(0);
 }
 
 }  // namespace tidecp::tensor

@@ -58,6 +58,31 @@ class RunBuilder {
 RunPointer build_run(Run::Kind kind, std::span<const Piece> pieces);
 RunPointer build_run(Run::Kind kind, const Table& table);
 
+// A run of pieces in any order, with those of one cell joined. Null if there are none.
+RunPointer sort_into_run(Run::Kind kind, const Table& table);
+
+// Packs any number of pieces, in any order, into runs, and holds few unpacked. For one thread.
+class RunSorter {
+ public:
+  explicit RunSorter(Run::Kind kind) : kind_(kind), table_(kind.modes) {}
+
+  void add(const Piece& piece);
+
+  // The pieces that are not packed yet, to which the caller may append.
+  Table& table();
+  bool has_packed() const { return !runs_.empty(); }
+
+  // Returns the runs, oldest first, and starts anew.
+  Runs finish();
+
+ private:
+  void flush();
+
+  Run::Kind kind_;
+  Table table_;
+  Runs runs_;
+};
+
 // The pieces for which edit(piece) returns true. It may change them, but not their order.
 template <class Edit>
 RunPointer rewrite(const Run& run, Run::Kind kind, Edit edit) {

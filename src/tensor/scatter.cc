@@ -1,7 +1,8 @@
 // An MTTKRP scatters into rows that any cell may name. Threads share it without locks, and the
 // order of every sum is fixed.
 //
-// Runs are sorted by mode 0, so there each thread takes a range of rows. Other modes go by lanes.
+// Runs are sorted by mode 0, so there each thread takes a range of rows. In a file it takes pages
+// that share no source with the rest. Other modes go by lanes.
 
 #include "tensor/scatter.h"
 
@@ -56,14 +57,50 @@ void add_range(const Cells& cells, const Subset* subset, Index from, Index end, 
   adder.finish();
 }
 
+// Adds the terms of one file's stretches to the rows of mode 0.
+void add_file(std::span<Stretch> stretches, Reading reading, const Operands& factors, Matrix& out) {
+  std::ranges::stable_sort(stretches, {}, &Stretch::first);
+  const size_t least = stretches.size() / (kRangesPerThread * thread_count()) + 1;
+  std::vector<size_t> bounds{0};
+  const CellFile& file = *stretches[0].extent->file();
+  Position reached = 0;  // By the stretches before the one at hand.
+  for (size_t i = 0; i < stretches.size(); ++i) {
+    const Position slice = file.page_range(stretches[i].first).first & kSliceMask;
+    if (i - bounds.back() >= least && reached < slice) bounds.push_back(i);
+    reached = std::max(reached, file.page_range(stretches[i].last - 1).last);
+  }
+  bounds.push_back(stretches.size());
+  parallel_for(bounds.size() - 1, [&](size_t i, int /*slot*/) {
+    Adder adder(factors, 0, out.data());
+    reading.read(slice(stretches, bounds[i], bounds[i + 1] - bounds[i]),
+                 [&](const Block& block) { adder.add(block); });
+    adder.finish();
+  });
+}
+
+void add_files(const Cells& sealed, Reading reading, const Operands& factors, Matrix& out) {
+  std::vector<Stretch> stretches = stretches_of(sealed, reading.sources);
+  for (auto first = stretches.begin(), end = first; first != stretches.end(); first = end) {
+    end = std::find_if(first, stretches.end(), [&](const Stretch& it) {
+      return &it.extent->binding() != &first->extent->binding();
+    });
+    add_file({first, end}, reading, factors, out);
+  }
+}
+
 }  // namespace
 
 void scatter(const Cells& cells, Reading reading, const Operands& factors, int mode, Matrix& out) {
   const size_t threads = std::clamp<size_t>(cells.pieces() / kLeastThreadPieces, 1, thread_count());
   if (threads == 1) {
     Adder adder(factors, mode, out.data());
-    reading.read(stretches_of(cells.runs()), [&](const Block& block) { adder.add(block); });
+    reading.read(stretches_of(cells, reading.sources),
+                 [&](const Block& block) { adder.add(block); });
     return adder.finish();
+  }
+  if (mode == 0 && !cells.extents().empty()) {
+    add_files(cells.sealed(), reading, factors, out);
+    return scatter(cells.unsealed(), reading, factors, mode, out);
   }
   const auto bounds =
       mode == 0 ? range_bounds(cells, factors.subsets[0], threads) : std::vector<Index>();

@@ -11,9 +11,10 @@ constexpr uint8_t kFormat = 1;
 
 }  // namespace
 
-SharedKeys::SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels) {
+SharedKeys::SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels,
+                       std::span<const ExtentPointer> extents) {
   labels.front() = {};
-  places_ = Renumbering::of(runs, labels);
+  places_ = Renumbering::of(runs, labels, extents);
   for (const Renumbering& mode : places_) keys_.push_back(mode.keys(labels[keys_.size()]));
 }
 

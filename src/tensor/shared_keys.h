@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/wire.h"
+#include "tensor/cells.h"
 #include "tensor/renumbering.h"
 
 namespace tidecp::tensor {
@@ -10,7 +11,10 @@ namespace tidecp::tensor {
 class SharedKeys {
  public:
   // Those that the runs name. `labels` are by mode.
-  SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels);
+  SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels,
+             std::span<const ExtentPointer> extents = {});
+  explicit SharedKeys(const Cells& cells)
+      : SharedKeys(cells.unsealed_runs(), cells.labels(), cells.extents()) {}
 
   // A list that shares nothing, so that each tile has its own.
   SharedKeys() = default;

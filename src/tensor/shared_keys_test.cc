@@ -48,7 +48,7 @@ TEST_F(SharedKeysTest, TilesComeBackAndAreMuchSmaller) {
 
 TEST_F(SharedKeysTest, ATileIsRefusedWithAShorterList) {
   const SharedKeys keys(store_.cells().runs(), store_.labels());
-  const SharedKeys fewer(store_.tiles()[0].runs(), store_.labels());
+  const SharedKeys fewer(store_.tiles()[0].unsealed_runs(), store_.labels());
   const Bytes bytes = store_.encode(0, {}, {}, &keys);
   EXPECT_THROW(empty_.adopt(std::array{CellStore::Part{ranges_[0], bytes, {}, &fewer}}), Error);
   EXPECT_EQ(empty_.nonzeros(), 0);

@@ -21,9 +21,9 @@ std::span<const RunPointer> Slab::since(Stamp stamp) const {
   return {std::ranges::find_if(runs_, is_later), runs_.end()};
 }
 
-bool Slab::cancels() const {
+bool Slab::cancels(double beneath) const {
   constexpr double kMostWithdrawn = 16;  // Times what is left.
-  return totals_.withdrawn > 0 && totals_.withdrawn > kMostWithdrawn * totals_.energy;
+  return totals_.withdrawn > 0 && totals_.withdrawn > kMostWithdrawn * (beneath + totals_.energy);
 }
 
 void Slab::add(RunPointer run) {
@@ -82,7 +82,7 @@ std::vector<Times> group_times(const std::map<Key, int64_t>& cells, size_t least
 }
 
 Runs counts_by_time(std::span<const RunPointer> runs, std::span<const Times> groups,
-                    const Labels& labels, Run::Kind kind) {
+                    const Labels& labels, Run::Kind kind, From from) {
   std::deque<RunBuilder> builders;
   const size_t pieces = count_pieces(runs);
   while (builders.size() < groups.size()) builders.emplace_back(kind, pieces / groups.size());
@@ -93,7 +93,7 @@ Runs counts_by_time(std::span<const RunPointer> runs, std::span<const Times> gro
   Table part(kind.modes);
   Merger merger(runs);
   while (Table* table = merger.next_table()) {
-    std::ranges::fill(table->before, 0);
+    if (from == From::kZero) std::ranges::fill(table->before, 0);
     Distinct times(table->index[kind.modes - 1]);
     for (uint32_t& time : times.values) time = group_at(labels[time]);
     if (times.values.size() == 1) {

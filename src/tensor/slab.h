@@ -5,9 +5,10 @@
 
 namespace tidecp::tensor {
 
-// The cells of a tile in one large time bin, or in some adjacent small ones. They are the sum of a
-// *base* of tight runs, which share no cell, and of the *young* runs that changed it since. A bin
-// that is sealed is just a slab whose base no longer changes.
+// What a tile holds in memory of one large time bin, or of some adjacent small ones. That is the
+// sum of a *base* of tight runs, which share no cell, and of the *young* runs that changed it
+// since. A cell's oldest piece starts from its count in the tile's extents, which is zero if they
+// lack it.
 class Slab {
  public:
   explicit Slab(Times times) : times(times) {}
@@ -29,7 +30,8 @@ class Slab {
   size_t pieces() const { return totals_.pieces; }
 
   // Whether later runs have taken back so much that the rest is lost in their rounding.
-  bool cancels() const;
+  // `beneath` is the energy of the extents under the slab.
+  bool cancels(double beneath = 0) const;
 
   // Adds a run as the newest, unless it is null. A tight one goes before any young one.
   void add(RunPointer run);
@@ -70,9 +72,10 @@ std::map<Key, int64_t> tally_times(std::span<const RunPointer> runs, const Label
 std::vector<Times> group_times(const std::map<Key, int64_t>& cells, size_t least_cells);
 
 // For each of the ascending groups, a run of the cells that lie in it, or null. Each piece goes
-// from zero to the cell's newest count, even if that is zero.
+// to the cell's newest count, even if that changes nothing.
+enum class From : uint8_t { kZero, kOldest };
 Runs counts_by_time(std::span<const RunPointer> runs, std::span<const Times> groups,
-                    const Labels& labels, Run::Kind kind);
+                    const Labels& labels, Run::Kind kind, From from = From::kOldest);
 
 // The same as slabs with only a base, for the groups that have any cells.
 std::vector<Slab> slabs_by_time(std::span<const RunPointer> runs, std::span<const Times> groups,

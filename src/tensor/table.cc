@@ -29,6 +29,17 @@ void Table::erase(size_t first, size_t end) {
   cut(after);
 }
 
+void Table::append(const Table& from, size_t first, size_t end) {
+  const size_t held = size();
+  resize(held + end - first);
+  const auto copy = [&](const auto& source, auto& column) {
+    std::copy_n(source.data() + first, end - first, column.data() + held);
+  };
+  for (int mode = 0; mode < modes; ++mode) copy(from.index[mode], index[mode]);
+  copy(from.before, before);
+  copy(from.after, after);
+}
+
 void Table::gather(const Table& from, std::span<const uint32_t> rows) {
   if (&from != this) resize(rows.size());
   for (int mode = 0; mode < modes; ++mode) {

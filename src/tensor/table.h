@@ -28,6 +28,7 @@ struct Table {
   size_t lower_bound(const Tuple& cell, size_t first, size_t end) const;
 
   void erase(size_t first, size_t end);
+  void append(const Table& from, size_t first, size_t end);
 
   // Becomes these rows of a table. If that is this table, they must ascend.
   void gather(const Table& from, std::span<const uint32_t> rows);

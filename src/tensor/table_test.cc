@@ -37,7 +37,7 @@ void check_runs_against_a_map(std::mt19937_64& random) {
     const Table table = random_table(random, 1 + random() % (2 << random() % 13));
     Table sorted(kMaxModes);
     const Buffer<uint32_t> rows = sort_and_join(table, sorted);
-    look_up(runs, sorted);
+    look_up(runs, {}, sorted);
     for (size_t i = 0; i < sorted.size(); ++i) {
       ASSERT_EQ(sorted.cell(i), table.cell(rows[i]));
       ASSERT_EQ(sorted.before[i], counts[sorted.cell(i)]);

@@ -13,11 +13,33 @@ constexpr size_t kSampledArrivals = 256;
 // A cut moves by at most this share of a piece to keep a slice whole.
 constexpr double kCutTolerance = 0.1;
 
-// A cell is stored once, so only its first piece counts.
-std::vector<Position> sample_stored(const Runs& runs, std::span<const Labels> labels, Atom atom) {
+// A cell is stored once, so only its first piece counts. The cells of a page are taken to be spread
+// evenly over its range if it is a small part of the tile, which saves reading it.
+std::vector<Position> sample_stored(const Tile& tile, std::span<const Labels> labels, Atom atom) {
+  constexpr size_t kLeastPagesUnread = 256;
+  const size_t pieces = tile.pieces();
+  const size_t step = pieces / kSampledCells + 1;
   std::vector<Position> positions;
-  for (const Piece& piece : sample_evenly(runs, count_pieces(runs) / kSampledCells + 1)) {
+  for (const Piece& piece : sample_evenly(tile.unsealed_runs(), step)) {
     if (piece.before == 0) positions.push_back(position_of(piece.cell, labels, atom));
+  }
+  size_t i = step / 2;
+  const auto take = [&](size_t cells, auto position_at) {
+    for (; i < cells; i += step) positions.push_back(position_at());
+    i -= cells;
+  };
+  for (const ExtentPointer& extent : tile.extents) {
+    for (const uint32_t page : extent->pages()) {
+      const size_t cells = extent->file()->page_totals(page).nonzeros;
+      const Range range = extent->file()->page_range(page);
+      if (cells * kLeastPagesUnread <= pieces && extent->has_all_of(page)) {
+        take(cells, [&] { return range.first + (range.last - range.first) / cells * i; });
+        continue;
+      }
+      extent->read({&page, 1}, [&](const Run& run) {
+        take(run.size(), [&] { return position_of(run.at(i).cell, labels, atom); });
+      });
+    }
   }
   return positions;
 }
@@ -104,9 +126,18 @@ size_t tile_at(std::span<const Tile> tiles, Position position) {
   return tile;
 }
 
-Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom) {
-  return cell_position(static_cast<int>(labels.size()), atom,
-                       [&](int mode) { return labels[mode][cell[mode]]; });
+std::vector<Range> cut_at(Range whole, std::span<const Range> ranges) {
+  std::vector<Range> parts{whole};
+  const auto cut_before = [&](Position first) {
+    if (first <= parts.back().first || first > whole.last) return;
+    parts.back().last = first - 1;
+    parts.push_back({first, whole.last});
+  };
+  for (const Range range : ranges) {
+    cut_before(range.first);
+    cut_before(range.last + 1);
+  }
+  return parts;
 }
 
 std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
@@ -130,7 +161,21 @@ std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> 
   return dealt;
 }
 
-Runs Tile::runs() const {
+Totals Tile::sealed() const {
+  Totals totals;
+  for (const ExtentPointer& extent : extents) totals += extent->totals();
+  return totals;
+}
+
+Extents Tile::extents_meeting(Times times) const {
+  Extents some;
+  for (const ExtentPointer& extent : extents) {
+    if (extent->times().meets(times)) some.push_back(extent);
+  }
+  return some;
+}
+
+Runs Tile::unsealed_runs() const {
   Runs all;
   for (const SlabPointer& slab : slabs)
     all.insert(all.end(), slab->runs().begin(), slab->runs().end());
@@ -180,6 +225,7 @@ void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Ra
 void Tile::join(const Tile& part) {
   inherit_arrivals(part.arriving, part.recent, range);
   rounds = std::max(rounds, part.rounds);
+  extents.insert(extents.end(), part.extents.begin(), part.extents.end());
   std::vector<SlabPointer> all;
   const auto first_time = [](const SlabPointer& slab) { return slab->times.first; };
   std::ranges::merge(slabs, part.slabs, std::back_inserter(all), {}, first_time, first_time);
@@ -203,6 +249,9 @@ std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Lab
     parts[i].range = overlap(ranges[i], range);
     parts[i].rounds = rounds;
     parts[i].inherit_arrivals(arriving, recent, range);
+    for (const ExtentPointer& extent : extents) {
+      if (auto part = Extent::part_of(extent, ranges[i])) parts[i].extents.push_back(part);
+    }
   }
   for (const SlabPointer& slab : slabs) {
     for (auto& [i, part] : split_slab(*slab, ranges, labels, atom)) {
@@ -215,7 +264,7 @@ std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Lab
 std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels,
                                  Atom atom) const {
   std::vector<Position> sample =
-      load == Load::kStored ? sample_stored(runs(), labels, atom) : recent;
+      load == Load::kStored ? sample_stored(*this, labels, atom) : recent;
   std::ranges::sort(sample);
   std::vector<Position> found;
   for (size_t k = 1; k < pieces && !sample.empty(); ++k) {

@@ -5,25 +5,31 @@
 
 #include "base/key.h"
 #include "tensor/cells.h"
+#include "tensor/digest.h"
+#include "tensor/extent.h"
 #include "tensor/slab.h"
 
 namespace tidecp::tensor {
 
 enum class Load : uint8_t { kStored, kArriving };
 
-// The cells of one range of positions. A value, whose copies share their slabs. Where a method
-// takes labels or an atom, they are those of the tile's store.
+// The cells of one range of positions: the sum of its extents, which lie in files, and of its
+// slabs, which lie in memory. A value, whose copies share both. Where a method takes labels or an
+// atom, they are those of the tile's store.
 struct Tile {
-  enum class Change : uint8_t { kAdd, kSet };
+  // With kSetAbove the old counts that are given are those of the extents. Otherwise they are zero.
+  enum class Change : uint8_t { kAdd, kSet, kSetAbove };
 
   Range range;
   std::vector<SlabPointer> slabs;  // By their times, which do not overlap.
   uint64_t rounds = 0;             // How often entries were added.
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
   std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
+  Extents extents;               // They share no cell.
 
-  // Where runs share a cell, the older comes first.
-  Runs runs() const;
+  // Those of the slabs. Where runs share a cell, the older comes first.
+  Runs unsealed_runs() const;
+  Extents extents_meeting(Times times) const;
   std::span<const SlabPointer> slabs_meeting(Times times) const;
 
   // Adds up something that each slab knows, as in sum(&Slab::bytes).
@@ -33,16 +39,35 @@ struct Tile {
     for (const SlabPointer& slab : slabs) total += std::invoke(figure, *slab);
     return total;
   }
-  int64_t nonzeros() const { return sum(&Slab::nonzeros); }
-  uint64_t digest() const { return sum(&Slab::digest); }
 
-  // Adds to or sets the counts of a table's cells, whose old counts are zero and whose order is
+  // The extents' totals, and then sums over both the extents and the slabs.
+  Totals sealed() const;
+  int64_t nonzeros() const {
+    return static_cast<int64_t>(sealed().nonzeros) + sum(&Slab::nonzeros);
+  }
+  uint64_t digest() const { return sealed().digest + sum(&Slab::digest); }
+  double energy() const { return sealed().energy + sum(&Slab::energy); }
+  size_t pieces() const { return sealed().nonzeros + sum(&Slab::pieces); }
+
+  // See Slab::cancels.
+  bool cancels(const Slab& slab) const;
+
+  // Moves the cells of some of the extents into the slabs.
+  void load(const Extents& some);
+
+  // Loads the extents under the slabs that cancel, since only a merge makes those exact again.
+  void load_cancelled();
+
+  // Puts extents in the place of all cells in `times`, and keeps the changes after their stamp.
+  void seal(const Extents& fresh, Times times, Stamp stamp, std::span<const Labels> labels);
+
+  // Adds to or sets the counts of a table's cells, whose order is
   // any. `names` are theirs, as in cell_digest(). Returns the new runs, of which some may be null.
   Runs change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
               const Labels& times);
 
   // Sets the counts of the cells of a slab that has only a base.
-  void set(Slab slab, std::span<const Labels> labels);
+  void set(Change how, Slab slab, std::span<const Labels> labels);
 
   // Puts these, which lie within its times, in the place of a slab.
   void replace(size_t slab, std::vector<Slab> others);
@@ -72,7 +97,8 @@ struct Tile {
 // Which of these ascending tiles holds the position. Throws kInvalid if none does.
 size_t tile_at(std::span<const Tile> tiles, Position position);
 
-Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom);
+// Cuts `whole` where any of these ascending ranges starts or ends.
+std::vector<Range> cut_at(Range whole, std::span<const Range> ranges);
 
 // The run's pieces that lie in each of these ascending ranges, for the ranges that have any.
 // If one has them all, it gets the run itself.

@@ -71,7 +71,8 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   for (size_t i = 0; i < named.size(); ++i) {
     auto slab = std::make_shared<Slab>(*slabs[named[i]]);
     const Buffer<uint32_t> order = sort_and_join(table, rows[i], sorted);
-    look_up(slab->runs(), sorted);
+    look_up(slab->runs(), how == Change::kSetAbove ? Extents() : extents_meeting(slab->times),
+            sorted);
     if (how == Change::kAdd) {
       std::ranges::transform(sorted.before, sorted.after, sorted.after.begin(), Piece::sum);
       if (rows[i].size() >= kStorePolicy.busy_share * most) slab->busy_at = rounds;
@@ -86,10 +87,11 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   return changes;
 }
 
-void Tile::set(Slab slab, std::span<const Labels> labels) {
+void Tile::set(Change how, Slab slab, std::span<const Labels> labels) {
   const size_t at = slab_from(slabs, slab.times.first);
   const bool is_new = at == slabs.size() || !slabs[at]->times.meets(slab.times);
-  if (is_new && slab.pieces() >= kStorePolicy.least_slab_cells) {
+  const bool is_ready = how == Change::kSetAbove || extents_meeting(slab.times).empty();
+  if (is_new && is_ready && slab.pieces() >= kStorePolicy.least_slab_cells) {
     slab.busy_at = rounds;
     slabs.insert(slabs.begin() + at, std::make_shared<const Slab>(std::move(slab)));
     return;
@@ -100,13 +102,15 @@ void Tile::set(Slab slab, std::span<const Labels> labels) {
   for (const RunPointer& run : slab.runs()) {
     const Run::Kind kind = run->kind().as(Run::Role::kYoung, run->kind().stamp);
     const auto set_table = [&](const Table& table) {
-      change(Change::kSet, table, names_of(table, labels), kind, labels.back());
+      change(how, table, names_of(table, labels), kind, labels.back());
     };
     run->for_each_table(set_table, std::max(kLeastBlocks, run->blocks() / kMostTables));
   }
 }
 
 void Tile::keep_times(Times kept, std::span<const Labels> labels) {
+  for (ExtentPointer& extent : extents) extent = Extent::part_of(extent, range, kept);
+  std::erase(extents, nullptr);
   std::erase_if(slabs, [&](const SlabPointer& slab) { return !kept.meets(slab->times); });
   for (size_t i = slabs.size(); i-- > 0;) {
     const Slab& slab = *slabs[i];

@@ -17,6 +17,11 @@ struct Times {
   bool operator==(const Times&) const = default;
 };
 
+// Of times that meet.
+constexpr Times overlap(Times a, Times b) {
+  return {a.first > b.first ? a.first : b.first, a.last < b.last ? a.last : b.last};
+}
+
 // Says when a change was made. The store's user chooses these numbers, which never fall.
 using Stamp = uint64_t;
 

@@ -112,59 +112,58 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
   return wire::encode(slices);
 }
 
+// Some cells, each with the energy that it stands for.
+using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
+
 // Some of a member's pieces, each of which stands for `step`. It takes a few from each of some
-// evenly spaced blocks, since the cost is in reaching a block.
+// evenly spaced blocks, since the cost is in reaching a block. That misses a slice of a few large
+// pieces, so for `energies` those are drawn by their size from all blocks.
 struct Glimpse {
   static constexpr size_t kGap = tensor::kBlockCells / 4;
 
-  // For a fine miniature it takes more from each block, if there are too few blocks.
-  Glimpse(const tensor::Cells& cells, size_t wanted, bool fine) {
-    const size_t apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells);
-    const size_t gap = fine ? std::clamp<size_t>(apart, 1, kGap) : kGap;
-    const size_t blocks_apart = apart / kGap + 1;
-    step = blocks_apart * gap;
-    std::vector<std::vector<tensor::Piece>> by_run(cells.runs().size());
-    parallel_for(by_run.size(), [&](size_t r, int /*slot*/) {
-      const tensor::Run& run = *cells.runs()[r];
-      tensor::Run::Pieces block;
-      for (size_t b = mix(r) % blocks_apart; b < run.blocks(); b += blocks_apart) {
-        if (b + blocks_apart < run.blocks()) run.prefetch(b + blocks_apart);
-        const size_t size = run.decode(b, block).size();
-        for (size_t i = mix(~r + b) % gap; i < size; i += gap) by_run[r].push_back(block[i]);
-      }
-    });
-    for (const auto& some : by_run) pieces.insert(pieces.end(), some.begin(), some.end());
-  }
+  // For a fine miniature it takes more from each block, if there are too few blocks. `mean` is the
+  // energy of a piece.
+  Glimpse(const tensor::Cells& cells, size_t wanted, bool fine, double mean, uint64_t seed);
 
   size_t step;
   std::vector<tensor::Piece> pieces;
+  Sampled energies;
 };
 
-// Some cells, each with the energy that it stands for. A glimpse misses a slice of a few large
-// pieces, so those are drawn by their size from all blocks.
-using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
-Sampled sample_energy(const tensor::Cells& cells, const Glimpse& glimpse, double mean,
-                      uint64_t seed) {
+Glimpse::Glimpse(const tensor::Cells& cells, size_t wanted, bool fine, double mean, uint64_t seed) {
+  const size_t apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells);
+  const size_t gap = fine ? std::clamp<size_t>(apart, 1, kGap) : kGap;
+  const size_t blocks_apart = apart / kGap + 1;
+  step = blocks_apart * gap;
   const auto& value = tensor::ValueTable::of(cells.values());
-  const tensor::LargePieces large{kLargePiece * mean, mean * glimpse.step, seed};
-  std::vector<Sampled> by_run(cells.runs().size());
-  parallel_for(by_run.size(), [&](size_t r, int /*slot*/) {
-    const tensor::Run& run = *cells.runs()[r];
-    for (size_t b = 0; b < run.blocks(); ++b) {
-      large.draw(run, b).for_each([&](size_t i) {
-        const tensor::Piece piece = run.at(b * tensor::kBlockCells + i);
-        const double gain = gain_of(piece, value);
-        by_run[r].emplace_back(piece.cell, gain / large.chance(gain));
-      });
-    }
+  const tensor::LargePieces large{kLargePiece * mean, mean * step, seed};
+  std::vector<std::vector<tensor::Piece>> even(cells.parts());
+  std::vector<Sampled> by_size(cells.parts());
+  parallel_for(cells.parts(), [&](size_t part, int /*slot*/) {
+    tensor::Run::Pieces block;
+    size_t next = mix(part) % blocks_apart;
+    cells.read_part(part, [&](const tensor::Run& run) {
+      for (; next < run.blocks(); next += blocks_apart) {
+        if (next + blocks_apart < run.blocks()) run.prefetch(next + blocks_apart);
+        const size_t size = run.decode(next, block).size();
+        for (size_t i = mix(~part + next) % gap; i < size; i += gap) even[part].push_back(block[i]);
+      }
+      next -= run.blocks();
+      for (size_t b = 0; b < run.blocks(); ++b) {
+        large.draw(run, b).for_each([&](size_t i) {
+          const tensor::Piece piece = run.at(b * tensor::kBlockCells + i);
+          const double gain = gain_of(piece, value);
+          by_size[part].emplace_back(piece.cell, gain / large.chance(gain));
+        });
+      }
+    });
   });
-  Sampled all;
-  for (const tensor::Piece& piece : glimpse.pieces) {
+  for (const auto& some : even) pieces.insert(pieces.end(), some.begin(), some.end());
+  for (const tensor::Piece& piece : pieces) {
     const double gain = gain_of(piece, value);
-    if (!large.includes(gain)) all.emplace_back(piece.cell, gain * glimpse.step);
+    if (!large.includes(gain)) energies.emplace_back(piece.cell, gain * step);
   }
-  for (const Sampled& some : by_run) all.insert(all.end(), some.begin(), some.end());
-  return all;
+  for (const Sampled& some : by_size) energies.insert(energies.end(), some.begin(), some.end());
 }
 
 Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Sampled& sampled, double energy,
@@ -275,9 +274,8 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
   const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size(),
-                        fineness > kUsualFineness);
-  const Sampled sampled = sample_energy(cells, glimpse, energy / pieces, seed);
-  const Choice choice(heavy_labels(team, cells, sampled, energy, grain), grain, seed);
+                        fineness > kUsualFineness, energy / pieces, seed);
+  const Choice choice(heavy_labels(team, cells, glimpse.energies, energy, grain), grain, seed);
   const double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
                         return choice.keeps(cells, piece);
                       });

@@ -27,22 +27,22 @@ constexpr double kYouth = 0.15;
 // A set has room for this share more labels than there are, so that it is seldom copied.
 constexpr size_t kSpareOneIn = 16;
 
-// Runs are sorted by source, so equal ones are counted together.
+// The pieces of a source are adjacent, so they are counted together.
 std::vector<uint32_t> pieces_by_source(const tensor::Cells& cells) {
   std::vector<uint32_t> counts(cells.labels(0).size());
-  const tensor::Runs& runs = cells.runs();
-  tensor::parallel_if_large(cells.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
+  const auto count = [&](const tensor::Run& run) {
     std::array<Index, tensor::kBlockCells> sources;
-    for (size_t block = 0; block < runs[r]->blocks(); ++block) {
-      const size_t size = runs[r]->block_size(block);
-      runs[r]->read_ahead(block);
-      runs[r]->decode(block, 0, sources);
-      for (size_t first = 0, end = 0; first < size; first = end) {
-        while (end < size && sources[end] == sources[first]) ++end;
+    for (size_t block = 0; block < run.blocks(); ++block) {
+      run.read_ahead(block);
+      run.decode(block, 0, sources);
+      tensor::for_each_streak(tensor::slice(sources, 0, run.block_size(block)), [&](size_t first,
+                                                                                    size_t end) {
         std::atomic_ref(counts[sources[first]]).fetch_add(end - first, std::memory_order_relaxed);
-      }
+      });
     }
-  });
+  };
+  tensor::parallel_if_large(cells.pieces(), cells.parts(),
+                            [&](size_t part, int /*slot*/) { cells.read_part(part, count); });
   return counts;
 }
 

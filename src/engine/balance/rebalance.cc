@@ -49,7 +49,7 @@ std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor:
   std::vector<Bytes> packed(tiles.size());
   parallel_for(tiles.size(), [&](size_t i, int) {
     const tensor::Tile& tile = store.tiles()[tiles[i]];
-    const tensor::SharedKeys keys(tile.runs(), store.labels());
+    const tensor::SharedKeys keys(store.cells_of(tiles[i]));
     packed[i] =
         wire::encode(Parcel{tile.range, wire::encode(keys), store.encode(tiles[i], {}, {}, &keys)});
   });

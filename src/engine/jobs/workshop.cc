@@ -7,13 +7,12 @@ namespace tidecp::engine {
 
 void Workshop::adopt_new_tiles() {
   if (!share.model.settled && !share.model.waiting) share.adopted.clear();
-  tensor::Runs runs;
+  std::vector<tensor::Tile> fresh;
   for (const tensor::Tile& tile : share.store.tiles()) {
     if (ledger::difference({&tile.range, 1}, share.adopted).empty()) continue;
-    std::ranges::copy(tile.runs(), std::back_inserter(runs));
+    fresh.push_back(tile);
   }
-  share.model = cp::adopt(context(), share.model,
-                          {share.store.values(), share.store.labels(), std::move(runs)});
+  share.model = cp::adopt(context(), share.model, share.store.cells_of(fresh));
   // Tiles that lack their old bins are counted again once they are whole.
   if (!share.arrears) share.adopted = ranges_of(*share.placement, attempt.self());
 }

@@ -27,8 +27,8 @@ Proposal proposal_of(const ledger::State& state) {
 // for all, and so for late rows too.
 tensor::Cells recent_cells(const tensor::CellStore& store) {
   tensor::Cells all = store.cells();
-  if (all.pieces() <= findings::kPolicy.most_rewatched_cells) return all;
-  tensor::Runs runs = all.runs();
+  if (all.pieces() <= findings::kPolicy.most_rewatched_cells) return all.loaded();
+  tensor::Runs runs = all.unsealed_runs();
   std::erase_if(runs, [](const auto& it) { return it->kind().role == tensor::Run::Role::kSealed; });
   return {all.values(), all.labels(), std::move(runs)};
 }

@@ -1,37 +1,47 @@
 // A sealed file, read in every way.
 
-#include "sealed/mttkrp.h"
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
+#include "tensor/kernels.h"
 #include "testing/fuzz/target.h"
 
 namespace tidecp::fuzz {
 namespace {
 
-void multiply(const sealed::Reader& reader, Range range) {
+void use_in_store(const std::shared_ptr<const sealed::Reader>& reader, Range range) {
   constexpr size_t kRank = 2;
-  const sealed::Dictionaries dictionaries = sealed::empty_dictionaries(reader.summary().modes);
-  const sealed::Binding binding(reader, dictionaries);
+  const sealed::Summary& summary = reader->summary();
+  tensor::CellStore store(summary.modes, summary.values, summary.atom);
+  store.attach(reader, {&range, 1}, {}, 0);
+  tensor::Entries late(summary.modes);
+  for (uint64_t i = 0; i < 4; ++i) {
+    std::vector<Key> cell(summary.modes);
+    cell[0] = cell[1] = {0, i};
+    late.append(cell, 1);
+  }
+  store.apply(late, 1);
+  store.keep_times({.last = {0, 0}});
+  store.shed_all_dead_labels();
   std::vector<tensor::Matrix> factors;
-  for (const auto& dictionary : dictionaries)
-    factors.emplace_back(dictionary->labels().size(), kRank);
-  tensor::Matrix out = factors[1];
-  sealed::Mttkrp().add(reader, binding, range, factors, 1, out);
+  for (const tensor::Labels& labels : store.labels()) factors.emplace_back(labels.size(), kRank);
+  tensor::Matrix out;
+  tensor::mttkrp(store.cells(), factors, 1, out);
+  store.find({}, 4);
 }
 
 // A node verifies a file only now and then, so every other use must be safe without that.
 void read_sealed_file(BytesView bytes) {
   const auto file = std::make_shared<sealed::MemoryFile>(Bytes(bytes));
-  const sealed::Reader reader(file, sealed::identify(*file));
+  const auto reader = std::make_shared<const sealed::Reader>(file, sealed::identify(*file));
   const Range range{Position{1} << 62, Position{3} << 62};
   sealed::Filter filter{range};
   filter.keys[1] = {{Key{0, 3}, Key{0, 9}}};
   filter.keys[2] = {{Key{}, Key{0, 1}}};
-  sealed::search(reader, filter, [](const tensor::Entries& cells) { return !cells.empty(); });
-  sealed::totals_in(reader, range);
-  multiply(reader, range);
-  sealed::verify(reader);
+  sealed::search(*reader, filter, [](const tensor::Entries& cells) { return !cells.empty(); });
+  sealed::totals_in(*reader, range);
+  use_in_store(reader, range);
+  sealed::verify(*reader);
 }
 
 std::vector<Bytes> sample_sealed_files() {

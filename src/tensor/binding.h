@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "tensor/block.h"
+#include "tensor/cell_file.h"
+#include "tensor/labels.h"
+
+namespace tidecp::tensor {
+
+// Ties a file's numbers to the indexes of some labels, in four bytes a label. A number that none of
+// the binding's extents names may have Dictionary::kAbsent. Any thread may use it.
+class Binding {
+ public:
+  using Indexes = std::vector<Buffer<Index>>;        // By mode and number.
+  using Named = std::vector<std::vector<uint64_t>>;  // By mode, a bit for each index.
+
+  // The file holds the changes up to `stamp`.
+  Binding(std::shared_ptr<const CellFile> file, Stamp stamp, std::vector<Labels> labels,
+          Indexes indexes);
+
+  // Reads the file's keys, and makes each number its own index.
+  static std::shared_ptr<const Binding> to_own_keys(std::shared_ptr<const CellFile> file,
+                                                    Stamp stamp);
+
+  const std::shared_ptr<const CellFile>& file() const { return file_; }
+  Stamp stamp() const { return stamp_; }
+  uint64_t nonzeros() const { return nonzeros_; }  // Of the whole file.
+  const std::vector<Labels>& labels() const { return labels_; }
+  std::span<const Index> indexes(int mode) const { return indexes_[mode]; }
+  size_t bytes() const;  // Of memory.
+
+  // The keys of the last mode, in no order, less those that have no index.
+  std::vector<Key> times() const;
+
+  // Replaces each number by its index.
+  void translate(int mode, std::span<uint32_t> numbers) const;
+
+  // The labels that some of the file's cells name, which `find` works out unless the last call was
+  // for cells with the same totals.
+  std::shared_ptr<const Named> named_by(Totals cells, absl::FunctionRef<Named()> find) const;
+
+ private:
+  const std::shared_ptr<const CellFile> file_;
+  const Stamp stamp_;
+  const std::vector<Labels> labels_;
+  const Indexes indexes_;
+  uint64_t nonzeros_ = 0;
+
+  mutable std::mutex mutex_;  // Guards the two below. It is not held during a read.
+  mutable Totals naming_;
+  mutable std::shared_ptr<const Named> named_;
+};
+
+using BindingPointer = std::shared_ptr<const Binding>;
+
+}  // namespace tidecp::tensor

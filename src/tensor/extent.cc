@@ -1,0 +1,265 @@
+#include "tensor/extent.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <numeric>
+
+#include "tensor/dictionary.h"
+#include "tensor/digest.h"
+#include "tensor/loops.h"
+#include "tensor/run_builder.h"
+
+namespace tidecp::tensor {
+namespace {
+
+bool covers(Range outer, Range inner) {
+  return outer.first <= inner.first && inner.last <= outer.last;
+}
+
+bool meet(Range a, Range b) { return a.first <= b.last && b.first <= a.last; }
+
+// Sets the old counts of those of these ascending rows that the page has.
+void look_up_in(const Run& page, std::span<const uint32_t> rows, Table& table) {
+  const auto source_of = [&](uint32_t row) { return table.index[0][row]; };
+  const auto second_of = [&](uint32_t row) { return table.index[1][row]; };
+  const auto cell_of = [&](uint32_t row) { return table.cell(row); };
+  std::array<Index, kBlockCells> sources;
+  std::array<Index, kBlockCells> seconds;
+  Run::Pieces pieces;
+  for (size_t block = 0; block < page.blocks(); ++block) {
+    page.decode(block, 0, sources);
+    bool has_seconds = false;
+    bool has_pieces = false;
+    for_each_streak(slice(sources, 0, page.block_size(block)), [&](size_t first, size_t end) {
+      const auto wanted = std::ranges::equal_range(rows, sources[first], {}, source_of);
+      if (wanted.empty()) return;
+      if (!std::exchange(has_seconds, true)) page.decode(block, 1, seconds);
+      for (size_t i = first; i < end; ++i) {
+        if (!std::ranges::binary_search(wanted, seconds[i], {}, second_of)) continue;
+        if (!std::exchange(has_pieces, true)) page.decode(block, pieces);
+        const auto row = std::ranges::lower_bound(wanted, pieces[i].cell, precedes, cell_of);
+        if (row != wanted.end() && cell_of(*row) == pieces[i].cell) {
+          table.before[*row] = pieces[i].after;
+        }
+      }
+    });
+  }
+}
+
+}  // namespace
+
+ExtentPointer Extent::of(const BindingPointer& binding, Range range, Times times) {
+  const CellFile& file = *binding->file();
+  std::vector<Key> bins = binding->times();
+  std::erase_if(bins, [&](Key bin) { return !times.contains(bin); });
+  if (bins.empty()) return nullptr;
+  const auto [first, last] = std::ranges::minmax(bins);
+  const bool has_all_times = bins.size() == binding->indexes(file.summary().modes - 1).size();
+  const std::shared_ptr<Extent> extent(new Extent(binding, range, {first, last}, has_all_times));
+  extent->read_edges();
+  std::vector<uint32_t> partial;
+  for (const uint32_t page : extent->pages()) {
+    if (extent->has_all_of(page)) {
+      extent->totals_ += file.page_totals(page);
+    } else {
+      partial.push_back(page);
+    }
+  }
+  extent->read(partial, [&](const Run& run) {
+    extent->totals_ += {run.size(), digest_of(run, binding->labels()), run.energy()};
+  });
+  return extent->nonzeros() > 0 ? extent : nullptr;
+}
+
+ExtentPointer Extent::part_of(const ExtentPointer& extent, Range range, Times times) {
+  if (!meet(range, extent->range_) || !times.meets(extent->times_)) return nullptr;
+  if (covers(range, extent->range_) && times.contains(extent->times_)) return extent;
+  return of(extent->binding_, overlap(range, extent->range_), overlap(times, extent->times_));
+}
+
+ExtentPointer Extent::rebound(BindingPointer binding) const {
+  const std::shared_ptr<Extent> same(
+      new Extent(std::move(binding), range_, times_, has_all_times_));
+  same->totals_ = totals_;
+  same->read_edges();
+  const std::scoped_lock lock(mutex_);
+  same->nonzeros_by_time_ = nonzeros_by_time_;
+  return same;
+}
+
+void Extent::read_edges() {
+  std::vector<uint32_t> cut = pages();
+  std::erase_if(cut, [&](uint32_t page) { return covers(range_, file()->page_range(page)); });
+  read_pages(cut, [&](size_t number, const Run& page) { edges_[number] = trimmed(number, page); });
+}
+
+Run::Kind Extent::kind() const {
+  return {file()->summary().modes, file()->summary().values, Run::Role::kPassing, stamp()};
+}
+
+size_t Extent::bytes() const {
+  size_t sum = sizeof *this;
+  for (const auto& [page, run] : edges_) sum += run ? run->bytes() : 0;
+  return sum;
+}
+
+std::map<Key, int64_t> Extent::nonzeros_by_time() const {
+  if (times_.first == times_.last) return {{times_.first, nonzeros()}};
+  if (const std::scoped_lock lock(mutex_); !nonzeros_by_time_.empty()) return nonzeros_by_time_;
+  std::map<Key, int64_t> sums;
+  read(pages(), [&](const Run& run) {
+    for (const auto& [time, cells] : run.nonzeros_by_time()) {
+      sums[binding_->labels().back()[time]] += cells;
+    }
+  });
+  const std::scoped_lock lock(mutex_);
+  return nonzeros_by_time_ = sums;
+}
+
+std::vector<uint32_t> Extent::pages(Range within) const {
+  if (!meet(within, range_)) return {};
+  const Range range = overlap(within, range_);
+  const CellFile& pages = *file();
+  const size_t first = first_failing(
+      0, pages.page_count(), [&](size_t i) { return pages.page_range(i).last < range.first; });
+  std::vector<uint32_t> numbers;
+  for (size_t i = first; i < pages.page_count() && pages.page_range(i).first <= range.last; ++i) {
+    numbers.push_back(i);
+  }
+  return numbers;
+}
+
+void Extent::read_pages(std::span<const uint32_t> pages,
+                        absl::FunctionRef<void(size_t, const Run&)> visitor) const {
+  const Run::Kind of_pages = kind();
+  file()->read_blocks(pages, [&](size_t number, BytesView blocks) {
+    visitor(number, Run(of_pages, blocks, file()->page_totals(number), *binding_));
+  });
+}
+
+void Extent::read(std::span<const uint32_t> pages, RunVisitor visitor) const {
+  std::vector<uint32_t> inner;
+  for (const uint32_t page : pages) {
+    const auto edge = edges_.find(page);
+    if (edge == edges_.end()) {
+      inner.push_back(page);
+    } else if (edge->second) {
+      visitor(*edge->second);
+    }
+  }
+  read_pages(inner, [&](size_t number, const Run& page) {
+    if (has_all_times_) return visitor(page);
+    if (const RunPointer some = trimmed(number, page)) visitor(*some);
+  });
+}
+
+// The source decides unless the range cuts its slice, so most blocks are left after one column.
+void Extent::append_cells(size_t number, const Run& page, Range range, Table& table) const {
+  if (has_all_times_ && covers(range, file()->page_range(number))) {
+    return page.append_blocks(0, page.blocks(), table);
+  }
+  const std::vector<Labels>& labels = binding_->labels();
+  std::array<Index, kBlockCells> sources;
+  Run::Pieces pieces;
+  for (size_t block = 0; block < page.blocks(); ++block) {
+    page.decode(block, 0, sources);
+    Marks kept;
+    bool has_pieces = false;
+    const auto is_inside = [&](size_t i, bool is_whole) {
+      if (is_whole && has_all_times_) return true;
+      if (!std::exchange(has_pieces, true)) page.decode(block, pieces);
+      const Tuple& cell = pieces[i].cell;
+      return std::ranges::count(cell, Dictionary::kAbsent) == 0 &&
+             times_.contains(labels.back()[cell[table.modes - 1]]) &&
+             (is_whole || range.contains(position_of(cell, labels, file()->summary().atom)));
+    };
+    for_each_streak(slice(sources, 0, page.block_size(block)), [&](size_t first, size_t end) {
+      if (sources[first] == Dictionary::kAbsent) return;
+      const Range slice = slice_of(labels[0][sources[first]]);
+      for (size_t i = first; i < end && meet(slice, range); ++i) {
+        kept.words[i / 64] |= uint64_t{is_inside(i, covers(range, slice))} << i % 64;
+      }
+    });
+    page.append_marked(block, kept, table);
+  }
+}
+
+RunPointer Extent::trimmed(size_t number, const Run& page) const {
+  Table table(kind().modes);
+  append_cells(number, page, range_, table);
+  return sort_into_run(kind(), table);
+}
+
+Runs Extent::load(Range within) const {
+  RunSorter sorter(kind());
+  read_pages(pages(within), [&](size_t number, const Run& page) {
+    append_cells(number, page, overlap(within, range_), sorter.table());
+  });
+  return sorter.finish();
+}
+
+void Extent::look_up(std::span<const uint32_t> rows, Table& table) const {
+  const std::vector<Labels>& labels = binding_->labels();
+  std::vector<std::pair<uint32_t, uint32_t>> wanted;  // Pages, each with a row.
+  for (const uint32_t row : rows) {
+    const Tuple cell = table.cell(row);
+    bool is_known = true;
+    for (int mode = 0; mode < table.modes; ++mode) is_known &= cell[mode] < labels[mode].size();
+    if (!is_known || !times_.contains(labels.back()[cell[table.modes - 1]])) continue;
+    const Position position = position_of(cell, labels, file()->summary().atom);
+    for (const uint32_t page : pages({position, position})) wanted.emplace_back(page, row);
+  }
+  std::ranges::sort(wanted);
+  std::vector<uint32_t> numbers;
+  for (const auto& [page, row] : wanted) {
+    if (numbers.empty() || numbers.back() != page) numbers.push_back(page);
+  }
+  auto next = wanted.begin();
+  std::vector<uint32_t> of_page;
+  read_pages(numbers, [&](size_t number, const Run& page) {
+    of_page.clear();
+    for (; next != wanted.end() && next->first == number; ++next) of_page.push_back(next->second);
+    look_up_in(page, of_page, table);
+  });
+}
+
+size_t count_cells(std::span<const ExtentPointer> extents) {
+  size_t cells = 0;
+  for (const ExtentPointer& extent : extents) cells += extent->nonzeros();
+  return cells;
+}
+
+std::vector<Extents> by_binding(std::span<const ExtentPointer> extents) {
+  std::vector<Extents> groups;
+  absl::flat_hash_map<const Binding*, size_t> places;
+  for (const ExtentPointer& extent : extents) {
+    const auto [place, is_new] = places.try_emplace(&extent->binding(), groups.size());
+    (is_new ? groups.emplace_back() : groups[place->second]).push_back(extent);
+  }
+  return groups;
+}
+
+Extents rebind(std::span<const ExtentPointer> extents, const std::vector<Labels>& labels,
+               absl::FunctionRef<void(int, std::span<Index>)> renumber) {
+  const std::vector<Extents> groups = by_binding(extents);
+  absl::flat_hash_map<const Binding*, BindingPointer> successors;
+  for (const Extents& group : groups) successors[&group[0]->binding()];
+  parallel_for(groups.size(), [&](size_t i, int /*slot*/) {
+    const Binding& old = groups[i][0]->binding();
+    Binding::Indexes indexes(labels.size());
+    for (int mode = 0; std::cmp_less(mode, labels.size()); ++mode) {
+      indexes[mode].resize(old.indexes(mode).size());
+      std::ranges::copy(old.indexes(mode), indexes[mode].begin());
+      renumber(mode, indexes[mode]);
+    }
+    successors.at(&old) =
+        std::make_shared<Binding>(old.file(), old.stamp(), labels, std::move(indexes));
+  });
+  Extents rebound(extents.size());
+  parallel_for(extents.size(), [&](size_t i, int /*slot*/) {
+    rebound[i] = extents[i]->rebound(successors.at(&extents[i]->binding()));
+  });
+  return rebound;
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,208 @@
+#include "tensor/walk.h"
+
+#include <deque>
+
+#include "tensor/block_kernels.h"
+#include "tensor/merge.h"
+#include "tensor/renumbering.h"
+#include "tensor/run_builder.h"
+#include "tensor/stretch.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// No slice starts here.
+constexpr Position kAfterAllSlices = ~Position{0};
+
+// A batch of this many cells stays in the processor's own cache.
+constexpr size_t kBatchCells = 4096;
+
+// Most blocks are left after a look at one column.
+void append_selected(const Run& run, size_t number, Selection selection, Table& table) {
+  if (selection.labels == nullptr) return run.append_blocks(number, number + 1, table);
+  Block block;
+  block.size = run.block_size(number);
+  run.read_ahead(number);
+  run.decode(number, selection.mode, block.index[selection.mode]);
+  run.append_marked(number, cells_in(block, selection.mode, selection.labels->words.data()), table);
+}
+
+Runs selected(Runs runs, Selection selection) {
+  if (selection.labels == nullptr) return runs;
+  for (RunPointer& run : runs) {
+    RunBuilder builder(run->kind().as(Run::Role::kPassing, 0), 0);
+    Table table(run->kind().modes);
+    for (size_t block = 0; block < run->blocks(); ++block) {
+      table.resize(0);
+      append_selected(*run, block, selection, table);
+      builder.add(table);
+    }
+    run = builder.finish();
+  }
+  std::erase(runs, nullptr);
+  return runs;
+}
+
+// Gives an extent's cells slice by slice. It borrows the extent.
+class ExtentCursor {
+ public:
+  ExtentCursor(const Extent& extent, std::vector<uint32_t> pages, Selection selection)
+      : extent_(extent),
+        pages_(std::move(pages)),
+        selection_(selection),
+        cells_(extent.kind().modes) {
+    refill();
+  }
+
+  Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().slice; }
+
+  // Appends some cells of that slice, and moves on.
+  void take(Table& table) {
+    table.append(cells_, sources_.back().first, sources_.back().end);
+    sources_.pop_back();
+    refill();
+  }
+
+ private:
+  static constexpr size_t kPagesAhead = 16;
+
+  struct Source {
+    Position slice;
+    size_t first;  // Its rows of `cells_`.
+    size_t end;
+  };
+
+  void refill() {
+    for (; sources_.empty() && next_page_ < pages_.size(); ++next_page_) {
+      if (next_page_ % kPagesAhead == 0) {
+        extent_.file()->read_ahead(tensor::slice(pages_, next_page_, 2 * kPagesAhead));
+      }
+      cells_.resize(0);
+      extent_.read({&pages_[next_page_], 1}, [&](const Run& run) {
+        for (size_t i = 0; i < run.blocks(); ++i) append_selected(run, i, selection_, cells_);
+      });
+      const Labels& keys = extent_.binding().labels()[0];
+      for_each_streak(std::span(cells_.index[0]), [&](size_t first, size_t end) {
+        sources_.push_back({row_position(0, keys[cells_.index[0][first]]), first, end});
+      });
+      std::ranges::sort(sources_, std::greater(), &Source::slice);
+    }
+  }
+
+  const Extent& extent_;
+  const std::vector<uint32_t> pages_;
+  const Selection selection_;
+  size_t next_page_ = 0;
+  Table cells_;
+  std::vector<Source> sources_;  // Those of `cells_` that are left. The next is the last.
+};
+
+// Gives the pieces of some runs slice by slice.
+class RunCursor {
+ public:
+  RunCursor(const Runs& runs, const Labels& keys) {
+    if (runs.empty()) return;
+    // Each source is searched for in each run, so the small ones are merged. A tight run is older
+    // than any that shares a cell with it.
+    constexpr size_t kLeastUnmerged = size_t{1} << 16;
+    Runs small;
+    for (const RunPointer& run : runs) {
+      (run->kind().is_tight() && run->size() >= kLeastUnmerged ? runs_ : small).push_back(run);
+    }
+    runs_.push_back(merge(small, runs[0]->kind().as(Run::Role::kSealed, 0), count_pieces(small)));
+    std::erase(runs_, nullptr);
+    const std::vector<Renumbering> named = Renumbering::of(runs_, {&keys, 1});
+    for (const Index source : named[0].named()) {
+      sources_.emplace_back(row_position(0, keys[source]), source);
+    }
+    std::ranges::sort(sources_, std::greater());
+  }
+
+  Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().first; }
+
+  // Adds the pieces of one source of that slice, and moves on.
+  void take(RunSorter& sorter) {
+    constexpr size_t kBlocksAtOnce = 64;
+    const Tuple from{sources_.back().second};
+    const Tuple end{from[0] + 1};
+    sources_.pop_back();
+    for (const RunPointer& run : runs_) {
+      if (!run->overlaps(from, end)) continue;
+      const size_t end_block = run->block_of(end) + 1;
+      for (size_t block = run->block_of(from); block < end_block; block += kBlocksAtOnce) {
+        Table& table = sorter.table();
+        const size_t held = table.size();
+        run->append_blocks(block, std::min(block + kBlocksAtOnce, end_block), table);
+        table.resize(table.lower_bound(end, held, table.size()));
+        table.erase(held, table.lower_bound(from, held, table.size()));
+      }
+    }
+  }
+
+ private:
+  Runs runs_;
+  std::vector<std::pair<Position, Index>> sources_;  // Those that are left. The next is the last.
+};
+
+void give_merged(const Runs& runs, absl::FunctionRef<void(Table&)> visitor) {
+  Merger merger(runs);
+  while (Table* table = merger.next_table()) visitor(*table);
+}
+
+}  // namespace
+
+void walk_by_position(const Runs& runs, const Extents& extents, const Labels& sources,
+                      Selection selection, absl::FunctionRef<void(Table&)> visitor,
+                      absl::FunctionRef<void()> end_batch) {
+  if (runs.empty() && extents.empty()) return;
+  const Run::Kind kind =
+      runs.empty() ? extents[0]->kind() : runs[0]->kind().as(Run::Role::kPassing, 0);
+  const PageFinder finder(extents, sources, selection.mode == 0 ? selection.labels : nullptr);
+  std::deque<ExtentCursor> in_files;
+  for (const ExtentPointer& extent : extents) {
+    in_files.emplace_back(*extent, finder.pages_of(*extent), selection);
+  }
+  RunCursor in_memory(selected(runs, selection), sources);
+  RunSorter batch(kind);
+  Table sorted(kind.modes);
+  for (Position slice = 0; slice != kAfterAllSlices;) {
+    Position next = kAfterAllSlices;
+    for (ExtentCursor& cursor : in_files) {
+      while (cursor.slice() == slice) cursor.take(batch.table());
+      next = std::min(next, cursor.slice());
+    }
+    while (in_memory.slice() == slice) in_memory.take(batch);
+    slice = std::min(next, in_memory.slice());
+
+    Table& unpacked = batch.table();
+    if (batch.has_packed()) {
+      give_merged(batch.finish(), visitor);
+      end_batch();
+    } else if (unpacked.size() >= (slice == kAfterAllSlices ? 1 : kBatchCells)) {
+      sort_and_join(unpacked, sorted);
+      unpacked.resize(0);
+      visitor(sorted);
+      end_batch();
+    }
+  }
+}
+
+void walk(const Tile& tile, const Labels& sources, Selection selection,
+          absl::FunctionRef<void(Table&)> visitor) {
+  if (tile.extents.empty()) return give_merged(selected(tile.unsealed_runs(), selection), visitor);
+  walk_by_position(tile.unsealed_runs(), tile.extents, sources, selection, visitor, [] {});
+}
+
+Runs runs_with_source(const Tile& tile, Key source) {
+  Runs runs;
+  for (const ExtentPointer& extent : tile.extents) {
+    extent->file()->read_ahead(extent->pages(slice_of(source)));
+  }
+  for (const ExtentPointer& extent : tile.extents) {
+    std::ranges::move(extent->load(slice_of(source)), std::back_inserter(runs));
+  }
+  std::ranges::move(tile.unsealed_runs(), std::back_inserter(runs));
+  return runs;
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,31 @@
+#pragma once
+
+// Reading cells source by source, each cell once, from its oldest count to its newest. These work
+// on one thread. A visitor gets sorted tables, which it may change.
+
+#include "tensor/label_set.h"
+#include "tensor/tile.h"
+
+namespace tidecp::tensor {
+
+// The cells whose label in `mode` is one of `labels`, which it borrows. Null stands for all cells.
+struct Selection {
+  int mode = 0;
+  const LabelSet* labels = nullptr;
+};
+
+// Sources come in *batches* of whole slices, which ascend by position. The tables of a batch follow
+// each other in sorted order, and then end_batch() is called. It holds a few pages of each extent,
+// a copy of the small and the young runs, and a batch, which is packed if a slice makes it large.
+void walk_by_position(const Runs& runs, const Extents& extents, const Labels& sources,
+                      Selection selection, absl::FunctionRef<void(Table&)> visitor,
+                      absl::FunctionRef<void()> end_batch);
+
+// Sources come in any order, and the cells of each follow each other in sorted order.
+void walk(const Tile& tile, const Labels& sources, Selection selection,
+          absl::FunctionRef<void(Table&)> visitor);
+
+// Sorted runs, oldest first, that have all of the tile's pieces of one source, and maybe others.
+Runs runs_with_source(const Tile& tile, Key source);
+
+}  // namespace tidecp::tensor
