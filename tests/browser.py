@@ -65,6 +65,9 @@ class Browser:
         (element,) = found.values()
         _call(f"{self.session_url}/element/{element}/value", {"text": text + ENTER})
 
+    def resize(self, width: int, height: int) -> None:
+        _call(f"{self.session_url}/window/rect", {"width": width, "height": height})
+
     def block(self, *patterns: str) -> None:
         """Makes the page's requests to these URLs fail. A pattern may have *."""
         for command, parameters in (("Network.enable", {}), ("Network.setBlockedURLs", {"urls": patterns})):

@@ -18,6 +18,7 @@ REQUESTS = [
     ("POST", "/v1/cluster/nodes?address=127.0.0.1:1"),
     ("DELETE", "/v1/cluster/nodes/7"),
     ("DELETE", "/v1/pins/mine"),
+    ("PATCH", "/v1/findings/1"),
     *(("GET", f"/v1/{path}") for path in ("tokens", "whoami", "audit")),
     *(("POST", f"/v1/{path}") for path in ("tokens/ann?role=read", "reinstate-tokens")),
     ("DELETE", "/v1/tokens/ann"),

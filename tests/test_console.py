@@ -164,6 +164,9 @@ def test_asks_for_a_token(browser: Browser, tmp_path: Path) -> None:
         browser.wait_for("dialog[open]", "not one of this cluster's")
         browser.enter("[name=token]", (tmp_path / "read.token").read_text().strip())
         browser.wait_for("dd", "1 of 1")
+        browser.click("#sign-out:not([hidden])")
+        browser.wait_for("dialog[open]", "needs a bearer token")
+        assert browser.texts("dd") == []
 
 
 def test_shows_all_of_an_answer_or_says_what_is_missing(browser: Browser, tmp_path: Path) -> None:
@@ -282,3 +285,52 @@ def test_follows_a_host_of_a_site(browser: Browser, start_cluster: StartCluster)
     browser.wait_for("main > div > div:last-child tbody td", f"{BEACON}@north")
     browser.enter("#search input", f"{BEACON}@south")
     browser.wait_for("main > div > div:last-child tbody td", f"{BEACON}@south")
+
+
+def test_a_team_triages_a_long_list_on_a_small_screen(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    wide = "2001:db8:aaaa:bbbb:cccc:dddd:eeee"
+    rows = [f"{wide}:{1000 + i},{wide}:ffff,{10000 + port},{START},1" for i in range(60) for port in range(70 + i)]
+    latest(cluster, put(cluster, "p/0", "\n".join(rows)).json()["version"])
+    browser.resize(1280, 800)
+    browser.open(cluster.urls[0])
+    browser.wait_for(".tabs button", "Port scan60")
+    assert browser.run("const it = document.querySelector('.findings'); return it.scrollWidth <= it.clientWidth")
+
+    browser.run("(window.link = document.querySelectorAll('tbody td:last-child a')[40]).focus()")
+    place = browser.run("link.click(); return scrollY")
+    assert place > 1000
+    browser.wait_for(".hosts", wide)
+    browser.enter("[name=note]", "<b>Call the site</b>")
+    browser.run("const it = document.querySelector('select'); it.value = 'confirmed'; it.oninput({target: it})")
+    browser.enter("[name=owner]", "Zoë")
+    browser.wait_for(".note", "<b>Call the site</b>")
+    browser.run("history.back()")
+    browser.wait_for(".tabs button", "Port scan60")
+    browser.wait_for(".case", "ConfirmedZoë")
+    eventually("the old place", lambda: abs(float(browser.run("return scrollY")) - float(place)) < 2)
+    browser.enter("[name=owner]", "Zoë")
+    browser.wait_for(".tabs button", "All1")
+
+
+def test_shows_gaps_in_time_and_a_component_that_is_gone(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=1)
+    hours = [*range(24), *range(17_000, 17_024)]
+    rows = [f"{BEACON},192.0.2.1,443,{START + 3600 * hour},{20 + hour % 3}" for hour in hours]
+    version = latest(cluster, put(cluster, "p/0", "\n".join(rows)).json()["version"])
+    browser.open(cluster.urls[0])
+    browser.click("tbody a[href^='#/findings/']")
+    browser.wait_for("h2", "Its largest cells")
+    by_count = browser.texts("main > div > div:last-child tbody .time")
+    browser.click(".by-time")
+    assert browser.texts("main > div > div:last-child tbody .time") == sorted(by_count) != by_count
+
+    browser.click("nav [data-page=components]")
+    browser.click("tbody a[href^='#/components/']")
+    browser.wait_for(".time-plot .gap", "No flows from 2023-11-15 23:00 to 2025-10-23 07:00")
+    assert len(browser.texts(".time-plot .gap")) == 1
+    flood = [f"10.1.0.{i},10.2.0.{j},80,{START},1000" for i in range(100) for j in range(100)]
+    assert version["components"][0]["id"] not in [
+        it["id"] for it in latest(cluster, put(cluster, "p/1", "\n".join(flood)).json()["version"])["components"]
+    ]
+    browser.wait_for(".caveat", "it was retired in version")

@@ -67,6 +67,7 @@ def test_a_named_token_has_its_role_until_it_is_revoked(secured: Secured) -> Non
     for method, path, body, allowed in [
         ("PUT", "/v1/batches/p/0", Workload().batch(1), {"ingest", "admin"}),
         ("GET", "/v1/known-good", None, {"read", "analyst", "admin"}),
+        ("POST", "/v1/known-good?add=192.0.2.1", None, {"analyst", "admin"}),
         ("GET", "/v1/tokens", None, {"admin"}),
         ("GET", "/v1/audit", None, {"admin"}),
         ("POST", "/v1/reinstate-tokens", None, {"admin"}),

@@ -15,9 +15,14 @@ export function useToken(token) {
   sessionStorage.setItem("token", token.trim().replace(/[^\x21-\x7e]/g, "?"));
 }
 
-async function get(path, query = {}) {
+export function forgetToken() {
+  sessionStorage.removeItem("token");
+}
+
+async function get(path, query = {}, options = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+    ...options,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
@@ -43,6 +48,15 @@ export async function getCells(version, path, query = {}) {
   const reply = await jsonOf(response);
   const seconds = Number(response.headers.get("Tidecp-Staleness-Seconds") ?? Infinity);
   return { ...reply, age: { version: reply.version, seconds, stopwatch } };
+}
+
+// Sends a JSON body.
+export async function send(method, path, body, query = {}) {
+  return jsonOf(await get(path, query, { method, body: JSON.stringify(body) }));
+}
+
+export async function getCaller() {
+  return (await get("whoami")).json();
 }
 
 export async function getCluster() {

@@ -12,6 +12,7 @@ export function cellsCard(title, refresh, read) {
   const element = el("div", {}, fault, age, content);
   let wanted = {};
   let isReading = false;
+  let isByTime = false;
 
   function button(text, after) {
     const onclick = () => {
@@ -21,7 +22,14 @@ export function cellsCard(title, refresh, read) {
     return el("button", { onclick }, text);
   }
 
-  function draw({ cells, next, note, age: read }, cluster) {
+  function draw(reply, cluster) {
+    const { next, note, age: read } = reply;
+    const cells = isByTime ? reply.cells.toSorted((a, b) => a.hour - b.hour) : reply.cells;
+    const onclick = () => {
+      isByTime = !isByTime;
+      draw(reply, cluster);
+    };
+    const sorter = cluster.bin_seconds > 0 && el("button", { class: "by-time", "aria-pressed": isByTime, onclick }, "Sort by time");
     const row = (cell) => [
       ...cluster.modes.map((mode) => label(mode, cell[mode])),
       exact(cell.count),
@@ -29,7 +37,7 @@ export function cellsCard(title, refresh, read) {
     const body = cells.length
       ? table([...cluster.modes.map(modeTitle), ">Count"], cells.map(row))
       : empty("No such cell is stored.");
-    const buttons = el("span", { class: "labels" }, button("Read again"), next && button("Next", next));
+    const buttons = el("span", { class: "labels" }, button("Read again"), next && button("Next", next), sorter);
     show(content, card(`${title}, read at version ${count(read.version)}`, buttons, note ? caveat(note) : null, body));
     age.replaceChildren(noteOnCells(read));
   }

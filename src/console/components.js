@@ -96,9 +96,18 @@ export function componentPage(refresh, id) {
   async function update(version, cluster) {
     const path = `components/${encodeURIComponent(id)}`;
     const [component, hours] = await Promise.all([
-      readJson(version, path, { top: 10 }),
+      readJson(version, path, { top: 10 }).catch((error) => {
+        if (error.status !== 404) throw error;
+        return { gone: error.message };
+      }),
       cluster.bin_seconds ? readTimeColumn(version, id) : null,
     ]);
+    if (component.gone) {
+      const others = el("a", { href: "#/components" }, "The current components");
+      show(live, card(`Component #${id}`, others, caveat(`It is not in the model, since ${component.gone}.`)));
+      drillDown.hidden = true;
+      return;
+    }
     const own = await readAllFindings(version, { component: component.id });
     const modes = cluster.modes.filter((mode) => mode !== "hour");
     const page = [
@@ -111,7 +120,7 @@ export function componentPage(refresh, id) {
       component.cancelled && empty(CANCELLED),
       component.cancelled && caveat("Other components cancel this one, so it describes no traffic."),
       own.length > 0 && el("section", { class: "card" }, findingsTable(own, cluster)),
-      hours && card(modeTitle("hour"), "", timePlot(hours)),
+      hours && card(modeTitle("hour"), "", timePlot(hours, cluster.bin_seconds)),
       el(
         "div",
         { class: "columns" },

@@ -6,6 +6,7 @@ import { cellsCard } from "./cells.js";
 import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
 import { KINDS, componentLink, count, labels, modeTitle, time } from "./format.js";
+import { triageCard } from "./triage.js";
 
 // This keeps the request for the cells within the limit of a header.
 const MOST_LABELS = 64;
@@ -79,6 +80,7 @@ function labelsCard(finding, mode) {
 export function findingPage(refresh, id) {
   const live = el("div");
   let finding;
+  const triage = triageCard(refresh, id);
   const cells = cellsCard("Its largest cells", refresh, (version) => readCells(version, finding));
 
   async function update(version, cluster) {
@@ -102,8 +104,9 @@ export function findingPage(refresh, id) {
       Object.keys(TOTALS).map((mode) => labelsCard(finding, mode)),
       campaign.length > 0 && card("In the same component", "", findingsTable(campaign, cluster)),
     );
+    triage.update(finding);
     cells.update(version, cluster);
   }
 
-  return { element: el("div", {}, live, cells.element), update };
+  return { element: el("div", {}, live, triage.element, cells.element), update, showsTriage: true };
 }

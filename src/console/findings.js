@@ -1,6 +1,6 @@
 import { readJson } from "./api.js";
 import { caveat, el, empty, figures, show, table } from "./dom.js";
-import { KINDS, badge, count, labels, time } from "./format.js";
+import { KINDS, STATUSES, badge, count, labels, time } from "./format.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
 export const PAGE = 100;
@@ -19,11 +19,14 @@ export function findingsTable(findings, cluster, linked = true) {
     el("span", { class: "reason" }, it.reason),
     activityStrip(it.hours, axis, it.kind),
     el("span", { class: "time" }, time(it.first_seen)),
+    el("span", { class: "case" }, STATUSES[it.status], it.owner && el("span", { class: "faint" }, it.owner)),
     linked && el("a", { href: `#/findings/${it.id}` }, "Details"),
   ];
   const titles = ["Kind", "Score", "Source", "Destination", "Port", "Reason", "Active"];
   const ids = findings.map((it) => `finding ${it.id}`);
-  return table([...titles, "First seen (UTC)", ">"], findings.map(row), ids);
+  const whole = table([...titles, "First seen (UTC)", "Triage", ">"], findings.map(row), ids);
+  whole.classList.add("findings");
+  return whole;
 }
 
 function summary(version, cluster) {
@@ -50,7 +53,7 @@ export function findingsPage(refresh) {
     if (value) filters.set(name, value);
     else filters.delete(name);
     if (name === "hide") localStorage.hide = value;
-    history.replaceState(null, "", `#/?${filters}`);
+    history.replaceState(history.state, "", `#/?${filters}`);
     refresh();
   };
   // What is still being typed is no filter yet.
@@ -59,12 +62,21 @@ export function findingsPage(refresh) {
     const value = filters.get(name) ?? "";
     return el("input", { name, value, placeholder, "aria-label": placeholder, spellcheck: "false", onchange });
   };
+  const statuses = { "": "Any status", "new,investigating,confirmed": "No false alarms", ...STATUSES };
+  const options = Object.entries(statuses).map(([value, title]) => el("option", { value }, title));
+  const choose = ({ target }) => set(target.name, target.value.trim());
+  const status = el("select", { name: "status", "aria-label": "Status", onchange: choose }, options);
+  status.value = filters.get("status") ?? "";
+  const owner = field("owner", "Only owner");
+  owner.onchange = choose;
   const fault = el("p", { class: "fault", role: "alert", hidden: "" });
   const [top, tabs, list] = [el("div"), el("div", { class: "tabs" }), el("div")];
   const toolbar = el(
     "div",
     { class: "toolbar" },
     tabs,
+    status,
+    owner,
     field("since", "New since version"),
     field("host", "Only host or network"),
     field("port", "Only port"),
@@ -129,5 +141,5 @@ export function findingsPage(refresh) {
   }
 
   const body = el("section", { class: "card" }, toolbar, fault, list);
-  return { element: el("div", {}, top, body), update };
+  return { element: el("div", {}, top, body), update, showsTriage: true };
 }

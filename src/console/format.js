@@ -4,6 +4,8 @@ import { el } from "./dom.js";
 
 export const KINDS = { port_scan: "Port scan", host_scan: "Host scan", beacon: "Beacon" };
 
+export const STATUSES = { new: "New", investigating: "Investigating", confirmed: "Confirmed", false: "False alarm" };
+
 export function count(number) {
   return Math.round(number).toLocaleString("en-US");
 }

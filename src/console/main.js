@@ -3,7 +3,7 @@
 // A page is made by a function (refresh, argument) and has an `element` and an async
 // `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
 
-import { getCluster, getLatest, useToken } from "./api.js";
+import { forgetToken, getCaller, getCluster, getLatest, useToken } from "./api.js";
 import { componentPage, componentsPage } from "./components.js";
 import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
@@ -15,8 +15,11 @@ const POLL_MS = 2000;
 const main = document.querySelector("main");
 const notice = document.querySelector("#notice");
 const login = document.querySelector("#login");
+const signOut = document.querySelector("#sign-out");
 
 let page;
+let place; // Where Back or Forward must scroll to, once the page is drawn.
+let caller;
 let drawn; // What the page shows, or undefined if it must be drawn again.
 let isBlank; // Whether the page has yet to be drawn for the first time.
 let wake = () => {};
@@ -46,6 +49,7 @@ function route() {
     ["nodes", nodesPage],
   ]);
   page = (pages.get(name) ?? findingsPage)(refresh, argument);
+  place = history.state?.place ?? 0;
   main.replaceChildren(page.element);
   isBlank = true;
   for (const link of document.querySelectorAll("nav a")) {
@@ -99,16 +103,23 @@ async function update() {
   let failure;
   const latest = askLatest().catch((error) => void (failure = error));
   const [cluster, version] = await Promise.all([getCluster().finally(() => latest), latest]);
+  caller ??= await getCaller();
+  signOut.hidden = !caller.name;
+  signOut.title = `Signed in as ${caller.name}`;
   if (failure && !page.needsNoVersion) throw failure;
   const current = page;
   const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
-  if (current.needsNoVersion || (version && state !== drawn)) {
+  if (current.needsNoVersion || (version && (state !== drawn || current.showsTriage))) {
     drawn = undefined;
     await draw(current, version, cluster, stopwatch);
   }
   if (failure) throw failure;
   current.element.hidden = !version && !current.needsNoVersion;
   drawn = state;
+  if (current === page && place !== undefined) {
+    scrollTo(0, place);
+    place = undefined;
+  }
   showVersion(version, stopwatch);
   if (version) say(cluster.certificate?.warning ?? "");
   else say("Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
@@ -144,8 +155,18 @@ async function poll() {
 login.querySelector("form").addEventListener("submit", (event) => {
   useToken(event.target.token.value);
   event.target.reset();
+  caller = undefined;
   refresh();
 });
+signOut.addEventListener("click", () => {
+  forgetToken();
+  location.reload();
+});
+// The browser would restore the place before the page has been drawn, when there is nothing to scroll.
+history.scrollRestoration = "manual";
+for (const type of ["scrollend", "click", "submit"]) {
+  addEventListener(type, () => place === undefined && history.replaceState({ place: scrollY }, ""), true);
+}
 document.querySelector("#search").addEventListener("submit", (event) => {
   event.preventDefault();
   const wanted = event.target.label.value.trim();

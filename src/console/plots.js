@@ -45,8 +45,8 @@ export function activityStrip(hours, { places, length }, style) {
   return svg("svg", shape, title, hours.map(mark));
 }
 
-// One column per bin. Bins without any flow are left out, so a gap of years takes no room.
-export function timePlot(points) {
+// One column per bin. Bins without any flow are left out, and a dashed line stands for them.
+export function timePlot(points, binSeconds) {
   const [width, height, left, top, bottom] = [1200, 190, 48, 10, 26];
   const high = points.reduce((most, it) => Math.max(most, it.value), 1e-9);
   const low = points.reduce((least, it) => Math.min(least, it.value), 0);
@@ -72,7 +72,13 @@ export function timePlot(points) {
     const x = left + step * (i + 0.5) - thickness / 2;
     return i % every === 0 && x < width - 110 && svg("text", { x, y: height - 6 }, time(hour));
   };
+  const gap = ({ label: hour }, i) => {
+    if (i === 0 || hour - points[i - 1].label <= binSeconds) return null;
+    const x = left + step * i;
+    const title = svg("title", {}, `No flows from ${time(points[i - 1].label + binSeconds)} to ${time(hour)}`);
+    return svg("line", { class: "gap", x1: x, x2: x, y1: top, y2: height - bottom + 6 }, title);
+  };
   const levels = [0, ...[high, low].filter((value) => Math.abs(y(value) - y(0)) > 14)];
   const shape = { class: "time-plot", viewBox: `0 0 ${width} ${height}`, role: "img" };
-  return svg("svg", shape, levels.map(level), points.map(column), points.map(tick));
+  return svg("svg", shape, levels.map(level), points.map(column), points.map(gap), points.map(tick));
 }

@@ -16,6 +16,18 @@ findings::ByKind FindingService::news() {
   return locked(env_, [&] { return ledger_.state().findings.book->news(); });
 }
 
+Shared<findings::Triage> FindingService::triage() {
+  return locked(env_, [&] { return ledger_.state().triage.cases; });
+}
+
+Shared<findings::Triage> FindingService::judge(const ledger::Judge& judge) {
+  return locked(env_, [&] {
+    readiness_.await_quorum();
+    ledger_.propose(judge);
+    return ledger_.state().triage.cases;
+  });
+}
+
 std::set<std::string> FindingService::known_good(const ledger::Trust& change) {
   return locked(env_, [&] {
     readiness_.await_arrival();

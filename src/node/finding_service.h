@@ -14,6 +14,8 @@ class FindingService final : public serve::FindingService {
 
   Events events() override;
   findings::ByKind news() override;
+  Shared<findings::Triage> triage() override;
+  Shared<findings::Triage> judge(const ledger::Judge& judge) override;
   std::set<std::string> known_good(const ledger::Trust& change) override;
 
  private:

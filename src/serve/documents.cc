@@ -47,7 +47,11 @@ int mode_of(const Call& call, const flows::Schema& schema) {
 size_t column_of(const VersionInfo& info, uint64_t component_id) {
   const auto found = std::ranges::find(info.components, component_id, &Component::id);
   if (found == info.components.end()) {
-    throw Error(Code::kNotFound, "version {} has no component {}", info.version, component_id);
+    const auto retired = std::ranges::find(info.retired, component_id, &Retired::id);
+    throw Error(Code::kNotFound, "version {} has no component {}{}", info.version, component_id,
+                retired == info.retired.end()
+                    ? ""
+                    : fmt::format(": it was retired in version {}", retired->retired));
   }
   return found - info.components.begin();
 }

@@ -23,6 +23,15 @@ bool filters_are_exact(const Finding& finding) {
   return finding.detail.hosts.is_exact && finding.sources <= findings::kPolicy.kept_callers;
 }
 
+void add_case(json::object& item, const findings::Case& it) {
+  item["status"] = name_of(it.status);
+  item["owner"] = it.owner.empty() ? json::value() : json::value(it.owner);
+  json::array& notes = item["notes"].emplace_array();
+  for (const findings::Note& note : it.notes)
+    notes.push_back(
+        json::object{{"author", note.author}, {"time", note.time}, {"text", note.text}});
+}
+
 }  // namespace
 
 json::array FindingWriter::labels(int mode, std::span<const Key> keys, size_t most) const {
@@ -56,6 +65,7 @@ json::object FindingWriter::listed(const Finding& finding) const {
     item["cut"] = cut_lists(finding, top);
     item["filters_exact"] = filters_are_exact(finding);
   }
+  if (triage != nullptr) add_case(item, triage->of(finding.subject()));
   return item;
 }
 

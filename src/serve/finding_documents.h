@@ -3,6 +3,7 @@
 // Findings and events as replies show them.
 
 #include "findings/book.h"
+#include "findings/triage.h"
 #include "serve/documents.h"
 
 namespace tidecp::serve {
@@ -14,6 +15,7 @@ struct FindingWriter {
 
   // Components that this version has retired are left out. An event has none, and never changes.
   const VersionInfo* version = nullptr;
+  const findings::Triage* triage = nullptr;  // An event has none either.
 
   json::object listed(const findings::Finding& finding) const;
   json::object in_history(const findings::Revision& revision,

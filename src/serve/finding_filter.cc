@@ -43,19 +43,34 @@ Arguments FindingFilter::arguments(std::string_view paging) {
                     {"since"},
                     {"component"},
                     {"hide", Argument::kListOrNone},
+                    {"status", Argument::kList},
+                    {"owner", Argument::kValueOrNone},
                     {"top"},
                     {"limit"},
                     {paging}});
 }
 
-FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites)
+FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
+                             Shared<findings::Triage> triage)
     : hidden_(call.list("hide"), sites),
       hosts_(hosts_of(call, sites)),
       kind_(kind_of(call)),
       port_(call.integer("port", 0, UINT16_MAX)),
       since_(call.integer("since")),
       wants_any_component_(call.text("component") == "any"),
-      component_(wants_any_component_ ? std::nullopt : call.integer("component")) {}
+      component_(wants_any_component_ ? std::nullopt : call.integer("component")),
+      triage_(std::move(triage)),
+      owner_(call.text("owner")) {
+  for (const std::string& name : call.list("status"))
+    statuses_.push_back(findings::status_named(name));
+}
+
+bool FindingFilter::has_case(const Packed& finding) const {
+  if (statuses_.empty() && !owner_) return true;
+  const findings::Case& it = triage_->of(finding.subject());
+  return (!owner_ || owner_ == it.owner) &&
+         (statuses_.empty() || std::ranges::count(statuses_, it.status) > 0);
+}
 
 bool FindingFilter::has_component(const Packed& finding) const {
   if (wants_any_component_) return !finding.components().empty();
@@ -64,7 +79,7 @@ bool FindingFilter::has_component(const Packed& finding) const {
 
 std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) const {
   if ((since_ && finding.born <= *since_) || (port_ && !finding.has_port({0, *port_})) ||
-      (hosts_ && !finding.names_any(*hosts_)) || !has_component(finding)) {
+      (hosts_ && !finding.names_any(*hosts_)) || !has_component(finding) || !has_case(finding)) {
     return std::nullopt;
   }
   if (!findings::may_hide(finding, hidden_)) return Passed{finding.score, &finding};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "findings/packed.h"
+#include "findings/triage.h"
 #include "serve/call.h"
 
 namespace tidecp::serve {
@@ -18,10 +19,10 @@ class FindingFilter {
   static Arguments arguments(std::string_view paging);
 
   // Throws kInvalid.
-  FindingFilter(const Call& call, const flows::Sites& sites);
+  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage);
 
   // Throws the same, before any wait for a version.
-  static void check(const Call& call) { static_cast<void>(FindingFilter(call, {})); }
+  static void check(const Call& call) { static_cast<void>(FindingFilter(call, {}, {})); }
 
   bool has_kind(const findings::Packed& finding) const { return !kind_ || *kind_ == finding.kind; }
 
@@ -35,6 +36,7 @@ class FindingFilter {
 
  private:
   bool has_component(const findings::Packed& finding) const;
+  bool has_case(const findings::Packed& finding) const;
 
   findings::Networks hidden_;
   std::optional<findings::Networks> hosts_;
@@ -43,6 +45,9 @@ class FindingFilter {
   std::optional<Version> since_;
   bool wants_any_component_;
   std::optional<uint64_t> component_;
+  Shared<findings::Triage> triage_;
+  std::vector<findings::Status> statuses_;
+  std::optional<std::string> owner_;
 };
 
 }  // namespace tidecp::serve

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "findings/format5.h"
 #include "findings/policy.h"
+#include "serve/decisions.h"
 #include "serve/finding_documents.h"
 #include "serve/finding_filter.h"
 #include "serve/limits.h"
@@ -42,7 +43,8 @@ void get_findings(const Services& services, Call& call) {
   const size_t limit = limit_of(call);
   const uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
   const auto view = services.versions.view(call.query());
-  const FindingFilter filter(call, view->notation().sites());
+  const auto triage = services.findings.triage();
+  const FindingFilter filter(call, view->notation().sites(), triage);
   const VersionInfo& info = view->info();
   const Book& book = view->findings();
   std::vector<FindingFilter::Passed> passed;
@@ -56,7 +58,7 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{view->notation(), top, &info};
+  const FindingWriter writer{view->notation(), top, &info, &*triage};
   json::array list;
   for (const auto& [score, finding] : page_of(passed, offset, limit))
     list.push_back(writer.listed(filter.shown(*finding)));
@@ -83,13 +85,14 @@ void get_history(const Services& services, Call& call) {
   const size_t limit = limit_of(call);
   uint64_t after = call.integer("after").value_or(0);
   const auto view = services.versions.view(call.query());
-  const FindingFilter filter(call, view->notation().sites());
+  const auto triage = services.findings.triage();
+  const FindingFilter filter(call, view->notation().sites(), triage);
   std::vector<std::pair<uint64_t, const Revision*>> waiting;
   for (const Revision& it : view->findings().history().all()) {
     if (it.news > after) waiting.emplace_back(it.news, &it);
   }
   std::ranges::sort(waiting);
-  const FindingWriter writer{view->notation(), top, &view->info()};
+  const FindingWriter writer{view->notation(), top, &view->info(), &*triage};
   json::array list;
   for (const auto& [news, revision] : waiting) {
     if (list.size() == limit) break;
@@ -102,21 +105,39 @@ void get_history(const Services& services, Call& call) {
                                  {"findings", std::move(list)}});
 }
 
-void get_finding(const Services& services, Call& call) {
+const Revision& revision_in(const View& view, Call& call) {
   const uint64_t id = *call.integer("id");
-  const auto view = services.versions.view(call.query());
-  const Book& book = view->findings();
-  if (const Revision* revision = book.history().find(id)) {
-    const FindingWriter writer{.notation = view->notation(), .version = &view->info()};
-    json::object item = writer.in_history(*revision, revision->finding.unpack());
-    item["version"] = view->info().version;
-    return call.reply(*view, std::move(item));
-  }
-  call.stamp(*view);
+  const Book& book = view.findings();
+  if (const Revision* revision = book.history().find(id)) return *revision;
+  call.stamp(view);
   const findings::Event* event = book.events().kept().find(id);
   if (id == 0 || id >= book.next_id() || (event != nullptr && event->finding.id != id))
     throw Error(Code::kNotFound, "there is no finding {}", id);
   throw Error(Code::kGone, "finding {} ended too long ago", id);
+}
+
+void reply_with(const Revision& revision, const findings::Triage& triage, const View& view,
+                Call& call) {
+  const FindingWriter writer{
+      .notation = view.notation(), .version = &view.info(), .triage = &triage};
+  json::object item = writer.in_history(revision, revision.finding.unpack());
+  item["version"] = view.info().version;
+  call.reply(view, std::move(item));
+}
+
+void get_finding(const Services& services, Call& call) {
+  const auto view = services.versions.view(call.query());
+  reply_with(revision_in(*view, call), *services.findings.triage(), *view, call);
+}
+
+void judge_finding(const Services& services, Call& call) {
+  const findings::Decision decision = decision_of(call);
+  const auto view = services.versions.view({});
+  const Revision& revision = revision_in(*view, call);
+  const findings::Subject subject = revision.finding.subject();
+  const auto triage = services.findings.judge({subject, decision});
+  insist_on_room(*triage, subject, decision);
+  reply_with(revision, *triage, *view, call);
 }
 
 // Null before the first version, which a backlog may put off for long while scans are found.
@@ -137,7 +158,7 @@ void get_events(const Services& services, Call& call) {
   const auto view = latest_if_any(services, call);
   const auto [events, sites] = services.findings.events();
   const FindingWriter writer{{flows::Schema(), sites}, top};
-  const FindingFilter filter(call, sites);
+  const FindingFilter filter(call, sites, services.findings.triage());
   if (after > 0 && after < events.forgotten()) {
     if (view) call.stamp(*view);
     throw Error(Code::kGone,
@@ -203,11 +224,13 @@ Routes finding_routes(const Services& services) {
        std::bind_front(get_events, services), Work::kList},
       {"GET", "/v1/findings/{id}", of_a_read(), Audience::kReader,
        std::bind_front(get_finding, services)},
+      {"PATCH", "/v1/findings/{id}", with_body({"status", "owner", "note"}), Audience::kAnalyst,
+       std::bind_front(judge_finding, services)},
       {"GET", "/v1/known-good", no_arguments(), Audience::kReader,
        [services](Call& call) { reply_known_good(call, services.findings.known_good({})); }},
       {"POST", "/v1/known-good",
        taking({{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
-       Audience::kAdmin, std::bind_front(change_known_good, services)},
+       Audience::kAnalyst, std::bind_front(change_known_good, services)},
   };
 }
 

@@ -23,6 +23,12 @@ class FindingService {
   // How often a finding of each kind has been new or has grown, as far as this node knows.
   virtual findings::ByKind news() = 0;
 
+  // As this node has it now.
+  virtual Shared<findings::Triage> triage() = 0;
+
+  // Returns the triage once it has the decision, or has turned out to have no room for it.
+  virtual Shared<findings::Triage> judge(const ledger::Judge& judge) = 0;
+
   // Makes the change, if there is any and the list has room, and returns the list. Throws
   // kUnavailable for an entry with a site below protocol level 6.
   virtual std::set<std::string> known_good(const ledger::Trust& change) = 0;

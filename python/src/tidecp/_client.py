@@ -94,6 +94,13 @@ class Client:
         admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
         return int(admitted[-1][1]) + 1 if admitted else 0
 
+    def triage(
+        self, finding: int, *, status: str | None = None, owner: str | None = None, note: str | None = None
+    ) -> dict[str, Any]:
+        """Sets a finding's status or owner, or adds a note, and returns the finding. The owner "" is nobody."""
+        change = {name: it for name, it in (("status", status), ("owner", owner), ("note", note)) if it is not None}
+        return dict(json.loads(self._request("PATCH", f"/v1/findings/{finding:d}", json.dumps(change).encode())))
+
     def events(
         self, after: int = 0, *, follow: bool = False, **filters: str | int | Sequence[str]
     ) -> Iterator[dict[str, Any]]:

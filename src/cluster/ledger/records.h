@@ -18,6 +18,7 @@
 #include "cluster/ledger/site_book.h"
 #include "cluster/ledger/skip.h"
 #include "cluster/ledger/token_book.h"
+#include "cluster/ledger/triage_book.h"
 #include "cluster/ledger/versions.h"
 #include "cluster/ledger/work.h"
 
@@ -45,10 +46,10 @@ struct Advance {
 };
 
 // A record is stored by its place in this list, so a new kind goes at the end.
-using Record =
-    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
-                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
-                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol,
-                 PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke, Reinstate>;
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter,
+                            Raise, Enrol, PackedSurvey, AddObject, RepairObjects, LoseFragments,
+                            FreeObjects, Grant, Revoke, Reinstate, Judge>;
 
 }  // namespace tidecp::ledger

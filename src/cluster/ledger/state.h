@@ -22,6 +22,7 @@ struct State {
   FindingBook findings;
   SiteBook sites;
   TokenBook tokens;
+  TriageBook triage;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

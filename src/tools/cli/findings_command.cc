@@ -23,6 +23,8 @@ struct FindingsOptions {
   std::optional<Version> since;
   std::vector<std::string> hosts;
   std::vector<std::string> hide;
+  std::string status;
+  std::optional<std::string> owner;
   std::string hide_file;
   size_t limit = 20;
   size_t offset = 0;
@@ -50,6 +52,8 @@ std::string target_of(const FindingsOptions& options) {
                                    client::percent_encode(options.version), fmt::join(hide, ","));
   if (!options.kind.empty()) target += "&kind=" + client::percent_encode(options.kind);
   for (const std::string& host : options.hosts) target += "&host=" + client::percent_encode(host);
+  if (!options.status.empty()) target += "&status=" + client::percent_encode(options.status);
+  if (options.owner) target += "&owner=" + client::percent_encode(*options.owner);
   // A page holds 1,000 at most, and the document is that of a whole one.
   if (!options.json) target += fmt::format("&limit={}", std::clamp<size_t>(options.limit, 1, 1000));
   if (options.offset > 0) target += fmt::format("&offset={}", options.offset);
@@ -78,6 +82,14 @@ void print_finding(size_t place, const json::value& finding) {
                {"   ports", first_few(finding.at("port"))},
                {"   seen", fmt::format("{} to {}", time("first_seen"), time("last_seen"))}},
               2);
+  const json::value* status = finding.as_object().if_contains("status");
+  if (status == nullptr) return;
+  const json::value& owner = finding.at("owner");
+  const size_t notes = finding.at("notes").as_array().size();
+  if (*status != "new" || !owner.is_null() || notes > 0) {
+    fmt::print("   {}; owner: {}; notes: {}\n", plain(*status),
+               owner.is_null() ? "nobody" : plain(owner), notes);
+  }
 }
 
 // A survey follows the version that it counts, so the latest one may not account for every batch.
@@ -138,6 +150,8 @@ void add_findings_command(CLI::App& app) {
   options->client.add_to(*command)->required();
   command->add_option("--version", options->version, "The version to read")->capture_default_str();
   command->add_option("--kind", options->kind, "Only port_scan, host_scan or beacon");
+  command->add_option("--status", options->status, "Only these statuses, such as new,confirmed");
+  command->add_option("--owner", options->owner, "Only this analyst's");
   command->add_option("--since", options->since, "Only those first listed after this version");
   command->add_option("--host", options->hosts, "Only those that name these hosts or networks")
       ->delimiter(',');

@@ -71,8 +71,8 @@ json::value Cluster::get_json(std::string_view target, Duration patience) {
   return ask([&](Connection& node) { return node.get(target); }, timeout, patience).json();
 }
 
-Response Cluster::change(std::string_view method, std::string_view target, Duration timeout,
-                         Duration patience) {
+Response Cluster::change(std::string_view method, std::string_view target, const json::object& body,
+                         Duration timeout, Duration patience) {
   std::string url;
   const auto confirmed_read = [&](Connection& node) {
     url = node.url();
@@ -82,7 +82,9 @@ Response Cluster::change(std::string_view method, std::string_view target, Durat
   for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(100ms)) {
     Response response;
     try {
-      response = Connection(url, credentials(), timeout).request(method, target);
+      response = Connection(url, credentials(), timeout)
+                     .request(method, target, body.empty() ? "" : "application/json",
+                              body.empty() ? "" : json::serialize(body));
       response.require_success();
       return response;
     } catch (const Error& error) {

@@ -38,7 +38,8 @@ class Cluster {
   // Makes a request that has no id, at the first node that shows itself to be in touch with the
   // others. It is never repeated elsewhere: that node might carry it out later, and so undo what
   // followed. Throws kUnavailable if the outcome is unknown.
-  Response change(std::string_view method, std::string_view target, Duration timeout = 30s,
+  Response change(std::string_view method, std::string_view target,
+                  const boost::json::object& body = {}, Duration timeout = 30s,
                   Duration patience = 10s);
 
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided

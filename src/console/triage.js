@@ -1,0 +1,48 @@
+// A finding's status, owner and notes. Updates of the page leave alone what is being typed.
+
+import { send } from "./api.js";
+import { card, el, show } from "./dom.js";
+import { STATUSES, time } from "./format.js";
+
+export function triageCard(refresh, id) {
+  // Only the fields that this analyst has touched are sent, so that no colleague's change is undone.
+  const touched = new Set();
+  const oninput = ({ target }) => touched.add(target);
+  const options = Object.entries(STATUSES).map(([value, title]) => el("option", { value }, title));
+  const status = el("select", { name: "status", "aria-label": "Status", oninput, onchange: oninput }, options);
+  const owner = el("input", { name: "owner", placeholder: "Owner", "aria-label": "Owner", oninput });
+  const note = el("textarea", { name: "note", placeholder: "A note for the next shift", "aria-label": "Note", oninput });
+  const fault = el("p", { class: "fault", role: "alert", hidden: "" });
+  const notes = el("div");
+
+  async function onsubmit(event) {
+    event.preventDefault();
+    const change = Object.fromEntries([...touched].filter((it) => it !== note || it.value.trim()).map((it) => [it.name, it.value]));
+    if (!Object.keys(change).length) return;
+    fields.disabled = true;
+    try {
+      const finding = await send("PATCH", `findings/${encodeURIComponent(id)}`, change);
+      touched.clear();
+      note.value = "";
+      fault.hidden = true;
+      update(finding);
+      refresh();
+    } catch (error) {
+      fault.textContent = `This ${error.status < 500 ? "was not" : "may not have been"} saved: ${error.message}.`;
+      fault.hidden = false;
+    } finally {
+      fields.disabled = false;
+    }
+  }
+
+  function update(finding) {
+    if (!touched.has(status)) status.value = finding.status;
+    if (!touched.has(owner)) owner.value = finding.owner ?? "";
+    const item = (it) => el("p", { class: "note" }, el("span", { class: "time" }, `${time(it.time)} ${it.author}`), it.text);
+    show(notes, finding.notes.map(item));
+  }
+
+  const fields = el("fieldset", { class: "toolbar" }, status, owner, note, el("button", { class: "primary" }, "Save"));
+  const form = el("form", { id: "triage", onsubmit }, fields);
+  return { element: card("Triage", "Shared by all analysts", notes, fault, form), update };
+}

@@ -1,0 +1,94 @@
+"""A finding's status, owner and notes."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import Json
+from promises.workload import FIRST_HOUR
+from test_ledger import ask, latest, put
+from test_tokens import Secured
+from trial import ROOT, StartCluster, tidecp
+
+sys.path.insert(0, str(ROOT / "python" / "src"))
+
+from tidecp import Client
+
+
+def listed(cluster: Cluster, query: str) -> list[Json]:
+    return list(ask(cluster, "GET", f"/v1/versions/latest/findings?{query}").json()["findings"])
+
+
+def scan(cluster: Cluster, source: str, hour: int = 0) -> Json:
+    rows = "".join(f"{source},10.0.0.1,{port},{FIRST_HOUR + 3600 * hour},1\n" for port in range(1, 100))
+    latest(cluster, put(cluster, f"{source}/{hour}", rows).json()["version"])
+
+    def found() -> list[Json]:
+        return [it for it in listed(cluster, f"host={source}") if it["last_seen"] == FIRST_HOUR + 3600 * hour]
+
+    return eventually("the scan", found)[0]
+
+
+def test_triage_outlasts_failures_and_comes_back_with_its_finding(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, "--retain-hours", 4)
+    first, other = scan(cluster, "198.51.100.1"), scan(cluster, "198.51.100.2")
+    assert (first["status"], first["owner"], first["notes"]) == ("new", None, [])
+    note = 'Zoë said: "<b>wait</b>",\nso we do'
+    for _ in range(2):
+        changed = Client(cluster.urls).triage(first["id"], status="investigating", owner="ann", note=note)
+    assert [it["text"] for it in changed["notes"]] == [note]
+    assert [it["id"] for it in listed(cluster, "status=investigating,false&owner=ann")] == [first["id"]]
+    assert [it["id"] for it in listed(cluster, "owner=")] == [other["id"]]
+
+    leader = cluster.leader()
+    kill(cluster.nodes)
+    leader.wipe()
+    start(cluster.nodes)
+    scan(cluster, "198.51.100.3", hour=10)
+    eventually("its end", lambda: not listed(cluster, "host=198.51.100.1"))
+    again = scan(cluster, "198.51.100.1", hour=11)
+    assert again["id"] != first["id"]
+    assert (again["status"], again["owner"], again["notes"]) == ("investigating", "ann", changed["notes"])
+    printed = tidecp("triage", again["id"], "--url", ",".join(cluster.urls), "--owner", "", "--note", "It is back")
+    assert all(text in printed for text in ("Status: investigating", "Owner: nobody", note, "It is back"))
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({}, "a status, an owner or a note"),
+        ({"status": "closed", "owner": "ann"}, "investigating"),
+        ({"status": False}, "status"),
+        ({"notes": "x"}, "notes"),
+        ({"note": "x" * 20_000}, "at most"),
+        ({"status": "false", "note": "\x1b[2J"}, "U+001B"),
+    ],
+    ids=range(6),
+)
+def test_a_bad_change_has_no_effect(cluster: Cluster, change: Json, cause: str) -> None:
+    path = f"/v1/findings/{scan(cluster, '198.51.100.1')['id']}"
+    reply = ask(cluster, "PATCH", path, json.dumps(change))
+    assert reply.status == 400
+    assert cause in reply.json()["error"]
+    finding = ask(cluster, "GET", path).json()
+    assert (finding["status"], finding["owner"], finding["notes"]) == ("new", None, [])
+
+
+def test_a_note_that_finds_no_room_is_refused(cluster: Cluster) -> None:
+    path = f"/v1/findings/{scan(cluster, '198.51.100.9')['id']}"
+    statuses = [ask(cluster, "PATCH", path, json.dumps({"note": f"{i:16000}"})).status for i in range(17)]
+    assert statuses == [200] * 16 + [409]
+    assert len(ask(cluster, "PATCH", path, '{"status": "false"}').json()["notes"]) == 16
+    assert ask(cluster, "PATCH", "/v1/findings/999999", '{"status": "false"}').status == 404
+
+
+def test_an_analyst_signs_a_note_and_a_reader_writes_none(start_cluster: StartCluster, tmp_path: Path) -> None:
+    secured = Secured(start_cluster, tmp_path)
+    path = f"/v1/findings/{scan(secured.cluster, '198.51.100.1')['id']}"
+    assert secured.ask(secured.add("bo", "read"), "PATCH", path, '{"note": "mine"}').status == 403
+    (note,) = secured.ask(secured.add("ann", "analyst"), "PATCH", path, '{"note": "ours"}').json()["notes"]
+    assert (note["author"], note["text"]) == ("ann", "ours")
+    assert {it["body"] for it in secured.audit("--who", "ann")} == {'{"note": "ours"}'}
