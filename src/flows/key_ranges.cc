@@ -16,6 +16,16 @@ std::span<const KeyRange> KeyRanges::meeting(Key least, Key greatest) const {
   return {first, std::ranges::upper_bound(first, ranges_.end(), greatest, {}, &KeyRange::first)};
 }
 
+KeyRanges KeyRanges::within(const KeyRanges& other) const {
+  KeyRanges both;
+  for (const auto& [first, last] : other.ranges_) {
+    for (const KeyRange& own : meeting(first, last)) {
+      both.ranges_.push_back({std::max(own.first, first), std::min(own.last, last)});
+    }
+  }
+  return both;
+}
+
 std::optional<std::vector<Key>> KeyRanges::listed(size_t most) const {
   std::vector<Key> keys;
   for (const auto& [first, last] : ranges_) {

@@ -26,6 +26,8 @@ class KeyRanges {
     return found != ranges.end() && found->first <= key;
   }
 
+  KeyRanges within(const KeyRanges& other) const;  // The keys of both.
+
   // Each key of the set, ascending, unless it has more than `most`.
   std::optional<std::vector<Key>> listed(size_t most) const;
 

@@ -8,6 +8,14 @@ namespace {
 constexpr Duration kPause = 100ms;  // Between tries.
 constexpr Duration kPagePatience = 5s;
 
+tensor::Entries cells_of(query::Result rows) {
+  tensor::Entries cells;
+  rows.page(0, rows.size()).for_each([&](auto keys, const query::Total& total) {
+    cells.append(keys, total.count.value());
+  });
+  return cells;
+}
+
 }  // namespace
 
 QueryService::QueryService(Reads& reads, const Options& options)
@@ -57,6 +65,26 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
   };
   engine::run_together(env_, 1, work, Priority::kBackground);
   return answer;
+}
+
+serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> least,
+                                             const Plan& plan, const decompose::Request& request) {
+  serve::Decomposition result;
+  const auto work = [&](size_t) {
+    query::Effort effort = source_.effort();
+    auto [view, query, rows] = gather(least, plan, query::Order::kLabels, effort);
+    if (rows.size() > policy().most_decomposed_cells) {
+      throw Error(Code::kTooLarge,
+                  "these are {} cells, and at most {} can be decomposed: narrow the query",
+                  rows.size(), policy().most_decomposed_cells);
+    }
+    tensor::Entries cells = cells_of(std::move(rows));
+    result = {
+        view, query.times,
+        decompose::decompose(std::move(cells), query.boxes, request, source_.memory(), effort)};
+  };
+  engine::run_together(env_, 1, work, Priority::kBackground);
+  return result;
 }
 
 serve::Answer QueryService::page_of(const Kept& kept, uint64_t id, uint64_t first,

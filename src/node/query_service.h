@@ -25,6 +25,9 @@ class QueryService final : public serve::QueryService {
   serve::Answer ask(std::shared_ptr<const serve::View> least, const Plan& plan, query::Order order,
                     uint64_t question, size_t limit) override;
   serve::Answer resume(const serve::Ticket& ticket, size_t limit) override;
+  serve::Decomposition decompose(std::shared_ptr<const serve::View> least, const Plan& plan,
+                                 const decompose::Request& request) override;
+  query::Policy policy() const override { return source_.policy(); }
   flows::Sites sites() override;
 
  private:

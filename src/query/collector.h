@@ -1,34 +1,63 @@
 #pragma once
 
+#include <numeric>
+
+#include "query/boxes.h"
 #include "query/tally.h"
 #include "tensor/block.h"
 
 namespace tidecp::query {
 
-// Gives one thread's cells of one run or file to a tally. Neighbours often share a row, which it
-// then finds without their keys. It borrows its arguments.
+// Where the cells go that have passed a query's sets of keys. It borrows the query and the tally.
+struct Sink {
+  Sink(const Query& query, int modes, Tally& tally)
+      : query(query), modes(modes), tally(tally), needed(query.group_by) {
+    if (!query.boxes) return;
+    boxes.emplace(*query.boxes);
+    needed.resize(modes);
+    std::iota(needed.begin(), needed.end(), 0);
+  }
+
+  // The total that a cell counts toward, or null. It lasts until that slot's next call.
+  Total* total_of(const std::array<Key, kMaxModes>& cell, int slot) const {
+    if (boxes && !boxes->any_holds({cell.data(), needed.size()})) return nullptr;
+    std::array<Key, kMaxModes> keys;
+    for (size_t i = 0; const uint8_t mode : query.group_by) keys[i++] = cell[mode];
+    return &tally.at(slot, {keys.data(), query.group_by.size()});
+  }
+
+  const Query& query;
+  const int modes;
+  Tally& tally;
+  std::vector<uint8_t> needed;  // The modes whose keys it reads.
+  std::optional<BoxIndex> boxes;
+};
+
+// Takes one thread's cells of one run or file. Neighbours often share a row, which it then finds
+// without their keys. It borrows the sink.
 class Collector {
  public:
-  Collector(const Query& query, Tally& tally, int slot)
-      : group_by_(query.group_by), tally_(tally), slot_(slot) {}
+  Collector(const Sink& sink, int slot) : sink_(sink), slot_(slot) {}
 
   // key_of(mode, index) gives a label's key.
-  Total& total_of(const tensor::Block& block, size_t cell, auto key_of) {
-    bool is_same = total_ != nullptr;
-    for (const uint8_t mode : group_by_) {
-      is_same &= std::exchange(last_[mode], block.index[mode][cell]) == block.index[mode][cell];
+  void add(const tensor::Block& block, size_t i, double before, double after, auto key_of) {
+    bool is_new = std::exchange(is_first_, false);
+    for (const uint8_t mode : sink_.needed) {
+      if (std::exchange(indexes_[mode], block.index[mode][i] + 1) == block.index[mode][i] + 1)
+        continue;
+      cell_[mode] = key_of(mode, block.index[mode][i]);
+      is_new = true;
     }
-    if (is_same) return *total_;
-    std::array<Key, kMaxModes> keys;
-    for (size_t i = 0; const uint8_t mode : group_by_) keys[i++] = key_of(mode, last_[mode]);
-    return *(total_ = &tally_.at(slot_, {keys.data(), group_by_.size()}));
+    if (is_new) total_ = sink_.total_of(cell_, slot_);
+    if (total_ != nullptr) total_->change(before, after);
   }
 
  private:
-  const std::span<const uint8_t> group_by_;
-  Tally& tally_;
+  const Sink& sink_;
   const int slot_;
-  std::array<tensor::Index, kMaxModes> last_{};
+  bool is_first_ = true;
+  std::array<tensor::Index, kMaxModes> indexes_{};  // The last cell's, counted from one.
+  std::array<Key, kMaxModes> cell_;
   Total* total_ = nullptr;
 };
 

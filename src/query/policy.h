@@ -13,6 +13,7 @@ struct Policy {
     Policy policy = *this;
     policy.memory_bytes = std::min(memory_bytes, memory_limit / 10);
     policy.most_rows = std::min(most_rows, policy.memory_bytes / 256);
+    policy.most_decomposed_cells = std::min(most_decomposed_cells, policy.most_rows);
     return policy;
   }
 
@@ -23,6 +24,11 @@ struct Policy {
   Duration patience = 15s;                    // For the cells to have owners that answer.
   Duration result_life = 60s;                 // After a page of it was last read.
 
+  // Of one decomposition. Every owner is sent the findings' ranges of keys.
+  uint64_t most_decomposed_cells = 2'000'000;
+  size_t most_findings = 10'000;
+  size_t most_finding_ranges = 500'000;
+
   // Over time, queries take at most this share of a node's threads. After a rest they may take all
   // threads for a burst. They stop to check after each slice.
   double core_share = 0.5;
@@ -30,6 +36,7 @@ struct Policy {
   Duration slice = 25ms;
   Duration short_query = 200ms;  // Until a query has run this long, it goes before the others.
 
+  size_t files_at_once = 128;
   size_t step_blocks = 1024;        // A thread takes so many blocks of a run at once,
   size_t step_pages = 32;           // or so many pages of a file.
   size_t thread_rows = 16'384;      // It sums so many rows before it adds them to the result.

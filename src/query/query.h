@@ -8,15 +8,23 @@
 
 namespace tidecp::query {
 
+// The cells whose key in each mode is in that mode's set.
+using Box = std::vector<flows::KeyRanges>;
+
 // Asks for the cells whose key in each mode is in that mode's set, summed over the modes that
 // `group_by` lacks. A mode without a set allows any key.
 struct Query {
   std::array<std::optional<flows::KeyRanges>, kMaxModes> keys;
   tensor::Times times;
-  std::vector<uint8_t> group_by;  // A row has its keys in this order.
+  std::optional<std::vector<Box>> boxes;  // A cell must also lie in one of these.
+  std::vector<uint8_t> group_by;          // A row has its keys in this order.
 
   // The set of the last mode, less what lies outside `times` or `part`.
-  flows::KeyRanges times_within(int modes, tensor::Times part = {}) const;
+  flows::KeyRanges times_within(int modes, tensor::Times part = {}) const {
+    const flows::KeyRanges both(
+        {{std::max(times.first, part.first), std::min(times.last, part.last)}});
+    return keys[modes - 1] ? keys[modes - 1]->within(both) : both;
+  }
 };
 
 enum class Order : uint8_t {

@@ -1,7 +1,5 @@
 #include "query/run_scan.h"
 
-#include "query/collector.h"
-
 namespace tidecp::query {
 
 using tensor::Condition;
@@ -31,8 +29,8 @@ LabelSet RunScan::labels_in(int mode, const flows::KeyRanges& wanted) const {
 std::vector<RunScan::Step> RunScan::plan(size_t step_blocks) {
   for (int mode = 0; mode < store_.modes(); ++mode) {
     const bool is_time = mode + 1 == store_.modes();
-    if (!is_time && !query_.keys[mode]) continue;
-    Condition condition(mode, labels_in(mode, is_time ? times_ : *query_.keys[mode]),
+    if (!is_time && !sink_.query.keys[mode]) continue;
+    Condition condition(mode, labels_in(mode, is_time ? times_ : *sink_.query.keys[mode]),
                         labels_[mode].size());
     if (condition.share() == 0) return {};
     if (condition.share() < 1) conditions_.push_back(std::move(condition));
@@ -52,31 +50,29 @@ std::vector<RunScan::Step> RunScan::plan(size_t step_blocks) {
   return steps;
 }
 
-void RunScan::read(Tally& tally, Effort& effort) {
+void RunScan::read(Effort& effort) {
   if (runs_.empty()) return;
   const std::vector<Step> steps = plan(effort.policy().step_blocks);
-  effort.for_each(steps.size(), [&](size_t i, int slot) { read(steps[i], tally, slot); });
+  effort.for_each(steps.size(), [&](size_t i, int slot) { read(steps[i], slot); });
 }
 
-void RunScan::read(const Step& step, Tally& tally, int slot) const {
+void RunScan::read(const Step& step, int slot) const {
   const Run& run = *step.run;
-  const auto from = [&](size_t block) {
-    return sources_ != nullptr ? sources_->allowed().next_block(run, block, step.end_block) : block;
-  };
   const auto key_of = [&](int mode, Index index) { return labels_[mode][index]; };
-  Collector collector(query_, tally, slot);
+  Collector collector(sink_, slot);
   tensor::Block block{};
   Run::Pieces pieces;
-  for (size_t number = from(step.first_block); number < step.end_block; number = from(number + 1)) {
+  for (size_t number = step.first_block; number < step.end_block; ++number) {
+    const auto [least, greatest] = run.span_of(number);
+    if (sources_ != nullptr && !sources_->may_allow(least, greatest)) continue;
     run.read_ahead(number);
     block.size = run.block_size(number);
-    const Marks passed = tensor::choose(conditions_, query_.group_by, block, [&](int mode) {
+    const Marks passed = tensor::choose(conditions_, sink_.needed, block, [&](int mode) {
       run.decode(number, mode, block.index[mode]);
     });
     run.decode_counts(number, passed, pieces);
-    passed.for_each([&](size_t i) {
-      collector.total_of(block, i, key_of).change(pieces[i].before, pieces[i].after);
-    });
+    passed.for_each(
+        [&](size_t i) { collector.add(block, i, pieces[i].before, pieces[i].after, key_of); });
   }
 }
 

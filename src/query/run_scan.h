@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/tally.h"
+#include "query/collector.h"
 #include "tensor/cell_store.h"
 #include "tensor/condition.h"
 
@@ -11,14 +11,14 @@ namespace tidecp::query {
 // borrows its arguments.
 class RunScan {
  public:
-  RunScan(const tensor::CellStore& store, const Query& query)
+  RunScan(const tensor::CellStore& store, const Sink& sink)
       : store_(store),
-        query_(query),
+        sink_(sink),
         labels_(store.labels()),
-        times_(query.times_within(store.modes())) {}
+        times_(sink.query.times_within(store.modes())) {}
 
   void add(const tensor::Slab& slab);
-  void read(Tally& tally, Effort& effort);
+  void read(Effort& effort);
 
  private:
   struct Step {
@@ -29,10 +29,10 @@ class RunScan {
 
   tensor::LabelSet labels_in(int mode, const flows::KeyRanges& wanted) const;
   std::vector<Step> plan(size_t step_blocks);
-  void read(const Step& step, Tally& tally, int slot) const;
+  void read(const Step& step, int slot) const;
 
   const tensor::CellStore& store_;
-  const Query& query_;
+  const Sink& sink_;
   const std::vector<tensor::Labels> labels_;
   const flows::KeyRanges times_;
   std::vector<const tensor::Run*> runs_;

@@ -1,5 +1,6 @@
 #include "query/scan.h"
 
+#include "query/file_scan.h"
 #include "query/run_scan.h"
 
 namespace tidecp::query {
@@ -28,13 +29,17 @@ bool has_tiles(const tensor::CellStore& store, std::span<const Range> ranges) {
 
 void scan(const tensor::CellStore& store, std::span<const Range> ranges, const Query& query,
           Tally& tally, Effort& effort) {
-  RunScan runs(store, query);
+  const Sink sink(query, store.modes(), tally);
+  RunScan runs(store, sink);
+  tensor::Extents extents;
   for (const Range range : ranges) {
     for (const Tile& tile : tiles_in(store, range)) {
+      extents.insert(extents.end(), tile.extents.begin(), tile.extents.end());
       for (const tensor::SlabPointer& slab : tile.slabs) runs.add(*slab);
     }
   }
-  runs.read(tally, effort);
+  runs.read(effort);
+  scan_files(extents, sink, effort);
 }
 
 }  // namespace tidecp::query

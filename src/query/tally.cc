@@ -51,10 +51,9 @@ void sort(std::vector<Entry>& entries, size_t width, Effort& effort) {
 }  // namespace
 
 void refuse_rows(const Policy& policy) {
-  throw Error(
-      Code::kTooLarge,
-      "the result would have more than {} rows: narrow the query, or group it by fewer modes",
-      policy.most_rows);
+  throw Error(Code::kTooLarge,
+              "this finds more than {} rows: narrow it, or group a query by fewer modes",
+              policy.most_rows);
 }
 
 uint64_t Groups::hash_of(std::span<const Key> keys) {

@@ -17,6 +17,12 @@ class FakeQueries final : public QueryService {
     throw Error(Code::kGone, "no result is kept");
   }
 
+  Decomposition decompose(std::shared_ptr<const View> least, const Plan& plan,
+                          const decompose::Request& /*request*/) override {
+    return {least, plan(*least).times};
+  }
+
+  query::Policy policy() const override { return {}; }
   flows::Sites sites() override { return {}; }
 };
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "query/query.h"
+#include "decompose/decompose.h"
 #include "query/result.h"
 #include "serve/view.h"
 
@@ -31,6 +31,12 @@ struct Answer {
   std::optional<Ticket> next;
 };
 
+struct Decomposition {
+  std::shared_ptr<const View> view;
+  tensor::Times times;
+  decompose::Model model;
+};
+
 class QueryService {
  public:
   // Gives the query for a version, whose sites, window and findings it may depend on. Its last call
@@ -45,6 +51,12 @@ class QueryService {
 
   // Throws kGone if the ticket has expired, or its node has lost the result.
   virtual Answer resume(const Ticket& ticket, size_t limit) = 0;
+
+  // The plan's query groups by every mode, in their order.
+  virtual Decomposition decompose(std::shared_ptr<const View> least, const Plan& plan,
+                                  const decompose::Request& request) = 0;
+
+  virtual query::Policy policy() const = 0;
 
   // Those of every version that this node has heard of.
   virtual flows::Sites sites() = 0;

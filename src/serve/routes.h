@@ -36,6 +36,7 @@ Routes factor_routes(const Services& services);
 Routes component_routes(const Services& services);
 Routes finding_routes(const Services& services);
 Routes query_routes(const Services& services);
+Routes decompose_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
 Routes access_routes(const Services& services, bool has_credentials);

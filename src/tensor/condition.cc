@@ -16,6 +16,14 @@ Condition::Condition(int mode, LabelSet allowed, size_t labels)
   }
 }
 
+bool Condition::may_allow(Index least, Index greatest) const {
+  // A block that spans more labels than this is quicker to read than to rule out.
+  constexpr Index kMostSpan = 1024;
+  const auto words = allowed_.words.begin();
+  return greatest - least > kMostSpan ||
+         std::any_of(words + least / 32, words + greatest / 32 + 1, std::identity());
+}
+
 // Two comparisons of a vector are quicker than a load for each cell.
 Marks Condition::passing(const Block& block) const {
   if (end_ - first_ != size_) return cells_in(block, mode_, allowed_.words.data());

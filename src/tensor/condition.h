@@ -10,12 +10,14 @@ class Condition {
   Condition(int mode, LabelSet allowed, size_t labels);
 
   int mode() const { return mode_; }
-  const LabelSet& allowed() const { return allowed_; }
   double share() const { return share_; }  // Of the mode's labels that it allows.
 
   // Bounds on the allowed indexes: the first, and one past the last.
   Index first() const { return first_; }
   Index end() const { return end_; }
+
+  // False only if it allows no index from `least` to `greatest`.
+  bool may_allow(Index least, Index greatest) const;
 
   // It reads only the block's size and its indexes in that mode.
   Marks passing(const Block& block) const;

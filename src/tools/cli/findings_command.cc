@@ -1,12 +1,12 @@
 #include <fmt/ranges.h>
 
-#include <fstream>
 #include <thread>
 
 #include "base/error.h"
 #include "flows/timestamp.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/filter_options.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -31,21 +31,10 @@ struct FindingsOptions {
   bool json = false;
 };
 
-std::vector<std::string> read_networks(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) throw Error(Code::kIo, "cannot read {}", path);
-  std::vector<std::string> networks;
-  for (std::string line; std::getline(file, line);) {
-    std::istringstream words(line.substr(0, line.find('#')));
-    for (std::string word; words >> word;) networks.push_back(word);
-  }
-  return networks;
-}
-
 std::string target_of(const FindingsOptions& options) {
   std::vector<std::string> hide = options.hide;
   if (!options.hide_file.empty()) {
-    std::ranges::move(read_networks(options.hide_file), std::back_inserter(hide));
+    std::ranges::move(read_list(options.hide_file), std::back_inserter(hide));
   }
   for (std::string& network : hide) network = client::percent_encode(network);
   std::string target = fmt::format("/v1/versions/{}/findings?hide={}",

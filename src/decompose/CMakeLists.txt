@@ -1,0 +1,1 @@
+tidecp_folder(decompose USES query cp_search findings TEST_USES sim)

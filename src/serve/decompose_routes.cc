@@ -1,0 +1,113 @@
+#include <boost/json/value_from.hpp>
+#include <numeric>
+#include <set>
+
+#include "decompose/finding_cells.h"
+#include "flows/number.h"
+#include "query/boxes.h"
+#include "serve/cell_filter.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+using findings::Packed;
+
+constexpr uint64_t kMaxRank = 64;
+
+// The field `findings`: nothing if it is false, and otherwise the ids that it lists, if any.
+std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows::Schema& schema) {
+  const json::value* field = body.fields().if_contains("findings");
+  if (field == nullptr || field->is_null() || *field == false) return std::nullopt;
+  if (!schema.is_flows()) throw Error(Code::kInvalid, "only a tensor of flows has findings");
+  std::set<uint64_t> ids;
+  if (*field == true) return ids;
+  for (const std::string& text :
+       field->is_array() ? *body.list("findings") : std::vector<std::string>()) {
+    ids.insert(flows::parse_number<uint64_t>(text).value_or(0));
+  }
+  if (ids.empty() || ids.contains(0)) {
+    throw Error(Code::kInvalid, "findings must be true, false or a list of some findings' ids");
+  }
+  return ids;
+}
+
+std::vector<const Packed*> findings_of(const View& view, std::set<uint64_t> ids, bool also_ended) {
+  const Version version = view.info().version;
+  const bool takes_any = ids.empty();
+  std::map<uint64_t, const Packed*> found;
+  const auto offer = [&](const Packed& it) {
+    if (takes_any || ids.erase(it.id) > 0) found.emplace(it.id, &it);
+  };
+  view.findings().for_each_in(version, offer);
+  for (const findings::Revision& it : view.findings().history().all()) {
+    const bool has_expired = it.until <= version && it.cause == findings::Cause::kExpired;
+    if (!takes_any || (also_ended && has_expired)) offer(it.finding);
+  }
+  if (!ids.empty()) throw Error(Code::kNotFound, "no finding {} is remembered", *ids.begin());
+  const auto all = std::views::values(found);
+  return {all.begin(), all.end()};
+}
+
+json::object component_json(const decompose::Component& component, std::span<const uint64_t> ids,
+                            const flows::Notation& notation) {
+  json::object top;
+  for (int mode = 0; mode < notation.schema().modes(); ++mode) {
+    json::array& list = top[notation.schema().mode_name(mode)].emplace_array();
+    for (const auto& [key, value] : component.top[mode]) {
+      list.push_back(
+          json::object{{"label", label_json(notation, mode, key)}, {"value", float_json(value)}});
+    }
+  }
+  json::array findings;
+  for (const auto& [box, share] : component.boxes) findings.push_back(ids[box]);
+  return {{"weight", component.weight}, {"top", std::move(top)}, {"findings", std::move(findings)}};
+}
+
+void post_decompose(const Services& services, Call& call) {
+  const Body& body = call.body();
+  const Settings settings = services.cluster.settings();
+  const CellFilter filter(body, settings.schema);
+  const auto wanted = wanted_findings(body, settings.schema);
+  const decompose::Request request{
+      .values = settings.values,
+      .rank = static_cast<int>(body.integer("rank", 1, kMaxRank).value_or(wanted ? 32 : 16)),
+      .top = body.integer("top", 1, kMaxTop).value_or(10)};
+  std::vector<uint8_t> modes(settings.schema.modes());
+  std::iota(modes.begin(), modes.end(), 0);
+
+  decompose::FindingCells chosen;
+  const auto plan = [&](const View& view) {
+    query::Query query = filter.at(view, modes);
+    if (!wanted) return query;
+    const bool reaches_back = query.times.first < view.info().window_start;
+    chosen = decompose::cells_of(findings_of(view, *wanted, reaches_back), query.times,
+                                 services.queries.policy());
+    query::keep_to(std::move(chosen.boxes), settings.schema.modes(), query);
+    return query;
+  };
+  const auto [view, times, model] =
+      services.queries.decompose(services.versions.view(call.query()), plan, request);
+
+  json::object document = filter.describe(view->info().version, times);
+  document["nonzeros"] = model.nonzeros;
+  document["fit"] = model.fit;
+  if (wanted) {
+    document["findings"] = chosen.ids.size();
+    document["left_out"] = json::value_from(chosen.left_out);
+  }
+  json::array& components = document["components"].emplace_array();
+  for (const decompose::Component& component : model.components) {
+    components.push_back(component_json(component, chosen.ids, view->notation()));
+  }
+  call.reply(*view, document);
+}
+
+}  // namespace
+
+Routes decompose_routes(const Services& services) {
+  return {{"POST", "/v1/decompose", CellFilter::with({"findings", "rank", "top"}),
+           Audience::kReader, std::bind_front(post_decompose, services), Work::kQuery}};
+}
+
+}  // namespace tidecp::serve
