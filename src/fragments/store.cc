@@ -58,6 +58,7 @@ struct Store::Parts {
   Shelf shelf;
   Writer writer{rpc};
   Laggards slow_to_read{rpc};  // Apart from the writer's, so that a hedged read never lowers k.
+  std::function<bool(ObjectId)> is_held = [](ObjectId) { return false; };
 };
 
 Store::Store(net::Rpc& rpc, BootId boot, Options options)
@@ -123,8 +124,13 @@ void Store::drop(std::span<const ObjectId> objects) {
 
 void Store::keep_only(std::span<const ObjectId> live, Era unknown_before) {
   const auto kept = to_set(live);
-  parts_->shelf.drop_if(
-      [&](ObjectId id, Era era) { return era < unknown_before && !kept.contains(id.value); });
+  parts_->shelf.drop_if([&](ObjectId id, Era era) {
+    return era < unknown_before && !kept.contains(id.value) && !parts_->is_held(id);
+  });
+}
+
+void Store::also_keep(std::function<bool(ObjectId)> is_held) {
+  parts_->is_held = std::move(is_held);
 }
 
 uint64_t Store::used_bytes() const { return parts_->shelf.used_bytes(); }

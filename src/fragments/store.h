@@ -63,6 +63,9 @@ class Store {
   // must never again admit a receipt of such an era.
   void keep_only(std::span<const ObjectId> live, Era unknown_before);
 
+  // Has keep_only() spare those objects too. `is_held` must not wait.
+  void also_keep(std::function<bool(ObjectId)> is_held);
+
   uint64_t used_bytes() const;
 
   // Whether this node's disk fails writes for which it claims to have room.

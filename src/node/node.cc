@@ -61,6 +61,7 @@ void Node::start() {
   bounds_.start();
   reads_.start();
   copies_.start();
+  backups_.start();
 }
 
 // The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings

@@ -5,6 +5,7 @@
 #include "cluster/leader/supervisor.h"
 #include "intake/window.h"
 #include "node/access_service.h"
+#include "node/backup_service.h"
 #include "node/batch_service.h"
 #include "node/census.h"
 #include "node/cluster_service.h"
@@ -26,7 +27,7 @@ class Node {
   Node(Env& env, Options options);
 
   serve::Services services() {
-    return {batches_, versions_, findings_, queries_, cluster_, sites_, access_};
+    return {batches_, versions_, findings_, queries_, cluster_, sites_, access_, backups_};
   }
   BatchService& batches() { return batches_; }
   VersionService& versions() { return versions_; }
@@ -84,6 +85,7 @@ class Node {
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
   SiteService sites_{env_, ledger_, readiness_};
   AccessService access_{rpc_, ledger_, readiness_};
+  BackupService backups_{site_, readiness_};
 };
 
 }  // namespace tidecp::node

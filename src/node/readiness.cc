@@ -34,6 +34,7 @@ void Readiness::await_intake() {
   await_quorum();
   if (const char* cause = hindrance())
     throw Error(Code::kUnavailable, "this node {}: use another", cause);
+  if (ledger_.state().backups.is_uploading()) throw Error(Code::kBusy, "a restore is under way");
 }
 
 // A batch waits a little for the others, and fails if they do not come.

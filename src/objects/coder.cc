@@ -88,22 +88,27 @@ Bytes Coder::read_span(const CodeSpan& request) {
 }
 
 Failures Coder::code(const CodeSpan& request) {
-  const Receipt& receipt = request.receipt;
   const auto* held = std::get_if<Receipt>(&request.from);
-  Failures failures;
-  Chunks chunks;
-  if (held != nullptr && held->id == receipt.id) {
-    chunks = rebuild_lacking(request, *held, failures);
-  } else {
-    Bytes bytes = read_span(request);
-    chunks = unlocked(env_, [&] { return encode(receipt, request.span, std::move(bytes)); });
+  if (held == nullptr || held->id != request.receipt.id) {
+    return send(request.receipt, request.span, read_span(request));
   }
+  Failures failures;
+  put(request.receipt, rebuild_lacking(request, *held, failures), failures);
+  return failures;
+}
+
+Failures Coder::send(const Receipt& receipt, Span span, Bytes bytes) {
+  Failures failures;
+  put(receipt, unlocked(env_, [&] { return encode(receipt, span, std::move(bytes)); }), failures);
+  return failures;
+}
+
+void Coder::put(const Receipt& receipt, Chunks chunks, Failures& failures) {
   std::vector<std::pair<NodeId, Put>> puts;
   for (auto& [node, its] : chunks) {
     puts.emplace_back(node, Put{Fragment::of(receipt), receipt.era, std::move(its)});
   }
-  call_all(rpc_, site_.is_away_since(request.receipt.era), std::move(puts), failures);
-  return failures;
+  call_all(rpc_, site_.is_away_since(receipt.era), std::move(puts), failures);
 }
 
 Coder::Chunks Coder::rebuild_lacking(const CodeSpan& request, const Receipt& held,

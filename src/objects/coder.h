@@ -16,10 +16,14 @@ class Coder {
   // Any node can read the file through the result, for as long as the caller keeps the pointer.
   Source offer(const std::shared_ptr<File>& file);
 
+  // Codes a span whose bytes are at hand, for the receipt's holders.
+  Failures send(const Receipt& receipt, Span span, Bytes bytes);
+
  private:
   using Chunks = std::map<NodeId, std::vector<Chunk>>;
 
   Failures code(const CodeSpan& request);
+  void put(const Receipt& receipt, Chunks chunks, Failures& failures);
   Bytes read_offered(const Source& source);
   Bytes pull(std::span<const Source> sources, const IsAway& is_away);
   Bytes read_span(const CodeSpan& request);

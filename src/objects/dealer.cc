@@ -32,6 +32,11 @@ Receipt fitted(Receipt code, uint64_t bytes, const Policy& policy) {
   return code;
 }
 
+uint32_t span_segments(const Receipt& receipt, const Policy& policy) {
+  const uint64_t nodes = std::max<uint64_t>(receipt.width, receipt.holders.size());
+  return std::max<uint64_t>(1, policy.span_bytes / (nodes * chunk_bytes(receipt)));
+}
+
 Dealer::Dealer(const Site& site, fragments::Targets targets, std::vector<NodeId> repairers)
     : rpc_(site.rpc),
       env_(site.env()),
@@ -72,8 +77,7 @@ void Dealer::run(std::span<Job> jobs, const std::function<void()>& insist) {
 
 void Dealer::cut(Job& job) {
   const Receipt& receipt = job.receipt;
-  const uint32_t step = std::max<uint64_t>(
-      1, policy_.span_bytes / (targets_.nodes.size() * uint64_t{chunk_bytes(receipt)}));
+  const uint32_t step = span_segments(receipt, policy_);
   const auto* offered = std::get_if<std::vector<Source>>(&job.from);
   std::deque<Source> rest;
   if (offered != nullptr) rest.assign(offered->begin(), offered->end());

@@ -36,6 +36,9 @@ Receipt widest_code(const fragments::Targets& targets);
 // That code for an object of so many bytes.
 Receipt fitted(Receipt code, uint64_t bytes, const Policy& policy);
 
+// How many segments one node codes at a time.
+uint32_t span_segments(const Receipt& receipt, const Policy& policy);
+
 // Cuts jobs into spans, has many nodes code those, and then has the targets finish their fragments.
 // No bulk data passes through it. Use it once, under the node's lock.
 class Dealer {
@@ -46,6 +49,9 @@ class Dealer {
 
   // It polls `insist`, which throws to give up.
   void run(std::span<Job> jobs, const std::function<void()>& insist);
+
+  // The last step of run(), for jobs whose spans were coded in another way.
+  void finish(std::span<Job> jobs);
 
  private:
   struct Task {
@@ -64,7 +70,6 @@ class Dealer {
   void deal_to(NodeId coder);
   void take(net::Calls<CodeSpan>::Answer answer);
   void give_up_on_silent_coders();
-  void finish(std::span<Job> jobs);
 
   net::Rpc& rpc_;
   Env& env_;

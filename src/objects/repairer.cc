@@ -64,10 +64,9 @@ void Repairer::start() {
 }
 
 fragments::Targets Repairer::look_at_cluster() {
-  fragments::Targets targets = site_.ledger.targets();
+  fragments::Targets targets = site_.targets();
   std::vector<BootId> boots;
-  for (fragments::Target& target : targets.nodes) {
-    target.up = !site_.is_away(target.node);
+  for (const fragments::Target& target : targets.nodes) {
     if (target.up) boots.push_back(target.boot);
   }
   if (boots != boots_ || targets.configurations != configurations_) {

@@ -39,6 +39,12 @@ struct Site {
              (member->booted_at <= state().work.attempt || rpc.is_unreachable(node))));
   }
 
+  fragments::Targets targets() const {
+    fragments::Targets targets = ledger.targets();
+    for (fragments::Target& target : targets.nodes) target.up = !is_away(target.node);
+    return targets;
+  }
+
   // A node that has booted again has forgotten the requests that it got before.
   IsAway is_away_since(Era era) const {
     return [this, era](NodeId node) {

@@ -80,6 +80,7 @@ struct Store::Parts {
 
   void serve_shelf();
   std::vector<Source> offer(const Files& files);
+  Receipt plan(uint64_t bytes, const Failures& failures) const;
   ObjectId write(const std::vector<Source>& sources, const Insist& insist);
   std::vector<Bytes> read(ObjectId object, std::span<const ByteRange> ranges);
 };
@@ -115,29 +116,35 @@ std::vector<Source> Store::Parts::offer(const Files& files) {
   return sources;
 }
 
-// Each try leaves out the nodes that failed before, and at k = 1 any majority is safe.
-ObjectId Store::Parts::write(const std::vector<Source>& sources, const Insist& insist) {
+// The nodes that have failed before are left out.
+Receipt Store::Parts::plan(uint64_t bytes, const Failures& failures) const {
   if (site.state().roster.protocol() < kLevel6) {
     throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
   }
+  fragments::Targets targets = site.targets();
+  for (fragments::Target& target : targets.nodes)
+    target.up &= !failures.nodes.contains(target.node);
+  Receipt receipt = fitted(widest_code(targets), bytes, site.policy);
+  if (!is_majority(receipt.holders, targets)) {
+    const bool full = is_majority(receipt.holders | failures.full, targets);
+    throw Error(full ? Code::kFull : Code::kUnavailable, "only {} of {} nodes {}",
+                receipt.holders.size(), targets.nodes.size(),
+                full ? "have room on their disks" : "can store an object");
+  }
+  receipt.id = {site.env().random()};
+  return receipt;
+}
+
+// Each try has fewer nodes and a smaller k, and at k = 1 any majority is safe.
+ObjectId Store::Parts::write(const std::vector<Source>& sources, const Insist& insist) {
   for (Failures failures;;) {
-    fragments::Targets targets = site.ledger.targets();
-    for (fragments::Target& target : targets.nodes) {
-      target.up = !site.is_away(target.node) && !failures.nodes.contains(target.node);
-    }
+    const fragments::Targets targets = site.targets();
     const Uses::Use use = site.uses.write(targets.era);
-    Job job{fitted(widest_code(targets), bytes_of(sources), site.policy), sources};
-    const NodeSet planned = job.receipt.holders;
-    if (!is_majority(planned, targets)) {
-      const bool full = is_majority(planned | failures.full, targets);
-      throw Error(full ? Code::kFull : Code::kUnavailable, "only {} of {} nodes {}", planned.size(),
-                  targets.nodes.size(), full ? "have room on their disks" : "can store an object");
-    }
-    job.receipt.id = {site.env().random()};
+    Job job{plan(bytes_of(sources), failures), sources};
     Dealer(site, targets, {}).run({&job, 1}, insist);
     if (job.error) throw Error(*job.error);
     if (!job.is_hopeless(targets.configurations)) {
-      site.ledger.propose(ledger::AddObject{job.receipt});
+      site.ledger.propose(ledger::AddObject{job.receipt.id, job.receipt});
       if (site.state().objects.contains(job.receipt.id)) return job.receipt.id;
       throw Error(Code::kUnavailable, "the cluster changed while an object was written");
     }
@@ -215,6 +222,35 @@ std::vector<Extent> Store::write_together(Team& team, const Files& mine, const I
   outcome = team.agree(outcome);
   if (outcome.failure) throw Error(outcome.failure->first, "{}", outcome.failure->second);
   return extents_of(outcome.object, outcome.offsets.at(team.seat()), own);
+}
+
+Receipt Store::plan(uint64_t bytes) const { return parts_->plan(bytes, {}); }
+
+uint64_t Store::piece_bytes(const Receipt& planned) const {
+  return span_segments(planned, parts_->site.policy) * segment_bytes(planned);
+}
+
+bool Store::put(const Receipt& planned, uint64_t offset, Bytes piece) {
+  Span span{static_cast<uint32_t>(offset / segment_bytes(planned))};
+  const bool is_last = offset + piece.size() == planned.bytes;
+  span.count = is_last ? planned.segments - span.first : piece.size() / segment_bytes(planned);
+  if (const ByteRange range = range_of(planned, span);
+      range.offset != offset || range.size != piece.size()) {
+    throw Error(Code::kInvalid, "a piece must be whole segments of its object");
+  }
+  Job job{planned};
+  job.leave_out(parts_->coder.send(planned, span, std::move(piece)));
+  if (!job.is_hopeless(parts_->site.state().roster.configurations())) return true;
+  if (job.failures.full.size() == 0) return false;
+  throw Error(Code::kFull, "the disk of node {} is full", job.failures.full.list().front());
+}
+
+bool Store::finish(ObjectId object, const Receipt& planned) {
+  Site& site = parts_->site;
+  Job job{planned};
+  Dealer(site, site.targets(), {}).finish({&job, 1});
+  site.ledger.propose(ledger::AddObject{object, job.receipt});
+  return site.state().objects.contains(object);
 }
 
 std::shared_ptr<File> Store::open(Extent extent) {

@@ -37,6 +37,14 @@ class Store {
   // member's files lie. Call it without the lock, as any use of a team.
   std::vector<Extent> write_together(Team& team, const Files& mine, const Insist& insist = {});
 
+  // These four store an object whose bytes come from outside, in pieces that any nodes may take in
+  // any order. They need the lock, and a restore that keeps the receipt's era from being voided.
+  // The last two return false if so many holders have failed that it needs a new plan.
+  fragments::Receipt plan(uint64_t bytes) const;
+  uint64_t piece_bytes(const fragments::Receipt& planned) const;
+  bool put(const fragments::Receipt& planned, uint64_t offset, Bytes piece);
+  bool finish(fragments::ObjectId object, const fragments::Receipt& planned);
+
   // A file that cannot be written, and that keeps its object from being freed. Opening does no I/O.
   // Reads throw kGone if the object was freed before, and otherwise kUnavailable.
   std::shared_ptr<File> open(Extent extent);

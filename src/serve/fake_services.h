@@ -1,6 +1,7 @@
 #pragma once
 
 #include "serve/access_fake.h"
+#include "serve/backup_fake.h"
 #include "serve/batch_fake.h"
 #include "serve/cluster_fake.h"
 #include "serve/finding_fake.h"
@@ -13,7 +14,7 @@ namespace tidecp::serve {
 
 // For tests of routes, which need no node.
 struct FakeServices {
-  Services all() { return {batches, versions, findings, queries, cluster, sites, access}; }
+  Services all() { return {batches, versions, findings, queries, cluster, sites, access, backups}; }
 
   FakeBatches batches;
   FakeVersions versions;
@@ -22,6 +23,7 @@ struct FakeServices {
   FakeCluster cluster;
   FakeSites sites;
   FakeAccess access;
+  FakeBackups backups;
 };
 
 }  // namespace tidecp::serve

@@ -40,6 +40,7 @@ Routes decompose_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
 Routes access_routes(const Services& services, bool has_credentials);
+Routes backup_routes(const Services& services);
 Routes console_routes();
 
 }  // namespace tidecp::serve

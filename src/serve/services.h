@@ -1,6 +1,7 @@
 #pragma once
 
 #include "serve/access_service.h"
+#include "serve/backup_service.h"
 #include "serve/batch_service.h"
 #include "serve/cluster_service.h"
 #include "serve/finding_service.h"
@@ -21,6 +22,7 @@ struct Services {
   ClusterService& cluster;
   SiteService& sites;
   AccessService& access;
+  BackupService& backups;
 };
 
 }  // namespace tidecp::serve

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/ledger/state.h"
+#include "cluster/ledger/restoration.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -21,7 +21,7 @@ bool ObjectBook::accepts(const State& state, const fragments::Receipt& receipt) 
 
 void ObjectBook::apply(const Entry& entry, const AddObject& add) {
   if (!accepts(entry.state, add.receipt)) return;
-  receipts.try_emplace(add.receipt.id, entry.state.roster.vetted(add.receipt));
+  receipts.try_emplace(add.object, entry.state.roster.vetted(add.receipt));
 }
 
 void ObjectBook::apply(const Entry& entry, const RepairObjects& record) {
@@ -50,7 +50,10 @@ void ObjectBook::apply(const Entry& entry, const FreeObjects& free) {
   for (const fragments::ObjectId object : free.objects) {
     if (!named.contains(object)) receipts.erase(object);
   }
-  oldest_era = std::max(oldest_era, free.oldest_era);
+  // No node can speak for the uploads of a restore, whose pieces go to any.
+  const BackupBook& backups = entry.state.backups;
+  const fragments::Era needed = backups.is_uploading() ? backups.restoring->began_at : UINT64_MAX;
+  oldest_era = std::max(oldest_era, std::min(free.oldest_era, needed));
 }
 
 void ObjectBook::remove_holder(NodeId node) {
@@ -76,10 +79,8 @@ fragments::NodeSet ObjectBook::wanting(const fragments::NodeSet& voters) const {
 }
 
 ObjectNames named_objects(const State& state) {
-  ObjectNames names;
-  boost::pfr::for_each_field(state, [&](const auto& book) {
-    if constexpr (requires { book.name_objects(names); }) book.name_objects(names);
-  });
+  ObjectNames names = objects_to_back_up(state);
+  state.backups.name_objects(names);
   return names;
 }
 

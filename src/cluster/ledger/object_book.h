@@ -8,8 +8,8 @@
 
 namespace tidecp::ledger {
 
-// Adds an object, under the id of its receipt.
 struct AddObject {
+  fragments::ObjectId object;
   fragments::Receipt receipt;
 };
 

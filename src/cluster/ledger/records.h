@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "cluster/ledger/backlog.h"
+#include "cluster/ledger/backup_book.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
 #include "cluster/ledger/cursor_book.h"
@@ -50,6 +51,7 @@ using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Di
                             Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
                             Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter,
                             Raise, Enrol, PackedSurvey, AddObject, RepairObjects, LoseFragments,
-                            FreeObjects, Grant, Revoke, Reinstate, Judge>;
+                            FreeObjects, Grant, Revoke, Reinstate, Judge, BeginBackup, BeginRestore,
+                            BeginUpload, StageLedger, Restore, RenewTransfer, EndTransfer>;
 
 }  // namespace tidecp::ledger

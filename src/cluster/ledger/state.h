@@ -23,6 +23,7 @@ struct State {
   SiteBook sites;
   TokenBook tokens;
   TriageBook triage;
+  BackupBook backups;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);
@@ -103,6 +104,7 @@ struct State {
   void on(const Entry& entry, const Retain& retain);
   void on(const Entry& entry, const Skip& skip);
   void on(const Entry& entry, const Renumber& renumber);
+  void on(const Entry& entry, const Restore& restore);
 
   void note_level(uint32_t before);
   void publish(const Entry& entry, const Publication& publication);

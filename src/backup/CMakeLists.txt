@@ -1,0 +1,1 @@
+tidecp_folder(backup USES engine_attempt)

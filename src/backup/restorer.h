@@ -1,0 +1,39 @@
+#pragma once
+
+#include "backup/messages.h"
+#include "engine/attempt/site.h"
+
+namespace tidecp::backup {
+
+// A node's answers to a restore. Use it under the node's lock. It lives as long as the node, and
+// borrows the site.
+class Restorer {
+ public:
+  explicit Restorer(const engine::Site& site)
+      : site_(site), env_(site.rpc.env()), state_(site.ledger.state()) {}
+
+  BeginRestore::Reply answer(const BeginRestore& request);
+  BeginUpload::Reply answer(const BeginUpload& request);
+  bool answer(PutPiece request);
+  bool answer(const FinishUpload& request);
+  Apply::Reply answer(const Apply& request);
+
+ private:
+  using Receipts = std::map<ObjectId, fragments::Receipt>;
+
+  void insist_on_empty() const;
+  void insist_on_uploading(BackupId backup) const;
+  fragments::Receipt receipt_of(const Upload& upload) const;
+  std::shared_ptr<File> open(ObjectId object) const;
+  void apply(const Apply& request);
+  Receipts store_log(File& uploaded, std::span<const fragments::Receipt> former);
+  ledger::Renumber await_numbers(const ledger::State& backup);
+
+  const engine::Site& site_;
+  Env& env_;
+  const ledger::State& state_;
+  bool is_applying_ = false;
+  std::optional<Error> failure_;  // Of the last try to apply a backup, until it has been told.
+};
+
+}  // namespace tidecp::backup

@@ -1,0 +1,146 @@
+#include "cluster/ledger/restoration.h"
+
+#include <fmt/ranges.h>
+
+#include "base/bytes.h"
+#include "cluster/ledger/formats/formats.h"
+
+namespace tidecp::ledger {
+namespace {
+
+// Calls `visit(receipt)` for each stripe and checkpoint, and for some twice.
+template <class AnyState, class Visit>
+void for_each_receipt(AnyState& state, Visit visit) {
+  for (auto& saved : state.catalog.checkpoints) {
+    std::ranges::for_each(saved.checkpoint.receipts, visit);
+  }
+  for (auto& stripe : state.catalog.stripes) visit(stripe.receipt);
+}
+
+std::string describe(const Settings& settings) {
+  std::vector<std::string> modes(settings.schema.modes());
+  for (int mode = 0; mode < modes.size(); ++mode) modes[mode] = settings.schema.mode_name(mode);
+  const uint64_t bin = settings.schema.bin_seconds();
+  return fmt::format("the modes {}{} and {} values", fmt::join(modes, " x "),
+                     bin == 0 ? "" : fmt::format(", bins of {} s", bin), name_of(settings.values));
+}
+
+// No rows of the backup's versions exist here. Its latest stays only for the recovery to start
+// from.
+void adapt_versions(VersionBook& versions, const std::vector<NodeId>& workers,
+                    size_t tiles_per_node) {
+  if (versions.latest() == nullptr) return;
+  Published latest = *versions.latest();
+  latest.attempt = latest.index = 0;
+  latest.placement = Shared(partition::Placement::even(workers, tiles_per_node));
+  latest.workers = Shared(workers);
+  versions.pins.clear();
+  versions.retained.clear();
+  versions.retained[latest.version] = {Shared(latest)};
+}
+
+// These books describe the machines, and what is on their disks.
+void keep_own_books(const State& own, State& next) {
+  next.founding.settings = own.founding.settings;
+  next.roster = own.roster;
+  next.work = own.work;
+  next.backlog.refusing = own.backlog.refusing;
+  next.catalog.oldest_era = own.catalog.oldest_era;
+  for (Saved& saved : next.catalog.checkpoints) {
+    saved.damaged = false;
+    saved.degraded = own.is_degraded() && !saved.checkpoint.writers.empty();
+  }
+  next.catalog.stripe_bytes = next.catalog.degraded_bytes_per_node = 0;
+  for (Stripe& stripe : std::exchange(next.catalog.stripes, {})) {
+    stripe.damaged = false;
+    stripe.degraded = own.is_degraded();
+    next.catalog.append(std::move(stripe));
+  }
+  next.objects = own.objects;
+  next.backups = own.backups;
+}
+
+// Nothing if the record no longer fits the cluster, or if anything that the staged books refer to
+// is not safely stored.
+std::optional<State> restored(const State& own, const Restore& restore) {
+  if (!own.backups.is_uploading(restore.backup) || !is_empty(own) ||
+      checksum(own.backups.restoring->staged) != restore.checksum) {
+    return std::nullopt;
+  }
+  // The node that staged these bytes encoded them itself.
+  State next = decode_snapshot(own.backups.restoring->staged);
+  bool is_stored = std::ranges::all_of(objects_to_back_up(next), [&](fragments::ObjectId object) {
+    return !own.objects.is_lost(object);
+  });
+  for_each_receipt(next, [&](fragments::Receipt& receipt) {
+    is_stored &= own.accepts(receipt);
+    receipt = own.roster.vetted(receipt);
+  });
+  keep_own_books(own, next);
+  next.backups.note_restored();
+  if (!is_stored || !next.flaw().empty()) return std::nullopt;
+  return next;
+}
+
+}  // namespace
+
+ObjectNames objects_to_back_up(const State& state) {
+  ObjectNames names;
+  boost::pfr::for_each_field(state, [&]<class T>(const T& book) {
+    if constexpr (!std::is_same_v<T, BackupBook> && requires { book.name_objects(names); }) {
+      book.name_objects(names);
+    }
+  });
+  return names;
+}
+
+std::vector<fragments::Receipt> log_to_back_up(const State& state) {
+  std::vector<fragments::Receipt> all;
+  for_each_receipt(state, [&](const fragments::Receipt& receipt) { all.push_back(receipt); });
+  std::ranges::sort(all, {}, &fragments::Receipt::id);
+  all.erase(std::ranges::unique(all, {}, &fragments::Receipt::id).begin(), all.end());
+  return all;
+}
+
+// A batch that is on its way may have keys with the number of a site.
+bool is_empty(const State& state) { return state.catalog.last() == 0 && state.sites.known.empty(); }
+
+std::string mismatch(const Settings& backup, const Settings& cluster) {
+  if (backup.schema == cluster.schema && backup.values == cluster.values) return {};
+  return fmt::format("the backup has {}, and this cluster has {}", describe(backup),
+                     describe(cluster));
+}
+
+void adapt(State& backup, const Settings& settings, const std::vector<NodeId>& workers,
+           size_t tiles_per_node,
+           absl::FunctionRef<fragments::Receipt(fragments::ObjectId)> stored) {
+  for_each_receipt(backup, [&](fragments::Receipt& receipt) { receipt = stored(receipt.id); });
+  Catalog& catalog = backup.catalog;
+  if (backup.founding.settings != settings) {
+    // A model with no writers is an empty one.
+    catalog.add({.through = catalog.newest().through,
+                 .window_start = catalog.newest().window_start,
+                 .tiles = {}},
+                false);
+  }
+  for (Saved& saved : catalog.checkpoints) saved.checkpoint.attempt = 0;
+  adapt_versions(backup.versions, workers, tiles_per_node);
+  backup.kept = {};
+  backup.findings.forget_expired(backup);
+}
+
+// The cluster's own tokens stay as they are, since one of them may be running the restore.
+void State::on(const Entry& entry, const Restore& restore) {
+  std::optional<State> next = restored(*this, restore);
+  if (!next) return;
+  access::Tokens all_tokens = *tokens.named;
+  *this = *std::move(next);
+  on(entry, restore.renumber);
+  for (const auto& token : *tokens.named) {
+    if (all_tokens.size() < access::kMaxTokens) all_tokens.insert(token);
+  }
+  tokens.named = Shared(std::move(all_tokens));
+  review_catalog();
+}
+
+}  // namespace tidecp::ledger

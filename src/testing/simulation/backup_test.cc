@@ -1,0 +1,205 @@
+// Backups that are made under random faults, and restored into other clusters under more of them.
+
+#include "tools/backup/backup.h"
+
+#include <gtest/gtest.h>
+
+#include "env/os/scratch_folder.h"
+#include "testing/simulation/scenario_test.h"
+#include "tools/backup/restore.h"
+
+namespace tidecp::simulation {
+namespace {
+
+using backup::Folder;
+
+// Ends a command as SIGKILL would.
+struct Killed {};
+
+class SimulatedLink final : public backup::Link {
+ public:
+  explicit SimulatedLink(Cluster& cluster) : cluster_(cluster) {}
+
+  std::function<void(std::string_view path)> before_request = [](std::string_view) {};
+
+  Bytes post(std::string_view path, BytesView body, bool stays) override {
+    before_request(path);
+    for (const Time deadline = now() + 30s;; sleep(100ms), stays = false) {
+      if (!stays) node_ = cluster_.any_of(cluster_.members());
+      Bytes reply;
+      const std::optional<Error> error = cluster_.ask(
+          node_, [&](node::Node& node) { reply = node.services().backups.answer(path, body); });
+      if (!error) return reply;
+      if (error->code() != Code::kUnavailable || now() > deadline) throw Error(*error);
+    }
+  }
+
+  void for_each(size_t count, const std::function<void(size_t)>& body) override {
+    for (size_t i = 0; i < count; ++i) body(i);
+  }
+
+  Time now() override { return cluster_.now(); }
+  void sleep(Duration duration) override { cluster_.world().run_for(duration); }
+
+ private:
+  Cluster& cluster_;
+  NodeId node_ = 0;
+};
+
+struct BackedUp {
+  History history;
+  std::optional<Time> began;  // The last backup that succeeded.
+};
+
+// The requests are slow, so that saves, expiry and faults come in the middle of each backup.
+BackedUp back_up_under_faults(const Plan& plan, Folder& folder) {
+  Trial trial(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
+  Cluster& cluster = trial.cluster;
+  SimulatedLink link(cluster);
+  BackedUp result;
+  bool has_faults = true;
+  bool is_done = false;
+  link.before_request = [&](std::string_view) {
+    link.sleep(cluster.random().below(1500) * 1ms);
+    if (cluster.random().chance(0.03) || (!has_faults && result.began)) throw Killed();
+  };
+  cluster.world().spawn([&] {
+    while (has_faults || !result.began) {
+      const Time began = cluster.now();
+      try {
+        if (back_up(link, folder).manifest.batches > 0) result.began = began;
+      } catch (const Error&) {
+        cluster.mark("a backup failed");
+      } catch (const Killed&) {
+        cluster.mark("a backup was killed");
+      }
+    }
+    is_done = true;
+  });
+  trial.clients.start();
+  cluster.world().run_for(8s);
+  for (int step = 0; step < plan.fault_steps; ++step) trial.nemesis.step();
+  has_faults = false;
+  trial.conclude();
+  EXPECT_TRUE(cluster.world().run_until([&] { return is_done; }, 600s, 1s));
+  result.history = trial.clients.history();
+  return result;
+}
+
+backup::RestoreReport restore_under_faults(Cluster& cluster, const Folder& folder) {
+  SimulatedLink link(cluster);
+  int faults_left = 4;
+  link.before_request = [&](std::string_view path) {
+    if (faults_left == 0 || !cluster.random().chance(path == backup::Apply::kPath ? 0.5 : 0.05)) {
+      return;
+    }
+    --faults_left;
+    if (cluster.random().chance(0.4)) throw Killed();
+    cluster.world().spawn([&cluster] {
+      const NodeId victim = cluster.any_of(cluster.members());
+      cluster.world().run_for(cluster.random().below(200) * 1ms);
+      cluster.stop(victim);
+      cluster.world().run_for(cluster.random().below(5) * 1s);
+      cluster.start(victim);
+    });
+  };
+  for (;;) {
+    try {
+      return restore(link, folder);
+    } catch (const Killed&) {
+      cluster.mark("a restore was killed");
+    }
+  }
+}
+
+class Restored : public testing::TestWithParam<int> {};
+
+TEST_P(Restored, HasExactlyTheBatchesThatItCovers) {
+  const os::ScratchFolder scratch;
+  Folder folder(scratch / "backup", Folder::Use::kWrite);
+  const Plan original(GetParam());
+  const BackedUp backed_up = back_up_under_faults(original, folder);
+
+  Plan other(GetParam() + 1'000'000);
+  other.options.settings.values = original.options.settings.values;
+  other.options.retain_seconds = original.options.retain_seconds;
+  if (GetParam() % 2 == 0) other.options.settings = original.options.settings;
+  Trial trial(other, std::getenv("TIDECP_VERBOSE") != nullptr);
+  Cluster& cluster = trial.cluster;
+  const backup::RestoreReport report = restore_under_faults(cluster, folder);
+  EXPECT_GE(report.version, report.manifest.version + ledger::kLeastGap);
+
+  for (const bool restarts : {false, true}) {
+    ASSERT_TRUE(cluster.world().run_until([&] { return nodes_up(cluster) == cluster.members(); },
+                                          600s, 1s));
+    if (restarts) {
+      for (const NodeId node : cluster.members()) cluster.stop(node);
+      for (const NodeId node : cluster.members()) cluster.start(node);
+    }
+    std::optional<Error> error;
+    const auto is_compared = [&] {
+      error = compare_cells(cluster, 0, backed_up.history);
+      return !error || error->code() == Code::kCorrupt;
+    };
+    cluster.world().run_until(is_compared, 120s, 1s);
+    ASSERT_FALSE(error) << error->what();
+  }
+  for (const auto& [id, batch] : backed_up.history.batches) {
+    if (batch.acknowledged() != nullptr && batch.acknowledged()->ended < backed_up.began) {
+      EXPECT_TRUE(cluster.ledger(0)->producers().has(id));
+    }
+  }
+  demand_tidiness(cluster);
+}
+
+int count_seeds() {
+  const char* wanted = std::getenv("TIDECP_BACKUP_SEEDS");
+  return wanted == nullptr ? 24 : std::stoi(wanted);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(0, count_seeds()));
+
+class Transfers : public Scenario {
+ protected:
+  const os::ScratchFolder scratch_;
+  Folder folder_{scratch_ / "backup", Folder::Use::kWrite};
+};
+
+TEST_F(Transfers, ABackupKeepsWhatSavesHaveReplacedSinceItBegan) {
+  found(3);
+  clients().start();
+  world().run_for(10s);
+  SimulatedLink link(cluster());
+  link.before_request = [&](std::string_view path) {
+    if (path != backup::ReadLog::kPath) return;
+    const ledger::StripeNumber last = state().catalog.last();
+    ASSERT_TRUE(clients().finish(10s));
+    ASSERT_TRUE(world().run_until([&] { return state().catalog.saved_through >= last; }, 60s));
+    world().run_for(10s);
+  };
+  EXPECT_GT(back_up(link, folder_).manifest.log.size(), 0);
+}
+
+TEST_F(Transfers, ThatWereKilledEndByThemselves) {
+  found(3);
+  SimulatedLink link(cluster());
+  back_up(link, folder_);
+  const auto die_midway = [](std::string_view path) {
+    if (path == backup::ReadObject::kPath || path == backup::FinishUpload::kPath) throw Killed();
+  };
+  link.before_request = die_midway;
+  EXPECT_THROW(back_up(link, folder_), Killed);
+  EXPECT_EQ(state().backups.holds.size(), 1);
+  EXPECT_TRUE(world().run_until([&] { return state().backups.holds.empty(); }, 600s, 1s));
+
+  trial_.emplace(calm_plan(3));
+  SimulatedLink to_empty(cluster());
+  to_empty.before_request = die_midway;
+  EXPECT_THROW(restore(to_empty, folder_), Killed);
+  world().run_for(1s);
+  EXPECT_EQ(clients().put(0, clients().new_batch("early")).error, Code::kBusy);
+  demand_progress(cluster(), clients(), cluster().members(), 600s);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation

@@ -1,0 +1,1 @@
+tidecp_folder(backup_tool USES ledger os client)

@@ -1,0 +1,143 @@
+#include "tools/backup/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+namespace tidecp::backup {
+namespace {
+
+using fragments::Receipt;
+
+class Copier {
+ public:
+  Copier(Link& link, Folder& folder, Lease& lease, BackupId backup)
+      : link_(link), folder_(folder), lease_(lease), backup_(backup) {}
+
+  uint64_t copied_bytes() const { return copied_bytes_; }
+
+  void copy(const Manifest::Object& object) {
+    if (has(object_name(object.id))) return;
+    Folder::Writer file(folder_, object_name(object.id));
+    for (uint64_t offset = 0; offset < object.bytes; offset += ReadObject::kMostBytes) {
+      const uint64_t bytes = std::min(ReadObject::kMostBytes, object.bytes - offset);
+      append(file, link_.call(ReadObject{backup_, {object.id, offset, bytes}}));
+    }
+    file.finish();
+  }
+
+  void copy(std::span<const Receipt> receipts) {
+    std::optional<Folder::Writer> file;
+    ReadLog request{backup_};
+    uint64_t bytes = 0;
+    for (const Receipt& receipt : receipts) {
+      if (has(log_name(receipt.id))) continue;
+      for (uint32_t segment = 0; segment < receipt.segments; ++segment) {
+        if (bytes >= ReadObject::kMostBytes || request.segments.size() == ReadLog::kMostSegments) {
+          copy(std::exchange(request, {backup_}), file);
+          bytes = 0;
+        }
+        request.segments.emplace_back(receipt, segment);
+        bytes += receipt.bytes / receipt.segments;
+      }
+    }
+    if (!request.segments.empty()) copy(request, file);
+  }
+
+ private:
+  // `file` is the one that an earlier request has left unfinished.
+  void copy(const ReadLog& request, std::optional<Folder::Writer>& file) {
+    const ReadLog::Reply segments = link_.call(request);
+    for (size_t i = 0; const auto& [receipt, segment] : request.segments) {
+      if (segment == 0) file.emplace(folder_, log_name(receipt.id));
+      const Bytes& bytes = segments.at(i++);
+      const uint64_t size = bytes.size();
+      append(*file, {reinterpret_cast<const char*>(&size), sizeof size});
+      append(*file, bytes);
+      if (segment + 1 == receipt.segments) file->finish();
+    }
+  }
+
+  void append(Folder::Writer& file, BytesView bytes) {
+    file.append(bytes);
+    copied_bytes_ += bytes.size();
+    lease_.note_progress(bytes.size());
+  }
+
+  // A file that has rotted would otherwise spoil every later backup.
+  bool has(const std::string& name) {
+    if (!std::filesystem::exists(folder_.path() / name)) return false;
+    try {
+      folder_.read(name, [&](BytesView bytes) { lease_.note_progress(bytes.size()); });
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt && error.code() != Code::kIo) throw;
+      spdlog::warn("{}, so it is copied again", error.what());
+      return false;
+    }
+  }
+
+  Link& link_;
+  Folder& folder_;
+  Lease& lease_;
+  const BackupId backup_;
+  std::atomic<uint64_t> copied_bytes_ = 0;
+};
+
+// Runs of small stripes share their requests.
+std::vector<std::span<const Receipt>> cut_into_runs(std::span<const Receipt> log) {
+  std::vector<std::span<const Receipt>> runs;
+  while (!log.empty()) {
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < log.size() && bytes < ReadObject::kMostBytes; ++count) {
+      bytes += log[count].bytes;
+    }
+    runs.push_back(log.first(count));
+    log = log.subspan(count);
+  }
+  return runs;
+}
+
+// A cluster that was founded anew at the same address must not take the place of the lost one's.
+void insist_on_same_cluster(const Folder& folder, const Manifest& next) {
+  std::optional<Manifest> earlier;
+  try {
+    earlier = folder.manifest();
+  } catch (const Error& error) {
+    throw Error(Code::kConflict, "{}: delete it to replace that backup, or name another folder",
+                error.what());
+  }
+  if (earlier && earlier->cluster != next.cluster && earlier->id != next.restored_from) {
+    throw Error(Code::kConflict, "{} has a backup of another cluster: name another folder",
+                folder.path().native());
+  }
+}
+
+}  // namespace
+
+// The log comes first, since the cluster cannot free what it has saved meanwhile.
+BackupReport back_up(Link& link, Folder& folder) {
+  const BeginBackup::Reply listing = link.call(BeginBackup{});
+  const Manifest& manifest = listing.manifest;
+  uint64_t bytes = 0;
+  for (const Receipt& receipt : listing.log) bytes += stored_bytes(receipt);
+  for (const Manifest::Object& object : manifest.objects) bytes += object.bytes;
+
+  Lease lease(link, manifest.id, bytes);
+  Copier copier(link, folder, lease, manifest.id);
+  try {
+    insist_on_same_cluster(folder, manifest);
+    const std::vector<std::span<const Receipt>> runs = cut_into_runs(listing.log);
+    link.for_each(runs.size(), [&](size_t i) { copier.copy(runs[i]); });
+    link.call(Renew{manifest.id, true});
+    link.for_each(manifest.objects.size(), [&](size_t i) { copier.copy(manifest.objects[i]); });
+  } catch (const Error& error) {
+    if (error.code() != Code::kUnavailable) lease.end();
+    throw;
+  }
+  folder.commit(manifest);
+  lease.end();
+  return {manifest, bytes, copier.copied_bytes()};
+}
+
+}  // namespace tidecp::backup

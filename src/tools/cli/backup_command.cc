@@ -1,0 +1,35 @@
+#include "tools/backup/backup.h"
+#include "tools/backup/http_link.h"
+#include "tools/cli/client_options.h"
+
+namespace tidecp::cli {
+namespace {
+
+struct Options {
+  ClientOptions client;
+  std::string folder;
+};
+
+void run(const Options& options) {
+  client::Cluster cluster = options.client.cluster();
+  backup::HttpLink link(cluster);
+  backup::Folder folder(options.folder, backup::Folder::Use::kWrite);
+  const auto [manifest, bytes, copied_bytes] = back_up(link, folder);
+  fmt::print(
+      "Backed up {} batches, as of version {}, to {}: {:.1f} MB, of which {:.1f} MB are new.\n",
+      manifest.batches, manifest.version, options.folder, bytes / 1e6, copied_bytes / 1e6);
+}
+
+}  // namespace
+
+void add_backup_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("backup", "Copy all that a running cluster stores");
+  options->client.add_to(*command)->required();
+  command
+      ->add_option("DIR", options->folder, "A new folder, or an earlier backup to bring up to date")
+      ->required();
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace tidecp::cli
