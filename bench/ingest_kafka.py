@@ -6,13 +6,16 @@ import os
 import random
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
-from urllib.parse import quote
+from typing import Any, ClassVar
+from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
@@ -35,6 +38,45 @@ def messages(partition: int, form: str, count: int, connections: int) -> list[by
         flow = Flow(*hosts, skewed(1000), 32768 + number % 30000, second=number // 1000)
         found += [it.json() if form == "json" else it.protobuf() for it in (flow, flow.reply())]
     return [(b"\n" if form == "json" else b"").join(found[at : at + count]) for at in range(0, len(found), count)]
+
+
+class Discarder(BaseHTTPRequestHandler):
+    """Acknowledges each batch at once and keeps only its size, to show what the consumer can do by itself."""
+
+    sizes: ClassVar[dict[str, list[int]]] = {}
+    cursors: ClassVar[dict[str, object]] = {}
+
+    def reply(self, **document: object) -> None:
+        self.send_response_only(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+    def do_PUT(self) -> None:
+        entries = int.from_bytes(self.rfile.read(int(self.headers["Content-Length"]))[12:16], "little")
+        producer, query = unquote(self.path.split("/")[3]), dict(parse_qsl(urlsplit(self.path).query))
+        sizes = self.sizes.setdefault(producer, [])
+        sizes.append(entries)
+        self.cursors[producer] = {"producer": producer, "cursor": query["cursor"], "next_seq": len(sizes)}
+        self.reply(entries=entries, version=1)
+
+    def do_GET(self) -> None:
+        if self.path.startswith("/v1/cursors"):
+            prefix = unquote(self.path.split("=")[1])
+            cursors = [it for name, it in list(self.cursors.items()) if name.startswith(prefix)]
+            self.reply(cursors=cursors, serial=0, epoch="1")
+        elif self.path.startswith("/v1/producers"):
+            self.reply(receipts=[{"entries": it} for it in self.sizes[unquote(self.path.split("/")[3])]])
+        else:
+            self.reply(rank=8, values="log1p", modes=["src", "dst", "port", "hour"], bin_seconds=3600, nodes=[])
+
+
+@contextmanager
+def discarder() -> Iterator[str]:
+    ThreadingHTTPServer.request_queue_size = 1024
+    with ThreadingHTTPServer(("127.0.0.1", 0), Discarder) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
 
 
 def get(url: str) -> Any:
@@ -73,9 +115,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("form", choices=["json", "protobuf"])
     parser.add_argument("--partitions", type=int, default=16)
-    parser.add_argument("--connections", type=int, default=140_000, help="of a partition, which must fit 5 MB packed")
+    parser.add_argument("--connections", type=int, default=100_000, help="of a partition, which must fit 5 MB packed")
     parser.add_argument("--flows-per-message", type=int, default=1)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--discard", action="store_true", help="send to a server that stores nothing")
     flags = parser.parse_args()
     with ProcessPoolExecutor(8) as pool:
         shape = flags.form, flags.flows_per_message, flags.connections
@@ -85,7 +128,7 @@ def main() -> None:
             kafka.produce(made.pop().result(), partition)
             assert not (lost := kafka.first_offset(partition)), f"the mock had no room for {lost} messages"
         for run in range(flags.runs):
-            with local_cluster(3, "--rank", 8, "--threads", 1) as url:
+            with discarder() if flags.discard else local_cluster(3, "--rank", 8, "--threads", 1) as url:
                 time_run(url, kafka, f"run{run}", flags.partitions * flags.connections)
 
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import signal
 import struct
 import subprocess
@@ -131,15 +132,16 @@ class Program:
     """A process that can be killed and started again, and all that it has printed."""
 
     def __init__(self, log: Path, *argv: object) -> None:
-        self.log, self.argv = log, [str(it) for it in argv]
+        self.log, self.argv = log, ["setpriv", "--pdeathsig", "KILL", *map(str, argv)]
         self.start()
 
     def start(self) -> None:
         with self.log.open("a") as log:
-            self.process = subprocess.Popen(self.argv, stdout=log, stderr=log, stdin=subprocess.DEVNULL)
+            self.process = subprocess.Popen(self.argv, stdout=log, stderr=log, stdin=subprocess.DEVNULL, process_group=0)
 
     def stop(self, number: signal.Signals = signal.SIGTERM) -> int:
-        self.process.send_signal(number)
+        if self.process.poll() is None:
+            os.killpg(self.process.pid, number)  # nfacctd has processes of its own.
         return self.process.wait(120)
 
     def await_output(self, text: str) -> None:

@@ -5,7 +5,7 @@ list(JOIN commands "\n" commands)
 file(CONFIGURE OUTPUT commands.inc CONTENT "${commands}\n")
 
 find_package(simdjson REQUIRED)
-tidecp_folder(cli USES backup_tool node serve client generator bench ingest kafka simdjson::simdjson)
+tidecp_folder(cli USES backup_tool node serve client generator bench ingest kafka forward simdjson::simdjson)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 target_link_libraries(tidecp PRIVATE PkgConfig::jemalloc)
 target_include_directories(tidecp PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

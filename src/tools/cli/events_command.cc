@@ -1,11 +1,10 @@
-#include <fmt/ranges.h>
-
 #include <boost/json/serialize.hpp>
 #include <thread>
 
 #include "base/error.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
+#include "tools/forward/words.h"
 
 namespace tidecp::cli {
 namespace {
@@ -23,32 +22,8 @@ struct EventsOptions {
   bool json = false;
 };
 
-// Such as "dst 192.0.2.1, 192.0.2.2 and 7 more", or nothing if the mode has no label.
-std::string some_labels(const json::value& item, std::string_view mode, std::string_view total) {
-  constexpr size_t kShown = 3;
-  const auto count = item.at("counts").at(total).to_number<size_t>();
-  std::vector<std::string> shown;
-  for (const json::value& label : item.at(mode).as_array()) {
-    if (shown.size() < kShown) shown.push_back(plain(label));
-  }
-  if (shown.empty()) return count == 0 ? "" : fmt::format(" {} {}", count, total);
-  const std::string more = fmt::format(" and {} more", count - shown.size());
-  return fmt::format(" {} {}{}", mode, fmt::join(shown, ","), count > shown.size() ? more : "");
-}
-
-std::string all_labels(const json::value& item) {
-  return some_labels(item, "src", "sources") + some_labels(item, "dst", "destinations") +
-         some_labels(item, "port", "ports");
-}
-
 std::string line_of(const json::object& event) {
-  const json::value& finding = event.at("finding");
-  std::string line =
-      fmt::format("{} {} {} {}:{}", plain(event.at("id")), plain(event.at("type")),
-                  plain(finding.at("kind")), plain(finding.at("id")), all_labels(finding));
-  if (const json::value* gained = event.if_contains("new")) line += "; new:" + all_labels(*gained);
-  if (const json::value* cause = event.if_contains("cause")) line += "; cause: " + plain(*cause);
-  return line;
+  return fmt::format("{} {}", plain(event.at("id")), forward::summary_of(event));
 }
 
 // A follower outlasts any outage of the cluster.

@@ -22,10 +22,6 @@ void print_table(const std::vector<TableRow>& rows, size_t text_columns) {
   }
 }
 
-std::string plain(const boost::json::value& value) {
-  return value.is_string() ? std::string(value.get_string()) : boost::json::serialize(value);
-}
-
 std::string with_commas(uint64_t number) {
   if (number < 1000) return std::to_string(number);
   return fmt::format("{},{:03}", with_commas(number / 1000), number % 1000);

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "tools/client/plain.h"
+
 namespace tidecp::cli {
 
 using TableRow = std::vector<std::string>;
@@ -13,8 +15,7 @@ using TableRow = std::vector<std::string>;
 // Prints aligned columns. The first `text_columns` are flush left, and the rest flush right.
 void print_table(const std::vector<TableRow>& rows, size_t text_columns);
 
-// A string without its quotes, or a number.
-std::string plain(const boost::json::value& value);
+using client::plain;
 
 // As in "1,234,567" and "1.2 GB".
 std::string with_commas(uint64_t number);

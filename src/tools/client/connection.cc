@@ -99,6 +99,7 @@ class Connection::Impl {
       request.set(http::field::authorization, "Bearer " + credentials_.token);
     }
     if (!credentials_.cluster.empty()) request.set("Tidecp-Cluster", credentials_.cluster);
+    for (const auto& [name, value] : credentials_.headers) request.set(name, value);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();

@@ -16,6 +16,7 @@ struct Credentials {
   std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
   std::string cluster;  // Its ids. Unless this is empty, the nodes of any other cluster answer 421.
+  std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 
 struct Response {

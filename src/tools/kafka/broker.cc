@@ -175,12 +175,19 @@ void Fetcher::seek(int64_t offset) {
   state_ = State::kReading;
 }
 
+// Once a partition's queue has been full, librdkafka 2.0 sleeps for up to a second, although the
+// queue is soon empty. Any request to the partition's broker wakes it.
+void Fetcher::wake_client() {
+  if (std::exchange(has_taken_, false) && state_ == State::kReading) range();
+}
+
 void Fetcher::fetch(absl::FunctionRef<bool(const Message&)> take) {
   rd_kafka_poll(client_.handle_.get(), 0);  // Reports of failed connections would pile up.
   for (size_t count = 0, bytes = 0; count < kFetchMessages && bytes < kFetchBytes; ++count) {
     const Received it(rd_kafka_consume(client_.topic_.get(), partition_, count == 0 ? kFetchMs : 0),
                       rd_kafka_message_destroy);
-    if (!it) return;
+    if (!it) return wake_client();
+    has_taken_ = true;
     if (it->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
       state_ = State::kAtEnd;
       continue;

@@ -83,10 +83,13 @@ class Fetcher {
   State state() const { return state_; }
 
  private:
+  void wake_client();
+
   Client& client_;
   const int32_t partition_;
   State state_ = State::kLost;
   bool is_started_ = false;
+  bool has_taken_ = false;  // Whether a message has come since the queue was last empty.
 };
 
 }  // namespace tidecp::kafka

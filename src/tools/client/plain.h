@@ -1,0 +1,13 @@
+#pragma once
+
+#include <boost/json/serialize.hpp>
+#include <string>
+
+namespace tidecp::client {
+
+// A string without its quotes, or a number.
+inline std::string plain(const boost::json::value& value) {
+  return value.is_string() ? std::string(value.get_string()) : boost::json::serialize(value);
+}
+
+}  // namespace tidecp::client

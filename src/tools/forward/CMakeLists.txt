@@ -1,0 +1,1 @@
+tidecp_folder(forward USES client)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/error.h"
+#include "tools/forward/bookmark.h"
+#include "tools/forward/feed.h"
+
+namespace tidecp::forward {
+
+struct Target {
+  std::string kind;  // Such as "webhook". The log names only this, since a URL may be a secret.
+  std::string address;
+  std::unique_ptr<Receiver> receiver;
+};
+
+// Carries a cluster's events to one receiver, in order and each at least once.
+class Forwarder {
+ public:
+  // It keeps a bookmark in `folder`, and with none there starts after the event `first`.
+  Forwarder(const Selection& selection, Target target, std::filesystem::path folder, uint64_t first);
+
+  // Outlasts any failure once the cluster has answered a first request for events. Until then it
+  // throws what waiting cannot mend, such as a bad filter or token.
+  [[noreturn]] void run();
+
+ private:
+  std::optional<Feed::Page> read();
+  void deliver(const Feed::Page& page);
+  void rest();
+  void back_off(std::string_view side, const Error& error);
+
+  Feed feed_;
+  const Target target_;
+  const std::filesystem::path folder_;
+  const uint64_t first_;
+  const uint64_t key_;  // A hash of the receiver's address and the filters.
+
+  std::optional<Bookmark> bookmark_;  // It is unset until the cluster is known, and after a failure.
+  bool has_read_ = false;
+  Duration pause_ = 0s;
+  std::map<std::string, Time, std::less<>> warned_;  // When each side's failure was last logged.
+};
+
+}  // namespace tidecp::forward

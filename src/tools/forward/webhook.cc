@@ -1,0 +1,28 @@
+#include <boost/json/value.hpp>
+
+#include "tools/forward/endpoint.h"
+#include "tools/forward/receiver.h"
+
+namespace tidecp::forward {
+namespace {
+
+class Webhook final : public Receiver {
+ public:
+  explicit Webhook(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
+
+  size_t deliver(std::span<const Event> events) override {
+    endpoint_.post(events.front());
+    return 1;
+  }
+
+ private:
+  Endpoint endpoint_;
+};
+
+}  // namespace
+
+std::unique_ptr<Receiver> to_webhook(const std::string& url, const client::Credentials& credentials) {
+  return std::make_unique<Webhook>(Endpoint(url, credentials));
+}
+
+}  // namespace tidecp::forward

@@ -1,0 +1,45 @@
+#include "tools/forward/words.h"
+
+#include <absl/time/clock.h>
+#include <fmt/ranges.h>
+
+#include <boost/json.hpp>
+
+namespace tidecp::forward {
+namespace {
+
+namespace json = boost::json;
+
+// Such as "dst 192.0.2.1, 192.0.2.2 and 7 more", or nothing if the mode has no label.
+std::string some_labels(const json::value& item, std::string_view mode, std::string_view total) {
+  constexpr size_t kShown = 3;
+  const auto count = item.at("counts").at(total).to_number<size_t>();
+  std::vector<std::string> shown;
+  for (const json::value& label : item.at(mode).as_array()) {
+    if (shown.size() < kShown) shown.push_back(plain(label));
+  }
+  if (shown.empty()) return count == 0 ? "" : fmt::format(" {} {}", count, total);
+  const std::string more = fmt::format(" and {} more", count - shown.size());
+  return fmt::format(" {} {}{}", mode, fmt::join(shown, ","), count > shown.size() ? more : "");
+}
+
+std::string all_labels(const json::value& item) {
+  return some_labels(item, "src", "sources") + some_labels(item, "dst", "destinations") +
+         some_labels(item, "port", "ports");
+}
+
+}  // namespace
+
+std::string summary_of(const json::object& event) {
+  const json::value& finding = event.at("finding");
+  std::string line = fmt::format("{} {} {}:{}", plain(event.at("type")), plain(finding.at("kind")), plain(finding.at("id")), all_labels(finding));
+  if (const json::value* gained = event.if_contains("new")) line += "; new:" + all_labels(*gained);
+  if (const json::value* cause = event.if_contains("cause")) line += "; cause: " + plain(*cause);
+  return line;
+}
+
+std::string time_text(std::chrono::nanoseconds ahead) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now() + absl::FromChrono(ahead), absl::UTCTimeZone());
+}
+
+}  // namespace tidecp::forward

@@ -1,0 +1,241 @@
+"""`tidecp forward` delivers each event at least once, to real receivers."""
+
+import json
+import signal
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from urllib.request import urlopen
+
+import pytest
+
+from plant import ACK, FIN, RST, SYN, Flow, Kafka, Program, await_cells, consumer_command, running, write_capture
+from promises.nemesis import PORTS, Cluster, eventually, kill, reserve_ports, start
+from promises.record import Json
+from sensor import Site
+from test_events import Feed, calls, port_scan
+from test_ingest_restores import back_up, restoring
+from trial import ROOT, TIDECP, StartCluster, run, tidecp
+
+
+class Webhook(ThreadingHTTPServer):
+    def __init__(self) -> None:
+        self.status, self.refusals = 200, 0
+        self.events: list[Json] = []
+        self.requests: set[tuple[str, str | None]] = set()
+        hook = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                event, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), hook.status
+                hook.requests.add((self.path, self.headers["Authorization"]))
+                hook.events += [event] * (status == 200)
+                hook.refusals += status != 200
+                self.send_response(status)
+                self.end_headers()
+
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever).start()
+
+    def await_source(self, source: str) -> Json:
+        return eventually(source, lambda: next((it for it in self.events if it["finding"]["src"] == [source]), None))
+
+
+class Plant:
+    """Starts programs on ports of this test's own, and ends them with the test."""
+
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
+        self.folder, self.stack = folder, stack
+        self.last_port: int = stack.enter_context(reserve_ports(PORTS)).getsockname()[1]
+
+    def port(self) -> int:
+        self.last_port += 1
+        return self.last_port
+
+    def file(self, name: str, text: str) -> Path:
+        (self.folder / name).write_text(text)
+        return self.folder / name
+
+    def start(self, name: str, *argv: object) -> Program:
+        return self.stack.enter_context(running(self.folder / f"{name}.txt", *argv))
+
+    def forward(self, cluster: Cluster, *flags: object) -> Program:
+        source = ["--url", ",".join(cluster.urls), "--state", self.folder / "state"]
+        return self.start("forward", TIDECP, "forward", *source, *flags)
+
+    def webhook(self) -> Webhook:
+        hook = self.stack.enter_context(Webhook())
+        self.stack.callback(hook.shutdown)
+        return hook
+
+    def alertmanager(self) -> tuple[Program, str]:
+        address, settings = f"127.0.0.1:{self.port()}", "route: {receiver: nobody}\nreceivers: [{name: nobody}]"
+        flags = [f"--config.file={self.file('alertmanager.yml', settings)}", f"--storage.path={self.folder}/alerts"]
+        flags += [f"--web.listen-address={address}", "--cluster.listen-address="]
+        return self.start("alertmanager", "prometheus-alertmanager", *flags), f"http://{address}"
+
+
+@pytest.fixture
+def plant(tmp_path: Path) -> Iterator[Plant]:
+    with ExitStack() as stack:
+        yield Plant(tmp_path, stack)
+
+
+def await_alerts(url: str, *sources: str, naming: str = "") -> list[Any]:
+    """Alertmanager's active alerts, once they are of just these sources."""
+
+    def attempt() -> list[Any] | None:
+        with suppress(OSError), urlopen(f"{url}/api/v2/alerts") as reply:
+            alerts = sorted(json.load(reply), key=lambda it: str(it["labels"]["src"]))
+            if tuple(it["labels"]["src"] for it in alerts) == sources and naming in json.dumps(alerts):
+                return alerts
+        return None
+
+    return eventually(f"alerts of {sources}", attempt)
+
+
+def test_a_webhook_gets_every_event_through_outages_of_all_three(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, hook = Feed(start_cluster(1, rank=2)), plant.webhook()
+    flags = ["--header-file", plant.file("headers", "Authorization: Splunk a:b\r\n"), "--console-url", "https://ui/"]
+    forwarder = plant.forward(feed.cluster, "--webhook", f"{hook.url}/in?key=1", *flags)
+    feed.send(port_scan("198.51.100.1", "10.0.1.1"))
+    first = hook.await_source("198.51.100.1")
+    assert first["link"] == f"https://ui/#/findings/{first['finding']['id']}"
+    assert "port_scan" in first["summary"]
+    assert "src 198.51.100.1 dst 10.0.1.1" in first["summary"]
+
+    hook.status = 400
+    feed.send(port_scan("198.51.100.2", "10.0.1.1"))
+    eventually("refusals", lambda: hook.refusals >= 2)
+    forwarder.stop(signal.SIGKILL)
+    feed.send(port_scan("198.51.100.1", "10.0.1.2"))
+    feed.events(0, 3)
+    kill(feed.cluster.nodes)
+    hook.status = 200
+    forwarder.start()
+    forwarder.await_output("waiting for the cluster")
+    start(feed.cluster.nodes)
+    feed.send(port_scan("198.51.100.3", "10.0.1.1"))
+    hook.await_source("198.51.100.3")
+
+    assert [(it["id"], it["type"]) for it in hook.events] == [(it["id"], it["type"]) for it in feed.events(0, 4)]
+    assert {it["cluster"] for it in hook.events} == {feed.cluster.describe()["ids"][0]}
+    assert hook.requests == {("/in?key=1", "Splunk a:b")}
+    assert "key=1" not in forwarder.log.read_text()
+    assert forwarder.stop() == 0
+
+
+def test_filters_hold_and_a_failing_receiver_delays_no_other(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, hook, failing = Feed(start_cluster(1, rank=2)), plant.webhook(), plant.webhook()
+    failing.status = 503
+    feed.send(calls("198.51.100.9") + port_scan("198.51.100.1", "10.0.1.1") + port_scan("192.0.2.1", "10.0.1.1"))
+    feed.events(0, 3)
+    feed.send(port_scan("198.51.100.1", "10.0.1.2"))
+    feed.events(0, 4)
+    feed.send(port_scan("198.51.100.2", "10.0.1.1"))
+    filters = ["--kind", "port_scan", "--host", "198.51.100.0/24,172.16.0.1", "--type", "opened"]
+    plant.forward(feed.cluster, "--webhook", failing.url, "--webhook", hook.url, *filters)
+    hook.await_source("198.51.100.2")
+    assert [it["finding"]["src"] for it in hook.events] == [["198.51.100.1"], ["198.51.100.2"]]
+
+    for flags, cause in [(["--kind", "worm"], "kind must be one of"), (["--state", "/dev/null/x"], "cannot write")]:
+        state = [] if "--state" in flags else ["--state", plant.folder]
+        done = run("forward", "--url", feed.cluster.urls[0], "--webhook", hook.url, *state, *flags)
+        assert (done.returncode, cause in done.stderr) == (1, True), done.stderr
+
+
+def test_alerts_follow_the_findings_through_restarts_and_a_restore(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, (manager, url) = Feed(start_cluster(1, rank=2)), plant.alertmanager()
+    forwarder = plant.forward(feed.cluster, "--alertmanager", url)
+    feed.send(port_scan("198.51.100.1", "10.0.1.1"))
+    (opened,) = await_alerts(url, "198.51.100.1")
+    assert opened["generatorURL"] == f"{feed.cluster.urls[0]}/#/findings/{opened['labels']['finding']}"
+    feed.send(port_scan("198.51.100.1", "10.0.1.2"))
+    await_alerts(url, "198.51.100.1", naming="10.0.1.2")
+
+    for programs in [manager], [manager, forwarder]:
+        for program in programs:
+            program.stop(signal.SIGKILL)
+        for program in programs:
+            program.start()
+        assert await_alerts(url, "198.51.100.1", naming="10.0.1.2")[0]["fingerprint"] == opened["fingerprint"]
+
+    back_up(site := Site(feed.cluster, plant.folder))
+    feed.send(port_scan("198.51.100.2", "10.0.1.1"))
+    await_alerts(url, "198.51.100.1", "198.51.100.2")
+    with restoring(site):
+        pass
+    feed.send(port_scan("198.51.100.3", "10.0.1.1"))
+    await_alerts(url, "198.51.100.1", "198.51.100.3")
+    tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.1")
+    await_alerts(url, "198.51.100.3")
+
+
+def test_syslog_gets_again_what_a_dying_server_left_unread(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, port, messages = Feed(start_cluster(1, rank=2)), plant.port(), plant.file("messages", "")
+    victims = [f"2001:db8:1111:2222:3333:4444:5555:{0x1000 + it:x}" for it in range(90)]
+    with socket.create_server(("127.0.0.1", port)) as dying:
+        plant.forward(feed.cluster, "--syslog", f"127.0.0.1:{port}")
+        feed.send(port_scan("198.51.100.1", victims[0]))
+        with dying.accept()[0] as connection:
+            assert connection.recv(7, socket.MSG_PEEK) == b"<132>1 "
+    settings = f"""
+        module(load="imtcp")
+        input(type="imtcp" address="127.0.0.1" port="{port}")
+        template(name="parts" type="string" string="%syslogseverity-text% %msgid% %msg%\\n")
+        if $app-name == "tidecp" then action(type="omfile" file="{messages}" template="parts")
+    """
+    plant.start("rsyslog", "/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", plant.file("rsyslog.conf", settings))
+    feed.send([row for victim in victims for row in port_scan("198.51.100.1", victim)])
+    wanted = {("warning", it["type"], it["id"], "198.51.100.1") for it in feed.events(0, 2)}
+
+    def logged() -> set[tuple[str, str, int, str]]:
+        lines = (it.split(" ", 2) for it in messages.read_text().split("\n")[:-1])
+        return {(level, kind, (it := json.loads(text))["id"], it["finding"]["src"][0]) for level, kind, text in lines}
+
+    eventually("the messages", lambda: logged() >= wanted)
+
+
+def test_packets_become_an_alert_while_a_consumer_and_a_node_die(start_cluster: StartCluster, plant: Plant) -> None:
+    """softflowd reads packets from files, and nfacctd has the settings that the manual gives."""
+    cluster, (_, url), port = start_cluster(3, rank=2), plant.alertmanager(), plant.port()
+    kafka = plant.stack.enter_context(closing(Kafka(partitions=3)))
+    settings = (ROOT / "docs" / "kafka.md").read_text().split("```text\n")[1].split("```")[0]
+    settings = settings.replace("k1:9092", kafka.brokers).replace("2055", f"{port}\nnfacctd_ip: 127.0.0.1")
+    collector = plant.start("nfacctd", "/usr/sbin/nfacctd", "-f", plant.file("nfacctd.conf", settings))
+    collector.await_output("waiting for NetFlow")
+    consumers = [plant.start(f"consumer-{it}", *consumer_command(cluster, kafka)) for it in range(2)]
+    plant.forward(cluster, "--alertmanager", url)
+
+    def export(turn: int) -> list[Flow]:
+        web = [Flow(f"10.0.0.{1 + it % 5}", "192.0.2.80", 443, 40000 + 300 * turn + it, second=turn) for it in range(300)]
+        probes = [Flow("198.51.100.66", "10.0.1.1", 1 + 10 * turn + it, 55555, SYN, turn) for it in range(10)]
+        packets = [replace(way, flags=flags) for it in web for way, flags in talk(it)]
+        packets += [packet for it in probes for packet in (it, replace(it.reply(), flags=RST | ACK))]
+        write_capture(capture := plant.folder / "packets.pcap", packets)
+        exporter = ["/usr/sbin/softflowd", "-d", "-r", str(capture), "-v", "10", "-A", "milli", "-c", "none"]
+        subprocess.run([*exporter, "-n", f"127.0.0.1:{port}"], check=True, timeout=120)
+        return web + probes
+
+    def talk(flow: Flow) -> list[tuple[Flow, int]]:
+        return [(flow, SYN), (flow.reply(), SYN | ACK), (flow, ACK), (flow, FIN | ACK), (flow.reply(), FIN | ACK)]
+
+    flows = export(0)
+    await_cells(cluster, (it.cell for it in flows))
+    victim = cluster.leader()
+    for turn in range(1, 5):
+        flows += export(turn)
+        consumers[turn % 2].stop(signal.SIGKILL)
+        if turn == 2:
+            kill([victim])
+        await_cells(cluster, (it.cell for it in flows))
+        consumers[turn % 2].start()
+    (alert,) = await_alerts(url, "198.51.100.66")
+    assert (alert["labels"]["kind"], alert["annotations"]["dst"]) == ("port_scan", "10.0.1.1")
