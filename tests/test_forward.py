@@ -1,6 +1,7 @@
 """`tidecp forward` delivers each event at least once, to real receivers."""
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -151,6 +152,39 @@ def test_filters_hold_and_a_failing_receiver_delays_no_other(start_cluster: Star
         assert (done.returncode, cause in done.stderr) == (1, True), done.stderr
 
 
+class ForgetfulNode(BaseHTTPRequestHandler):
+    """Passes requests on to a node, and answers as that would once it had forgotten its first two events."""
+
+    cluster: Cluster
+
+    def do_GET(self) -> None:
+        reply = self.cluster.transport.get(self.cluster.urls[0] + self.path)
+        document = reply.json()
+        if "events" in document:
+            document |= {"forgotten": 2, "events": [it for it in document["events"] if it["id"] > 2]}
+        self.send_response(410 if self.path == "/v1/events?after=1" else reply.status)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+
+@pytest.mark.parametrize("after", [0, 1])
+def test_listed_findings_stand_in_for_forgotten_events(start_cluster: StartCluster, plant: Plant, after: int) -> None:
+    feed, hook, sources = Feed(start_cluster(1, rank=2)), plant.webhook(), [f"198.51.100.{it}" for it in (1, 2, 3)]
+    for count, source in enumerate(sources, 1):
+        feed.send(port_scan(source, "10.0.1.1"))
+        assert feed.events(0, count)[-1]["id"] == count
+    feed.surveyed()
+    ForgetfulNode.cluster = feed.cluster
+    node = plant.stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ForgetfulNode))
+    threading.Thread(target=node.serve_forever).start()
+    plant.stack.callback(node.shutdown)
+    flags = ["--webhook", hook.url, "--state", plant.folder, "--after", after]
+    forwarder = plant.start("forward", TIDECP, "forward", "--url", f"http://127.0.0.1:{node.server_port}", *flags)
+    hook.await_source(sources[2])
+    assert sorted((it["id"], *it["finding"]["src"]) for it in hook.events) == list(enumerate(sources, 1))
+    forwarder.await_output(f"events {after + 1} to 2 are no longer kept")
+
+
 def test_alerts_follow_the_findings_through_restarts_and_a_restore(start_cluster: StartCluster, plant: Plant) -> None:
     feed, (manager, url) = Feed(start_cluster(1, rank=2)), plant.alertmanager()
     forwarder = plant.forward(feed.cluster, "--alertmanager", url)
@@ -208,20 +242,24 @@ def test_packets_become_an_alert_while_a_consumer_and_a_node_die(start_cluster: 
     cluster, (_, url), port = start_cluster(3, rank=2), plant.alertmanager(), plant.port()
     kafka = plant.stack.enter_context(closing(Kafka(partitions=3)))
     settings = (ROOT / "docs" / "kafka.md").read_text().split("```text\n")[1].split("```")[0]
-    settings = settings.replace("k1:9092", kafka.brokers).replace("2055", f"{port}\nnfacctd_ip: 127.0.0.1")
+    own = {"k1": "127.0.0.1", "9092": kafka.brokers.split(":")[1], "2055": f"{port}\nnfacctd_ip: 127.0.0.1"}
+    settings = re.sub("|".join(own), lambda it: own[it[0]], settings)
     collector = plant.start("nfacctd", "/usr/sbin/nfacctd", "-f", plant.file("nfacctd.conf", settings))
-    collector.await_output("waiting for NetFlow")
+    collector.await_output("Purging cache")
+    eventually("its socket", lambda: f":{port:04X} " in Path("/proc/net/udp").read_text())
     consumers = [plant.start(f"consumer-{it}", *consumer_command(cluster, kafka)) for it in range(2)]
     plant.forward(cluster, "--alertmanager", url)
 
     def export(turn: int) -> list[Flow]:
-        web = [Flow(f"10.0.0.{1 + it % 5}", "192.0.2.80", 443, 40000 + 300 * turn + it, second=turn) for it in range(300)]
+        web = [
+            Flow(f"10.0.0.{1 + it % 5}", "192.0.2.80", 443, 40000 + 300 * turn + it, second=turn) for it in range(300)
+        ]
         probes = [Flow("198.51.100.66", "10.0.1.1", 1 + 10 * turn + it, 55555, SYN, turn) for it in range(10)]
         packets = [replace(way, flags=flags) for it in web for way, flags in talk(it)]
         packets += [packet for it in probes for packet in (it, replace(it.reply(), flags=RST | ACK))]
-        write_capture(capture := plant.folder / "packets.pcap", packets)
-        exporter = ["/usr/sbin/softflowd", "-d", "-r", str(capture), "-v", "10", "-A", "milli", "-c", "none"]
-        subprocess.run([*exporter, "-n", f"127.0.0.1:{port}"], check=True, timeout=120)
+        write_capture(plant.folder / "packets.pcap", packets)
+        exporter = ["/usr/sbin/softflowd", "-d", "-r", "packets.pcap", "-v", "10", "-A", "milli", "-c", "none"]
+        subprocess.run([*exporter, "-n", f"127.0.0.1:{port}"], cwd=plant.folder, check=True, timeout=120)
         return web + probes
 
     def talk(flow: Flow) -> list[tuple[Flow, int]]:

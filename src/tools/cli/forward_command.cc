@@ -24,7 +24,8 @@ struct ForwardFlags {
 
 std::filesystem::path state_folder(const ForwardFlags& flags) {
   if (!flags.state.empty()) return flags.state;
-  for (const auto& [name, rest] : {std::pair("XDG_STATE_HOME", "tidecp"), {"HOME", ".local/state/tidecp"}}) {
+  for (const auto& [name, rest] :
+       {std::pair("XDG_STATE_HOME", "tidecp"), {"HOME", ".local/state/tidecp"}}) {
     const char* const folder = std::getenv(name);
     if (folder != nullptr && *folder != 0) return std::filesystem::path(folder) / rest;
   }
@@ -32,10 +33,11 @@ std::filesystem::path state_folder(const ForwardFlags& flags) {
 }
 
 forward::Selection selection_of(const ForwardFlags& flags) {
-  forward::Selection selection{.urls = flags.client.urls,
-                               .credentials = flags.client.credentials(),
-                               .types = flags.types,
-                               .console = flags.console.empty() ? flags.client.urls[0] : flags.console};
+  forward::Selection selection{
+      .urls = flags.client.urls,
+      .credentials = flags.client.credentials(),
+      .types = flags.types,
+      .console = flags.console.empty() ? flags.client.urls[0] : flags.console};
   if (selection.console.ends_with('/')) selection.console.pop_back();
   for (const auto& [name, values] : flags.filters) {
     for (const std::string& value : values) {
@@ -87,23 +89,35 @@ void run(const ForwardFlags& flags) {
 
 void add_forward_command(CLI::App& app) {
   const auto flags = std::make_shared<ForwardFlags>();
-  CLI::App& command = *app.add_subcommand("forward", "Deliver events to a webhook, Alertmanager or syslog");
+  CLI::App& command =
+      *app.add_subcommand("forward", "Deliver events to a webhook, Alertmanager or syslog");
   flags->client.add_to(command)->required();
   command.add_option("--webhook", flags->webhooks, "A URL to post each event to, as JSON");
   command.add_option("--alertmanager", flags->alertmanagers, "An Alertmanager's URL");
   command.add_option("--syslog", flags->syslogs, "HOST:PORT of a syslog server, over TCP");
-  command.add_option("--header-file", flags->header_file, "Lines of NAME: VALUE, which all receivers get with each request");
-  command.add_option("--receiver-ca-file", flags->receiver_ca_file, "The certificate that signed the receivers' own (default: the system's)");
-  command.add_option("--kind", flags->filters["kind"], "Only findings of this kind, such as beacon")->expected(1);
-  command.add_option("--host", flags->filters["host"], "Only those that name these hosts or networks")->delimiter(',');
+  command.add_option("--header-file", flags->header_file,
+                     "Lines of NAME: VALUE, which all receivers get with each request");
+  command.add_option("--receiver-ca-file", flags->receiver_ca_file,
+                     "The certificate that signed the receivers' own (default: the system's)");
+  command
+      .add_option("--kind", flags->filters["kind"], "Only findings of this kind, such as beacon")
+      ->expected(1);
+  command
+      .add_option("--host", flags->filters["host"], "Only those that name these hosts or networks")
+      ->delimiter(',');
   command.add_option("--port", flags->filters["port"], "Only those with this port")->expected(1);
-  command.add_option("--hide", flags->filters["hide"], "Treat these hosts or networks as known good")->delimiter(',');
+  command
+      .add_option("--hide", flags->filters["hide"], "Treat these hosts or networks as known good")
+      ->delimiter(',');
   command.add_option("--type", flags->types, "Only these types of event")
       ->delimiter(',')
       ->check(CLI::IsMember({"opened", "grew", "ended"}))
       ->excludes("--alertmanager");
-  command.add_option("--console-url", flags->console, "Where people reach the console (default: the first --url)");
-  command.add_option("--state", flags->state, "A folder in which to note what has arrived (default: ~/.local/state/tidecp)")
+  command.add_option("--console-url", flags->console,
+                     "Where people reach the console (default: the first --url)");
+  command
+      .add_option("--state", flags->state,
+                  "A folder in which to note what has arrived (default: ~/.local/state/tidecp)")
       ->envname("STATE_DIRECTORY");
   command.add_option("--after", flags->after, "With nothing noted yet, start after this event");
   command.callback([flags] { run(*flags); });

@@ -12,7 +12,9 @@ namespace {
 
 namespace json = boost::json;
 
-uint64_t finding_id(const Event& event) { return event.at("finding").at("id").to_number<uint64_t>(); }
+uint64_t finding_id(const Event& event) {
+  return event.at("finding").at("id").to_number<uint64_t>();
+}
 bool is_end(const Event& event) { return event.at("type") == "ended"; }
 
 std::string joined(const json::value& labels) {
@@ -80,7 +82,8 @@ class Alertmanager final : public Receiver {
     std::erase_if(alerts_, [&](const auto& it) {
       return it.second.has_ended && listing && it.second.version <= listing->version;
     });
-    due_ = began + std::max<Duration>(kPolicy.alert_interval, 10 * (std::chrono::steady_clock::now() - began));
+    due_ = began + std::max<Duration>(kPolicy.alert_interval,
+                                      10 * (std::chrono::steady_clock::now() - began));
   }
 
  private:
@@ -114,7 +117,8 @@ class Alertmanager final : public Receiver {
 
 }  // namespace
 
-std::unique_ptr<Receiver> to_alertmanager(std::string_view url, const client::Credentials& credentials) {
+std::unique_ptr<Receiver> to_alertmanager(std::string_view url,
+                                          const client::Credentials& credentials) {
   constexpr std::string_view kPath = "/api/v2/alerts";
   if (url.ends_with('/')) url.remove_suffix(1);
   if (url.ends_with(kPath)) url.remove_suffix(kPath.size());

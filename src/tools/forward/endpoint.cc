@@ -13,8 +13,9 @@ boost::urls::url_view parts_of(const std::string& url) {
   const auto parts = boost::urls::parse_uri(url);
   if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") ||
       parts->encoded_host().empty() || parts->has_userinfo()) {
-    throw Error(Code::kInvalid,
-                "a receiver's URL is like https://host:port/path; a password goes in --header-file");
+    throw Error(
+        Code::kInvalid,
+        "a receiver's URL is like https://host:port/path; a password goes in --header-file");
   }
   return *parts;
 }

@@ -31,13 +31,15 @@ const std::string& Feed::connect() try {
 }
 
 Feed::Page Feed::read(uint64_t after) try {
-  json::value reply = cluster_->get_json(fmt::format("/v1/events?after={}{}", after, selection_.filters));
+  json::value reply =
+      cluster_->get_json(fmt::format("/v1/events?after={}{}", after, selection_.filters));
   if (after < number(reply, "forgotten")) return bridge(after, number(reply, "forgotten"));
   // After a restore, the cluster's last event may be earlier than the last that was delivered.
   const uint64_t last = number(reply, "last");
   Page page{.after = std::min(number(reply, "after"), last)};
   page.is_last = page.after == last;
-  for (json::value& event : reply.at("events").as_array()) add(std::move(event.as_object()), page.events);
+  for (json::value& event : reply.at("events").as_array())
+    add(std::move(event.as_object()), page.events);
   return page;
 } catch (const Error& error) {
   if (error.code() != Code::kGone) throw;
@@ -46,16 +48,20 @@ Feed::Page Feed::read(uint64_t after) try {
 
 Feed::Page Feed::bridge(uint64_t after, uint64_t forgotten) {
   Page page{.events = list().events, .after = forgotten, .is_in_order = false};
-  std::erase_if(page.events, [&](const Event& it) { return it.at("id").to_number<uint64_t>() > forgotten; });
-  spdlog::warn("events {} to {} are no longer kept, so the {} findings of that time that are still listed go in their place",
-               after + 1, forgotten, page.events.size());
+  std::erase_if(page.events,
+                [&](const Event& it) { return it.at("id").to_number<uint64_t>() > forgotten; });
+  spdlog::warn(
+      "events {} to {} are no longer kept, so the {} findings of that time that are still listed "
+      "go in their place",
+      after + 1, forgotten, page.events.size());
   return page;
 }
 
 Listing Feed::list() {
   Listing listing;
   for (std::string place = "latest/findings?offset=0";;) {
-    json::value reply = cluster_->get_json(fmt::format("/v1/versions/{}{}", place, selection_.filters));
+    json::value reply =
+        cluster_->get_json(fmt::format("/v1/versions/{}{}", place, selection_.filters));
     listing.version = number(reply, "version");
     for (json::value& finding : reply.at("findings").as_array()) {
       // A finding has the id of the event that first opened it.
@@ -73,7 +79,8 @@ void Feed::add(Event event, std::vector<Event>& events) const {
   if (!types.empty() && std::ranges::count(types, plain(event.at("type"))) == 0) return;
   event["cluster"] = cluster_id_;
   event["summary"] = summary_of(event);
-  event["link"] = fmt::format("{}/#/findings/{}", selection_.console, number(event.at("finding"), "id"));
+  event["link"] =
+      fmt::format("{}/#/findings/{}", selection_.console, number(event.at("finding"), "id"));
   events.push_back(std::move(event));
 }
 

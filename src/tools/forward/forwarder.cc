@@ -11,12 +11,14 @@
 
 namespace tidecp::forward {
 
-Forwarder::Forwarder(const Selection& selection, Target target, std::filesystem::path folder, uint64_t first)
+Forwarder::Forwarder(const Selection& selection, Target target, std::filesystem::path folder,
+                     uint64_t first)
     : feed_(selection),
       target_(std::move(target)),
       folder_(std::move(folder)),
       first_(first),
-      key_(checksum(fmt::format("{} {} {}", target_.address, selection.filters, fmt::join(selection.types, ",")))) {}
+      key_(checksum(fmt::format("{} {} {}", target_.address, selection.filters,
+                                fmt::join(selection.types, ",")))) {}
 
 void Forwarder::run() {
   while (true) {
@@ -35,7 +37,8 @@ std::optional<Feed::Page> Forwarder::read() try {
   }
   Feed::Page page = feed_.read(bookmark_->id());
   if (!std::exchange(has_read_, true)) {
-    spdlog::info("{}: going on after event {}, as noted in {}", target_.kind, bookmark_->id(), folder_.string());
+    spdlog::info("{}: going on after event {}, as noted in {}", target_.kind, bookmark_->id(),
+                 folder_.string());
   }
   return page;
 } catch (const Error& error) {
@@ -52,7 +55,8 @@ void Forwarder::deliver(const Feed::Page& page) {
       if (done == page.events.size()) return bookmark_->move_to(page.after);
       done += target_.receiver->deliver(std::span(page.events).subspan(done));
       pause_ = 0s;
-      if (page.is_in_order) bookmark_->move_to(page.events[done - 1].at("id").to_number<uint64_t>());
+      if (page.is_in_order)
+        bookmark_->move_to(page.events[done - 1].at("id").to_number<uint64_t>());
     } catch (const Error& error) {
       back_off(target_.kind, error);
     }

@@ -16,7 +16,8 @@ struct Target {
 class Forwarder {
  public:
   // It keeps a bookmark in `folder`, and with none there starts after the event `first`.
-  Forwarder(const Selection& selection, Target target, std::filesystem::path folder, uint64_t first);
+  Forwarder(const Selection& selection, Target target, std::filesystem::path folder,
+            uint64_t first);
 
   // Outlasts any failure once the cluster has answered a first request for events. Until then it
   // throws what waiting cannot mend, such as a bad filter or token.
@@ -34,7 +35,8 @@ class Forwarder {
   const uint64_t first_;
   const uint64_t key_;  // A hash of the receiver's address and the filters.
 
-  std::optional<Bookmark> bookmark_;  // It is unset until the cluster is known, and after a failure.
+  std::optional<Bookmark>
+      bookmark_;  // It is unset until the cluster is known, and after a failure.
   bool has_read_ = false;
   Duration pause_ = 0s;
   std::map<std::string, Time, std::less<>> warned_;  // When each side's failure was last logged.

@@ -6,8 +6,8 @@ namespace tidecp::forward {
 
 struct Policy {
   Duration poll_interval = 1s;
-  Duration timeout = 15s;  // Of a receiver that is silent.
-  Duration longest_pause = 5s;  // Between two attempts.
+  Duration timeout = 15s;           // Of a receiver that is silent.
+  Duration longest_pause = 5s;      // Between two attempts.
   Duration warning_interval = 60s;  // A lasting failure is logged again after this long.
 
   // Alertmanager forgets its alerts when it restarts, so they are sent again this often, or as much

@@ -32,8 +32,10 @@ class Receiver {
 };
 
 // These throw kInvalid for a malformed address, and contact nobody.
-std::unique_ptr<Receiver> to_webhook(const std::string& url, const client::Credentials& credentials);
-std::unique_ptr<Receiver> to_alertmanager(std::string_view url, const client::Credentials& credentials);
+std::unique_ptr<Receiver> to_webhook(const std::string& url,
+                                     const client::Credentials& credentials);
+std::unique_ptr<Receiver> to_alertmanager(std::string_view url,
+                                          const client::Credentials& credentials);
 std::unique_ptr<Receiver> to_syslog(const std::string& address);
 
 }  // namespace tidecp::forward

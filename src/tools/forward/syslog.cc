@@ -63,8 +63,10 @@ class Syslog final : public Receiver {
 
 std::unique_ptr<Receiver> to_syslog(const std::string& address) {
   const auto parts = boost::urls::parse_authority(address);
-  if (!parts || parts->encoded_host().empty() || parts->port_number() == 0 || parts->has_userinfo()) {
-    throw Error(Code::kInvalid, "'{}' is not like HOST:PORT, of a syslog server that listens on TCP", address);
+  if (!parts || parts->encoded_host().empty() || parts->port_number() == 0 ||
+      parts->has_userinfo()) {
+    throw Error(Code::kInvalid,
+                "'{}' is not like HOST:PORT, of a syslog server that listens on TCP", address);
   }
   return std::make_unique<Syslog>(parts->host_address(), std::string(parts->port()));
 }

@@ -32,14 +32,16 @@ std::string all_labels(const json::value& item) {
 
 std::string summary_of(const json::object& event) {
   const json::value& finding = event.at("finding");
-  std::string line = fmt::format("{} {} {}:{}", plain(event.at("type")), plain(finding.at("kind")), plain(finding.at("id")), all_labels(finding));
+  std::string line = fmt::format("{} {} {}:{}", plain(event.at("type")), plain(finding.at("kind")),
+                                 plain(finding.at("id")), all_labels(finding));
   if (const json::value* gained = event.if_contains("new")) line += "; new:" + all_labels(*gained);
   if (const json::value* cause = event.if_contains("cause")) line += "; cause: " + plain(*cause);
   return line;
 }
 
 std::string time_text(std::chrono::nanoseconds ahead) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now() + absl::FromChrono(ahead), absl::UTCTimeZone());
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now() + absl::FromChrono(ahead),
+                          absl::UTCTimeZone());
 }
 
 }  // namespace tidecp::forward
