@@ -15,6 +15,7 @@ REQUESTS = [
     *(("GET", f"/v1/{path}") for path in ("findings", "findings/1", "events", "hosts/10.0.0.1/cells")),
     *(("GET", path) for path in ("/", "/console/main.js", "/healthz", "/readyz", "/metrics")),
     *(("POST", f"/v1/{path}") for path in ("versions/latest/pin", "cluster/init", "cluster/resume", "verify")),
+    ("GET", f"/v1/hours/{FIRST_HOUR}/components"),
     ("POST", "/v1/cluster/nodes?address=127.0.0.1:1"),
     ("DELETE", "/v1/cluster/nodes/7"),
     ("DELETE", "/v1/pins/mine"),

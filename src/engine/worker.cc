@@ -164,13 +164,14 @@ void Worker::collect_garbage_forever() {
   const auto stage = [&] {
     const std::vector<fragments::Receipt>& newest = state.catalog.newest().receipts;
     return std::tuple(state.catalog.oldest_era, state.catalog.checkpoints.size(),
-                      state.catalog.saved_through,
+                      state.catalog.saved_through, state.history.folded.size(),
                       newest.empty() ? fragments::ObjectId() : newest[0].id);
   };
   for (;;) {
     site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });
     std::vector<fragments::ObjectId> live;
     for (const fragments::Receipt& receipt : state.receipts()) live.push_back(receipt.id);
+    for (const auto& folded : state.history.folded) live.push_back(folded.stripe);
     site_.log.keep_only(live, state.catalog.oldest_era);
     const auto collected = stage();
     site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });

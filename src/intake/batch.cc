@@ -73,7 +73,13 @@ Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
     entries.keep_times({}, {0, *horizon});
     batch.stub.rows.ahead_of_clock = batch.stub.entries - entries.size();
   }
-  if (move && !entries.empty()) move->last_row = std::ranges::max(entries.keys.back()).low;
+  // With no entries, the times are such as to add nothing to a stripe's.
+  batch.times = {{.first = tensor::Times().last, .last = {}}};
+  if (!entries.empty()) {
+    const auto [first, last] = std::ranges::minmax(entries.keys.back());
+    batch.times = {{first, last}};
+    if (move) move->last_row = last.low;
+  }
   batch.move = {std::move(move)};
   batch.time = median(times, entries.size());
   batch.labels = {count_labels(entries)};

@@ -14,6 +14,7 @@ struct Batch {
   uint64_t time = 0;             // With retention, the median time of those that are left.
   wire::Added<uint64_t> labels;  // About how many different ones they name, in all modes.
   wire::Added<std::optional<ledger::CursorMove>> move;
+  wire::Added<tensor::Times> times;  // No entry lies outside them.
 
   // Memory is planned in entries that each bring one new label, but an entry can bring one in every
   // mode. This is how many such entries the batch may amount to.

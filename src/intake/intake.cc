@@ -152,6 +152,14 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
       !cause.empty() && !batch.move.value) {
     return Error(Code::kInvalid, "{}", cause);
   }
+  if (state.history.takes(batch.times.value) &&
+      state.history.late_entries() >
+          std::min(kPolicy.most_late_entries,
+                   kPolicy.late_entries_per_worker * state.work.workers->size())) {
+    if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
+    return Error(Code::kBusy,
+                 "rows from before the window arrive faster than the history takes them in");
+  }
   const bool has_room = has_room_in_queue(batch.stub.entries);
   const bool fits = fits_in_memory(batch);
   const bool full = !fits || cluster_refuses_all();

@@ -103,9 +103,12 @@ void StripeWriter::shed(double expansion) {
 void StripeWriter::carry(const Tickets& tickets) {
   ledger::PleaseAdmit request{{.writer = rpc_.self()}};
   std::vector<BytesView> parts;
+  tensor::Times& times = request.offer.times.value = tickets.front()->batch.times.value;
   for (const auto& ticket : tickets) {
     if (const auto& move = ticket->batch.move.value)
       request.offer.moves.value[parts.size()] = *move;
+    const auto [first, last] = ticket->batch.times.value;
+    times = {std::min(times.first, first), std::max(times.last, last)};
     request.offer.batches.push_back(ticket->batch.stub);
     parts.emplace_back(ticket->batch.entries);
   }

@@ -15,16 +15,29 @@ struct AskClock {
   using Reply = int64_t;
 };
 
+uint64_t entries_before(const TimeCounts& times, uint64_t start) {
+  uint64_t entries = 0;
+  for (auto bin = times.begin(); bin != times.end() && bin->first < start; ++bin) {
+    entries += bin->second;
+  }
+  return entries;
+}
+
 }  // namespace
 
-Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds)
-    : rpc_(rpc), ledger_(ledger), state_(ledger.state()), retain_seconds_(retain_seconds) {
+Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds,
+               uint64_t history_seconds)
+    : rpc_(rpc),
+      ledger_(ledger),
+      state_(ledger.state()),
+      retain_seconds_(retain_seconds),
+      history_seconds_(history_seconds) {
   rpc.serve<AskClock>([this](NodeId, AskClock) { return rpc_.env().wall_seconds(); });
 }
 
 bool Window::matters() const {
   return retain_seconds_ != 0 || state_.retention.bins != 0 ||
-         !state_.retention.opened_windows.empty() ||
+         !state_.retention.former_starts.empty() ||
          (state_.latest() != nullptr && state_.latest()->figures.window_start);
 }
 
@@ -34,8 +47,8 @@ std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
     return !times.empty() && times.rbegin()->first > horizon_at(env.wall_seconds());
   };
   const auto is_settled = [&] {
-    const bool is_late = entries_before(times) > 0;
-    return !(is_late && state_.must_open_window()) &&
+    const bool is_late = would_drop(times);
+    return !(is_late && is_about_to_store_more()) &&
            !((is_late || is_ahead()) && is_about_to_grow());
   };
   await_change(is_settled);
@@ -56,27 +69,31 @@ void Window::await_change(absl::FunctionRef<bool()> is_settled) {
   }
 }
 
-uint64_t Window::count_late(const TimeCounts& times, Version version) {
+Window::Late Window::count_late(const TimeCounts& times, Version version) {
   await_change([&] {
-    return !state_.must_open_window() || version <= state_.latest_version() ||
-           entries_before(times) == 0;
+    return !is_about_to_store_more() || version <= state_.latest_version() || !would_drop(times);
   });
-  return entries_before(times, version);
+  return {entries_before(times, state_.unmodelled_before(version)),
+          entries_before(times, state_.dropped_before(version))};
 }
 
-uint64_t Window::entries_before(const TimeCounts& times, Version version) const {
-  const uint64_t start = state_.dropped_before(version);
-  uint64_t entries = 0;
-  for (auto bin = times.begin(); bin != times.end() && bin->first < start; ++bin) {
-    entries += bin->second;
-  }
-  return entries;
+bool Window::would_drop(const TimeCounts& times) const {
+  return entries_before(times, state_.dropped_before(~Version{0})) > 0;
+}
+
+// Whether retention has been lengthened, and the latest version is still that of the shorter one.
+bool Window::is_about_to_store_more() const {
+  const ledger::HistoryBook& history = state_.history;
+  if (history.span) return history.wanted_start(state_) < history.span->start;
+  return state_.must_open_window() || history.is_kept(state_);
 }
 
 // The leader lengthens retention as soon as it has heard from this node.
 bool Window::is_about_to_grow() const {
-  return ledger::keeps_more(state_.founding.settings->bins_in(retain_seconds_),
-                            state_.retention.bins);
+  const bool has_history = state_.roster.protocol() >= kLevel6;
+  const uint64_t seconds = std::max(retain_seconds_, has_history ? history_seconds_ : 0);
+  return ledger::keeps_more(state_.founding.settings->bins_in(seconds),
+                            state_.retention.stored_bins());
 }
 
 // A row dated later would stay until its day came. The window counts too, so that real traffic is

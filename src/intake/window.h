@@ -10,8 +10,14 @@ namespace tidecp::intake {
 // that has caught up. It lives as long as the node.
 class Window {
  public:
-  // `retain_seconds` is what this node's operator asked for.
-  Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds);
+  // How many of a batch's rows are too old for each.
+  struct Late {
+    uint64_t for_window = 0;
+    uint64_t for_history = 0;
+  };
+
+  // The seconds are what this node's operator asked for.
+  Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds, uint64_t history_seconds);
 
   // Whether the times of a batch's rows can make any difference.
   bool matters() const;
@@ -21,12 +27,13 @@ class Window {
   // kUnavailable if it cannot tell in time which rows to keep.
   std::optional<uint64_t> horizon(const TimeCounts& times);
 
-  // How many of them are too old to be stored, in a batch that was given to `version`. While the
+  // Counts the rows that are too old, in a batch that was given to `version`. While the
   // window is about to open, only that version tells, so this waits for it. Throws as horizon().
-  uint64_t count_late(const TimeCounts& times, Version version);
+  Late count_late(const TimeCounts& times, Version version);
 
  private:
-  uint64_t entries_before(const TimeCounts& times, Version version = ~Version{0}) const;
+  bool would_drop(const TimeCounts& times) const;
+  bool is_about_to_store_more() const;
   void await_change(absl::FunctionRef<bool()> is_settled);
   bool is_about_to_grow() const;
   uint64_t horizon_at(int64_t wall_seconds) const;
@@ -36,6 +43,7 @@ class Window {
   ledger::Ledger& ledger_;
   const ledger::State& state_;
   const uint64_t retain_seconds_;
+  const uint64_t history_seconds_;
 };
 
 }  // namespace tidecp::intake

@@ -41,10 +41,11 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
   return locked(env_, [&] {
     readiness_.await_intake();
     const ledger::Admission batch = intake_.put(std::move(made));
-    const uint64_t late = window_.count_late(times, batch.version);
+    const intake::Window::Late late = window_.count_late(times, batch.version);
+    const uint64_t ahead = batch.rows.ahead_of_clock;
     return serve::Acknowledgement{batch.entries, batch.version,
-                                  std::min(late + batch.rows.ahead_of_clock, batch.entries),
-                                  batch.rows.ahead_of_clock};
+                                  std::min(late.for_window + ahead, batch.entries), ahead,
+                                  std::min(late.for_history + ahead, batch.entries)};
   });
 }
 

@@ -57,6 +57,20 @@ serve::NodeMetrics ClusterService::metrics() {
   return locked(env_, [this] { return census_.metrics(); });
 }
 
+serve::HistoryStatus ClusterService::history() {
+  return locked(env_, [&] {
+    const ledger::State& state = ledger_.state();
+    serve::HistoryStatus status{.window_bins = state.retention.bins,
+                                .stored_bins = state.retention.stored_bins(),
+                                .late_entries = state.history.late_entries()};
+    for (const ledger::Pack& pack : state.history.parts.packs) {
+      status.cells += pack.cells;
+      status.bytes += pack.extent.bytes;
+    }
+    return status;
+  });
+}
+
 bool ClusterService::is_ready() {
   return locked(env_, [this] { return readiness_.is_ready(); });
 }

@@ -19,6 +19,7 @@ class ClusterService final : public serve::ClusterService {
   serve::Settings settings() override;
   serve::ClusterStatus status() override;
   serve::NodeMetrics metrics() override;
+  serve::HistoryStatus history() override;
   bool is_ready() override;
   Lineage lineage() override;
   serve::Verification verify(uint64_t seed) override;

@@ -27,12 +27,12 @@ Node::Node(Env& env, Options options)
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
-      window_(rpc_, ledger_, options_.retain_seconds),
+      window_(rpc_, ledger_, options_.retain_seconds, options_.history_seconds),
       holder_(rpc_, archiving(options_)),
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
-      site_{rpc_,    teams_,  ledger_, log_,       objects_,
-            writer_, holder_, reader_, model_log_, options_.engine},
+      site_{rpc_,    teams_,  ledger_,    log_,     objects_,       writer_,
+            holder_, reader_, model_log_, archive_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries,
@@ -52,6 +52,8 @@ void Node::start() {
   ledger_.consensus().start();
   writer_.start();
   model_log_.start();
+  archive_.start();
+  repacker_.start();
   worker_.start();
   supervisor_.start();
   admitter_.start();

@@ -3,6 +3,7 @@
 #include "cluster/leader/admitter.h"
 #include "cluster/leader/membership.h"
 #include "cluster/leader/supervisor.h"
+#include "history/repacker.h"
 #include "intake/window.h"
 #include "node/access_service.h"
 #include "node/backup_service.h"
@@ -40,6 +41,7 @@ class Node {
 
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
+  history::Archive& archive() { return archive_; }
   const fragments::Store& log() const { return log_; }
   objects::Store& objects() { return objects_; }
   const versions::Holder& holder() const { return holder_; }
@@ -63,6 +65,8 @@ class Node {
   versions::Holder holder_;
   versions::Reader reader_;
   engine::ModelLog model_log_;
+  history::Archive archive_{rpc_, ledger_, log_, objects_, options_.history};
+  history::Repacker repacker_{rpc_, ledger_, objects_, archive_};
   const engine::Site site_;
   engine::Worker worker_;
 
@@ -79,7 +83,7 @@ class Node {
 
   Readiness readiness_{env_, ledger_, presence_, options_.self};
   BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes};
-  VersionService versions_{env_, ledger_, readiness_, reads_};
+  VersionService versions_{env_, ledger_, readiness_, reads_, archive_};
   FindingService findings_{env_, ledger_, readiness_};
   QueryService queries_{reads_, options_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};

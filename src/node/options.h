@@ -7,6 +7,7 @@
 #include "consensus/consensus.h"
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
+#include "history/policy.h"
 #include "objects/policy.h"
 #include "query/policy.h"
 
@@ -28,6 +29,8 @@ struct Options {
   bool insist_on_settings = false;  // Stop if the cluster has others, whatever its kind of factors.
   bool insist_on_factors = false;   // Stop if it has the other kind.
   uint64_t retain_seconds = 0;      // Takes effect once every node asks for the same.
+  uint64_t history_seconds = 0;     // So does this, if it is longer. It needs `retain_seconds`.
+  history::Policy history;
 
   std::optional<Duration> freshness;  // What it paces versions by while it leads.
   uint64_t memory_limit_bytes = 0;    // 0 means none.

@@ -265,7 +265,8 @@ leader::Report Presence::compose_report() {
           .disk_room_bytes = {disk_room_bytes},
           .takes_smaller_batches = {memory_.takes_smaller_batches()},
           .awaits_refresh = {memory_.awaits_refresh()},
-          .lacks_room_to_refresh = {memory_.lacks_room_to_refresh()}};
+          .lacks_room_to_refresh = {memory_.lacks_room_to_refresh()},
+          .history_bins = {settings.bins_in(options_.history_seconds)}};
 }
 
 }  // namespace tidecp::node

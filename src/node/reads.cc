@@ -20,7 +20,8 @@ serve::VersionInfo info_of(const ledger::Published& published) {
                           .cell_digest = figures.cell_digest,
                           .fit = figures.fit,
                           .fit_is_exact = figures.fit_is_exact,
-                          .window_start = figures.window_start};
+                          .window_start = figures.window_start,
+                          .history_start = published.stored_start()};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});

@@ -17,4 +17,10 @@ void VersionService::unpin(const std::string& name) {
   });
 }
 
+std::optional<history::KeptModel> VersionService::kept_model(Key bin) {
+  std::vector<history::KeptModel> models = archive_.models(
+      locked(env_, [&] { return ledger_.state().history.parts.within({bin, bin}); }));
+  return models.empty() ? std::nullopt : std::optional(std::move(models.back()));
+}
+
 }  // namespace tidecp::node

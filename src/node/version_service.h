@@ -10,18 +10,21 @@ namespace tidecp::node {
 // all that it is given.
 class VersionService final : public serve::VersionService {
  public:
-  VersionService(Env& env, ledger::Ledger& ledger, Readiness& readiness, Reads& reads)
-      : env_(env), ledger_(ledger), readiness_(readiness), reads_(reads) {}
+  VersionService(Env& env, ledger::Ledger& ledger, Readiness& readiness, Reads& reads,
+                 history::Archive& archive)
+      : env_(env), ledger_(ledger), readiness_(readiness), reads_(reads), archive_(archive) {}
 
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
   std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name) override;
   void unpin(const std::string& name) override;
+  std::optional<history::KeptModel> kept_model(Key bin) override;
 
  private:
   Env& env_;
   ledger::Ledger& ledger_;
   Readiness& readiness_;
   Reads& reads_;
+  history::Archive& archive_;
 };
 
 }  // namespace tidecp::node

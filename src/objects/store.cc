@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kReadsAtOnce = 8;
 
-class BytesFile final : public ReadOnlyFile {
+class BytesFile final : public File {
  public:
   explicit BytesFile(Bytes bytes) : bytes_(std::move(bytes)) {}
 
@@ -21,9 +21,16 @@ class BytesFile final : public ReadOnlyFile {
   Bytes read(uint64_t offset, size_t size) override {
     return bytes_.substr(std::min<uint64_t>(offset, bytes_.size()), size);
   }
+  void write(uint64_t offset, BytesView bytes) override {
+    truncate(std::max(size(), offset + bytes.size()));
+    bytes.copy(&bytes_[offset], bytes.size());
+  }
+  void truncate(uint64_t size) override { bytes_.resize(size); }
+  void reserve(uint64_t /*size*/) override {}
+  void sync() override {}
 
  private:
-  const Bytes bytes_;
+  Bytes bytes_;
 };
 
 class ExtentFile final : public ReadOnlyFile {

@@ -58,7 +58,7 @@ class Store {
   std::unique_ptr<Parts> parts_;
 };
 
-// A file in memory that cannot be written.
+// A file in memory.
 std::shared_ptr<File> file_of(Bytes bytes);
 
 }  // namespace tidecp::objects

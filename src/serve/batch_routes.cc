@@ -112,6 +112,7 @@ void put_batch(const Services& services, Budget& memory, Call& call) {
                           {"entries", ack.entries},
                           {"version", ack.version},
                           {"outside_window", ack.outside_window},
+                          {"outside_history", ack.outside_history},
                           {"ahead_of_clock", ack.ahead_of_clock}});
 }
 

@@ -14,9 +14,10 @@ namespace tidecp::serve {
 
 struct Acknowledgement {
   uint64_t entries = 0;
-  Version version = 0;          // The first version that covers the batch.
-  uint64_t outside_window = 0;  // Entries that retention leaves out of the tensor.
-  uint64_t ahead_of_clock = 0;  // Those of them that lie in the future. The rest are too old.
+  Version version = 0;           // The first version that covers the batch.
+  uint64_t outside_window = 0;   // Entries that are not modelled.
+  uint64_t ahead_of_clock = 0;   // Those of them that lie in the future. The rest are too old.
+  uint64_t outside_history = 0;  // Those of `outside_window` that are not stored either.
 };
 
 // Takes batches, and says which it has taken.

@@ -19,6 +19,7 @@ class FakeCluster final : public ClusterService {
   }
 
   Lineage lineage() override { return {1}; }
+  HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
 

@@ -7,6 +7,18 @@
 namespace tidecp::serve {
 namespace {
 
+void add_history(json::object& document, const HistoryStatus& history, uint64_t bin_seconds) {
+  const auto hours = [&](uint64_t bins) {
+    const uint64_t seconds = bins * bin_seconds;
+    if (seconds == 0) return json::value();
+    return seconds % 3600 == 0 ? json::value(seconds / 3600) : json::value(seconds / 3600.0);
+  };
+  document["retain_hours"] = hours(history.window_bins);
+  document["history_hours"] = hours(history.stored_bins);
+  document["history"] = {
+      {"cells", history.cells}, {"bytes", history.bytes}, {"late_entries", history.late_entries}};
+}
+
 void get_cluster(const Services& services, std::optional<int64_t> certificate_expiry, Call& call) {
   const ClusterStatus status = services.cluster.status();
   const Settings& settings = status.settings;
@@ -20,6 +32,7 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},
                         {"refusal", status.refusing}};
+  add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   json::array& ids = document["ids"].emplace_array();
   for (const ClusterId id : status.lineage) ids.emplace_back(cluster_name(id));
   if (certificate_expiry) {

@@ -53,6 +53,15 @@ struct NodeStatus {
   NodeMetrics metrics;
 };
 
+// What the cluster stores, as one node knows it.
+struct HistoryStatus {
+  uint64_t window_bins = 0;  // These two are what the members have agreed, or 0 for all.
+  uint64_t stored_bins = 0;
+  uint64_t cells = 0;         // In the history's files. One with late rows may be in several.
+  uint64_t bytes = 0;         // Of those files, before coding.
+  uint64_t late_entries = 0;  // Of the batches whose late rows are still only in the log.
+};
+
 struct ClusterStatus {
   Settings settings;
   std::optional<NodeId> leader;
@@ -87,7 +96,8 @@ class ClusterService {
 
   virtual ClusterStatus status() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;   // This node's.
-  virtual bool is_ready() = 0;         // Caught up, and able to take batches.
+  virtual HistoryStatus history() = 0;
+  virtual bool is_ready() = 0;  // Caught up, and able to take batches.
 
   // Refits the latest version's cells in the background. May take as long as many refreshes.
   virtual Verification verify(uint64_t seed) = 0;

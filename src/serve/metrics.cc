@@ -102,6 +102,19 @@ void add_version(Families& families, const View* view) {
       view != nullptr ? view->findings().extent(info.version).unlisted : findings::ByKind());
 }
 
+void add_history(Families& families, const HistoryStatus& history, const View* view) {
+  const VersionInfo none;
+  const VersionInfo& info = view != nullptr ? view->info() : none;
+  add(families, "window_start_timestamp_seconds", kGauge,
+      "The oldest bin that is modelled, or 0 for all", info.window_start.value_or(Key()).low);
+  add(families, "history_start_timestamp_seconds", kGauge,
+      "The oldest bin that is stored, or 0 for all", info.history_start.value_or(Key()).low);
+  add(families, "history_cells", kGauge, "Cells in the files of the whole history", history.cells);
+  add(families, "history_bytes", kGauge, "Size of those files, before coding", history.bytes);
+  add(families, "history_late_entries", kGauge,
+      "Entries of the batches whose late rows are not in those files yet", history.late_entries);
+}
+
 json::array pairs_of(const std::map<uint32_t, uint64_t>& histogram) {
   json::array pairs;
   for (const auto& [percent, entries] : histogram) pairs.push_back(json::array{percent, entries});
@@ -166,6 +179,7 @@ std::string Metrics::scrape(const Services& services, size_t connections) const 
     spdlog::debug("the metrics have no version: {}", error.what());
   }
   add_version(families, view.get());
+  add_history(families, services.cluster.history(), view.get());
   add_by_kind(families, "new_findings", kCounter, "Times that a finding was new, or grew",
               services.findings.news());
   return prometheus::TextSerializer().Serialize(families);

@@ -34,6 +34,7 @@ Routes batch_routes(const Services& services, size_t entry_bytes);
 Routes version_routes(const Services& services);
 Routes factor_routes(const Services& services);
 Routes component_routes(const Services& services);
+Routes hour_routes(const Services& services);
 Routes finding_routes(const Services& services);
 Routes query_routes(const Services& services);
 Routes decompose_routes(const Services& services);

@@ -45,7 +45,7 @@ class Api : public testing::Test {
 
 TEST_F(Api, AcknowledgesABatchAndItsResend) {
   const std::string ack = R"({"producer": "a/b", "seq": 5, "entries": 1, "version": 43, )"
-                          R"("outside_window": 0, "ahead_of_clock": 0})";
+                          R"("outside_window": 0, "outside_history": 0, "ahead_of_clock": 0})";
   EXPECT_EQ(put("a%2Fb/5").body, ack + "\n");
   EXPECT_EQ(put("a%2Fb/5").body, ack + "\n");
   EXPECT_EQ(put("a%2Fb/5", "src,dst,port,ts\n::1,::2,81,1700000000\n").status, 409);

@@ -123,6 +123,7 @@ class FakeVersions final : public VersionService {
 
   std::shared_ptr<const View> pin(Duration, const std::string&) override { return view_; }
   void unpin(const std::string&) override {}
+  std::optional<history::KeptModel> kept_model(Key) override { return std::nullopt; }
 
  private:
   const std::shared_ptr<const View> view_ = std::make_shared<FakeView>();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "history/kept_model.h"
 #include "serve/view.h"
 
 namespace tidecp::serve {
@@ -26,6 +27,9 @@ class VersionService {
   // The latest version. It replaces any pin of that name. Throws kBusy if there are too many.
   virtual std::shared_ptr<const View> pin(Duration duration, const std::string& name) = 0;
   virtual void unpin(const std::string& name) = 0;
+
+  // What the history has of the last model with that bin. Throws kUnavailable.
+  virtual std::optional<history::KeptModel> kept_model(Key bin) = 0;
 };
 
 }  // namespace tidecp::serve

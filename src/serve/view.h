@@ -39,7 +39,8 @@ struct VersionInfo {
   uint64_t cell_digest = 0;  // Of the stored cells, as tensor::Entries::digest() defines it.
   double fit = 0;
   bool fit_is_exact = false;
-  std::optional<Key> window_start;  // With retention, the oldest time label that is kept.
+  std::optional<Key> window_start;   // With retention, the oldest time label that is modelled,
+  std::optional<Key> history_start;  // and the oldest that is stored.
 };
 
 struct Staleness {

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -22,7 +23,8 @@ _PROTOCOL_OF_SITES = 6
 class Ack:
     entries: int
     version: int  # The first that covers the batch.
-    outside_window: int = 0  # Entries that retention leaves out of the tensor.
+    outside_window: int = 0  # Entries that are not modelled.
+    outside_history: int = 0  # Those of them that are not stored either.
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,7 +89,8 @@ class Client:
             self._await_sites()
             target += f"?site={quote(site, safe='')}"
         reply = json.loads(self._request("PUT", target, encode(columns, self.modes)))
-        return Ack(reply["entries"], reply["version"], reply["outside_window"])
+        unmodelled = reply["outside_window"]  # A node of release 0.5.0 stores none of them.
+        return Ack(reply["entries"], reply["version"], unmodelled, reply.get("outside_history", unmodelled))
 
     def next_seq(self, producer: str) -> int:
         """The seq after the producer's highest, or 0. A collector that has lost its count goes on from here."""
@@ -118,6 +121,17 @@ class Client:
                 if not follow:
                     return
                 time.sleep(1)
+
+    def components(self, hour: int | str | datetime | np.datetime64, *, top: int = 3) -> list[dict[str, Any]]:
+        """The components of the hour with that time, in the window or the history, by their weight in that hour.
+
+        A time with no zone is in UTC. Raises an Error with status 410 if the hour has expired, and 404 if no model
+        has had it.
+        """
+        text = hour.isoformat() if isinstance(hour, datetime) else hour
+        if isinstance(hour, np.datetime64):
+            text = np.datetime_as_string(hour, "s")
+        return list(self.get(f"/v1/hours/{quote(str(text), safe='')}/components?top={top:d}")["components"])
 
     def read(self, *, min_version: int = 1, pin_seconds: int = 60) -> Model:
         """Waits for `min_version` or a later one, and fetches it under a pin of at most `pin_seconds`."""

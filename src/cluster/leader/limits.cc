@@ -29,6 +29,18 @@ bool is_within_reach(const ledger::State& state, bool counts_unaudited) {
          });
 }
 
+uint64_t agreed_bins(const ledger::State& state, std::span<const uint64_t> wishes,
+                     uint64_t present) {
+  const size_t members = state.roster.members.size();
+  if (!wishes.empty() && std::cmp_equal(std::ranges::count(wishes, wishes.front()), members)) {
+    return wishes.front();
+  }
+  for (const uint64_t wish : wishes) {
+    if (ledger::keeps_more(wish, present)) present = wish;
+  }
+  return present;
+}
+
 }  // namespace
 
 bool can_rebuild_cells(const ledger::State& state) { return is_within_reach(state, false); }
@@ -82,21 +94,26 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   return of_guesses.empty() ? of_large_batches : of_guesses;
 }
 
-uint64_t retention(const ledger::State& state, const Reports& reports) {
-  uint64_t most = state.retention.bins;
-  std::vector<uint64_t> wishes;
+ledger::Retain retention(const ledger::State& state, const Reports& reports) {
+  std::vector<uint64_t> modelled;
+  std::vector<uint64_t> stored;
   for (const auto& [node, member] : state.roster.members) {
     const auto found = reports.find(node);
     if (found == reports.end() || found->second.boot != member.boot) continue;
     const Report& report = found->second;
     // A node that has not caught up may have counted its hours in bins of the wrong width.
     if (report.retain_bins != 0 && report.applied_index < member.booted_at) continue;
-    wishes.push_back(report.retain_bins);
-    if (ledger::keeps_more(report.retain_bins, most)) most = report.retain_bins;
+    modelled.push_back(report.retain_bins);
+    stored.push_back(std::max(report.retain_bins, report.history_bins.value));
   }
-  const bool agreed = !wishes.empty() && std::cmp_equal(std::ranges::count(wishes, wishes.front()),
-                                                        state.roster.members.size());
-  return agreed ? wishes.front() : most;
+  const ledger::Retention& present = state.retention;
+  const uint64_t bins = agreed_bins(state, modelled, present.bins);
+  const uint64_t stored_bins = agreed_bins(state, stored, present.stored_bins());
+  // Until there can be a history, or while its length is in dispute, the window keeps what it has.
+  if (state.roster.protocol() < kLevel6 ? stored_bins != bins : stored_bins == 0) {
+    return {ledger::keeps_more(bins, present.bins) ? bins : present.bins};
+  }
+  return {bins, stored_bins > bins ? stored_bins : 0};
 }
 
 }  // namespace tidecp::leader

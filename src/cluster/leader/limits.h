@@ -16,9 +16,9 @@ bool can_rebuild_cells(const ledger::State& state);
 // Why batches must be refused, or nothing. It needs some workers, and a report from each.
 std::string refusal(const ledger::State& state, const Reports& reports);
 
-// How many time bins to keep, or 0 for all. Expiry cannot be undone, so the cluster keeps fewer
+// How many time bins to model and to store. Expiry cannot be undone, so the cluster keeps fewer
 // than it does now only when every member last asked for the same, whether it works or not. Any one
 // member can make it keep more.
-uint64_t retention(const ledger::State& state, const Reports& reports);
+ledger::Retain retention(const ledger::State& state, const Reports& reports);
 
 }  // namespace tidecp::leader

@@ -123,7 +123,7 @@ class RetentionTest : public LimitsTest {
     }
   }
 
-  uint64_t kept() const { return retention(state_, reports_); }
+  uint64_t kept() const { return retention(state_, reports_).bins; }
 };
 
 TEST_F(RetentionTest, ItStartsOnlyWithTheWordOfMembersThatDoNotWork) {

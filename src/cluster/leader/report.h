@@ -59,6 +59,7 @@ struct Report {
   wire::Added<bool> takes_smaller_batches;               // Its memory is full only for a large one.
   wire::Added<bool> awaits_refresh;                      // See intake::Headroom,
   wire::Added<bool> lacks_room_to_refresh;               // for both.
+  wire::Added<uint64_t> history_bins;                    // What its operator asked for.
 };
 
 // The newest from each node.

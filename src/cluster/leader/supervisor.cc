@@ -306,11 +306,13 @@ std::optional<ledger::Relieve> Supervisor::next_relief() const {
 }
 
 std::optional<ledger::Retain> Supervisor::next_retention() const {
-  const uint64_t bins = retention(state_, reports_);
-  if (bins == state_.retention.bins) return std::nullopt;
-  bins == 0 ? spdlog::warn("retention ends, since a member runs without --retain-hours")
-            : spdlog::info("retention keeps {} bins from now on", bins);
-  return ledger::Retain{bins};
+  const ledger::Retain next = retention(state_, reports_);
+  if (next == ledger::Retain{state_.retention.bins, state_.retention.history_bins})
+    return std::nullopt;
+  next.bins == 0 ? spdlog::warn("retention ends, since a member runs without --retain-hours")
+                 : spdlog::info("retention keeps {} bins from now on, and models {}",
+                                std::max(next.bins, next.history_bins), next.bins);
+  return next;
 }
 
 std::optional<ledger::Refuse> Supervisor::next_refusal() const {

@@ -66,6 +66,7 @@ struct Stripe {
   std::vector<uint32_t> repeats;  // Places in the stripe of the batches that do not count.
   bool damaged = false;           // A holder has lost its fragment.
   bool degraded = false;          // Written while many nodes were down, so coded wastefully.
+  tensor::Times times;            // No row lies outside them.
 };
 
 struct Saved {

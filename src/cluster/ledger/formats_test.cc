@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "cluster/ledger/formats/format5.h"
 #include "cluster/ledger/formats/samples.h"
 #include "cluster/ledger/whole_coverage.h"
 
@@ -22,7 +23,10 @@ void expect_whole(const Checkpoint& checkpoint) {
 TEST(Upgrade, ARecordOfACheckpointSavesEveryTile) {
   expect_whole(
       std::get<Checkpoint>(decode_record("\2" + absl::HexStringToBytes(kRecordOfFormat2))));
-  EXPECT_EQ(std::get<Retain>(decode_record("\2" + wire::encode(Record(Retain{7})))).bins, 7);
+  EXPECT_EQ(
+      std::get<Retain>(decode_record("\2" + wire::encode(format5::Record(format5::Retain{7}))))
+          .bins,
+      7);
 }
 
 TEST(Upgrade, ASnapshotKeepsWhatIsAroundItsCheckpoint) {

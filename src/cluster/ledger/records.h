@@ -12,6 +12,7 @@
 #include "cluster/ledger/cursor_book.h"
 #include "cluster/ledger/finding_book.h"
 #include "cluster/ledger/founding.h"
+#include "cluster/ledger/history_book.h"
 #include "cluster/ledger/kept.h"
 #include "cluster/ledger/object_book.h"
 #include "cluster/ledger/retention.h"
@@ -31,6 +32,7 @@ struct Offer {
   NodeId writer = 0;
   std::vector<BatchStub> batches;                     // In the stripe's order.
   wire::Added<std::map<uint32_t, CursorMove>> moves;  // By place in the stripe.
+  wire::Added<tensor::Times> times;                   // No row lies outside them.
 
   std::optional<CursorMove> move_at(uint32_t place) const {
     const auto found = moves.value.find(place);
@@ -52,6 +54,7 @@ using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Di
                             Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter,
                             Raise, Enrol, PackedSurvey, AddObject, RepairObjects, LoseFragments,
                             FreeObjects, Grant, Revoke, Reinstate, Judge, BeginBackup, BeginRestore,
-                            BeginUpload, StageLedger, Restore, RenewTransfer, EndTransfer>;
+                            BeginUpload, StageLedger, Restore, RenewTransfer, EndTransfer,
+                            BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded>;
 
 }  // namespace tidecp::ledger

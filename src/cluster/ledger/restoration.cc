@@ -15,6 +15,7 @@ void for_each_receipt(AnyState& state, Visit visit) {
     std::ranges::for_each(saved.checkpoint.receipts, visit);
   }
   for (auto& stripe : state.catalog.stripes) visit(stripe.receipt);
+  for (auto& late : state.history.parts.late) visit(late.stripe.receipt);
 }
 
 std::string describe(const Settings& settings) {
@@ -37,6 +38,15 @@ void adapt_versions(VersionBook& versions, const std::vector<NodeId>& workers,
   versions.pins.clear();
   versions.retained.clear();
   versions.retained[latest.version] = {Shared(latest)};
+}
+
+// A filing and the readers were those of the other cluster, and so were the indexes of its records.
+void adapt_history(HistoryBook& history) {
+  history.filing.reset();
+  history.cut_at = 0;
+  history.folded.clear();
+  history.holds.clear();
+  for (LateStripe& late : history.parts.late) late.stripe.damaged = false;
 }
 
 // These books describe the machines, and what is on their disks.
@@ -125,6 +135,7 @@ void adapt(State& backup, const Settings& settings, const std::vector<NodeId>& w
   }
   for (Saved& saved : catalog.checkpoints) saved.checkpoint.attempt = 0;
   adapt_versions(backup.versions, workers, tiles_per_node);
+  adapt_history(backup.history);
   backup.kept = {};
   backup.findings.forget_expired(backup);
 }

@@ -5,27 +5,32 @@
 namespace tidecp::ledger {
 
 bool Retention::change(const State& state, const Retain& retain) {
+  const uint64_t stored_before = stored_bins();
   const uint64_t before = std::exchange(bins, retain.bins);
+  history_bins = retain.history_bins;
   if (state.roster.is_of_first_releases()) return false;
   const bool is_longer = keeps_more(bins, before);
-  if ((state.has_window() || state.catalog.newest().window_start) && (before == 0 || is_longer)) {
+  const bool may_be_short = before == 0 || is_longer;
+  if (state.history.span) return may_be_short || keeps_more(stored_bins(), stored_before);
+  if ((state.has_window() || state.catalog.newest().window_start) && may_be_short) {
     window_is_short = true;
   }
-  return is_longer;
+  return is_longer || state.history.is_kept(state);
 }
 
 void Retention::note_version(const State& state, std::optional<Key> start_before) {
-  if (state.has_window()) return;
-  window_is_short = false;
-  if (!start_before || state.roster.is_of_first_releases()) return;
-  std::erase_if(opened_windows,
-                [&](const auto& opened) { return opened.second <= start_before->low; });
-  opened_windows[state.latest_version()] = start_before->low;
+  if (!state.has_window()) window_is_short = false;
+  if (state.latest()->stored_start() >= start_before || state.roster.is_of_first_releases()) return;
+  std::erase_if(former_starts,
+                [&](const auto& former) { return former.second <= start_before->low; });
+  // The history takes a batch's rows as it is admitted, and the window as its version is computed.
+  former_starts[state.latest_version() + (state.latest()->history_start ? 1 : 0)] =
+      start_before->low;
 }
 
 Flaw Retention::flaw(const State& /*state*/) const {
-  const auto starts = std::views::values(opened_windows);
-  return std::ranges::is_sorted(starts, std::greater()) ? "" : "opened windows descend";
+  const auto starts = std::views::values(former_starts);
+  return std::ranges::is_sorted(starts, std::greater()) ? "" : "former starts descend";
 }
 
 }  // namespace tidecp::ledger

@@ -3,14 +3,16 @@
 #include <map>
 #include <optional>
 
-#include "base/key.h"
-#include "cluster/ledger/book.h"
+#include "cluster/ledger/version.h"
 
 namespace tidecp::ledger {
 
-// Keeps only this many of the newest time bins, or everything if it is 0.
+// Models only this many of the newest time bins, or keeps everything if it is 0.
 struct Retain {
   uint64_t bins = 0;
+  uint64_t history_bins = 0;  // If these are more, so many are stored.
+
+  bool operator==(const Retain&) const = default;
 };
 
 // Whether a retention of so many bins keeps more than another. One of 0 keeps all.
@@ -18,7 +20,7 @@ inline bool keeps_more(uint64_t bins, uint64_t other) {
   return other != 0 && (bins == 0 || bins > other);
 }
 
-// The book of which times are stored. Where the window starts now is in the latest version.
+// The book of which times are modelled and stored. Where they start now is in the latest version.
 struct Retention {
   static constexpr Section kSection{"retention"};
 
@@ -27,14 +29,19 @@ struct Retention {
   // Retention has been lengthened, and the window is still that of the shorter one.
   bool window_is_short = false;
 
-  // Where windows began that have been opened, by the first version without each. The starts
-  // descend, since a later window that began no earlier stands for both.
-  std::map<Version, uint64_t> opened_windows;
+  // Where the stored times began before they were lengthened, by the first version with more. The
+  // starts descend, since a later one that was no earlier stands for both.
+  std::map<Version, uint64_t> former_starts;
+
+  uint64_t history_bins = 0;
+
+  // It is 0 for all.
+  uint64_t stored_bins() const { return bins == 0 ? 0 : std::max(bins, history_bins); }
 
   // Returns whether the workers may be about to drop cells that it now keeps.
   bool change(const State& state, const Retain& retain);
 
-  // Call it when the latest version has replaced one whose window began at `start_before`.
+  // Call it when the latest version has replaced one that stored the times from `start_before` on.
   void note_version(const State& state, std::optional<Key> start_before);
 
   Flaw flaw(const State& state) const;

@@ -44,6 +44,7 @@ void State::set_members(const std::vector<consensus::Member>& members) {
   for (const NodeId gone : roster.update(members)) {
     catalog.remove_holder(gone);
     kept.remove_holder(gone);
+    history.remove_holder(gone);
     objects.remove_holder(gone);
   }
   review_catalog();
@@ -81,6 +82,7 @@ void State::on(const Entry& /*entry*/, const Audit& audit) {
   std::vector<fragments::ObjectId> lost = audit.emptied ? inherited(audit.node) : audit.missing;
   std::ranges::sort(lost);
   kept.mark_lost(audit.node, found->second.booted_at, lost);
+  history.mark_lost(audit.node, lost);
   if (catalog.mark_lost(audit.node, lost)) {
     found->second.repairing = true;
     review_catalog();
@@ -99,6 +101,7 @@ void State::on(const Entry& entry, const SparingAttempt& next) {
   if (!work.begin(entry, next)) return;
   catalog.apply(entry, Discard{});  // An abandoned checkpoint would otherwise fill the disks.
   founding.choose_atom(*this);
+  history.filing.reset();
 }
 
 void State::on(const Entry& entry, const Advance& advance) {
@@ -129,7 +132,9 @@ void State::on(const Entry& entry, const PinVersion& chosen) {
 void State::on(const Entry& /*entry*/, const Unpin& unpin) { release(versions.unpin(unpin.name)); }
 
 void State::on(const Entry& entry, const Retain& retain) {
-  if (retention.change(*this, retain)) restart_attempt(entry);
+  if (!retention.change(*this, retain)) return;
+  history.note_longer_retention(entry);
+  restart_attempt(entry);
 }
 
 // The workers may have staged rows under the number that is now skipped, so they start again.
@@ -147,7 +152,8 @@ void State::on(const Entry& entry, const Renumber& renumber) {
 
 void State::publish(const Entry& entry, const Publication& publication) {
   const Version before = latest_version();
-  const std::optional<Key> start = latest() ? latest()->figures.window_start : std::nullopt;
+  const std::optional<Key> start = latest() ? latest()->stored_start() : std::nullopt;
+  history.note_version(entry, publication.figures.window_start);
   versions.publish(entry, publication);
   if (versions.jumps.contains(publication.version)) {
     batches.renumber(before, publication.version);
@@ -155,12 +161,14 @@ void State::publish(const Entry& entry, const Publication& publication) {
   }
   backlog.pending_entries = 0;
   retention.note_version(*this, start);
-  cursors.forget(versions, latest()->figures.window_start.value_or(Key()).low);
+  cursors.forget(versions, latest()->stored_start().value_or(Key()).low);
 }
 
 void State::admit(const Offer& offer) {
-  Stripe stripe{
-      .receipt = roster.vetted(offer.receipt), .writer = offer.writer, .degraded = is_degraded()};
+  Stripe stripe{.receipt = roster.vetted(offer.receipt),
+                .writer = offer.writer,
+                .degraded = is_degraded(),
+                .times = offer.times.value};
   for (uint32_t place = 0; place < offer.batches.size(); ++place) {
     const BatchStub& batch = offer.batches[place];
     if (admit(batch, offer.move_at(place))) {
@@ -172,6 +180,7 @@ void State::admit(const Offer& offer) {
   }
   if (stripe.repeats.size() == offer.batches.size()) return;
   backlog.pending_entries += stripe.entries;
+  history.note_stripe(catalog.last() + 1, stripe);
   catalog.append(std::move(stripe));
 }
 

@@ -19,6 +19,7 @@ struct State {
   VersionBook versions;
   KeptBook kept;
   Retention retention;
+  HistoryBook history;
   FindingBook findings;
   SiteBook sites;
   TokenBook tokens;
@@ -42,15 +43,21 @@ struct State {
 
   bool has_window() const { return latest() != nullptr && latest()->figures.window_start; }
 
+  uint64_t seconds_in(uint64_t bins) const {
+    return bins * founding.settings->schema.bin_seconds();
+  }
+  uint64_t window_seconds() const { return seconds_in(retention.bins); }
+
   // With retention, the first time after the latest version's window.
   std::optional<uint64_t> window_end() const;
 
   // Whether the latest version has a window that retention no longer calls for. The workers then
-  // publish one with none.
+  // publish one with none, or with a history one that starts at its `widened_start`.
   bool must_open_window() const;
 
-  // The rows before this time, of a batch that was given to that version, are no longer stored.
-  uint64_t dropped_before(Version version) const;
+  // The rows before this time, of a batch that was given to that version, are not modelled.
+  uint64_t unmodelled_before(Version version) const;
+  uint64_t dropped_before(Version version) const;  // These rows are not stored either.
 
   // Whether a version's rows are unsafe, and the workers and standbys have enough to rewrite them.
   bool must_rewrite(std::span<const Bundle> bundles,
@@ -62,7 +69,7 @@ struct State {
   // Whether all that is stored is safe without the fragments that were reported lost.
   bool is_all_safe() const;
 
-  // Those of the catalog, and then those of the kept versions.
+  // Those of the catalog, the kept versions and the history's late stripes.
   std::vector<fragments::Receipt> receipts() const;
 
   bool is_worker(NodeId node) const { return work.is_worker(node); }

@@ -7,6 +7,8 @@
 namespace tidecp::ledger {
 
 bool State::must_open_window() const {
+  // A version first lengthens the history, so that acknowledgements go by one start or the other.
+  if (history.span) return history.widened_start >= history.span->start;
   return has_window() && (retention.bins == 0 || retention.window_is_short);
 }
 
@@ -14,14 +16,17 @@ std::optional<uint64_t> State::window_end() const {
   if (retention.bins == 0 || latest() == nullptr || !founding.settings) return std::nullopt;
   const std::optional<Key> start = latest()->figures.window_start;
   if (!start) return std::nullopt;
-  return start->low + retention.bins * founding.settings->schema.bin_seconds();
+  return start->low + window_seconds();
 }
 
 uint64_t State::dropped_before(Version version) const {
-  const uint64_t start =
-      latest() == nullptr ? 0 : latest()->figures.window_start.value_or(Key()).low;
-  const auto opened = retention.opened_windows.upper_bound(version);
-  return opened == retention.opened_windows.end() ? start : std::max(start, opened->second);
+  const uint64_t start = latest() == nullptr ? 0 : latest()->stored_start().value_or(Key()).low;
+  const auto former = retention.former_starts.upper_bound(version);
+  return former == retention.former_starts.end() ? start : std::max(start, former->second);
+}
+
+uint64_t State::unmodelled_before(Version version) const {
+  return std::max(dropped_before(version), has_window() ? latest()->figures.window_start->low : 0);
 }
 
 bool State::is_saved_ahead() const {
@@ -47,7 +52,8 @@ bool State::must_rewrite(std::span<const Bundle> bundles,
 
 bool State::is_safe_to_change() const {
   const std::vector<fragments::NodeSet> configurations = roster.configurations();
-  return catalog.is_safe(configurations) && objects.is_safe(configurations.back()) &&
+  return catalog.is_safe(configurations) && history.is_safe(configurations) &&
+         objects.is_safe(configurations.back()) &&
          std::ranges::none_of(kept.versions, [&](const auto& copy) {
            return must_rewrite(copy.second, configurations);
          });
@@ -56,11 +62,13 @@ bool State::is_safe_to_change() const {
 bool State::is_all_safe() const {
   const std::vector<fragments::NodeSet> configurations = roster.configurations();
   const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.trusted(), configurations); };
-  return !catalog.needs_repair && std::ranges::all_of(kept.bundles(), safe);
+  return !catalog.needs_repair && !history.is_damaged() &&
+         std::ranges::all_of(kept.bundles(), safe);
 }
 
 std::vector<fragments::Receipt> State::receipts() const {
   std::vector<fragments::Receipt> all = catalog.receipts();
+  std::ranges::move(history.receipts(), std::back_inserter(all));
   for (const Bundle& bundle : kept.bundles()) {
     all.push_back(bundle.receipt);
   }

@@ -25,8 +25,8 @@ struct Figures {
   uint64_t cell_digest = 0;
   double fit = 0;
   bool fit_is_exact = false;
-  std::optional<Key> window_start;
-  double energy = 0;  // The sum of the squares of the cells' values.
+  std::optional<Key> window_start;  // The first time that is modelled.
+  double energy = 0;                // The sum of the squares of the cells' values.
 };
 
 struct Retired {
@@ -47,6 +47,13 @@ struct Published {
   Figures figures;
   std::vector<Version> born;             // For each column.
   Shared<std::vector<Retired>> retired;  // The most recent few hundred, oldest first.
+  std::optional<Key> history_start;      // Set if the times from here to its window are stored.
+
+  // The first time that is stored, unless all are.
+  std::optional<Key> stored_start() const {
+    if (history_start == Key()) return std::nullopt;
+    return history_start ? history_start : figures.window_start;
+  }
 
   versions::Location location() const {
     return {version, attempt, placement.pointer(), workers.pointer()};

@@ -109,6 +109,9 @@ void VersionBook::publish(const Entry& entry, const Publication& publication) {
                  .workers = state.work.heirs(),
                  .figures = publication.figures};
   trace_components(before, next);
+  if (state.history.span && next.figures.window_start) {
+    next.history_start = Key{0, state.history.span->start};
+  }
   retained[publication.version] = {.published = Shared(std::move(next))};
   if (state.roster.is_of_first_releases()) return;
   if (publication.version > before.version + 1) jumps[publication.version] = before.version;

@@ -3,6 +3,7 @@
 #include "cp/model.h"
 #include "engine/attempt/model_log.h"
 #include "engine/attempt/options.h"
+#include "history/archive.h"
 #include "intake/stripe_writer.h"
 #include "net/teams.h"
 #include "objects/store.h"
@@ -23,6 +24,7 @@ struct Site {
   versions::Holder& holder;
   versions::Reader& reader;
   ModelLog& model_log;
+  history::Archive& archive;
   Options options;
 };
 

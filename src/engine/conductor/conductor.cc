@@ -160,7 +160,12 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
-  if (rules.may_check_window(refreshes_.is_due(summary))) {
+  const bool is_due = refreshes_.is_due(summary);
+  const bool will_be_full =
+      is_due && !cp::is_inherited(summary) &&
+      (cp::sweep_due(summary) || !summary.accounts.trusted() || refreshes_.is_owed(summary));
+  if (rules.may_check_window(is_due) ||
+      (will_be_full && rules.may_expire_in_full_refresh(lacks_stripes(now.share)))) {
     step.window_check = window_.take_check();
   }
   if (step.window_check) rules.start_refresh();  // The check may start one.

@@ -50,6 +50,7 @@ class Conductor {
   void note_flush(Duration took) { flushes_.note_flush(took); }
   void note_checkpoint(bool recorded, Duration took);
   void recall_stream_pace(double pace) { refreshes_.recall_stream_pace(pace); }
+  void note_unfiled_cells() { window_.note_unfiled_cells(); }
   void note_unfinished_survey() { surveys_.note_change(); }
 
   // Of the rebalance that the last step started.

@@ -69,6 +69,12 @@ class Precedence {
            (refresh_ == Refresh::kFinishing || (is_between_refreshes() && !refresh_is_due));
   }
 
+  // A full refresh that is about to start may as well leave out the expired cells. Otherwise faults
+  // that each call for one would leave no time for expiry.
+  bool may_expire_in_full_refresh(bool lacks_stripes) const {
+    return !is_load() && may_refresh(lacks_stripes);
+  }
+
   // A refresh that has to open the gate starts from all that is admitted.
   bool may_refresh(bool lacks_stripes) const {
     return !is_in_arrears() && is_between_refreshes() && !(is_closed() && lacks_stripes) &&

@@ -3,8 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "engine/save/checkpoint.h"
+#include "engine/window/filing.h"
 
 namespace tidecp::engine {
+namespace {
+
+constexpr Duration kAfterFailedFiling = 5s;
+
+}  // namespace
+
+void WindowMoves::collect() {
+  if (!filing_ || !filing_->done()) return;
+  if (!filing_->take(shop_.attempt)) {
+    next_filing_ = shop_.env().now() + std::max(kAfterFailedFiling, filing_->took());
+  }
+  filing_.reset();
+}
 
 bool WindowMoves::before_round(const Step& step) {
   if (step.open_window) return open(step.version - 1);
@@ -13,16 +27,27 @@ bool WindowMoves::before_round(const Step& step) {
 
 // Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
 bool WindowMoves::move(const WindowCheck& check, Version version) {
-  const auto [start, drops, far_future] =
-      plan_window(shop_.attempt, shop_.team, check, shop_.share);
-  if (far_future) drop_far_future(*far_future, version);
-  if (!start) return false;
-  if (drops) {
-    refreshes_.expire(*start, mix(version));
+  const WindowMove move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
+  if (move.file_until) start_filing(move);
+  if (move.far_future) drop_far_future(*move.far_future, version);
+  if (!move.start) return false;
+  if (move.drops) {
+    refreshes_.expire(*move.start, mix(version));
   } else {
-    shop_.share.window_start = start;
+    shop_.share.window_start = move.start;
   }
-  return !drops;
+  return !move.drops;
+}
+
+// The model is kept with the bins, so the gate must be open.
+// Another worker's last filing may not have ended yet, but has done all that the root's needed.
+void WindowMoves::start_filing(const WindowMove& move) {
+  shop_.env().locked([&] { shop_.conductor.note_unfiled_cells(); });
+  if (!shop_.team.agree(!filing_ && !shop_.gate_closed() && shop_.env().now() >= next_filing_))
+    return;
+  shop_.start(filing_, [share = shop_.share, move](const Attempt& attempt, Team& team) mutable {
+    return file_cells(attempt, team, std::move(share), *move.file_until, move.by_traffic);
+  });
 }
 
 // A version says only where its window starts. So the catalog is told first, by a checkpoint of
@@ -41,22 +66,26 @@ void WindowMoves::drop_far_future(Key first, Version version) {
 
 // The log and the checkpoints still hold rows that have expired, and only the window keeps a
 // recovery from bringing them back. So a save first rids the catalog of them. Then a checkpoint of
-// the times before the window, which has no cells, tells a recovery that the window is gone.
-// Returns whether it is. This happens once for each change of retention, so versions may wait.
+// the times before the window tells a recovery that the window is wider or gone. Its cells are
+// those that come back from the history, if any. Returns whether that was done. This happens once
+// for each change of retention, so versions may wait.
 bool WindowMoves::open(Version latest) {
-  if (!shop_.share.window_start) return false;
+  const std::optional<Key> start = shop_.team.agree(locked(shop_.env(), [&] {
+    const std::optional<uint64_t> widened = shop_.attempt.state().history.widened_start;
+    return widened ? std::optional(Key{0, *widened}) : std::nullopt;
+  }));
+  if (shop_.share.window_start <= start) return false;
   saves_.await_end();
+  if (!write_checkpoints(shop_.attempt, shop_.team, shop_.share, latest, false)) return false;
   Share opened = shop_.share;
-  const tensor::Times expired{.last = ledger::key_before(*shop_.share.window_start)};
-  opened.window_start.reset();
-  if (!write_checkpoints(shop_.attempt, shop_.team, shop_.share, latest, false) ||
-      !save_times(shop_.attempt, shop_.team, opened, latest, expired)) {
-    return false;
-  }
+  const tensor::Times expired{start.value_or(Key()), ledger::key_before(*opened.window_start)};
+  opened.window_start = start;
+  if (start) take_cells_back(shop_.attempt, shop_.team, start->low, opened);
+  if (!save_times(shop_.attempt, shop_.team, opened, latest, expired)) return false;
   if (shop_.team.is_root())
-    spdlog::info("storing rows from before {} again", shop_.share.window_start->low);
+    spdlog::info("modelling rows from before {} again", shop_.share.window_start->low);
   rebalances_.note_dropped_cells();
-  shop_.share.window_start.reset();
+  shop_.share = std::move(opened);
   return true;
 }
 

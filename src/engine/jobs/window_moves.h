@@ -15,10 +15,12 @@ class WindowMoves : public JobKind {
   WindowMoves(Workshop& shop, Saves& saves, Refreshes& refreshes, Rebalances& rebalances)
       : shop_(shop), saves_(saves), refreshes_(refreshes), rebalances_(rebalances) {}
 
+  void collect() override;
   bool before_round(const Step& step) override;
 
  private:
   bool move(const WindowCheck& check, Version version);
+  void start_filing(const WindowMove& move);
   void drop_far_future(Key first, Version version);
   bool open(Version latest);
 
@@ -26,6 +28,8 @@ class WindowMoves : public JobKind {
   Saves& saves_;
   Refreshes& refreshes_;
   Rebalances& rebalances_;
+  std::optional<Job<bool>> filing_;
+  Time next_filing_;
 };
 
 }  // namespace tidecp::engine

@@ -25,6 +25,25 @@ std::optional<Key> window_ending_at(uint64_t time, uint64_t bins, uint64_t width
   return Key{0, (time / width - (bins - 1)) * width};
 }
 
+// The window may start no later than this. There is no such limit if the cluster keeps no history.
+std::optional<uint64_t> filed_until(const ledger::State& state) {
+  if (!state.history.is_kept(state)) return std::nullopt;
+  return state.history.span ? state.history.span->end : 0;
+}
+
+// Has the move wait for the history. A filing that has failed is tried again.
+void follow_history(const ledger::State& state, std::optional<Key> current, WindowMove& move) {
+  const std::optional<uint64_t> filed = filed_until(state);
+  if (!filed) return;
+  if (move.start > Key{0, *filed}) move.file_until = move.start->low;
+  if (const auto& filing = state.history.filing; filing && filing->begun.end > move.file_until) {
+    move.file_until = filing->begun.end;
+    move.by_traffic = filing->begun.by_traffic;
+  }
+  move.start.reset();
+  if (*filed > current.value_or(Key()).low) move.start = Key{0, *filed};
+}
+
 }  // namespace
 
 std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
@@ -84,15 +103,16 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
     clocks.push_back(clock);
   }
   if (!team.is_root()) return team.agree(WindowMove());
-  const auto chosen = choose_window(by_time, check, share.window_start, attempt.settings.schema,
-                                    choose_clock(clocks, by_time));
+  const flows::Schema& schema = attempt.settings.schema;
+  const int64_t clock = choose_clock(clocks, by_time);
+  const auto chosen = choose_window(by_time, check, share.window_start, schema, clock);
   std::optional<Key> end = std::max(chosen, share.window_start);
-  if (end) end->low += check.bins * attempt.settings.schema.bin_seconds();
-  WindowMove move{.far_future = find_far_future(by_time, end, std::ranges::max(clocks))};
-  if (chosen > share.window_start) {
-    move.start = chosen;
-    move.drops = !by_time.empty() && by_time.begin()->first < chosen;
-  }
+  if (end) end->low += check.bins * schema.bin_seconds();
+  WindowMove move{.far_future = find_far_future(by_time, end, std::ranges::max(clocks)),
+                  .by_traffic = chosen == choose_window(by_time, check, {}, schema, clock)};
+  if (chosen > share.window_start) move.start = chosen;
+  attempt.env().locked([&] { follow_history(attempt.state(), share.window_start, move); });
+  move.drops = !by_time.empty() && by_time.begin()->first < move.start;
   return team.agree(move);
 }
 
@@ -140,7 +160,8 @@ std::optional<WindowCheck> WindowSchedule::take_check() {
     last_ = {};  // So that a check follows as soon as there may be a window again.
     return std::nullopt;
   }
-  if (state.latest() == nullptr || now < next_) return std::nullopt;
+  const std::optional<uint64_t> filed = filed_until(state);
+  if (state.latest() == nullptr || (now < next_ && filed <= filed_until_)) return std::nullopt;
   // Expiry takes a full refresh.
   if (state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
 
@@ -153,10 +174,15 @@ std::optional<WindowCheck> WindowSchedule::take_check() {
     overdue_at_ = overdue_at_.value_or(now) + bin_time;
   }
   const bool passed = newest_time_.low >= state.window_end().value_or(1);
-  if (!passed && !check.overdue && check.bins == last_.bins && check.full == last_.full) {
+  const bool is_unfinished =
+      has_unfiled_cells_ || filed > state.latest()->figures.window_start.value_or(Key()).low;
+  if (!passed && !is_unfinished && !check.overdue && check.bins == last_.bins &&
+      check.full == last_.full) {
     return std::nullopt;
   }
   next_ = now + 2s;
+  filed_until_ = filed.value_or(0);
+  has_unfiled_cells_ = false;
   newest_time_ = {};
   return last_ = check;
 }

@@ -35,6 +35,10 @@ struct WindowMove {
   std::optional<Key> start;  // Of a later window, if the data has moved on.
   bool drops = false;        // Cells lie before it.
   std::optional<Key> far_future;
+
+  // With a history, the window moves only as far as the cells are filed. This is how far it would.
+  std::optional<uint64_t> file_until;
+  bool by_traffic = true;  // See ledger::BeginFiling.
 };
 
 // Collective.
@@ -66,6 +70,9 @@ class WindowSchedule {
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 
+  // The last check found cells that must be filed, so another has to follow.
+  void note_unfiled_cells() { has_unfiled_cells_ = true; }
+
  private:
   // Whether batches are refused for lack of room, and that has lasted. Call it often.
   bool watch_room(Time now);
@@ -73,6 +80,8 @@ class WindowSchedule {
   const Attempt& attempt_;
   Time next_;
   WindowCheck last_;
+  bool has_unfiled_cells_ = false;
+  uint64_t filed_until_ = 0;  // At the last check.
   std::optional<Time> overdue_at_;
   Key newest_time_;  // Among the entries since the last check.
 

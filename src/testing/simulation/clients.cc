@@ -174,6 +174,10 @@ void Clients::browse() {
       random.chance(0.5) ? read_row(view) : read_factor(view, random.below(flows::kFlowModes));
     });
     cluster_.world().run_for(random.between(0s, 1s));
+    if (cluster_.plan().options.history_seconds != 0 && random.chance(0.2)) {
+      const Duration delay = random.chance(0.1) ? random.between(0s, 60s) : 0s;
+      spawn([this, delay] { read_archive(cluster_.any_of(cluster_.members()), delay); });
+    }
   }
 }
 
@@ -190,6 +194,37 @@ bool Clients::read_factors(NodeId node, Version version) {
     for (int mode = 0; mode < flows::kFlowModes; ++mode) read_factor(view, mode);
   };
   return open(node, {{.version = version}}, read_all).has_value();
+}
+
+bool Clients::read_archive(NodeId id, Duration delay) {
+  bool is_read = false;
+  open(id, {}, [&](const serve::View& view) {
+    node::Node& node = *cluster_.node(id);
+    ArchiveRead read{view.info().version};
+    const auto add = [&](const tensor::Entries& cells) {
+      std::vector<Key> keys(cells.modes());
+      for (size_t i = 0; i < cells.size(); ++i) {
+        for (size_t mode = 0; mode < keys.size(); ++mode) keys[mode] = cells.keys[mode][i];
+        require(read.cells.emplace(keys, cells.counts[i]).second, "the history gave a cell twice");
+      }
+      return true;
+    };
+    try {
+      const auto held =
+          node.archive().hold(*node.ledger().state().versions.retained.at(read.version).published);
+      cluster_.machine(id).sleep(delay);
+      cluster_.machine(id).unlocked([&] { node.archive().search(*held, {}, add); });
+    } catch (const Error& error) {
+      // A node that is cut off for long cannot hold anything.
+      require(error.code() == Code::kUnavailable || error.code() == Code::kGone,
+              "a read of the history failed oddly: {}", error.what());
+      return cluster_.mark("the history could not be read");
+    }
+    if (!read.cells.empty()) cluster_.mark("the history's cells were read");
+    history_.archives.push_back(std::move(read));
+    is_read = true;
+  });
+  return is_read;
 }
 
 std::optional<Document> Clients::open(NodeId node, Read read, Use use) {

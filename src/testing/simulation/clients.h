@@ -28,6 +28,9 @@ class Clients {
   std::optional<Document> pin(NodeId node, Duration duration);
   bool read_factors(NodeId node, Version version);
 
+  // Holds the latest version's history, and reads it after so long.
+  bool read_archive(NodeId node, Duration delay = 0s);
+
   // Adds rows to a log, and sends it by its cursor until the cluster has them.
   void collect_once();
 

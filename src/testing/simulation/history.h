@@ -102,12 +102,22 @@ struct EventsRead {
   std::set<uint64_t> listed;  // The ids of that version's findings.
 };
 
+// The summed count of each cell.
+using CellCounts = std::map<std::vector<Key>, double>;
+
+// All the cells that a version stores before its window, as they were served.
+struct ArchiveRead {
+  Version version = 0;
+  CellCounts cells;
+};
+
 struct History {
   std::map<ledger::BatchId, Batch> batches;
   std::map<std::string, Log> logs;  // By producer.
   std::vector<Read> reads;          // In the order in which they ended.
   std::vector<FactorRead> factors;
   std::vector<RowRead> rows;
+  std::vector<ArchiveRead> archives;
   std::vector<Loss> losses;
   std::vector<EventsRead> events;  // In the order in which they ended.
 };

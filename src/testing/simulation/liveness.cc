@@ -33,6 +33,11 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
       catalog.stripes.size() > options.least_log_bytes / 4096) {
     return fmt::format("the log still has {} stripes", catalog.stripes.size());
   }
+  const ledger::HistoryBook& history = state.history;
+  if (history.filing || !history.parts.late.empty() || !history.folded.empty() ||
+      !history.holds.empty()) {
+    return "the history still needs some of the log";
+  }
   if (state.versions.retained.size() > 1) return "old versions are still kept";
   return {};
 }
@@ -133,6 +138,10 @@ void demand_convergence(Cluster& cluster, Clients& clients) {
       if (!latest || !clients.read_factors(node, latest->version)) {
         return fmt::format("node {} does not serve the latest version", node);
       }
+    }
+    if (cluster.plan().options.history_seconds != 0 &&
+        !clients.read_archive(cluster.any_of(cluster.members()))) {
+      return "the history cannot be read";
     }
     const auto error = compare_cells(cluster, cluster.any_of(cluster.members()), clients.history());
     return error ? error->what() : "";

@@ -61,6 +61,24 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   if (random.chance(0.7)) options.engine.least_cells_in_arrears = 0;
   network.refusals = random.chance(0.5);
   collectors = one_of(random, {0, 0, 2});
+  if (options.retain_seconds != 0 && mix(~seed) % 3 != 0) keep_history();
+}
+
+void Plan::keep_history() {
+  sim::Random random(mix(seed));
+  options.retain_seconds = one_of(random, {1, 2}) * uint64_t{3600};
+  options.history_seconds = one_of(random, {3, 5, 48}) * uint64_t{3600};
+  options.history = {.least_blocks = one_of<uint64_t>(random, {1, 16}),
+                     .pack_cells = one_of<uint64_t>(random, {20, 1'000'000}),
+                     .fold_entries = one_of<uint64_t>(random, {20, 1'000'000}),
+                     .fold_after = one_of<Duration>(random, {0s, 5s}),
+                     .tiny_cells = one_of<uint64_t>(random, {5, 1000}),
+                     .many_packs = one_of<size_t>(random, {2, 8}),
+                     .merge_after = one_of<Duration>(random, {1s, 10s}),
+                     .file_cells = one_of<uint64_t>(random, {30, 1'000'000}),
+                     .most_summed_cells = one_of<size_t>(random, {3, 1000}),
+                     .cache_bytes = one_of<size_t>(random, {0, 1 << 20}),
+                     .files = {.page_cells = one_of<size_t>(random, {8, 4096})}};
 }
 
 }  // namespace tidecp::simulation

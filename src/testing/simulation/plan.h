@@ -9,6 +9,9 @@ namespace tidecp::simulation {
 struct Plan {
   explicit Plan(uint64_t seed);
 
+  // Gives the cluster a window and a history, with limits that the seed chooses.
+  void keep_history();
+
   uint64_t seed;
   NodeId nodes;
   node::Options options;  // Tiny limits, so that checkpoints, splits and refusals come soon.

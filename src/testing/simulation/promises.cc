@@ -110,19 +110,17 @@ void check_log_is_included(const std::string& producer, const Log& log, const Do
     if (is_due) acknowledged = std::max(acknowledged, log.ends.at(seq));
   }
   for (size_t row = rows_covered(producer, log, version); row < acknowledged; ++row) {
-    require(log.rows.keys.back()[row] < version.window_start, "version {} lacks row {} of {}",
+    require(log.rows.keys.back()[row] < version.history_start, "version {} lacks row {} of {}",
             version.version, row, producer);
   }
 }
 
-}  // namespace
-
-CellCounts expected_cells(const History& history, const Document& version) {
+CellCounts cells_from(std::optional<Key> start, const History& history, const Document& version) {
   CellCounts cells;
   for (const auto& [producer, log] : history.logs) {
     for (size_t row = 0, end = rows_covered(producer, log, version); row < end; ++row) {
       const std::vector<Key> keys = log.keys_of(row);
-      if (keys.back() >= version.window_start) cells[keys] += log.rows.counts[row];
+      if (keys.back() >= start) cells[keys] += log.rows.counts[row];
     }
   }
   for (const auto& [producer, ranges] : version.covers) {
@@ -137,12 +135,31 @@ CellCounts expected_cells(const History& history, const Document& version) {
         std::vector<Key> keys(entries.modes());
         for (size_t i = 0; i < entries.size(); ++i) {
           for (size_t mode = 0; mode < keys.size(); ++mode) keys[mode] = entries.keys[mode][i];
-          if (keys.back() >= version.window_start) cells[keys] += entries.counts[i];
+          if (keys.back() >= start) cells[keys] += entries.counts[i];
         }
       }
     }
   }
   return cells;
+}
+
+}  // namespace
+
+CellCounts expected_cells(const History& history, const Document& version) {
+  return cells_from(version.window_start, history, version);
+}
+
+void check_archives(const History& history) {
+  const auto versions = versions_of(history);
+  for (const ArchiveRead& read : history.archives) {
+    const Document& version = *versions.at(read.version);
+    CellCounts expected = cells_from(version.history_start, history, version);
+    std::erase_if(expected,
+                  [&](const auto& cell) { return cell.first.back() >= version.window_start; });
+    require(read.cells == expected,
+            "the history of version {} is wrong: it has {} cells, and should have {}", read.version,
+            read.cells.size(), expected.size());
+  }
 }
 
 void check_acknowledged_means_included(const History& history) {

@@ -25,8 +25,10 @@ void check_backpressure(const History& history);
 // events add up to each version's findings.
 void check_events(const History& history);
 
-// The summed count of each cell that `version` should hold.
-using CellCounts = std::map<std::vector<Key>, double>;
+// A version's history has exactly the rows of its batches from its `history_start` to its window.
+void check_archives(const History& history);
+
+// The cells that `version` should model.
 CellCounts expected_cells(const History& history, const Document& version);
 
 }  // namespace tidecp::simulation

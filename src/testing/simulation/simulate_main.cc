@@ -23,6 +23,7 @@ struct Settings {
   std::optional<NodeId> nodes;
   std::optional<int64_t> seconds;
   bool marks = false;
+  bool history = false;
 };
 
 // In memory that all the processes share.
@@ -37,6 +38,7 @@ struct Board {
 void play(const Settings& settings, uint64_t seed, Board& board, Marks& seeds_by_mark) {
   Plan plan(seed);
   plan.nodes = settings.nodes.value_or(plan.nodes);
+  if (settings.history) plan.keep_history();
   Trial trial(plan, settings.seeds == 1);
   try {
     trial.play();
@@ -107,6 +109,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", settings.nodes, "The cluster's size, in place of the seed's choice")
       ->check(CLI::Range(1U, tidecp::kMaxNodes / 2));
   app.add_option("--seconds", settings.seconds, "Start no seed after this long");
+  app.add_flag("--history", settings.history, "Give every cluster a window and a history");
   app.add_flag("--marks", settings.marks,
                "Count the first job's seeds that reached each rare event");
   CLI11_PARSE(app, argc, argv);

@@ -71,6 +71,10 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   const ledger::Published& latest = *state.latest();
   const ledger::Published& oldest = *state.versions.retained.begin()->second.published;
   mark_if(latest.figures.window_start.has_value(), "a window was set");
+  mark_if(!state.history.parts.late.empty(), "the history had late stripes");
+  mark_if(state.history.filing && !state.history.filing->late.empty(),
+          "rows came for a bin that was being filed");
+  mark_if(!state.history.holds.empty(), "a reader held folded stripes");
   if (oldest.attempt != latest.attempt) return;
   mark_if(latest.placement->size() > oldest.placement->size(), "tiles were split");
   // Only a whole tile counts, since cutting and merging tiles also give positions new owners.
@@ -146,6 +150,7 @@ void Trial::check_promises() {
   const History& history = clients.history();
   check_acknowledged_means_included(history);
   check_exact_coverage(history);
+  check_archives(history);
   check_identical_factors(history);
   check_versions_stay(history, cluster.world().stops(), fewest_workers_ > 1);
   check_backpressure(history);

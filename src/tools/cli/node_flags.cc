@@ -72,7 +72,11 @@ void NodeFlags::add_to(CLI::App& command) {
       ->transform([](const std::string& dir) { return std::filesystem::absolute(dir).string(); });
   tuning_
       ->add_option("--retain-hours", retain_hours_,
-                   "Expire older cells, once every node says the same [never]")
+                   "Model only newer cells, once every node says the same [all]")
+      ->check(CLI::Range(0.0, 1e7));
+  tuning_
+      ->add_option("--history-hours", history_hours_,
+                   "Store only newer cells, once every node says the same [--retain-hours]")
       ->check(CLI::Range(0.0, 1e7));
   tuning_->add_option("--threads", threads_, "Threads that compute [the node's share of the cores]")
       ->check(CLI::Range(1, 1024));
@@ -126,9 +130,17 @@ int NodeFlags::threads() const { return threads_ > 0 ? threads_ : machine_cores(
 node::Options NodeFlags::options() const {
   const auto schema =
       modes_ > 0 ? flows::Schema::tensor(modes_) : flows::Schema::flows(bin_seconds_);
-  if (retain_hours_ > 0 && modes_ > 0) {
-    throw Error(Code::kInvalid, "--retain-hours needs flows: a generic tensor has no hours");
+  if (std::max(retain_hours_, history_hours_) > 0 && modes_ > 0) {
+    throw Error(Code::kInvalid, "{} needs flows: a generic tensor has no hours",
+                retain_hours_ > 0 ? "--retain-hours" : "--history-hours");
   }
+  if (history_hours_ > 0 && history_hours_ < retain_hours_) {
+    throw Error(Code::kInvalid,
+                "--history-hours includes the window, so it cannot be less than --retain-hours");
+  }
+  const auto seconds_in = [](double hours) {
+    return static_cast<uint64_t>(std::ceil(hours * 3600));
+  };
   const uint64_t memory_limit = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
                                 << 20;
   const uint64_t round_entries =
@@ -138,7 +150,8 @@ node::Options NodeFlags::options() const {
                        factors_.empty() ? usual : factors::kind_named(factors_)},
           .insist_on_settings = settings_->count_all() > 0,
           .insist_on_factors = !factors_.empty(),
-          .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
+          .retain_seconds = seconds_in(retain_hours_ > 0 ? retain_hours_ : history_hours_),
+          .history_seconds = seconds_in(history_hours_),
           .freshness =
               freshness_seconds_ ? std::optional(from_seconds(*freshness_seconds_)) : std::nullopt,
           .memory_limit_bytes = memory_limit,

@@ -36,6 +36,7 @@ class NodeFlags {
 
   std::string partitioning_ = "max-min-fit";
   double retain_hours_ = 0;
+  double history_hours_ = 0;
   std::optional<double> freshness_seconds_;
   int threads_ = 0;
   uint64_t memory_limit_mb_ = 0;

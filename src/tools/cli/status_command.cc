@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "env/os/credentials.h"
+#include "flows/timestamp.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
@@ -46,6 +47,28 @@ std::string describe_staleness(const json::value& staleness) {
   return text;
 }
 
+std::string describe_span(const json::value& hours, const json::value& start) {
+  return fmt::format(
+      "{}{}", hours.is_null() ? "no limit" : fmt::format("{:g} hours", hours.to_number<double>()),
+      start.is_null() ? "" : ", from " + flows::format_timestamp(start.to_number<uint64_t>()));
+}
+
+// A node of release 0.5.0 does not tell.
+void add_retention(const json::value& cluster, const json::value& version,
+                   std::vector<TableRow>& rows) {
+  if (!cluster.as_object().contains("history") || !version.as_object().contains("history_start") ||
+      (cluster.at("retain_hours").is_null() && version.at("window_start").is_null())) {
+    return;
+  }
+  rows.push_back({"Window", describe_span(cluster.at("retain_hours"), version.at("window_start"))});
+  const json::value& history = cluster.at("history");
+  rows.push_back(
+      {"History",
+       fmt::format("{}; {} cells before the window, in {}",
+                   describe_span(cluster.at("history_hours"), version.at("history_start")),
+                   with_commas(whole(history, "cells")), in_bytes(whole(history, "bytes")))});
+}
+
 void print_summary(const json::value& cluster, const json::value& version) {
   const json::array& nodes = cluster.at("nodes").as_array();
   size_t up = 0;
@@ -72,6 +95,7 @@ void print_summary(const json::value& cluster, const json::value& version) {
         {"Fit", fmt::format("{:.4f} ({})", version.at("fit").to_number<double>(),
                             version.at("fit_is_exact").as_bool() ? "exact" : "estimated")});
     rows.push_back({"Staleness", describe_staleness(version.at("staleness"))});
+    add_retention(cluster, version, rows);
   }
   if (total > 0) {
     const double balance = static_cast<double>(most) * up / total;

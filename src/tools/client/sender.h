@@ -10,9 +10,10 @@ namespace tidecp::client {
 
 struct Ack {
   uint64_t entries = 0;
-  Version version = 0;          // The first that covers the batch.
-  std::string url;              // The node that answered.
-  uint64_t outside_window = 0;  // Entries that retention leaves out of the tensor.
+  Version version = 0;           // The first that covers the batch.
+  std::string url;               // The node that answered.
+  uint64_t outside_window = 0;   // Entries that are not modelled.
+  uint64_t outside_history = 0;  // Those of them that are not stored either.
 };
 
 struct SenderOptions {

@@ -67,8 +67,8 @@ class ToCluster final : public Destination {
     return {};
   }
 
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override try {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override try {
     std::string query = "cursor=" + cursor;
     if (!slot.cursor.empty()) query += "&previous=" + slot.cursor;
     if (!slot.epoch.empty()) query += "&epoch=" + percent_encode(slot.epoch);
@@ -81,7 +81,7 @@ class ToCluster final : public Destination {
             .send(slot.producer, slot.next_seq, flows::kBinaryType,
                   flows::encode_binary(settings_.schema, entries.empty() ? none : entries), query);
     if (settings_.acknowledged) settings_.acknowledged();
-    return ack.outside_window;
+    return {ack.outside_window, ack.outside_history};
   } catch (const Error& error) {
     if (error.code() != Code::kGone) throw;
     throw Error(Code::kConflict, "{}", error.what());

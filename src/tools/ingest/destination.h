@@ -19,6 +19,12 @@ struct Slot {
   std::string epoch;  // If it is not empty, the slot is taken only in that epoch.
 };
 
+// How many of a batch's entries lie outside each.
+struct Outside {
+  uint64_t window = 0;   // They are not modelled.
+  uint64_t history = 0;  // These are not stored either.
+};
+
 struct Slots {
   std::vector<Slot> slots;
   uint64_t serial = 0;     // For the `since` of a later Period.
@@ -55,8 +61,8 @@ class Destination {
   // Stores the entries and moves the slot's cursor to `cursor`, both or neither. Returns how many
   // of the entries retention leaves out. Throws kConflict unless the cluster had the slot as it is
   // given, and kTooLarge if `can_split` and there is room only for a smaller batch.
-  virtual uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-                       const tensor::Entries& entries, bool can_split) = 0;
+  virtual Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+                      const tensor::Entries& entries, bool can_split) = 0;
 
   // For the logs that release 0.5.0 sent. Receipts come in order of seq.
   virtual std::vector<std::string> producers(const std::string& /*prefix*/) { return {}; }

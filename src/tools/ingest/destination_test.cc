@@ -45,13 +45,13 @@ TEST_F(RefusedIngest, WaitsOutOtherRefusals) {
 // Asks for one batch in parts, and then admits an earlier attempt at it that got no answer.
 class LateCluster final : public FakeCluster {
  public:
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
     FakeCluster::put(slot, cursor, time, entries, can_split);
     if (slot.next_seq == 1 && !std::exchange(has_refused, true)) {
       throw Error(Code::kTooLarge, "no room");
     }
-    return 0;
+    return {};
   }
 
   bool has_refused = false;

@@ -23,8 +23,8 @@ std::optional<std::string> DryRun::quick_epoch() {
   return epoch_;
 }
 
-uint64_t DryRun::put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-                     const tensor::Entries& entries, bool /*can_split*/) {
+Outside DryRun::put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+                    const tensor::Entries& entries, bool /*can_split*/) {
   const std::lock_guard lock(mutex_);
   auto kept = kept_.find(slot.producer);
   const Slot before = kept == kept_.end() ? Slot() : kept->second.slot;
@@ -37,7 +37,7 @@ uint64_t DryRun::put(const Slot& slot, const std::string& cursor, std::optional<
     kept = kept_.emplace(slot.producer, Kept{{}, time.value_or(0), kept_.size() + 1}).first;
   }
   kept->second.slot = {slot.producer, cursor, slot.next_seq + 1};
-  return 0;
+  return {};
 }
 
 DryRun::Sink printer(flows::Schema schema) {

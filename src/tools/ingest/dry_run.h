@@ -16,8 +16,8 @@ class DryRun : public Destination {
 
   Slots cursors(const std::string& prefix, std::optional<Period> period) override;
   std::optional<std::string> quick_epoch() override;
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override;
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override;
 
  protected:
   struct Kept {

@@ -127,6 +127,7 @@ void Feed::update() {
   }
   now_.sent = sent_.entries;
   now_.outside_window = sent_.outside_window;
+  now_.outside_history = sent_.outside_history;
   now_.safe = std::min(now_.tally.entries, found_ + proven_ + now_.sent - sent_earlier_);
   report();
 }

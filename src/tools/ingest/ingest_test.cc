@@ -241,8 +241,8 @@ TEST_F(OnceTest, LinesThatAreParsedAheadAreReadUnderTheirOwnHeader) {
 // Just before a batch for a family's second log, it is restored, and another run sends that log.
 class OvertakenCluster final : public FakeCluster {
  public:
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
     if (slot.producer.ends_with(":1") && other_run) {
       restore();
       std::exchange(other_run, nullptr)();

@@ -79,8 +79,10 @@ void Outbox::await_oldest() {
 void Outbox::put(Lane& lane, const Batch& batch) {
   const std::string cursor = batch.cursor.encode();
   try {
-    sent_.outside_window +=
+    const Outside outside =
         traffic_.destination.put(lane.slot, cursor, lane.time, batch.entries, !batch.stops.empty());
+    sent_.outside_window += outside.window;
+    sent_.outside_history += outside.history;
   } catch (const Error& error) {
     if (error.code() != Code::kTooLarge) throw;
     try {

@@ -34,7 +34,8 @@ struct Traffic {
 // Entries that have been acknowledged.
 struct Sent {
   std::atomic<uint64_t> entries = 0;
-  std::atomic<uint64_t> outside_window = 0;  // Those of them that retention leaves out.
+  std::atomic<uint64_t> outside_window = 0;  // See Outside for these two.
+  std::atomic<uint64_t> outside_history = 0;
 };
 
 // Sends the batches of one file. Those of one log go in turn, and those of joined logs side by

@@ -38,6 +38,7 @@ std::string Totals::summary() const {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };
   mention(outside_window, "of them outside the window that the cluster retains");
+  mention(outside_history, "outside the history too and so not stored");
   mention(safe - std::min(sent, safe), "sent before");
   mention(tally.entries - safe, "not acknowledged");
   text += describe(tally);

@@ -10,10 +10,11 @@ namespace tidecp::ingest {
 
 struct Totals {
   parsers::Tally tally;
-  uint64_t safe = 0;            // Of the tally's entries, those that the cluster has.
-  uint64_t sent = 0;            // Of those, the ones that it has from this run.
-  uint64_t outside_window = 0;  // Of those, the ones that retention leaves out of the tensor.
-  uint64_t bytes = 0;           // Read so far, of `expected_bytes`.
+  uint64_t safe = 0;             // Of the tally's entries, those that the cluster has.
+  uint64_t sent = 0;             // Of those, the ones that it has from this run.
+  uint64_t outside_window = 0;   // Of those, the ones that are not modelled.
+  uint64_t outside_history = 0;  // Of those, the ones that are not stored either.
+  uint64_t bytes = 0;            // Read so far, of `expected_bytes`.
   uint64_t expected_bytes = 0;
   uint64_t messages = 0;
   uint64_t files = 0;

@@ -36,8 +36,8 @@ class Gate final : public Destination {
   std::optional<std::string> quick_epoch() override {
     return is_away_ ? std::nullopt : behind_.quick_epoch();
   }
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
     return pass().put(slot, cursor, time, entries, can_split);
   }
 

@@ -21,13 +21,13 @@ class FakeCluster : public DryRun {
  public:
   FakeCluster() : DryRun([this](const tensor::Entries& entries) { all_.append(entries); }) {}
 
-  uint64_t put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
     DryRun::put(slot, cursor, time, entries, can_split);
     if (!entries.empty() && --answers_left < 0) {
       throw Error(Code::kUnavailable, "stored, but the answer was lost");
     }
-    return 0;
+    return {};
   }
 
   tensor::Entries all() {

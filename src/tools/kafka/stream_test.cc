@@ -87,15 +87,16 @@ class Strained : public ingest::DryRun {
  public:
   using DryRun::DryRun;
 
-  uint64_t put(const ingest::Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-               const tensor::Entries& entries, bool can_split) override {
-    if (cursor == last_) return 0;
+  ingest::Outside put(const ingest::Slot& slot, const std::string& cursor,
+                      std::optional<uint64_t> time, const tensor::Entries& entries,
+                      bool can_split) override {
+    if (cursor == last_) return {};
     if (++calls_ % 3 == 0) throw Error(Code::kBusy, "busy");
     if (entries.size() > 7 && can_split) throw Error(Code::kTooLarge, "too large");
     DryRun::put(slot, cursor, time, entries, can_split);
     last_ = cursor;
     if (calls_ % 4 == 0) throw Error(Code::kUnavailable, "no answer");
-    return 0;
+    return {};
   }
 
  private:

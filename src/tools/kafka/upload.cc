@@ -60,8 +60,11 @@ void Upload::advance(Duration timeout) {
 }
 
 void Upload::land() try {
-  const uint64_t outside = flight_.get();
-  run_.report.add({.safe = batch_entries_, .sent = batch_entries_, .outside_window = outside});
+  const ingest::Outside outside = flight_.get();
+  run_.report.add({.safe = batch_entries_,
+                   .sent = batch_entries_,
+                   .outside_window = outside.window,
+                   .outside_history = outside.history});
   slot_.cursor = batch_.back().cursor.encode();
   ++slot_.next_seq;
   batch_.clear();
@@ -76,7 +79,7 @@ void Upload::land() try {
   batch_.clear();
 }
 
-uint64_t Upload::put() const {
+ingest::Outside Upload::put() const {
   tensor::Entries entries(flows::kFlowModes);
   entries.reserve(batch_entries_);
   for (const Piece& piece : batch_) {

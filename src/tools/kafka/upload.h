@@ -30,7 +30,7 @@ class Upload {
  private:
   ingest::Slot read_slot(const std::string& producer) const;
   void land();
-  uint64_t put() const;
+  ingest::Outside put() const;
 
   const Run& run_;
   ingest::Slot slot_;
@@ -42,7 +42,7 @@ class Upload {
   // A batch stays as it is until its outcome is known, since it may have been stored.
   std::vector<Piece> batch_;
   size_t batch_entries_ = 0;
-  std::future<uint64_t> flight_;  // It reads `slot_` and `batch_`.
+  std::future<ingest::Outside> flight_;  // It reads `slot_` and `batch_`.
 };
 
 }  // namespace tidecp::kafka

@@ -55,7 +55,7 @@ void pair_fields(auto& old, auto& state, auto pair) {
 
   pair(old.retained_bins, state.retention.bins);
   pair(old.later.window_is_short, state.retention.window_is_short);
-  pair(old.later.opened_windows, state.retention.opened_windows);
+  pair(old.later.opened_windows, state.retention.former_starts);
 
   pair(old.findings, state.findings.old);
   pair(old.later.finding_details, state.findings.old_details);

@@ -1,0 +1,282 @@
+#include "cluster/ledger/history_book.h"
+
+#include <algorithm>
+
+#include "cluster/ledger/state.h"
+
+namespace tidecp::ledger {
+namespace {
+
+// A longer window takes cells back until the smallest node would use this share of its room.
+constexpr uint64_t kWidenedPercentOfRoom = 50;
+constexpr uint64_t kBytesPerWidenedCell = 24;  // With its labels and rows, in a refresh.
+
+// There is none unless `first` is before `end`.
+std::optional<tensor::Times> part_between(tensor::Times times, uint64_t first, uint64_t end) {
+  const tensor::Times between{{0, first}, {0, end - 1}};
+  if (first >= end || !times.meets(between)) return std::nullopt;
+  return shared_times(times, between);
+}
+
+// Where a recovery would start the window.
+uint64_t committed_window(const State& state) {
+  std::optional<Key> start = state.catalog.newest().window_start;
+  if (state.latest() != nullptr) start = std::max(start, state.latest()->figures.window_start);
+  return start.value_or(Key()).low;
+}
+
+bool are_stored(const State& state, std::span<const Pack> packs) {
+  return std::ranges::all_of(
+      packs, [&](const Pack& pack) { return state.objects.contains(pack.extent.object); });
+}
+
+// Visits the stripes whose rows the history needs.
+template <class Book, class Visit>
+void for_each_stripe(Book& book, Visit visit) {
+  for (auto& late : book.parts.late) visit(late.stripe);
+  if (!book.filing) return;
+  for (auto& late : book.filing->late) visit(late.stripe);
+}
+
+}  // namespace
+
+void HistoryBook::apply(const Entry& entry, const BeginFiling& begin) {
+  const State& state = entry.state;
+  const Catalog& catalog = state.catalog;
+  const uint64_t window = committed_window(state);
+  if (!is_kept(state) || begin.attempt != state.work.attempt ||
+      begin.through < catalog.saved_through || begin.through > catalog.last() ||
+      begin.end <= std::max(window, span ? span->end : 0)) {
+    return;
+  }
+  if (!span) span = {.start = window};
+  span->end = std::max(span->end, window);
+  if (begin.by_traffic) {
+    span->traffic_end = std::max(span->traffic_end, begin.end + state.window_seconds());
+  }
+  filing = {begin};
+  for (StripeNumber number = begin.through + 1; number <= catalog.last(); ++number) {
+    const Stripe& stripe = catalog.stripe(number);
+    if (const auto times = part_between(stripe.times, span->end, begin.end)) {
+      filing->late.push_back({0, *times, number, stripe});
+    }
+  }
+}
+
+void HistoryBook::apply(const Entry& entry, const EndFiling& end) {
+  if (!filing || filing->begun != end.begun || !are_stored(entry.state, end.packs)) return;
+  span->end = end.begun.end;
+  add(end.packs);
+  for (const LateStripe& late : filing->late) parts.late.emplace_back(late).serial = next_serial++;
+  filing.reset();
+}
+
+void HistoryBook::apply(const Entry& entry, const Repack& repack) {
+  const auto is_replaced = [&](const auto& part) {
+    return std::ranges::binary_search(repack.replaced, part.serial);
+  };
+  const size_t found = std::ranges::count_if(parts.packs, is_replaced) +
+                       std::ranges::count_if(parts.late, is_replaced);
+  if (found == 0 || found != repack.replaced.size() || !are_stored(entry.state, repack.packs)) {
+    return;
+  }
+  for (const LateStripe& late : parts.late | std::views::filter(is_replaced)) {
+    folded.push_back({entry.index, late.stripe.receipt.id});
+    folded_through = std::max(folded_through, late.number);
+  }
+  std::erase_if(parts.packs, is_replaced);
+  std::erase_if(parts.late, is_replaced);
+  add(repack.packs);
+}
+
+void HistoryBook::apply(const Entry& entry, const HoldFolded& hold) {
+  holds.erase(hold.node);
+  if (hold.as_of && entry.state.roster.find(hold.node) != nullptr) holds[hold.node] = *hold.as_of;
+}
+
+void HistoryBook::apply(const Entry& entry, const FreeFolded& free) {
+  const uint64_t through = std::min(free.through, unheld_through(entry.state));
+  while (!folded.empty() && folded.front().index <= through) folded.pop_front();
+}
+
+uint64_t HistoryBook::unheld_through(const State& state) const {
+  uint64_t through = UINT64_MAX;
+  for (const auto& [node, as_of] : holds) {
+    if (state.is_worker(node)) through = std::min(through, as_of);
+  }
+  return through;
+}
+
+bool HistoryBook::is_kept(const State& state) const {
+  const Retention& retention = state.retention;
+  return span || (retention.bins != 0 && retention.history_bins > retention.bins);
+}
+
+uint64_t HistoryBook::wanted_start(const State& state) const {
+  const uint64_t seconds = state.seconds_in(state.retention.stored_bins());
+  return !span || seconds == 0 ? 0 : span->traffic_end - std::min(seconds, span->traffic_end);
+}
+
+bool HistoryBook::takes(tensor::Times times) const {
+  return span && part_between(times, span->start, span->end);
+}
+
+std::optional<HistoryView> HistoryBook::view_of(const Published& version) const {
+  if (!version.history_start || version.history_start == version.figures.window_start) {
+    return HistoryView();
+  }
+  if (version.through < folded_through || version.index < cut_at) return std::nullopt;
+  HistoryView view =
+      parts.within({*version.history_start, key_before(*version.figures.window_start)});
+  std::erase_if(view.late, [&](const LateStripe& late) { return late.number > version.through; });
+  return view;
+}
+
+uint64_t HistoryBook::late_entries() const {
+  uint64_t entries = 0;
+  for (const LateStripe& late : parts.late) entries += late.stripe.entries;
+  return entries;
+}
+
+std::vector<fragments::Receipt> HistoryBook::receipts() const {
+  std::vector<fragments::Receipt> all;
+  for_each_stripe(*this, [&](const Stripe& stripe) { all.push_back(stripe.receipt); });
+  return all;
+}
+
+bool HistoryBook::is_safe(std::span<const fragments::NodeSet> configurations) const {
+  return std::ranges::all_of(receipts(), [&](const fragments::Receipt& receipt) {
+    return ledger::is_safe(receipt, configurations);
+  });
+}
+
+bool HistoryBook::is_damaged() const {
+  bool any = false;
+  for_each_stripe(*this, [&](const Stripe& stripe) { any |= stripe.damaged; });
+  return any;
+}
+
+void HistoryBook::name_objects(ObjectNames& names) const {
+  for (const Pack& pack : parts.packs) names.insert(pack.extent.object);
+}
+
+void HistoryBook::note_stripe(StripeNumber number, const Stripe& stripe) {
+  if (!span) return;
+  if (const auto times = part_between(stripe.times, span->start, span->end)) {
+    parts.late.push_back({next_serial++, *times, number, stripe});
+  }
+  if (const auto times = part_between(stripe.times, span->end, filing ? filing->begun.end : 0)) {
+    filing->late.push_back({0, *times, number, stripe});
+  }
+}
+
+void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_start) {
+  const State& state = entry.state;
+  const uint64_t window = window_start.value_or(Key()).low;
+  if (span && state.latest() != nullptr && window_start < state.latest()->figures.window_start) {
+    // The workers have taken those cells back.
+    cut_to(entry, std::min(span->start, window), window);
+    widened_start.reset();
+    cut_at = entry.index;
+  }
+  if (!window_start || !is_kept(state) || state.retention.window_is_short) return;
+  if (!span) span = {window, window, window + state.window_seconds()};
+  const uint64_t start = std::min(wanted_start(state), window);
+  if (start > span->start) cut_at = entry.index;
+  cut_to(entry, start, std::max(span->end, window));
+  const bool is_wanted = keeps_more(state.retention.stored_bins(), state.retention.bins);
+  if (span->start == span->end && !filing && !is_wanted) span.reset();
+}
+
+// What was filed ahead of the window lacks the times that the shorter history would have dropped.
+void HistoryBook::note_longer_retention(const Entry& entry) {
+  if (!span) return;
+  const State& state = entry.state;
+  cut_to(entry, span->start, std::clamp(committed_window(state), span->start, span->end));
+
+  widened_start.reset();
+  const uint64_t seconds = state.window_seconds();
+  if (seconds == 0 || !state.has_window()) return;
+  const uint64_t first =
+      first_that_fits(state, span->traffic_end - std::min(seconds, span->traffic_end));
+  if (first < state.latest()->figures.window_start->low) widened_start = first;
+}
+
+// The newest packs come back first.
+uint64_t HistoryBook::first_that_fits(const State& state, uint64_t wanted) const {
+  const Sizing& sizing = state.work.sizing;
+  if (sizing.least_room_bytes == 0 || state.latest() == nullptr) return wanted;
+  const uint64_t room = sizing.least_room_bytes / 100 * kWidenedPercentOfRoom;
+  const uint64_t free = room - std::min(room, sizing.its_share_bytes);
+  uint64_t cells = free / kBytesPerWidenedCell * state.work.heirs()->size();
+  std::vector<Pack> packs = parts.within({.first = {0, wanted}}).packs;
+  std::ranges::stable_sort(packs, std::greater(), [](const Pack& pack) { return pack.times.last; });
+  for (const Pack& pack : packs) {
+    const uint64_t width = state.seconds_in(1);
+    if (pack.cells > cells) return (pack.times.last.low / width + 1) * width;
+    cells -= pack.cells;
+  }
+  return wanted;
+}
+
+bool HistoryBook::mark_lost(NodeId node, std::span<const fragments::ObjectId> objects) {
+  bool any = false;
+  for_each_stripe(*this, [&](Stripe& stripe) {
+    fragments::Receipt& receipt = stripe.receipt;
+    if (!receipt.holders.contains(node) || !std::ranges::binary_search(objects, receipt.id)) return;
+    receipt.holders.erase(node);
+    stripe.damaged = any = true;
+  });
+  return any;
+}
+
+void HistoryBook::remove_holder(NodeId node) {
+  for_each_stripe(*this, [&](Stripe& stripe) { stripe.receipt.holders.erase(node); });
+  holds.erase(node);
+}
+
+void HistoryBook::add(std::span<const Pack> packs) {
+  for (const Pack& pack : packs) {
+    const auto times = part_between(pack.times, span->start, span->end);
+    if (!times) continue;
+    Pack& added = parts.packs.emplace_back(pack);
+    added.serial = next_serial++;
+    added.times = *times;
+  }
+}
+
+// What is cut off never counts again, even if the span grows back over its times.
+void HistoryBook::cut_to(const Entry& entry, uint64_t start, uint64_t end) {
+  const bool shrinks = start > span->start || end < span->end;
+  if (end != span->end) filing.reset();
+  span->start = start;
+  span->end = end;
+  if (!shrinks) return;
+  const auto is_outside = [&](const auto& part) { return !part_between(part.times, start, end); };
+  for (const LateStripe& late : parts.late | std::views::filter(is_outside)) {
+    folded.push_back({entry.index, late.stripe.receipt.id});
+  }
+  const auto cut = [&](auto& list) {
+    std::erase_if(list, is_outside);
+    for (auto& part : list) {
+      const tensor::Times left = *part_between(part.times, start, end);
+      if (std::exchange(part.times, left) != left) part.serial = next_serial++;
+    }
+  };
+  cut(parts.packs);
+  cut(parts.late);
+}
+
+Flaw HistoryBook::flaw(const State& state) const {
+  if (!span) return parts.empty() && !filing ? "" : "the history's parts have a span";
+  if (span->start > span->end) return "the history starts before it ends";
+  if (filing && filing->begun.end <= span->end) return "a filing lengthens the history";
+  const Published* latest = state.latest();
+  if (latest == nullptr || !latest->history_start) return {};
+  const bool is_covered = latest->history_start == Key{0, span->start} &&
+                          latest->history_start <= latest->figures.window_start &&
+                          latest->figures.window_start <= Key{0, span->end};
+  return is_covered ? "" : "the history reaches the latest version's window";
+}
+
+}  // namespace tidecp::ledger

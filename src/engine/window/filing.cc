@@ -1,0 +1,136 @@
+#include "engine/window/filing.h"
+
+#include <spdlog/spdlog.h>
+
+#include "history/pack_writer.h"
+
+namespace tidecp::engine {
+namespace {
+
+using history::CellsByTime;
+using history::KeptModel;
+
+// What some workers have of the tensor's bins and of the model. Columns are as they are stored.
+struct Excerpt {
+  CellsByTime cells;
+  std::map<Key, std::vector<float>> bin_rows;
+  std::vector<std::vector<factors::Strong>> top;  // By column, and then by each mode but the last.
+
+  void add(Excerpt other) {
+    for (const auto& [time, count] : other.cells) cells[time] += count;
+    bin_rows.merge(other.bin_rows);
+    for (size_t list = 0; list < top.size(); ++list) {
+      std::ranges::copy(other.top.at(list), std::back_inserter(top[list]));
+      factors::keep_strongest(top[list], KeptModel::kLabels);
+    }
+  }
+};
+
+// Collective. Only the root's result means anything.
+Excerpt gather_excerpt(Team& team, const Share& share) {
+  const factors::Rows& rows = share.model.rows;
+  const int time = share.store.modes() - 1;
+  Excerpt mine{share.store.nonzeros_by_time()};
+  for (const Key bin : rows.all(time).keys) mine.bin_rows[bin] = *rows.find(time, bin);
+  for (size_t column = 0; column < rows.width(); ++column) {
+    for (int mode = 0; mode < time; ++mode)
+      mine.top.push_back(rows.top(mode, column, KeptModel::kLabels));
+  }
+  const Bytes all = team.reduce(wire::encode(mine), [&](const Bytes& earlier, const Bytes& later) {
+    auto sum = wire::decode<Excerpt>(earlier);
+    sum.add(wire::decode<Excerpt>(later));
+    return wire::encode(sum);
+  });
+  return team.is_root() ? wire::decode<Excerpt>(all) : Excerpt();
+}
+
+KeptModel keep_model(const cp::Summary& summary, const Excerpt& excerpt) {
+  const cp::Description description = cp::describe(summary);
+  KeptModel model{description.fit};
+  for (size_t column = 0; column < description.components.size(); ++column) {
+    const auto& [id, weight, scales] = description.components[column];
+    if (id == cp::kNoComponent) continue;
+    const size_t modes = scales.size() - 1;
+    auto& top = model.components.emplace_back(KeptModel::Component{id, weight}).top;
+    top.resize(modes);
+    for (size_t mode = 0; mode < modes; ++mode) {
+      for (const auto& [label, value] : excerpt.top.at(column * modes + mode)) {
+        top[mode].push_back({label, value * scales[mode]});
+      }
+    }
+    for (const auto& [bin, row] : excerpt.bin_rows) {
+      model.bins[bin].push_back(row.at(column) * scales.back());
+    }
+  }
+  return model;
+}
+
+// On the root, with the lock. Returns the first time to file, unless the ledger declines.
+std::optional<uint64_t> begin_filing(const Attempt& attempt, const ledger::BeginFiling& begin) {
+  try {
+    attempt.site.ledger.propose(begin);
+  } catch (const Error& error) {
+    spdlog::warn("could not begin to add bins to the history: {}", error.what());
+  }
+  const ledger::HistoryBook& book = attempt.state().history;
+  if (!book.filing || book.filing->begun != begin) return std::nullopt;
+  return std::max(book.span->end, book.wanted_start(attempt.state()));
+}
+
+}  // namespace
+
+bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, bool by_traffic) {
+  Env& env = attempt.env();
+  const history::Policy& policy = attempt.site.archive.policy();
+  const ledger::BeginFiling begin{attempt.number, share.through, end, by_traffic};
+  const auto [first, block] = team.agree(locked(env, [&] {
+    const auto chosen = team.is_root() ? begin_filing(attempt, begin) : std::nullopt;
+    return std::pair(chosen, history::block_seconds(attempt.state(), policy));
+  }));
+  if (!first) return false;
+
+  const Excerpt excerpt = gather_excerpt(team, share);
+  const std::vector models{team.is_root() ? keep_model(share.model.summary, excerpt) : KeptModel()};
+  // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
+  share.model = {};
+  share.recent = share.settling = {};
+  CellsByTime leaving = team.agree(excerpt.cells);
+  leaving.erase(leaving.lower_bound({0, end}), leaving.end());
+  leaving.erase(leaving.begin(), leaving.lower_bound({0, *first}));
+
+  history::PackWriter writer(env, attempt.site.objects, team, policy,
+                             [&] { attempt.insist_on_current(); });
+  try {
+    for (const CellsByTime& bins : history::cut_into_packs(leaving, block, policy)) {
+      writer.write(history::times_of(bins), models,
+                   [&](history::PackWriter::AddFile add) { add(share.store); });
+    }
+    if (!team.is_root()) return true;
+    env.locked([&] { attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()}); });
+    if (!leaving.empty()) {
+      spdlog::info("added {} bins with {} cells to the history", leaving.size(),
+                   history::total(leaving));
+    }
+    return true;
+  } catch (const Error& error) {
+    env.locked([&] { attempt.insist_on_current(); });
+    if (team.is_root()) spdlog::warn("could not add bins to the history: {}", error.what());
+    return false;
+  }
+}
+
+void take_cells_back(const Attempt& attempt, Team& team, uint64_t start, Share& share) {
+  const auto held = locked(attempt.env(), [&] {
+    attempt.insist_on_current();
+    return team.is_root() ? attempt.site.archive.hold(*attempt.state().latest()) : nullptr;
+  });
+  const ledger::HistoryView view =
+      team.agree(held ? held->within({.first = {0, start}}) : ledger::HistoryView());
+  attempt.site.archive.add_to(share.store, view, share.through);
+  team.gather(true);  // The root holds the view until all have read it.
+  if (view.empty()) return;
+  share.recent = share.settling = {};
+  share.model = cp::distrust(share.model);
+}
+
+}  // namespace tidecp::engine

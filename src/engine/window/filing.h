@@ -1,0 +1,16 @@
+#pragma once
+
+#include "engine/attempt/share.h"
+#include "engine/attempt/site.h"
+
+namespace tidecp::engine {
+
+// Collective. Adds to the history what it lacks of the share's cells before `end`, with the
+// components of their bins. Returns whether the ledger has that, so that the window may move there.
+bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, bool by_traffic);
+
+// Collective. Adds the latest version's history from `start` on to the share, which is that
+// version's.
+void take_cells_back(const Attempt& attempt, Team& team, uint64_t start, Share& share);
+
+}  // namespace tidecp::engine

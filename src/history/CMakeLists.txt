@@ -1,0 +1,1 @@
+tidecp_folder(history USES intake objects sealed TEST_USES sim)

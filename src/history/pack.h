@@ -1,0 +1,47 @@
+#pragma once
+
+// A pack is one coded object:
+//
+//     contents | models | sealed file | sealed file | ...
+//
+// No two of its files have the same cell. The ledger has the checksum of the contents, which have
+// that of the models and each file's identity.
+
+#include "cluster/ledger/history_view.h"
+#include "history/kept_model.h"
+#include "objects/store.h"
+#include "sealed/reader.h"
+
+namespace tidecp::history {
+
+using CellsByTime = std::map<Key, int64_t>;
+
+struct Contents {
+  static constexpr uint32_t kFormat = 1;
+
+  struct Entry {
+    uint64_t offset = 0;  // From the end of the contents.
+    sealed::Identity identity;
+  };
+
+  CellsByTime cells;
+  sealed::Part models;  // A list of KeptModel. Its offset is 0.
+  std::vector<Entry> files;
+
+  Bytes encode() const { return wire::encode(std::pair(kFormat, *this)); }
+  static Contents decode(BytesView bytes);
+};
+
+// These may wait for other nodes. They throw kCorrupt, or what the store's files throw.
+Contents read_contents(objects::Store& objects, const ledger::Pack& pack);
+std::shared_ptr<const sealed::Reader> open_file(objects::Store& objects, const ledger::Pack& pack,
+                                                const Contents::Entry& file);
+
+// Each has only its bins of the pack's times, and some of those.
+std::vector<KeptModel> read_models(objects::Store& objects, const ledger::Pack& pack,
+                                   const Contents& contents);
+
+// Leaves the models only their bins of those times, and the components that have a part in them.
+std::vector<KeptModel> models_within(std::vector<KeptModel> models, tensor::Times times);
+
+}  // namespace tidecp::history

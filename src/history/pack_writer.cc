@@ -1,0 +1,148 @@
+#include "history/pack_writer.h"
+
+#include "base/bytes.h"
+#include "sealed/search.h"
+#include "sealed/verify.h"
+
+namespace tidecp::history {
+namespace {
+
+constexpr std::string_view kDraftPrefix = "history-draft-";
+constexpr size_t kDraftDigits = 16;
+
+// What one member adds to a pack.
+struct Listing {
+  CellsByTime cells;
+  std::vector<sealed::Identity> files;
+};
+
+Contents list_contents(std::span<const Listing> listings, BytesView models) {
+  Contents contents{.models = {0, static_cast<uint32_t>(models.size()), checksum(models)}};
+  uint64_t offset = models.size();
+  for (const Listing& listing : listings) {
+    for (const auto& [time, cells] : listing.cells) contents.cells[time] += cells;
+    for (const sealed::Identity& identity : listing.files) {
+      contents.files.push_back({std::exchange(offset, offset + identity.bytes), identity});
+    }
+  }
+  return contents;
+}
+
+}  // namespace
+
+uint64_t total(const CellsByTime& cells) {
+  uint64_t sum = 0;
+  for (const auto& [time, count] : cells) sum += count;
+  return sum;
+}
+
+uint64_t block_seconds(const ledger::State& state, const Policy& policy) {
+  const uint64_t stored = state.retention.stored_bins();
+  const uint64_t bins = stored == 0 ? policy.most_block_bins : stored / policy.least_blocks;
+  return state.seconds_in(std::clamp<uint64_t>(bins, 1, policy.most_block_bins));
+}
+
+std::vector<CellsByTime> cut_into_packs(const CellsByTime& cells, uint64_t block_seconds,
+                                        const Policy& policy) {
+  std::vector<CellsByTime> packs;
+  for (const auto& [time, count] : cells) {
+    if (packs.empty() || total(packs.back()) >= policy.pack_cells ||
+        packs.back().begin()->first.low / block_seconds != time.low / block_seconds) {
+      packs.emplace_back();
+    }
+    packs.back().emplace(time, count);
+  }
+  return packs;
+}
+
+// This member's part of a pack, on its own disk.
+struct PackWriter::Draft {
+  Listing listing;
+  std::vector<std::string> names;
+  std::vector<std::shared_ptr<File>> files;
+};
+
+void PackWriter::write(tensor::Times times, const std::vector<KeptModel>& models,
+                       absl::FunctionRef<void(AddFile)> fill) {
+  Draft draft;
+  std::optional<Error> failure;
+  try {
+    all_or_none(
+        [&] { fill([&](const tensor::CellStore& store) { add_file(store, times, draft); }); });
+    code(models_within(models, times), times, draft);
+  } catch (const Error& error) {
+    failure = error;
+  }
+  for (const std::string& name : draft.names) env_.disk().remove(name);
+  if (failure) throw Error(*failure);
+}
+
+void PackWriter::add_file(const tensor::CellStore& store, tensor::Times times, Draft& draft) {
+  CellsByTime cells = store.nonzeros_by_time();
+  std::erase_if(cells, [&](const auto& bin) { return !times.contains(bin.first); });
+  if (cells.empty()) return;
+  for (const auto& [time, count] : cells) draft.listing.cells[time] += count;
+  const uint64_t number = locked(env_, [&] { return env_.random(); });
+  draft.names.push_back(fmt::format("{}{:0{}x}", kDraftPrefix, number, kDraftDigits));
+  File& file = *draft.files.emplace_back(env_.disk().open(draft.names.back()));
+  draft.listing.files.push_back(sealed::write_file(file, store, times, policy_.files));
+}
+
+void PackWriter::code(const std::vector<KeptModel>& models, tensor::Times times, Draft& draft) {
+  const std::vector<Listing> listings = team_.gather(draft.listing);
+  std::vector<std::shared_ptr<File>> parts;
+  ledger::Pack pack{.times = times};
+  if (team_.is_root()) {
+    const Bytes encoded_models = wire::encode(models);
+    const Contents contents = list_contents(listings, encoded_models);
+    const Bytes encoded = contents.encode();
+    pack.cells = total(contents.cells);
+    pack.contents_bytes = encoded.size();
+    pack.contents_checksum = checksum(encoded);
+    pack.extent.bytes = encoded.size() + encoded_models.size();
+    for (const Contents::Entry& file : contents.files) pack.extent.bytes += file.identity.bytes;
+    parts = {objects::file_of(encoded), objects::file_of(encoded_models)};
+  }
+  const size_t first_file = parts.size();
+  std::ranges::copy(draft.files, std::back_inserter(parts));
+  const std::vector<fragments::Extent> extents = objects_.write_together(team_, parts, insist_);
+  if (team_.is_root()) {
+    pack.extent = {extents.front().object, extents.front().offset, pack.extent.bytes};
+    held_.push_back(objects_.open(pack.extent));
+  }
+  all_or_none([&] {
+    uint64_t found = 0;
+    for (size_t i = 0; i < draft.files.size(); ++i) {
+      const sealed::Reader reader(objects_.open(extents[first_file + i]), draft.listing.files[i]);
+      sealed::verify(reader);
+      found += sealed::totals_in(reader, Range()).nonzeros;
+    }
+    if (found != total(draft.listing.cells)) throw Error(Code::kCorrupt, "a new pack lacks cells");
+  });
+  if (team_.is_root()) packs_.push_back(pack);
+}
+
+void PackWriter::all_or_none(absl::FunctionRef<void()> step) {
+  using Failure = std::pair<Code, std::string>;
+  Bytes mine;
+  try {
+    step();
+  } catch (const Error& error) {
+    mine = wire::encode(Failure(error.code(), error.what()));
+  }
+  const Bytes first = team_.broadcast(team_.reduce(
+      mine, [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  if (first.empty()) return;
+  const auto [code, cause] = wire::decode<Failure>(first);
+  throw Error(code, "{}", cause);
+}
+
+void PackWriter::clean(Disk& disk) {
+  for (const std::string& name : disk.list()) {
+    if (name.starts_with(kDraftPrefix) && name.size() == kDraftPrefix.size() + kDraftDigits) {
+      disk.remove(name);
+    }
+  }
+}
+
+}  // namespace tidecp::history

@@ -1,0 +1,143 @@
+#include "history/repacker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/ledger/refusals.h"
+#include "history/merge_plan.h"
+
+namespace tidecp::history {
+namespace {
+
+using ledger::HistoryView;
+
+constexpr Duration kTick = 500ms;
+constexpr Duration kAfterFailure = 5s;
+
+// So many stripes in a row go to one worker. Their rows are mostly of the same few bins.
+constexpr uint64_t kStripesPerTask = 64;
+
+}  // namespace
+
+// A long merge must not hold up the folds, which free the log.
+void Repacker::start() {
+  PackWriter::clean(env_.disk());
+  for (const auto choose : {&Repacker::stripes_to_fold, &Repacker::packs_to_merge}) {
+    env_.spawn([this, choose] { work_forever(choose); }, Priority::kBackground);
+  }
+}
+
+void Repacker::work_forever(HistoryView (Repacker::*choose)() const) {
+  for (;;) {
+    ledger_.wait_until(kNever, [this] {
+      return !state_.history.parts.empty() && state_.is_worker(self_) &&
+             ledger_.consensus().caught_up();
+    });
+    note_serials();
+    const HistoryView view = (this->*choose)();
+    Duration pause = view.empty() ? kTick : 0s;
+    try {
+      if (!view.empty()) repack(view);
+    } catch (const Error& error) {
+      spdlog::warn("could not rewrite a part of the history: {}", error.what());
+      pause = kAfterFailure;
+    }
+    env_.sleep(pause);
+  }
+}
+
+void Repacker::note_serials() {
+  const ledger::Serial last = state_.history.next_serial - 1;
+  if (sightings_.empty() || sightings_.back().last_serial != last) {
+    sightings_.push_back({env_.now(), last});
+  }
+  const Time horizon = env_.now() - std::max(policy_.fold_after, policy_.merge_after);
+  while (sightings_.size() > 1 && sightings_[1].at <= horizon) sightings_.pop_front();
+}
+
+ledger::Serial Repacker::last_serial_before(Duration ago) const {
+  ledger::Serial last = 0;
+  for (const Sighting& sighting : sightings_) {
+    if (sighting.at + ago <= env_.now()) last = sighting.last_serial;
+  }
+  return last;
+}
+
+bool Repacker::is_mine(uint64_t task) const {
+  const Shared<std::vector<NodeId>> heirs = state_.work.heirs();
+  return (*heirs)[task % heirs->size()] == self_;
+}
+
+// A pack cannot leave out a stripe's rows for a version that lacks them, so only published ones go.
+HistoryView Repacker::stripes_to_fold() const {
+  const ledger::Serial waited = last_serial_before(policy_.fold_after);
+  HistoryView view;
+  bool is_due = false;
+  for (uint64_t entries = 0; const ledger::LateStripe& late : state_.history.parts.late) {
+    if (late.number > state_.published_through() || !is_mine(late.number / kStripesPerTask))
+      continue;
+    view.late.push_back(late);
+    if ((entries += late.stripe.entries) >= policy_.fold_entries) return view;
+    is_due |= late.serial <= waited || late.stripe.damaged || state_.roster.changing;
+  }
+  return is_due ? view : HistoryView();
+}
+
+HistoryView Repacker::packs_to_merge() const {
+  // A merge needs room for a second copy, and gains little.
+  if (state_.backlog.refusing.ends_with(ledger::kLacksDisk)) return {};
+  const uint64_t seconds = block_seconds(state_, policy_);
+  std::map<uint64_t, std::vector<ledger::Pack>> blocks;
+  for (const ledger::Pack& pack : state_.history.parts.packs) {
+    const uint64_t block = pack.times.first.low / seconds;
+    if (block == pack.times.last.low / seconds && is_mine(block)) blocks[block].push_back(pack);
+  }
+  const ledger::Serial settled = last_serial_before(policy_.merge_after);
+  for (auto& [block, packs] : blocks) {
+    HistoryView view{choose_merge(std::move(packs), settled, policy_)};
+    if (!view.empty()) return view;
+  }
+  return {};
+}
+
+void Repacker::repack(const HistoryView& view) {
+  SoloTeam team(self_);
+  PackWriter writer(env_, objects_, team, policy_);
+  const uint64_t block = block_seconds(state_, policy_);
+  env_.unlocked(
+      [&] { view.packs.empty() ? fold(view, block, writer) : merge(view, block, writer); });
+  ledger::Repack record{.packs = writer.packs()};
+  for (const ledger::Pack& pack : view.packs) record.replaced.push_back(pack.serial);
+  for (const ledger::LateStripe& late : view.late) record.replaced.push_back(late.serial);
+  std::ranges::sort(record.replaced);
+  ledger_.propose(record);
+}
+
+void Repacker::fold(const HistoryView& view, uint64_t block, PackWriter& writer) {
+  tensor::CellStore store = archive_.empty_store();
+  archive_.add_to(store, view);
+  for (const CellsByTime& bins : cut_into_packs(store.nonzeros_by_time(), block, policy_)) {
+    writer.write(times_of(bins), {}, [&](PackWriter::AddFile add) { add(store); });
+  }
+}
+
+void Repacker::merge(const HistoryView& view, uint64_t block, PackWriter& writer) {
+  CellsByTime cells;
+  for (const ledger::Pack& pack : view.packs) {
+    const std::shared_ptr<const Contents> contents = archive_.contents(pack);
+    for (const auto& [time, count] : contents->cells) {
+      if (pack.times.contains(time)) cells[time] += count;
+    }
+  }
+  const std::vector<KeptModel> models = archive_.models(view);
+  for (const CellsByTime& bins : cut_into_packs(cells, block, policy_)) {
+    writer.write(times_of(bins), models, [&](PackWriter::AddFile add) {
+      for (const Range range : divide(Range(), total(bins) / policy_.file_cells + 1)) {
+        tensor::CellStore store = archive_.empty_store(range);
+        archive_.add_to(store, view.within(times_of(bins)));
+        add(store);
+      }
+    });
+  }
+}
+
+}  // namespace tidecp::history
