@@ -170,15 +170,6 @@ def output_of(*command: object) -> str:
 
 
 @pytest.mark.usefixtures("at_scale")
-def test_hosts_rows_keep_up_with_a_stream() -> None:
-    stream = ("--scenario", "classic", "--seed", 78, "--entries", 11_000_000, "--hours", 11, "--retain-bins", 8)
-    study = ("--batch-entries", 25_000, "--preload", 8_000_000, "--lag-rounds", 3, "--checks", 15)
-    refits = ("--random-starts", 0, "--most-sweeps", 15, "--contests", 10)
-    text = output_of(TIDECP.with_name("fit_study"), *stream, *study, *refits, "--measure-rows")
-    assert float(re.findall(r"within 10%: ([\d.]+)", text)[0]) >= 0.99, text
-
-
-@pytest.mark.usefixtures("at_scale")
 def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
     load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
     text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 333, 334, *load)

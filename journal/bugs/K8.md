@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**Partly fixed:** see [the attempt of 0.6.0](#the-attempt-of-060). Under a stream, rows of established hosts lag between full refreshes. On the classic stream, seed 913, 67% were
+**Fixed:** see [how it ended](#how-it-ended). Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -43,7 +43,7 @@ With nonnegative factors the last row was the same: 99.4%, at 2.10 us. Both had 
 The cost is one heavy host of 700,000 cells that has a component. On classic seed 78 and standard seed 77, rounds took 0.93 and 0.78 us, against 0.98 and 0.90 before.
 Below a million cells fans gained nothing (98.3% and 99.5% at worst, against 98.3% and 99.6%) and rounds took half as long again, so they are off there.
 
-**Still open.** New seeds miss 99% at one check each, of 15:
+**That was not enough.** New seeds missed 99% at one check each, of 15:
 
 | Stream | Worst, with fans | Before | Cause |
 |---|---|---|---|
@@ -51,9 +51,44 @@ Below a million cells fans gained nothing (98.3% and 99.5% at worst, against 98.
 | classic 79 | 91.4% | not run | Several components shared a service, and 12,000 of their sources were off in mid-hour |
 | standard 77 | 98.8% | 99.1% | Not looked into |
 
-A fan of over a million cells waits for a flush, and one of over 2% of a large tensor for a full refresh. The next step would be to solve the fans at the end of a full refresh, with their exact gain.
-
 **Wrong guesses:** The trigger first watched the time column's norm. Rounds move a component's growth into its source's row and scale the sealed bins down, so that norm hardly rose. As stored, without its scale, it does.
 Two seeds suggested that fans double the error of the reported fit. Over eleven the worst was 0.0032 with them and 0.0029 without.
 
-**Tests:** `TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABin`. `test_hosts_rows_keep_up_with_a_stream` in `tests/test_known_issues.py` runs seed 78 on request, and asks for 99%.
+## How it ended
+
+Listing the wrong rows by component, at every second batch, showed five causes. Each rule that predicts which rows lag had missed one, so rounds now measure.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| classic 78: 40,000 victims, in an exact version | A sweep solves time after the hosts, and a new component's time column was still moving | A full refresh ends by solving the fans and sampling the sources, with their exact gain |
+| classic 79: 12,000 sources at half of an entry | Five components lived only in the open bin, to patch a service that fills source by source. No rule about age or shape names those sources | At each 0.25% of growth, about 256 sources are solved from their cells. If over 0.6% of them are 8% off, and six times as many agree, all sources are solved in one pass (`src/cp/update/sources.h`) |
+| standard 77: the same 180 sources all hour | They were young, and only flushes solved those. A full refresh also forgot who was young | Rounds solve them with the sample, and a full refresh counts the newest bin's cells |
+| classic 78: 3,450 victims at 1.10 | Their fan's time column stood still for seven batches while its rows moved | The tensor's growth makes a fan due too, and so does a flush |
+| classic 83: 4,600 destinations of 40 heavy hosts | Their sources were solved just after them | Sources first, then fans |
+
+A fan may now have 2,048 sources if it has very many destinations, as a botnet's scan does. One that has under 0.3% of the rows waits 16 times as long. Large fans no longer have a path of their own.
+
+The share of rows within 10% at the worst check, with 30 or 40 checks a run, and 15 in the first column:
+
+| Stream | Before | Sampling, young sources in rounds, fans after a refresh | Fans due by growth | Sources first, and a lighter sample |
+|---|---|---|---|---|
+| classic 78 | 73.1% | 96.3% | 99.9% | |
+| classic 79 | 91.4% | 99.1% | | 99.8% |
+| standard 77 | 98.8% | 99.4% | | |
+| classic 83, nonnegative | | 96.4% | 96.4% | 99.7% |
+| drift 80, many-campaigns 81, hot-destination 82 | | 99.2%, 99.7%, 99.7% | | |
+| classic 85, classic 87 on three members, nonnegative standard 86 | | | 99.8%, 99.8%, 99.9% | |
+| New seeds: classic 88, standard 89, nonnegative classic 90 | | | | 99.7%, 99.8%, 99.9% |
+
+    fit_study --scenario classic --seed 88 --entries 11000000 --hours 11 --retain-bins 8 --batch-entries 25000 \
+      --preload 8000000 --lag-rounds 3 --checks 30 --random-starts 0 --most-sweeps 1 --contests 0 --measure-rows
+
+**Cost:** At 5 million cells, rounds take 1.6 us an entry on the standard stream, where they took 0.8, and 4 to 5 on the classic one, where they took 1 to 2. Refreshes take 12 to 25 at that size.
+The first sample took 0.20 us an entry at 300 million cells, half of it for heavy sources and half for passes that a bar of 7% set off. Heavy sources are now sampled less often.
+
+**Wrong guess:** That the victims at 1.10 had been mended twice, by a flush and by a round. Solving the fans after each flush changed nothing.
+
+**What the figure hides:** It pools sources and destinations. Only a full refresh solves the servers of a broad service from their cells, since finding those takes a pass. They are few, but on `many-campaigns`
+78 of 300 destinations were over 10% off late in an hour, most by 12% to 30%.
+
+**Tests:** `ManySourcesThatLagAreFoundBySamplingAndSolved`, `YoungSourcesHaveTheirLeastSquaresRowsBetweenFlushesToo` and the two about victims, in `src/cp/update/waiting_test.cc`.

@@ -37,6 +37,7 @@ Model distrust(Model model, ComponentId least_new_id) {
   model.waiting.reset();
   model.settled.reset();
   model.fans.clear();
+  model.sources = {};
   model.patience = 1;
   return model;
 }

@@ -82,11 +82,16 @@ using Growth = std::pair<ComponentId, Key>;
 
 // What rounds know of a component since the last full refresh. See fans.h.
 struct FanWatch {
-  enum class Shape : uint8_t { kFan, kLargeFan, kBroad };  // It may be a fan until it is looked at.
+  double first = 0;      // The squared norm of its time column then,
+  double solved = 0;     // and when it was last solved.
+  double solved_at = 0;  // The gate's total of changed energy at that time.
+  double patience = 1;   // It is solved once it has been due so many times. Infinite if no fan.
+};
 
-  double first = 0;   // The squared norm of its time column then,
-  double solved = 0;  // and when it was last solved.
-  Shape shape = Shape::kFan;
+// What rounds know of the sources' rows. See sources.h.
+struct SourceWatch {
+  std::optional<double> mended_at;  // The gate's total of changed energy when they last were.
+  double read_rows = 0;             // About how many are strong enough for analysts to read.
 };
 
 struct EarlyHost;
@@ -114,6 +119,7 @@ struct Model {
   Key recalled_from;          // So may those of the time bins before this one.
   std::vector<Growth> grown;
   std::vector<FanWatch> fans;  // By column, or empty. It is the same on every member.
+  SourceWatch sources;         // It is the same on every member.
   int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };

@@ -14,6 +14,8 @@
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
+#include "cp/update/fans.h"
+#include "cp/update/sources.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
 
@@ -371,6 +373,11 @@ Refreshed Refresher::sweep(Report report) {
   watch.pace = team_.agree(watch.pace);
   expect_shape(summary, context_.settings);
   if (effort_.small()) return {swept.model, summary.accounts};
+  if (may_lag(context_, swept.model)) {
+    swept.model.sources = frozen_.sources;
+    mend_sources(context_, swept.model, all_);
+    solve_all_fans(context_, swept.model, all_);
+  }
   watch.base = {summary, swept.model.rows};
   return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }

@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/mend.h"
+#include "cp/update/sources.h"
 
 namespace tidecp::cp {
 namespace {
@@ -22,15 +24,23 @@ struct Policy {
   size_t most_sources = 40;
   double least_share = 0.99;
   double enough_share = 0.9995;
+  // It may have more sources, as a botnet's scan does, if as many of its destinations have under
+  // this share.
+  size_t most_sources_if_wide = 2048;
+  double wide_share = 0.25;
 
   // It is due once the energy of its open bins has changed by this share, which moves rows by half
-  // as much. Bins with under the second share of its energy hardly have rows.
+  // as much. Bins with under the second share of its energy hardly have rows. Its rows also move
+  // with its sources and with other components, so the tensor's growth makes it due as well.
   double growth = 0.08;
   double least_open = 0.01;
 
-  double most_cells_in_round = 1e6;
-  double most_share_in_flush = 0.02;
+  // A fan that has under this share of the rows that analysts read waits so many times as long.
+  double least_rows = 0.003;
+  double patience_if_minor = 16;
 
+  double few_cells = 1e6;  // A fan has at most so many cells, or this share of all.
+  double most_share = 0.02;
   // Each label that its cells name takes so many dense rows, within this share of a search's
   // memory.
   double row_copies = 5;
@@ -57,23 +67,44 @@ double time_energy(const Summary& summary, size_t column) {
   return squared_norm(summary, summary.grams.size() - 1, column);
 }
 
-// The fans among these columns.
-std::vector<Fan> find_fans(Team& team, const Model& model, std::span<const uint32_t> columns) {
-  using Tops = std::vector<std::vector<Strong>>;
+using Tops = std::vector<std::vector<Strong>>;
+
+// On the root, the `count` strongest labels of each column. Other members get no lists.
+Tops strongest(Team& team, const Model& model, int mode, std::span<const uint32_t> columns,
+               size_t count) {
   Tops mine;
-  for (const uint32_t column : columns)
-    mine.push_back(model.rows.top(0, column, kPolicy.most_sources));
+  for (const uint32_t column : columns) mine.push_back(model.rows.top(mode, column, count));
   const Bytes merged =
-      team.reduce(wire::encode(mine), [](const Bytes& earlier, const Bytes& later) {
+      team.reduce(wire::encode(mine), [&](const Bytes& earlier, const Bytes& later) {
         auto tops = wire::decode<Tops>(earlier);
         const auto more = wire::decode<Tops>(later);
         for (size_t i = 0; i < std::min(tops.size(), more.size()); ++i) {
           tops[i].insert(tops[i].end(), more[i].begin(), more[i].end());
-          factors::keep_strongest(tops[i], kPolicy.most_sources);
+          factors::keep_strongest(tops[i], count);
         }
         return wire::encode(tops);
       });
-  const Tops tops = team.is_root() ? wire::decode<Tops>(merged) : Tops();
+  return team.is_root() ? wire::decode<Tops>(merged) : Tops();
+}
+
+// Those of the columns that have very many destinations.
+std::vector<uint32_t> wide_among(Team& team, const Model& model,
+                                 std::span<const uint32_t> columns) {
+  const Tops tops = strongest(team, model, 1, columns, kPolicy.most_sources);
+  std::vector<uint32_t> wide;
+  for (size_t i = 0; i < std::min(tops.size(), columns.size()); ++i) {
+    double energy = 0;
+    for (const Strong& top : tops[i]) energy += std::pow(top.value, 2);
+    if (energy < kPolicy.wide_share * squared_norm(model.summary, 1, columns[i]))
+      wide.push_back(columns[i]);
+  }
+  return team.agree(wide);
+}
+
+std::vector<Fan> fans_among(Team& team, const Model& model, std::span<const uint32_t> columns,
+                            size_t most_sources) {
+  if (columns.empty()) return {};
+  const Tops tops = strongest(team, model, 0, columns, most_sources);
   std::vector<Fan> fans;
   for (size_t i = 0; i < std::min(tops.size(), columns.size()); ++i) {
     Fan fan{columns[i]};
@@ -88,9 +119,21 @@ std::vector<Fan> find_fans(Team& team, const Model& model, std::span<const uint3
   return team.agree(fans);
 }
 
-// The layout has all cells of the column's sources, and `rows` are its shared rows.
-void solve_column(Context context, const Layout& layout, int mode, size_t column, Shards& rows,
-                  Model& model) {
+std::vector<Fan> find_fans(Team& team, const Model& model, std::span<const uint32_t> columns) {
+  std::vector<Fan> fans = fans_among(team, model, columns, kPolicy.most_sources);
+  std::vector<uint32_t> others(columns.begin(), columns.end());
+  for (const Fan& fan : fans) std::erase(others, fan.column);
+  if (others.empty()) return fans;
+  std::ranges::move(
+      fans_among(team, model, wide_among(team, model, others), kPolicy.most_sources_if_wide),
+      std::back_inserter(fans));
+  return fans;
+}
+
+// The layout has all cells of the column's sources, and `rows` are its shared rows. Returns
+// how many rows the column matters to, of those that analysts read.
+double solve_column(Context context, const Layout& layout, int mode, size_t column, Shards& rows,
+                    Model& model) {
   Summary& summary = model.summary;
   PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Small normal = hadamard(grams, mode);
@@ -98,6 +141,8 @@ void solve_column(Context context, const Layout& layout, int mode, size_t column
   Matrix best;
   layout.mttkrp(rows, mode, best);
   Matrix& own = rows.own[mode];
+  const Matrix sums = summary.exact ? best : Matrix();
+  const double inner_before = summary.exact ? dot(sums, own) : 0;
 
   // The other columns stay, so what they explain comes off the sums.
   Small others = -normal;
@@ -110,23 +155,28 @@ void solve_column(Context context, const Layout& layout, int mode, size_t column
   Small added = -tensor::gram(own);
   const Eigen::ArrayXd weights = normal.diagonal();
   std::vector<char> changed(own.rows());
+  std::vector<char> matters(own.rows());
   for_each_row(own.rows(), [&](size_t i) {
     const auto row = Eigen::ArrayXf::Map(own.row(i).data(), own.cols()).cast<double>();
     const double error = std::pow(best(i, column) - own(i, column), 2) * weights[column];
-    changed[i] =
-        error > kPolicy.tolerance * (row.square() * weights).sum() + kPolicy.least_error * unit;
+    const double energy = (row.square() * weights).sum();
+    matters[i] = std::pow(best(i, column), 2) * weights[column] + error > kLeastRead / 2 * unit;
+    changed[i] = error > kPolicy.tolerance * energy + kPolicy.least_error * unit;
     if (changed[i]) own(i, column) = best(i, column);
   });
   added += tensor::gram(own);
-  sum_over(layout.team(), {&added});
+  Small figures = Eigen::Vector2d(summary.exact ? dot(sums, own) - inner_before : 0,
+                                  std::ranges::count(matters, 1));
+  sum_over(layout.team(), {&added, &figures});
 
   grams[mode] += added;
   summary.grams = flattened(grams);
-  // Rounds have booked the residual as if these rows were right, so that stays.
-  summary.inner += added.cwiseProduct(normal).sum() / 2;
+  // Rounds have booked the residual as if these rows were right, so after them it stays.
+  summary.inner += summary.exact ? figures(0) : added.cwiseProduct(normal).sum() / 2;
   scale_columns(own, as_vector(summary.scales[mode]).cwiseInverse(), best);
   model.rows =
       model.rows.with(mode, layout.keys(mode), best, [&](size_t i) { return changed[i] != 0; });
+  return figures(1);
 }
 
 tensor::Cells cells_of_sources(const tensor::Cells& cells, std::span<const Fan> fans) {
@@ -136,65 +186,75 @@ tensor::Cells cells_of_sources(const tensor::Cells& cells, std::span<const Fan> 
 }
 
 // Whether the team's cells are too many, or their rows too large for some member.
-bool exceeds(Context context, const tensor::Cells& cells, double most_cells) {
+bool is_too_large(Context context, const Summary& summary, const tensor::Cells& cells) {
   const size_t width = std::max<size_t>(context.settings.rank, Matrix::kPadding);
   const double bytes = kPolicy.row_copies * cells.label_count() * width * sizeof(float);
   const bool lacks_memory =
       !cells.empty() && bytes > kPolicy.most_memory * context.settings.search_bytes;
   std::array<double, 2> sums{static_cast<double>(cells.pieces()), lacks_memory ? 1.0 : 0.0};
   context.team.sum(sums);
-  return sums[0] > most_cells || sums[1] > 0;
+  return sums[0] > std::max(kPolicy.few_cells, kPolicy.most_share * summary.nonzeros) ||
+         sums[1] > 0;
 }
 
-// Also notes the shapes of these columns.
+// Solves the fans among these columns, and notes when each is due again.
 void solve_fans(Context context, Model& model, const tensor::Cells& all,
-                std::span<const uint32_t> columns, double most_cells) {
-  if (columns.empty()) return;
-  for (const uint32_t column : columns) model.fans[column].shape = FanWatch::Shape::kBroad;
+                std::span<const uint32_t> columns) {
+  for (const uint32_t column : columns) {
+    FanWatch& watch = model.fans[column];
+    watch = {watch.first, time_energy(model.summary, column), model.summary.accounts.now.changed,
+             HUGE_VAL};
+  }
   const std::vector<Fan> fans = find_fans(context.team, model, columns);
   if (fans.empty()) return;
   const tensor::Cells of_all_fans = cells_of_sources(all, fans);
   for (const Fan& fan : fans) {
-    tensor::Cells cells = cells_of_sources(of_all_fans, {&fan, 1});
-    const bool is_large = exceeds(context, cells, most_cells);
-    model.fans.at(fan.column).shape = is_large ? FanWatch::Shape::kLargeFan : FanWatch::Shape::kFan;
-    if (is_large) continue;
+    tensor::Cells cells = fans.size() == 1 ? of_all_fans : cells_of_sources(of_all_fans, {&fan, 1});
+    if (is_too_large(context, model.summary, cells)) continue;
     const Layout layout(context, std::move(cells));
     Shards rows = layout.read(model);
     layout.share(rows);
-    solve_column(context, layout, 1, fan.column, rows, model);
+    const bool is_minor = solve_column(context, layout, 1, fan.column, rows, model) <
+                          kPolicy.least_rows * model.sources.read_rows;
+    model.fans.at(fan.column).patience = is_minor ? kPolicy.patience_if_minor : 1;
+  }
+}
+
+void watch_new_columns(Model& model) {
+  for (size_t column = model.fans.size(); column < model.summary.ids.size(); ++column) {
+    const double energy = time_energy(model.summary, column);
+    model.fans.push_back({energy, energy, model.summary.accounts.swept.changed});
   }
 }
 
 }  // namespace
 
-void solve_grown_fans(Context context, Model& model, const tensor::Cells& all) {
-  // A full refresh may have left the rows of a weak component unconverged, so all are due at first.
-  for (size_t column = model.fans.size(); column < model.summary.ids.size(); ++column) {
-    model.fans.push_back({.first = time_energy(model.summary, column)});
-  }
-  std::vector<uint32_t> grown;
+void solve_due_fans(Context context, Model& model, const tensor::Cells& all) {
+  watch_new_columns(model);
+  const Summary& summary = model.summary;
+  std::vector<uint32_t> due;
   for (uint32_t column = 0; column < model.fans.size(); ++column) {
-    FanWatch& watch = model.fans[column];
-    const double now = time_energy(model.summary, column);
+    const FanWatch& watch = model.fans[column];
+    const double now = time_energy(summary, column);
     const double open = std::max(std::abs(now - watch.first), kPolicy.least_open * now);
-    if (watch.shape != FanWatch::Shape::kFan ||
-        std::abs(now - watch.solved) <= kPolicy.growth * open)
-      continue;
-    grown.push_back(column);
-    watch.solved = now;
+    if (std::abs(now - watch.solved) > watch.patience * kPolicy.growth * open ||
+        summary.accounts.now.changed - watch.solved_at >
+            watch.patience * kGrowthToMend * summary.energy) {
+      due.push_back(column);
+    }
   }
-  solve_fans(context, model, all, grown, kPolicy.most_cells_in_round);
+  solve_fans(context, model, all, due);
 }
 
 void solve_all_fans(Context context, Model& model, const tensor::Cells& all) {
-  std::vector<uint32_t> columns;
-  for (uint32_t column = 0; column < model.fans.size(); ++column) {
-    if (model.fans[column].shape != FanWatch::Shape::kBroad) columns.push_back(column);
-  }
-  solve_fans(
-      context, model, all, columns,
-      std::max(kPolicy.most_share_in_flush * model.summary.nonzeros, kPolicy.most_cells_in_round));
+  watch_new_columns(model);
+  std::vector<uint32_t> columns(model.fans.size());
+  std::iota(columns.begin(), columns.end(), 0);
+  solve_fans(context, model, all, columns);
+}
+
+void hasten_fans(Model& model) {
+  for (FanWatch& watch : model.fans) watch.solved_at -= kGrowthToMend * model.summary.energy;
 }
 
 }  // namespace tidecp::cp

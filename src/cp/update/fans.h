@@ -10,11 +10,13 @@
 
 namespace tidecp::cp {
 
-// Solves the fans that have grown much since they last were, unless they have so many cells that a
-// round would be late. `all` are this member's cells as of the model. Collective.
-void solve_grown_fans(Context context, Model& model, const tensor::Cells& all);
+// `all` are this member's cells as of the model. Collective.
+void solve_due_fans(Context context, Model& model, const tensor::Cells& all);
 
-// Solves all fans, for a flush, which starts from rows that are older. Collective.
+// The same for a full refresh, whose last sweep moved time after it had solved the hosts.
 void solve_all_fans(Context context, Model& model, const tensor::Cells& all);
+
+// Local. Makes each fan due once more.
+void hasten_fans(Model& model);
 
 }  // namespace tidecp::cp

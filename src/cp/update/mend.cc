@@ -233,7 +233,7 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
 }
 
 Model mend(Context context, Model model, const tensor::Cells& all) {
-  if (may_lag(context, model)) return mend_fans(context, std::move(model), all);
+  if (may_lag(context, model)) return mend_lagging(context, std::move(model), all);
   const Summary& summary = model.summary;
   if (model.unmended == 0) return model;
   // Even if a sweep is due, a check or a look may open the gate with these rows.

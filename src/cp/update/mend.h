@@ -40,7 +40,7 @@ std::vector<Growth> growth(const Model& model, std::span<const Key> bins,
 bool solve_early(Context context, Model& model, const tensor::Cells& all);
 
 // The same after a round that has left the model unmended. It takes a pass over the cells, so in a
-// tensor whose rows may lag it is left to the next flush, and only the fans are mended.
+// tensor whose rows may lag it is left to the next flush, and only fans and sources are mended.
 Model mend(Context context, Model model, const tensor::Cells& all);
 
 }  // namespace tidecp::cp

@@ -46,6 +46,18 @@ std::vector<uint32_t> pieces_by_source(const tensor::Cells& cells) {
   return counts;
 }
 
+// A large time bin has runs of its own, and a small one does not matter.
+tensor::Cells of_newest_bin(const tensor::Cells& all, const Indexes& bins) {
+  if (bins.empty()) return all;
+  const int time = all.modes() - 1;
+  const Index newest = std::ranges::max(bins, {}, [&](Index i) { return all.labels(time)[i]; });
+  tensor::Runs runs = all.unsealed_runs();
+  std::erase_if(runs, [&](const auto& run) {
+    return run->first_cell()[time] != newest || run->last_cell()[time] != newest;
+  });
+  return {all.values(), all.labels(), std::move(runs)};
+}
+
 }  // namespace
 
 Settled::Settled(const Settled* earlier, std::span<const Labels> labels)
@@ -79,9 +91,9 @@ void Settled::translate(const Settled& earlier, size_t mode) {
 void Settled::add(const tensor::Cells& cells, std::span<const Indexes> named, bool recent) {
   const std::vector<uint32_t> pieces = pieces_by_source(cells);
   for (const Index i : named[0]) {
-    auto& [all, since_sweep] = absorbed_[i];
+    auto& [all, late] = absorbed_[i];
     all = std::min(all + pieces[i], kMostAbsorbed);
-    if (recent) since_sweep = std::min(since_sweep + pieces[i], kMostAbsorbed);
+    if (recent) late = std::min(late + pieces[i], kMostAbsorbed);
     const uint64_t awaited = uint64_t{recent ? pieces[i] : 0} + kFewMore;
     sets_[0].erase(i);
     if (all == kMostAbsorbed || all >= kLeastMultiple * awaited) sets_[0].insert(i);
@@ -97,6 +109,8 @@ Settled::Pointer Settled::after_sweep(const tensor::Cells& all,
   std::ranges::transform(named, indexes.begin(), &tensor::LabelSet::indexes);
   Settled settled(nullptr, all.labels());
   settled.add(all, indexes, /*recent=*/false);
+  const std::vector<uint32_t> late = pieces_by_source(of_newest_bin(all, indexes.back()));
+  for (const Index i : indexes[0]) settled.absorbed_[i].late = std::min(late[i], kMostAbsorbed);
   return std::make_shared<const Settled>(std::move(settled));
 }
 
@@ -121,19 +135,19 @@ Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels>
   return fits ? settled : std::make_shared<const Settled>(Settled(settled.get(), labels));
 }
 
-Indexes Settled::young() const {
+Indexes Settled::young(size_t labels, size_t most) const {
   double all = 1;
-  double since_sweep = 0;
+  double late = 0;
   for (const Pieces pieces : absorbed_) {
     if (pieces.all == kMostAbsorbed) continue;
     all += pieces.all;
-    since_sweep += pieces.since_sweep;
+    late += pieces.late;
   }
-  const double least = since_sweep / all + kYouth;
+  const double least = late / all + kYouth;
   Indexes sources;
-  for (Index i = 0; i < absorbed_.size(); ++i) {
-    const Pieces pieces = absorbed_[i];
-    if (pieces.all < kMostAbsorbed && pieces.since_sweep > least * pieces.all) sources.push_back(i);
+  for (size_t i = labels; i-- > 0 && sources.size() < most;) {
+    const Pieces pieces = i < absorbed_.size() ? absorbed_[i] : Pieces();
+    if (pieces.all < kMostAbsorbed && pieces.late >= least * pieces.all) sources.push_back(i);
   }
   return sources;
 }

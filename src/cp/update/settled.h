@@ -36,15 +36,18 @@ class Settled {
   tensor::Marks cells_in(const tensor::Block& block, int mode) const;
   bool contains(int mode, tensor::Index index) const { return sets_[mode].contains(index); }
 
-  // The sources that have got a far larger share of their pieces since the last sweep than most.
-  Indexes young() const;
-  size_t pieces_of(tensor::Index source) const { return absorbed_[source].all; }
+  // Of the first `labels` sources, the `most` newest that have got a far larger share of their
+  // pieces of late than is usual, or have had none counted yet. They descend.
+  Indexes young(size_t labels, size_t most) const;
+  size_t pieces_of(tensor::Index source) const {
+    return source < absorbed_.size() ? absorbed_[source].all : 0;
+  }
 
  private:
   // Up to the most that fit.
   struct Pieces {
     uint16_t all = 0;
-    uint16_t since_sweep = 0;
+    uint16_t late = 0;  // In the newest time bin of the last sweep, or since then.
   };
 
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);

@@ -10,7 +10,7 @@
 #include "cp/update/fans.h"
 #include "cp/update/interim.h"
 #include "cp/update/mend.h"
-#include "cp/update/young.h"
+#include "cp/update/sources.h"
 #include "cp/watch.h"
 #include "factors/redeal.h"
 
@@ -341,9 +341,9 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   flushed.after.settled = settled_after(waiting, frozen.settled);
   flushed.solved = is_waiting(frozen);
   if (all == nullptr) return flushed;
-  flushed.solved |= solve_young(context, flushed.after, *all);
+  flushed.solved |= mend_sources(context, flushed.after, *all);
   flushed.solved |= solve_early(context, flushed.after, *all);
-  if (is_waiting(frozen)) solve_all_fans(context, flushed.after, *all);
+
   return flushed;
 }
 
@@ -362,7 +362,7 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
     after.rows = factors::redeal(context.team, after.rows, context.placement);
   }
   if (solved && !is_waiting(before) && !is_waiting(live)) {
-    // Only young sources were solved, so here the later rounds are the large step.
+    // Only a few sources were solved, so here the later rounds are the large step.
     const Model both = combine(context, before, live, after);
     next.rows = both.rows;
     next.summary.grams = both.summary.grams;
@@ -371,6 +371,9 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   } else if (is_waiting(before)) {
     next = combine(context, before, after, live);
     next.patience = next_patience(before, after);
+    // The flush has undone what earlier rounds mended, and may repeat what later ones did.
+    hasten_fans(next);
+    next.sources.mended_at = before.sources.mended_at;
     left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;
     left.books.inner +=
         (next.summary.inner - live.summary.inner) - (after.summary.inner - before.summary.inner);
@@ -392,11 +395,12 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   return next;
 }
 
-Model mend_fans(Context context, Model model, const Cells& all) {
+Model mend_lagging(Context context, Model model, const Cells& all) {
   const Summary& summary = model.summary;
   if (summary.exact || !summary.accounts.trusted() || is_doubtful(summary)) return model;
   const double inner = summary.inner;
-  solve_grown_fans(context, model, all);
+  mend_sources_if_due(context, model, all);
+  solve_due_fans(context, model, all);
   if (!is_waiting(model) || summary.inner == inner) return model;
   // The next flush takes this back with the interim rounds.
   Waiting waiting = *model.waiting;
@@ -423,6 +427,7 @@ Model regroup(Team& team, Model model) {
   if (lost > 0) call_for_sweep(model.summary);
   model.unmended = 0;
   model.fans.clear();
+  model.sources = {};
   model.watch = shared_watch(team, model.watch.get(), lost);
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;

@@ -38,9 +38,9 @@ Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = n
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.
 std::optional<Model> join(Context context, Flushed flushed, const Model& live);
 
-// Solves the fans that rounds have made grow (fans.h). `all` are this member's cells as of the
-// model.
-Model mend_fans(Context context, Model model, const tensor::Cells& all);
+// Solves the fans (fans.h) and the sources (sources.h) that rounds have made due. `all` are this
+// member's cells as of the model.
+Model mend_lagging(Context context, Model model, const tensor::Cells& all);
 
 // For a team whose members may have changed. What waited is left to the next full refresh, and a
 // look becomes due, which tells whether that must come at once.

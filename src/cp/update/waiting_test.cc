@@ -66,7 +66,7 @@ Bytes host_rows(const Replay& replay) {
 class WaitingTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, WaitingTest, testing::Values(1, 3));
 
-TEST_P(WaitingTest, AFlushGivesYoungSourcesTheirLeastSquaresRows) {
+TEST_P(WaitingTest, YoungSourcesHaveTheirLeastSquaresRowsBetweenFlushesToo) {
   Replay replay = grown(GetParam());
   constexpr uint64_t kNewClients = 10;
   for (uint64_t server = 0; server < kServers; ++server) {
@@ -74,6 +74,10 @@ TEST_P(WaitingTest, AFlushGivesYoungSourcesTheirLeastSquaresRows) {
     for (uint64_t client = 0; client < kNewClients; ++client)
       part.append({key(5000 + client), key(server), key(0), key(kHours + 1)}, 3);
     replay.round(part);
+    if (server % 5 == 3) {
+      const study::RowAccuracy rows = replay.row_accuracy(0);
+      EXPECT_EQ(rows.right, rows.strong) << server;
+    }
     if (server % 5 == 4) flush_now(replay);
   }
   const study::RowAccuracy rows = replay.row_accuracy(0);
@@ -101,19 +105,33 @@ TEST_P(WaitingTest, AFlushGivesHostsThatCameBeforeTheirPeersTheirRows) {
               0.02);
 }
 
-// Each hour one source scans other hosts of its network.
-TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABin) {
+// Nothing tells these sources from the others but their cells.
+TEST_P(WaitingTest, ManySourcesThatLagAreFoundBySamplingAndSolved) {
+  Replay replay = grown(GetParam());
+  for (uint64_t part = 0; part < 20; ++part) {
+    tensor::Entries entries = service(kHours, 2 * part + 1);
+    for (uint64_t client = 0; client < kClients; client += 2)
+      entries.append({key(client), key(part), key(0), key(client % kHours)}, 5);
+    replay.round(entries);
+  }
+  const study::RowAccuracy rows = replay.row_accuracy(0);
+  EXPECT_GE(rows.right, 0.99 * rows.strong);
+}
+
+// Each hour some sources scan other hosts of their network.
+void expect_rows_of_victims(size_t members, uint64_t scanners) {
   constexpr uint64_t kVictims = 4000;
   constexpr uint64_t kRounds = 20;
-  const auto scan = [](uint64_t hour, uint64_t part, tensor::Entries& entries) {
+  const auto scan = [&](uint64_t hour, uint64_t part, tensor::Entries& entries) {
     for (uint64_t victim = part; victim < kVictims; victim += kRounds) {
       if (mix(victim + (hour << 32)) % 2 == 0) continue;
-      entries.append({key(77'777), key(100'000 + victim), key(5), key(hour)}, 3);
+      for (uint64_t i = 0; i < scanners; ++i)
+        entries.append({key(77'777 + i), key(100'000 + victim), key(5), key(hour)}, 3);
     }
   };
   Replay replay({.settings = {.rank = 2, .effort = 0.002},
                  .values = tensor::Values::kCount,
-                 .members = GetParam()});
+                 .members = members});
   tensor::Entries all(4);
   for (uint64_t hour = 0; hour < 4; ++hour) {
     all.append(service(hour, 0, 1));
@@ -130,6 +148,12 @@ TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABi
     EXPECT_GE(rows.right, 0.99 * rows.strong) << part;
   }
 }
+
+TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABin) {
+  expect_rows_of_victims(GetParam(), 1);
+}
+
+TEST_P(WaitingTest, SoHaveTheVictimsOfABotnet) { expect_rows_of_victims(GetParam(), 60); }
 
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
   Replay replay = grown(GetParam());

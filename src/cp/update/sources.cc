@@ -1,0 +1,281 @@
+#include "cp/update/sources.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include "cp/solve/als.h"
+#include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
+#include "cp/update/fans.h"
+#include "cp/update/settled.h"
+#include "tensor/loops.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Index;
+using tensor::LabelSet;
+using tensor::Matrix;
+
+struct Policy {
+  double least_young = kLeastRead / 10;  // A young row may be so far below what it should be.
+
+  // A row stays unless its error has the first share of its energy, so that a version changes few
+  // rows. It lags from the second on, which is 8% of its norm.
+  double tolerance = 4e-4;
+  double lag = 6.4e-3;
+  double least_error = 1e-5;  // Of a cell's energy.
+
+  // A sample has about so many rows that analysts read, and at most one source in so many. If more
+  // than this share of those lag, one that is so many times as large decides.
+  double sampled_rows = 256;
+  double least_apart = 64;
+  double most_lagging = 0.006;
+  double closer = 6;
+  // Each row counts the same, and heavy sources cost the most. So one with over this share of the
+  // mean of the cells, and over a block of them, is sampled less often in proportion. Rounds leave
+  // a young one to the flushes if it has so many times that.
+  double heavy = 0.25;
+  double heavy_young = 4;
+
+  // In a flood of new sources, the young ones get this share of the cells. The rows that are read
+  // to find them are so many, or one for so many cells.
+  double most_young_cells = 0.02;
+  size_t few_candidates = 65'536;
+  size_t cells_for_a_candidate = 256;
+
+  // Solving all sources holds so many rows for each label, within this share of a search's memory.
+  double row_copies = 1;
+  double most_memory = 0.25;
+};
+constexpr Policy kPolicy;
+
+// Counts over the team.
+struct Tally {
+  double changed = 0;
+  double read = 0;     // The judged rows that analysts read,
+  double lagging = 0;  // and those of them that lagged.
+
+  bool many_lag() const { return lagging > kPolicy.most_lagging * read; }
+};
+
+// Gives sources the rows that their cells call for, and keeps the model's summary true to them.
+class Mender {
+ public:
+  Mender(Context context, Model& model)
+      : team_(context.team),
+        model_(model),
+        grams_(unflattened(summary_.grams, summary_.ids.size())),
+        solver_(context.settings.factors, normal_, unit_) {}
+
+  // `sums` are the MTTKRP of all cells of these sources, which this member owns. Those of a sample
+  // are only judged.
+  void mend(std::span<const Key> keys, const Matrix& sums, const absl::flat_hash_set<Key>& sample) {
+    Matrix rows;
+    model_.rows.gather(0, keys, rows);
+    scale_columns(rows, as_vector(summary_.scales[0]));
+    Matrix due(rows.rows(), rows.cols());
+    std::copy_n(sums.data(), due.rows() * due.stride(), due.data());
+    Matrix step(rows.rows(), rows.cols());
+    solver_.solve(due, step);
+    const std::vector<double> wanted = energies(step);
+    subtract(rows, step, step);
+    const std::vector<double> errors = energies(step);
+    LabelSet changed(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const bool is_judged = sample.contains(keys[i]);
+      if (is_judged && wanted[i] >= kLeastRead * unit_) {
+        ++tally_.read;
+        tally_.lagging += errors[i] > kPolicy.lag * wanted[i];
+      }
+      if (!is_judged && errors[i] > kPolicy.tolerance * wanted[i] + kPolicy.least_error * unit_) {
+        changed.insert(i);
+      } else {
+        std::ranges::fill(step.row(i), 0.0F);
+      }
+    }
+    tally_.changed += changed.size();
+    const Small cross = tensor::cross(step, rows);
+    added_ += tensor::gram(step) - cross - cross.transpose();
+    inner_ -= dot(due, step);
+    subtract(rows, step, rows);
+    scale_columns(rows, as_vector(summary_.scales[0]).cwiseInverse());
+    model_.rows = model_.rows.with(0, keys, rows, [&](size_t i) { return changed.contains(i); });
+  }
+
+  Tally finish() {
+    Small figures = Eigen::Vector4d(tally_.changed, tally_.read, tally_.lagging, inner_);
+    sum_over(team_, {&added_, &figures});
+    if (figures(0) > 0) {
+      grams_[0] += added_;
+      summary_.grams = flattened(grams_);
+      // Rounds have booked the residual as if these rows were right, so after them it stays.
+      summary_.inner += summary_.exact ? figures(3) : added_.cwiseProduct(normal_).sum() / 2;
+    }
+    return {figures(0), figures(1), figures(2)};
+  }
+
+ private:
+  std::vector<double> energies(const Matrix& rows) const {
+    Matrix weighted;
+    tensor::multiply(rows, normal_, weighted);
+    std::vector<double> found(rows.rows());
+    for_each_row(found.size(), [&](size_t i) {
+      const std::span<const float> row = rows.row(i);
+      found[i] = std::transform_reduce(row.begin(), row.end(), weighted.row(i).begin(), 0.0);
+    });
+    return found;
+  }
+
+  Team& team_;
+  Model& model_;
+  Summary& summary_ = model_.summary;
+  PerMode grams_;
+  const Small normal_ = hadamard(grams_, 0);
+  const double unit_ = unit_energy(summary_.energy, summary_.nonzeros);
+  const RowSolver solver_;
+  Small added_ = Small::Zero(normal_.rows(), normal_.cols());  // To the Gram matrix of mode 0,
+  double inner_ = 0;                                           // and to <X, M>.
+  Tally tally_;
+};
+
+// This member's choice of sources. It borrows its arguments.
+class Choice {
+ public:
+  Choice(Context context, const Model& model, const tensor::Cells& all)
+      : context_(context),
+        all_(all),
+        labels_(all.empty() ? 0 : all.labels(0).size()),
+        settled_(all.empty() ? nullptr : Settled::fitted(model.settled, all.labels())) {}
+
+  // Takes those that are at most `heaviest` times heavy.
+  void add_young(const Model& model, double heaviest) {
+    if (labels_ == 0) return;
+    const Summary& summary = model.summary;
+    const Indexes young = settled_->young(
+        labels_, std::max(kPolicy.few_candidates, all_.pieces() / kPolicy.cells_for_a_candidate));
+    std::vector<Key> keys(young.size());
+    all_.labels(0).gather(young, keys.data());
+    Matrix rows;
+    model.rows.gather(0, keys, rows);
+    const Eigen::VectorXd weights = hadamard(unflattened(summary.grams, summary.ids.size()), 0)
+                                        .diagonal()
+                                        .cwiseProduct(as_vector(summary.scales[0]).cwiseAbs2());
+    const double least = kPolicy.least_young * unit_energy(summary.energy, summary.nonzeros);
+    double room = kPolicy.most_young_cells * all_.pieces();
+    for (const size_t i : strong_rows(rows, weights, least).indexes()) {
+      if (room <= 0 || heaviness(young[i]) > heaviest || !has_all_cells(keys[i])) continue;
+      chosen_.insert(young[i]);
+      const double pieces = settled_->pieces_of(young[i]);
+      room -= pieces > 0 ? pieces : mean_pieces_;
+    }
+  }
+
+  // Takes about one source in `apart`, of those that are not chosen yet. They lie in a few narrow
+  // ranges of positions on each member, and so in few pages of a file.
+  void add_sample(double apart, uint64_t seed) {
+    const uint64_t ranges = 4 * context_.team.size();
+    const double width = 0x1p64 / apart;
+    const auto is_drawn = [&](size_t i) {
+      const double place = row_position(0, all_.labels(0)[i]) * ranges + seed;
+      return place < width && place * heaviness(i) < width && !chosen_.contains(i);
+    };
+    for (const Index i : LabelSet::where(labels_, is_drawn).indexes()) {
+      if (const Key key = all_.labels(0)[i]; has_all_cells(key)) {
+        chosen_.insert(i);
+        sample_.insert(key);
+      }
+    }
+  }
+
+  // Collective.
+  Tally mend(Model& model) && {
+    const tensor::Subset chosen(std::move(chosen_));
+    const Layout layout(context_, all_.among({&chosen}).narrowed());
+    Shards rows = layout.read(model);
+    layout.share(rows);
+    Matrix sums;
+    layout.mttkrp(rows, 0, sums);
+    Mender mender(context_, model);
+    mender.mend(layout.keys(0), sums, sample_);
+    return mender.finish();
+  }
+
+ private:
+  double heaviness(Index source) const {
+    return settled_->pieces_of(source) /
+           std::max<double>(kPolicy.heavy * mean_pieces_, tensor::kBlockCells);
+  }
+
+  // Only the owner of a source's row can choose it, so it must have all of its cells.
+  bool has_all_cells(Key source) const {
+    const auto [first, end] = context_.placement.tiles_in(slice_of(source));
+    const NodeId self = context_.team.members()[context_.team.seat()];
+    return context_.team.size() == 1 ||
+           (first + 1 == end && context_.placement.owner(first) == self);
+  }
+
+  const Context context_;
+  const tensor::Cells& all_;
+  const size_t labels_;
+  const double mean_pieces_ = all_.pieces() / std::max<double>(labels_, 1);
+  const Settled::Pointer settled_;
+  LabelSet chosen_{labels_};
+  absl::flat_hash_set<Key> sample_;
+};
+
+// Solves every source against the model's core, in one pass over the cells.
+void mend_all(Context context, Model& model, const tensor::Cells& all) {
+  const size_t width = std::max<size_t>(context.settings.rank, Matrix::kPadding);
+  double lacking = kPolicy.row_copies * all.label_count() * width * sizeof(float) >
+                   kPolicy.most_memory * context.settings.search_bytes;
+  context.team.sum({&lacking, 1});
+  if (lacking > 0) return;
+  const Als als(context, all);
+  Shards rows = als.warm_start(model).rows;
+  const std::span<const Key> own = als.layout().keys(0);
+  Mender mender(context, model);
+  als.layout().mttkrp(rows, 0, nullptr, [&](Matrix& sums, const tensor::Subset* slab) {
+    std::vector<Key> some;
+    for (const Index i : slab != nullptr ? slab->labels().indexes() : Indexes())
+      some.push_back(own[i]);
+    mender.mend(slab != nullptr ? some : own, sums, {});
+  });
+  mender.finish();
+  hasten_fans(model);  // Their destinations follow their sources.
+  if (context.team.is_root()) spdlog::debug("solved all sources, since many lagged");
+}
+
+bool mend(Context context, Model& model, const tensor::Cells& all, double heaviest_young) {
+  SourceWatch& watch = model.sources;
+  watch.mended_at = model.summary.accounts.now.changed;
+  const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.inner));
+  const double apart = std::max(watch.read_rows / kPolicy.sampled_rows, kPolicy.least_apart);
+  Choice choice(context, model, all);
+  choice.add_young(model, heaviest_young);
+  choice.add_sample(apart, seed);
+  const Tally first = std::move(choice).mend(model);
+  watch.read_rows = apart * first.read;
+  if (!first.many_lag()) return first.changed > 0;
+
+  Choice more(context, model, all);
+  more.add_sample(apart / kPolicy.closer, mix(seed));
+  if (!std::move(more).mend(model).many_lag()) return first.changed > 0;
+  mend_all(context, model, all);
+  return true;
+}
+
+}  // namespace
+
+bool mend_sources(Context context, Model& model, const tensor::Cells& all) {
+  return mend(context, model, all, HUGE_VAL);
+}
+
+void mend_sources_if_due(Context context, Model& model, const tensor::Cells& all) {
+  const Accounts& accounts = model.summary.accounts;
+  const double since = model.sources.mended_at.value_or(accounts.swept.changed);
+  if (accounts.now.changed - since > kGrowthToMend * model.summary.energy)
+    mend(context, model, all, kPolicy.heavy_young);
+}
+
+}  // namespace tidecp::cp
