@@ -9,6 +9,11 @@ namespace {
 // A rebalance keeps the entries that it misses, up to this many full rounds.
 constexpr uint64_t kMostRoundsMissed = 4;
 
+// A few entries shake the arriving loads and say nothing. So the next rebalance waits for this
+// share of the stored cells, or so many entries for each worker.
+constexpr double kSlightShare = 0.005;
+constexpr double kSlightEntries = 1000;
+
 // A host with less than this share of the mean is still being filled.
 constexpr double kFilled = 0.75;
 
@@ -38,6 +43,7 @@ std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const T
   running_ = settled_ = true;
   aim_ = {hosts(), move_cells(tallies)};
   missed_ = 0;
+  stored_ = mean_stored(tallies) * tallies.size();
   started_at_ = attempt_.env().now();
   return limits;
 }
@@ -67,6 +73,10 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
       draining |= tally.tiles > 0;
     }
   }
+  const double change = missed_ + std::abs(total.stored - stored_);
+  const bool is_slight =
+      change < std::min(kSlightShare * total.stored, kSlightEntries * tallies.size());
+  if (is_slight && !draining && !continuing_ && staying == aim_.hosts) return std::nullopt;
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
   const bool needed = draining || needs_split(largest, limits) || !partition::is_balanced(totals) ||
                       partition::is_crowded(count_tiles(tallies), tiles_, staying.size());

@@ -40,6 +40,7 @@ class RebalanceSchedule {
   const Attempt& attempt_;
   bool running_ = false;
   uint64_t missed_ = 0;  // The entries since it started.
+  double stored_ = 0;    // The cells when it did.
   Time started_at_;
   Time next_;
   Time next_spread_;

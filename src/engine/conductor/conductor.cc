@@ -125,11 +125,12 @@ void Conductor::plan_arrears(const Situation& now, Step& step) const {
 // Most jobs must start from a share that is the latest version.
 void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
-  const SaveOccasion occasion{now.share.through, is_idle(),
+  const SaveOccasion occasion{now.share.through, is_idle(now.share),
                               rules.is_load() ? std::optional(load_growth_) : std::nullopt};
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
-  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
+  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle(now.share));
+  if (step.save_model) idle_saves_.note_start();
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
   step.start_verify = now.verify_seed;
@@ -156,6 +157,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   step.replay_refresh = now.refresh_has_model && !rules.is_closed() && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   if (step.finish_refresh) rules.finish_refresh();
+  if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
   if (rules.is_in_arrears()) return;
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
@@ -212,6 +214,7 @@ ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   const uint64_t entries = catalog.entries(after, through);
   refreshes_.note_entries(entries);
   rebalances_.note_entries(entries);
+  idle_saves_.note_entries(attempt_.env().now(), entries);
   if (through > after) {
     last_round_at_ = attempt_.env().now();
     flushes_.note_round(last_round_at_);
@@ -258,11 +261,12 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
 }
 
 // A feed with short pauses must not keep a large tensor saving.
-bool Conductor::is_idle() const {
+bool Conductor::is_idle(const Share& share) const {
   const Time rested_at = std::max(last_round_at_, saved_at_) + kIdleForSaves * save_took_;
   return attempt_.workers->size() <= kMostIdleSavers &&
          attempt_.state().backlog.pending_entries == 0 &&
-         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at);
+         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at) &&
+         idle_saves_.is_paid(attempt_.env().now(), share.model.summary);
 }
 
 void Conductor::note(const Step& step, std::vector<Tally> tallies) {
@@ -281,6 +285,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
 void Conductor::note_checkpoint(bool recorded, Duration took) {
   saved_at_ = attempt_.env().now();
   save_took_ = took;
+  if (!recorded) idle_saves_.call_for();
   if (!recorded) next_checkpoint_ = saved_at_ + kAfterFailedSave;
 }
 

@@ -77,7 +77,7 @@ class Conductor {
   void note_load(const Share& share);
   bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool is_log_too_long() const;
-  bool is_idle() const;
+  bool is_idle(const Share& share) const;
   SurveyStart take_survey(const Situation& situation);
 
   const Attempt& attempt_;
@@ -97,6 +97,7 @@ class Conductor {
   std::optional<ledger::StripeNumber> last_under_window_;
   Time saved_at_;
   Duration save_took_{};
+  Upkeep idle_saves_;
 };
 
 }  // namespace tidecp::engine

@@ -84,7 +84,8 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
                                                kLongestWaitInPauses * pause;
   const bool awaited = attempt_.state().backlog.refusing.ends_with(ledger::kAwaitsRefresh) &&
                        finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
-  return summary.exact ? stopped && awaited : stopped || overdue;
+  return (stopped && awaited) ||
+         (!summary.exact && (stopped || overdue) && upkeep_.is_paid(now, summary));
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {
@@ -164,8 +165,12 @@ void RefreshSchedule::note_admissions() {
 void RefreshSchedule::note_finish(bool swept, bool stalled) {
   finished_at_ = attempt_.env().now();
   // A probe says nothing about the full refresh that a backlog puts off.
-  if (swept) took_ = finished_at_ - started_at_;
-  if (swept) unswept_since_.reset();
+  if (swept) {
+    took_ = finished_at_ - started_at_;
+    unswept_since_.reset();
+    upkeep_.note_start();
+    upkeep_.note_entries(started_at_, entries_);
+  }
   if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
   longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();

@@ -4,6 +4,7 @@
 #include "engine/attempt/site.h"
 #include "engine/model/backlog.h"
 #include "engine/model/stream_pace.h"
+#include "engine/model/upkeep.h"
 
 namespace tidecp::engine {
 
@@ -18,9 +19,10 @@ class RefreshSchedule {
   std::optional<uint64_t> take_start(const cp::Summary& summary);
 
   // Whether the stream has stopped or only trickles, and has left a model that only rounds have
-  // brought up to date. One full refresh then does all that was put off for more cells to come.
-  // One is also owed to a node that refuses batches until it has measured what one takes, and to a
-  // model that release 0.4.0 fitted. None is while a node may lack the memory for it.
+  // brought up to date. One full refresh then does all that was put off for more cells to come,
+  // once that is paid for (upkeep.h). One is also owed to a node that refuses batches until it has
+  // measured what one takes, and to a model that release 0.4.0 fitted. None is while a node may
+  // lack the memory for it.
   bool is_owed(const cp::Summary& summary) const;
 
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
@@ -43,6 +45,7 @@ class RefreshSchedule {
     missed_ += entries;
     if (entries == 0) return;
     last_round_at_ = attempt_.env().now();
+    upkeep_.note_entries(last_round_at_, entries);
     if (!unswept_since_) unswept_since_ = last_round_at_;
   }
 
@@ -79,6 +82,7 @@ class RefreshSchedule {
   Duration took_{};     // By the last full refresh.
   Duration longest_{};  // Of all refreshes.
   Backlog backlog_;
+  Upkeep upkeep_;
   StreamPace pace_{attempt_.env().now(), 0};
   bool outgrew_window_ = false;  // More time bins are stored than retention keeps.
 };
