@@ -2,6 +2,7 @@
 install(TARGETS tidecp DESTINATION bin)
 install(FILES tidecp.service DESTINATION lib/systemd/system)
 install(FILES tidecp.env DESTINATION /etc/tidecp)
+install(FILES prometheus-rules.yml DESTINATION share/tidecp)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tidecp)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tidecp)
 

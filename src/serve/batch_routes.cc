@@ -98,7 +98,7 @@ void insist_on_epoch(const Services& services, const Call& call, const std::stri
   }
 }
 
-void put_batch(const Services& services, Budget& memory, Call& call) {
+void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call& call) {
   const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
   std::optional<ledger::CursorMove> move = move_of(call);
@@ -107,6 +107,7 @@ void put_batch(const Services& services, Budget& memory, Call& call) {
   const Acknowledgement ack = services.batches.put(
       producer, seq, read_entries(services, call, memory.capacity(), entry_memory), std::move(move),
       [&](size_t bytes) { entry_memory.settle(bytes); });
+  if (ack.entries > 0) sensors.note(producer, call.text("site").value_or(""), time(nullptr));
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
                           {"entries", ack.entries},
@@ -169,12 +170,12 @@ void list_cursors(const Services& services, Call& call) {
 
 }  // namespace
 
-Routes batch_routes(const Services& services, size_t entry_bytes) {
+Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}",
        taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
-       Audience::kCollector, [services, memory](Call& call) { put_batch(services, *memory, call); },
+       Audience::kCollector, [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
        Work::kBatch, std::bind_front(check_memory, services)},
       {"GET", "/v1/cursors",
        taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),

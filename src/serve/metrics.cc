@@ -115,6 +115,17 @@ void add_history(Families& families, const HistoryStatus& history, const View* v
       "Entries of the batches whose late rows are not in those files yet", history.late_entries);
 }
 
+void add_sensors(Families& families, const Sensors::Times& times) {
+  add(families, "sensor_last_batch_timestamp_seconds", kGauge,
+      "When this node last acknowledged rows of a sensor, in epoch seconds", 0);
+  families.back().metric.clear();
+  for (const auto& [names, seconds] : times) {
+    prometheus::ClientMetric& metric = families.back().metric.emplace_back();
+    metric.label = {{"sensor", names.first}, {"site", names.second}};
+    metric.gauge.value = static_cast<double>(seconds);
+  }
+}
+
 json::array pairs_of(const std::map<uint32_t, uint64_t>& histogram) {
   json::array pairs;
   for (const auto& [percent, entries] : histogram) pairs.push_back(json::array{percent, entries});
@@ -179,6 +190,7 @@ std::string Metrics::scrape(const Services& services, size_t connections) const 
     spdlog::debug("the metrics have no version: {}", error.what());
   }
   add_version(families, view.get());
+  add_sensors(families, sensors_.times());
   add_history(families, services.cluster.history(), view.get());
   add_by_kind(families, "new_findings", kCounter, "Times that a finding was new, or grew",
               services.findings.news());

@@ -6,6 +6,7 @@
 #include <prometheus/registry.h>
 
 #include "serve/json.h"
+#include "serve/sensors.h"
 #include "serve/services.h"
 
 namespace tidecp::serve {
@@ -24,11 +25,15 @@ class Metrics {
   // Starts its count of 503 at 0, since an alert on a rise misses the first value of a series.
   void expect_failures_of(const std::string& route);
   void count_request(const std::string& route, int status, Duration took);
+  Sensors& sensors() { return sensors_; }
 
   // Works without a leader, which is when it is needed most.
   std::string scrape(const Services& services, size_t connections) const;
 
  private:
+  static constexpr size_t kMostSensors = 10'000;
+
+  Sensors sensors_{kMostSensors};
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Family<prometheus::Histogram>& request_seconds_;

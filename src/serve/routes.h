@@ -11,6 +11,7 @@
 #include "serve/arguments.h"
 #include "serve/call.h"
 #include "serve/limits.h"
+#include "serve/sensors.h"
 #include "serve/services.h"
 
 namespace tidecp::serve {
@@ -30,7 +31,7 @@ struct Route {
 
 using Routes = std::vector<Route>;
 
-Routes batch_routes(const Services& services, size_t entry_bytes);
+Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_bytes);
 Routes version_routes(const Services& services);
 Routes factor_routes(const Services& services);
 Routes component_routes(const Services& services);

@@ -1,0 +1,58 @@
+# Kafka: each message once
+
+## The problem
+
+`kcat | tidecp ingest` lost up to 5,000 of 150,000 rows at one kill, or doubled 15,000, since the offset and the rows were stored apart.
+A cursor stores them in one step. That leaves two things that an offset does not settle.
+
+## 1. A row's meaning depends on the rows before it
+
+Replies and further records are left out by a table of recent connections (`parsers::Past`). A consumer that starts at an offset has an empty table, and counts them.
+
+| Option | Verdict |
+|---|---|
+| Start at the offset with an empty table | Tried, by setting a cursor's context to its own offset. The test of kills and rebalances fails, and so does the first seed of `Stream.GivesTheSameFlowsWhereverItIsInterrupted`. |
+| Store the table | Not built. It has up to 50 MB, and a cursor has 1 KB. A file would follow neither a partition nor a restore. |
+| Read the last N rows again | Not built. A consumer that never stopped remembers more than N, so cells would depend on the kills. |
+| Two readers in overlapping stretches | Chosen. |
+
+A partition is cut into stretches of 4 million rows or 32 minutes of its messages' timestamps. Each stretch starts a reader, which only listens during that stretch and judges the next.
+The cuts follow from the messages alone, so a reader that starts at the cursor's context gets the same state. The price is that each row is paired twice, and that a takeover reads up to two stretches again.
+The test interrupts 100 random partitions at random places, also inside messages, with random lengths of stretch, and gets equal flows in equal order.
+
+One thing still depends on timing. A flow between like ports waits for its opposite, and at a quiet partition's end it is let go after 2 s. If the opposite comes later, the pair may count in the other direction, or twice if that is a bare SYN.
+
+Records are not paired across partitions. Nothing orders two partitions, so no such pairing could be repeated.
+
+## 2. An offset does not name a message
+
+librdkafka 2.0 has no topic ids. The cursor holds its last message's timestamp and checksum, and a consumer that passes that offset compares them.
+A running consumer could sleep through a topic's replacement, so after a second with no message it fetches its last message again. The mock cannot delete a topic, so only a consumer that starts anew is tested with a mismatch.
+
+`--skip-gaps` on a changed topic goes on at the first later timestamp, and not at the start, since a broker that lost only its end would otherwise double all the rest.
+
+Known: if the broker has deleted everything up to and including a transaction's marker, that one offset is reported as a gap.
+
+## The group only deals partitions
+
+One handle is in the group and is assigned nothing. Others fetch, with a thread for each partition. So backpressure cannot reach `max.poll.interval.ms`, and no rebalance waits for a batch.
+Correctness does not rest on the group: a test runs two groups against each other. The default group has the cluster's id in its name, since two clusters in one group would each get half of the flows in silence.
+
+## Speed
+
+Goflow2's protobuf is turned into the text of its JSON's fields, and goes through `parse_flow`. That gives up some speed for one set of rules.
+
+All figures are from a machine of 32 cores with a load of 20 to 30 from other work, and one flow in a message. The mock keeps 5 MB of a partition, so a run lasts about a second. A first run with 300,000 connections a partition did not fit that, and the script now checks.
+
+| Run | Million flows/s | CPU for each flow |
+|---|---|---|
+| JSON, 1 partition, discarded, first build | 0.41, 0.14, 0.15 | 2.4 to 3.2 us |
+| The same, with the waking below | 0.42, 0.28, 0.38 | 2.2 to 2.5 us |
+| JSON, 8 partitions, discarded | 2.26, 1.74, 1.96 | 3.0 to 3.1 us |
+| Protobuf, 8 partitions, discarded | 2.72, 2.13, 2.26 | 2.8 to 3.3 us |
+| JSON, 8 partitions, new cluster of 3 nodes with 1 thread | 0.68, 0.09, 0.56 | 2.7 to 3.3 us |
+| Protobuf, the same | 0.67, 0.16, 0.81 | 2.5 to 2.9 us |
+
+librdkafka's debug log showed a fetcher asleep for 740 ms with an empty queue, after that had once held 100,000 messages. Release 2.0 has no setting for this. A request for the partition's range wakes it.
+
+We expected protobuf to cost far less than JSON. It does not, which suggests that the work for each message in librdkafka, and the pairing, outweigh the parsing. No profile has checked that.
