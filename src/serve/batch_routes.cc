@@ -175,7 +175,8 @@ Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_byt
   return {
       {"PUT", "/v1/batches/{producer}/{seq}",
        taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
-       Audience::kCollector, [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
+       Audience::kCollector,
+       [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
        Work::kBatch, std::bind_front(check_memory, services)},
       {"GET", "/v1/cursors",
        taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),

@@ -26,8 +26,9 @@ class Server::Impl {
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
         loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
-    std::ranges::move(batch_routes(services, metrics_.sensors(), options.policy.entry_mebibytes << 20),
-                      std::back_inserter(routes_));
+    std::ranges::move(
+        batch_routes(services, metrics_.sensors(), options.policy.entry_mebibytes << 20),
+        std::back_inserter(routes_));
     for (const auto routes_of : {version_routes, factor_routes, component_routes, hour_routes,
                                  finding_routes, query_routes, decompose_routes, backup_routes}) {
       std::ranges::move(routes_of(services), std::back_inserter(routes_));
