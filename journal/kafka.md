@@ -55,7 +55,8 @@ All figures are from a machine of 32 cores with a load of 20 to 30 from other wo
 
 librdkafka's debug log showed a fetcher asleep for 740 ms with an empty queue, after that had once held 100,000 messages. Release 2.0 has no setting for this. A request for the partition's range wakes it.
 
-We expected protobuf to cost far less than JSON. It does not, which suggests that the work for each message in librdkafka, and the pairing, outweigh the parsing. No profile has checked that.
+We expected protobuf to cost far less than JSON. It does not, and its profile is flat: librdkafka's fetching threads take about a third, and no function of ours takes a tenth.
+On two partitions, 100 flows in a message took 1.4 to 2.0 us each, against 3.0 to 3.2 us for one.
 
 With a cluster, the time is the cluster's. In three runs of 800,000 flows that took 2.4, 8.1 and 2.7 s, its refreshes took 2.3, 7.9 and 2.6 s, and batches waited for them with no refusal.
 A new tensor grows a hundredfold in those seconds. The rate into a large, settled cluster is not measured.
