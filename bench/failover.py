@@ -1,0 +1,122 @@
+"""Loads a new cluster, fails some nodes under a stream, and prints where the time of each failover went.
+
+    PYTHONPATH=tests python3 bench/failover.py --nodes 5 kill:1 freeze:1:leader kill:2
+
+A fault is `kill` or `freeze`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that node.
+A frozen process is as silent as a machine that has lost power. The stream is `tidecp bench`, which sends to the
+survivors and audits the result. The nodes come back before the next fault.
+"""
+
+import argparse
+import json
+import re
+import signal
+import subprocess
+import tempfile
+import time
+from contextlib import closing
+from datetime import datetime
+from pathlib import Path
+
+from promises.nemesis import Cluster, Node, eventually, kill, start
+from promises.record import Json
+from promises.transport import Transport
+
+ZONES = 3
+SECONDS_BEFORE_FAULT = 5
+PHASES = re.compile("leads in term|computing on|rebuil|replayed|refusing|lost")
+
+
+def latest(cluster: Cluster, node: Node) -> Json:
+    def attempt() -> Json | None:
+        reply = cluster.transport.get(f"{node.url}/v1/versions/latest/components?top=1")
+        return reply.json() if reply.status == 200 else None
+
+    return eventually("the latest version", attempt, patience=600)
+
+
+def await_balance(cluster: Cluster) -> None:
+    def is_even() -> bool:
+        cells = [entry["nonzeros"] for entry in cluster.describe()["nodes"]]
+        return bool(cells) and max(cells) * len(cells) < 1.15 * sum(cells)
+
+    cluster.await_repair()
+    eventually("all batches", lambda: not latest(cluster, cluster.nodes[0])["staleness"]["batches_behind"], 600)
+    eventually("even shares", is_even, patience=600, pause=1)
+
+
+def choose_victims(cluster: Cluster, count: str, with_leader: bool) -> list[Node]:
+    nodes = cluster.nodes
+    first = nodes.index(cluster.leader()) + (0 if with_leader else 1)
+    if count == "zone":
+        return nodes[first % ZONES :: ZONES]
+    return [nodes[(first + i) % len(nodes)] for i in range(int(count))]
+
+
+def print_phases(survivors: list[Node], since: float) -> None:
+    lines = [line.split(" ", 2) for node in survivors for line in node.log.read_text().splitlines()]
+    for stamp, _, text in sorted(line for line in lines if PHASES.search(line[-1])):
+        if (seconds := datetime.fromisoformat(stamp).timestamp() - since) > 0:
+            print(f"  {seconds:5.2f} s  {text}")
+
+
+def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
+    manner, count, *leader = fault.split(":")
+    victims = choose_victims(cluster, count, bool(leader))
+    survivors = [node for node in cluster.nodes if node not in victims]
+    # By a name that the cluster does not list, or the benchmark would adopt all its nodes.
+    urls = ",".join(node.url for node in survivors).replace("127.0.0.1", "localhost")
+    argv = [*map(str, bench), "--url", urls, "--json"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        assert load.stderr is not None
+        next(line for line in load.stderr if " sending " in line)
+        time.sleep(SECONDS_BEFORE_FAULT)
+        before = latest(cluster, survivors[0])
+        failed_at = time.time()
+        for node in victims:
+            node.signal(signal.SIGKILL if manner == "kill" else signal.SIGSTOP)
+        output, errors = load.communicate()
+    assert load.returncode == 0, errors
+    figures = json.loads(output)
+    ids = [{it["id"] for it in version["components"]} for version in (before, latest(cluster, survivors[0]))]
+    print(
+        f"{fault}: worst freshness {figures['load']['freshness']['worst']:.1f} s,",
+        f"{figures['load']['refusals']} refusals, {len(ids[0] & ids[1])} of {len(ids[0])} ids kept",
+    )
+    print_phases(survivors, failed_at)
+    kill(victims)
+    start(victims)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("faults", nargs="+")
+    parser.add_argument("--server", type=Path, default=Path("build/tidecp"))
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--threads", type=int, default=2)
+    parser.add_argument("--zones", action="store_true", help=f"tell the nodes that they are in {ZONES} zones")
+    parser.add_argument("--preload", type=int, default=90_000_000, help="entries, which make two thirds as many cells")
+    parser.add_argument("--hour-entries", type=int, default=12_000_000)
+    parser.add_argument("--rate", type=int, default=300_000)
+    parser.add_argument("--seconds", type=int, default=20, help="of the stream, for each fault")
+    parser.add_argument("--dir", type=Path, help="an empty folder, which is kept")
+    options = parser.parse_args()
+    each = options.rate * options.seconds
+    hours = (options.preload + each * len(options.faults)) // options.hour_entries + 1
+    stream = ["--entries", hours * options.hour_entries, "--hours", hours]
+    flags = ["--threads", options.threads, *(["--zones", ZONES] if options.zones else [])]
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        closing(Cluster(options.server, options.dir or Path(folder), options.nodes, flags, Transport())) as cluster,
+    ):
+        cluster.up()
+        preload = [options.server, "generate", "--url", ",".join(cluster.urls), *stream, "--to", options.preload]
+        subprocess.run([*map(str, preload)], check=True, capture_output=True)
+        bench = [options.server, "bench", *stream, "--preload", 0, "--rate", options.rate, "--seconds", options.seconds]
+        for done, fault in enumerate(options.faults):
+            await_balance(cluster)
+            fail(cluster, fault, [*bench, "--from", options.preload + done * each])
+
+
+if __name__ == "__main__":
+    main()
