@@ -5,11 +5,14 @@
 #include "cluster/ledger/releases.h"
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
+#include "engine/attempt/tasks.h"
 #include "engine/model/published_summary.h"
 #include "engine/save/checkpoint.h"
 
 namespace tidecp::engine {
 namespace {
+
+constexpr size_t kFetchesAtOnce = 4;
 
 // Collective. Whether that version was computed by another release, whose nodes now stand by. They
 // still serve its rows and cells, but no message asks them for its summary.
@@ -22,7 +25,7 @@ bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& lat
 // Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
 // there.
 size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
-                  std::span<const Range> adopted, bool of_standbys, factors::Rows& rows) {
+                  std::span<const Range> adopted, factors::Rows& rows) {
   std::map<NodeId, std::vector<Range>> by_owner;
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
@@ -31,19 +34,28 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   location.is_away = [&](NodeId node) {
     return !std::ranges::binary_search(*attempt.workers, node);
   };
-  size_t missing = 0;
-  for (const auto& [owner, ranges] : by_owner) {
-    const std::optional<NodeId> backup = location.backup_of(owner);
-    try {
-      if (!of_standbys && location.is_away(owner) && location.is_away(backup.value_or(owner))) {
-        throw Error(Code::kGone, "its backup is away too");
+  const std::vector<std::pair<NodeId, std::vector<Range>>> owners(by_owner.begin(), by_owner.end());
+  std::vector<std::optional<factors::Rows>> fetched(owners.size());
+  const auto fetch = [&](size_t task) {
+    attempt.env().locked([&] {
+      for (size_t i = task; i < owners.size(); i += kFetchesAtOnce) {
+        const auto& [owner, ranges] = owners[i];
+        try {
+          fetched[i] = attempt.site.reader.fetch(location, owner, ranges);
+        } catch (const Error& error) {
+          attempt.insist_on_current();
+          spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
+        }
       }
-      rows = rows.with(locked(attempt.env(),
-                              [&] { return attempt.site.reader.fetch(location, owner, ranges); }));
-    } catch (const Error& error) {
-      attempt.env().locked([&] { attempt.insist_on_current(); });
-      spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
-      missing += ranges.size();
+    });
+  };
+  run_together(attempt.env(), std::min(owners.size(), kFetchesAtOnce), fetch, Priority::kNormal);
+  size_t missing = 0;
+  for (size_t i = 0; i < owners.size(); ++i) {
+    if (fetched[i]) {
+      rows = rows.with(*fetched[i]);
+    } else {
+      missing += owners[i].second.size();
     }
   }
   return missing;
@@ -68,7 +80,7 @@ void gather_model(const Attempt& attempt, Team& team, const ledger::Published& l
     auto remembered = wire::decode<Remembered>(summary);
     share.model.summary = std::move(remembered.summary);
     if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
-    missing_tiles = fetch_rows(attempt, latest, adopted, false, share.model.rows);
+    missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
   if (!summary.empty() && missing_tiles == 0) {
@@ -83,6 +95,7 @@ void gather_model(const Attempt& attempt, Team& team, const ledger::Published& l
     share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
   }
   if (is_latest) return;
+  if (team.is_root()) spdlog::warn("some rows are lost, so a full refresh solves them again");
   share.model =
       cp::distrust(share.model, std::max(latest.figures.next_component_id, least_new_id(attempt)));
   renew_retired_ids(latest.figures, share.model.summary);
@@ -93,7 +106,7 @@ void take_over_model(const Attempt& attempt, Team& team, const ledger::Published
                      const ledger::Checkpoint& checkpoint, Share& share) {
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   cp::Model model = restore_model(attempt, checkpoint, {});
-  double missing_tiles = fetch_rows(attempt, latest, owned, true, model.rows);
+  double missing_tiles = fetch_rows(attempt, latest, owned, model.rows);
   team.sum({&missing_tiles, 1});
   if (2 * missing_tiles > share.placement->size()) {
     return gather_model(attempt, team, latest, checkpoint, owned, {}, share);

@@ -13,11 +13,34 @@ namespace {
 
 constexpr Duration kLeaderlessDetours = 5s;
 
+// Against how many failures rows are coded. Release 0.5.0 knows only their two whole copies.
+size_t failures_coded_for(const ledger::Roster& roster) {
+  return roster.protocol() >= kLevel6 ? largest_minority(roster.members.size()) : 0;
+}
+
+// Collective, since the members may have applied different changes of the roster.
+versions::RowCode agree_on_row_code(const Attempt& attempt, Team& team) {
+  const size_t tolerated = failures_coded_for(attempt.state().roster);
+  versions::RowCode code{
+      attempt.number,
+      team.agree(versions::RowCode::fragments_needed(attempt.heirs->size(), tolerated))};
+  if (const std::optional<NodeId> backup = attempt.backup()) {
+    code.holders = *attempt.heirs;
+    std::erase_if(code.holders,
+                  [&](NodeId node) { return node == attempt.self() || node == backup; });
+  }
+  return code;
+}
+
 }  // namespace
 
 void Worker::start() {
   serve_forecasts(site_);
   site_.holder.set_recalling(true);
+  site_.holder.may_rebuild = [&state = site_.ledger.state(), self = site_.rpc.self()] {
+    return failures_coded_for(state.roster) > 1 && !state.work.spared.contains(self) &&
+           !state.work.spared_away.contains(self);
+  };
   site_.rpc.env().spawn([this] { work_forever(); });
   site_.rpc.env().spawn([this] { tidy_forever(); });
   site_.rpc.env().spawn([this] { collect_garbage_forever(); });
@@ -65,7 +88,7 @@ void Worker::work_forever() {
     site_.ledger.wait_until(kNever, [&] {
       return state.work.attempt != last && is_named() && ledger::working_release(state);
     });
-    const Attempt attempt{site_,
+    Attempt attempt{site_,
                           state.work.attempt,
                           *state.founding.settings,
                           state.founding.atom,
@@ -74,6 +97,7 @@ void Worker::work_forever() {
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     try {
+      attempt.row_code = agree_on_row_code(attempt, *team);
       work(attempt, *team);
     } catch (const Error& error) {
       if (!attempt.abandoned()) spdlog::warn("stopped computing: {}", error.what());
@@ -142,12 +166,14 @@ void Worker::tidy_forever() {
     // Votes take detours too, and a helper may have gone while no team was there to notice.
     if (site_.ledger.consensus().leader()) led_at = env.now();
     if (env.now() > led_at + kLeaderlessDetours) site_.rpc.router().detours().reset();
-    site_.holder.keep_only([&](Version version, uint64_t staged_in) {
+    const auto is_wanted = [&](Version version, uint64_t staged_in) {
       if (version > state.latest_version()) return staged_in >= attempt;
       const auto retained = state.versions.retained.find(version);
       return retained != state.versions.retained.end() &&
              retained->second.published->attempt == staged_in;
-    });
+    };
+    site_.holder.keep_only(is_wanted);
+    site_.holder.coded().keep_only(attempt, is_wanted);
     const auto share = published_share();
     if (!is_named() && !share) progress_.staged.clear();
     if (share && !share->arrears && !progress_.recovering && state.latest()->attempt == attempt) {

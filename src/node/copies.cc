@@ -31,8 +31,9 @@ std::vector<Copies::Debt> Copies::debts() const {
     if (version == state.versions.retained.end() || state.kept.versions.contains(share.version))
       continue;
     const ledger::Published& published = *version->second.published;
-    const NodeId other =
-        share.owner == self ? published.location().backup_of(self).value_or(self) : share.owner;
+    const NodeId backup = published.location().backup_of(share.owner).value_or(share.owner);
+    if (share.owner != self && backup != self) continue;  // It was rebuilt for a reader.
+    const NodeId other = share.owner == self ? backup : share.owner;
     if (published.attempt != share.attempt || other == self || !state.is_staying(other)) continue;
     // It is never repaid, so only a version that is about to expire may be waited for.
     if (state.work.spared.contains(other) && version->second.pins > 0) continue;

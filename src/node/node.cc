@@ -28,7 +28,7 @@ Node::Node(Env& env, Options options)
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
       window_(rpc_, ledger_, options_.retain_seconds, options_.history_seconds),
-      holder_(rpc_, archiving(options_)),
+      holder_(rpc_, archiving(options_), options_.row_coding),
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
       site_{rpc_,    teams_,  ledger_,    log_,     objects_,       writer_,

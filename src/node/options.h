@@ -10,6 +10,7 @@
 #include "history/policy.h"
 #include "objects/policy.h"
 #include "query/policy.h"
+#include "versions/coded_rows.h"
 
 namespace tidecp::node {
 
@@ -39,6 +40,7 @@ struct Options {
   net::Topology topology;
   consensus::Options control;
   engine::Options engine;
+  versions::CodedRows::Policy row_coding;
   fragments::Options log;
   objects::Policy objects;
   query::Policy queries;

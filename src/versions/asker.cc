@@ -14,11 +14,25 @@ Asker::Holders Asker::holders_of(const Location& location, NodeId owner) const {
   return {{owner, *backup}};
 }
 
+bool Asker::is_away(const Location& location, NodeId node, Time since) const {
+  const auto& is_down =
+      is_in_vault(location) || !location.is_away ? holder_.vault().is_away : location.is_away;
+  return is_unreachable(node) || (is_down && is_down(node) && rpc_.last_heard(node) < since);
+}
+
 bool Asker::are_away(const Location& location, const Holders& holders, Time since) const {
-  const auto& is_down = is_in_vault(location) ? holder_.vault().is_away : location.is_away;
-  return std::ranges::all_of(holders.nodes, [&](NodeId node) {
-    return is_unreachable(node) || (is_down && is_down(node) && rpc_.last_heard(node) < since);
-  });
+  return std::ranges::all_of(holders.nodes,
+                             [&](NodeId node) { return is_away(location, node, since); });
+}
+
+NodeId Asker::stand_in(const Location& location, NodeId usual) const {
+  const std::vector<NodeId>& workers = *location.workers;
+  const size_t first = std::ranges::lower_bound(workers, usual) - workers.begin();
+  for (size_t turn = first; turn < first + workers.size(); ++turn) {
+    const NodeId node = workers[turn % workers.size()];
+    if (!are_away(location, holders_of(location, node), env().now() - kRecent)) return node;
+  }
+  return usual;
 }
 
 // Any message from a node clears it, its late answer included.

@@ -23,7 +23,7 @@ template <class Request>
 concept Merges = requires { &Request::workers; };
 
 // Gets each request answered by either of the two nodes that hold its share, or failing those from
-// the vault. Under the node's lock.
+// the vault or the coded copy. Under the node's lock.
 class Asker {
  public:
   Asker(net::Rpc& rpc, Holder& holder) : rpc_(rpc), holder_(holder) {}
@@ -34,6 +34,9 @@ class Asker {
   bool is_in_vault(const Location& location) const {
     return holder_.vault().has(location.share_of(0));
   }
+
+  // The worker to merge in place of `usual`: the first from it on that is there, or whose backup is.
+  NodeId stand_in(const Location& location, NodeId usual) const;
 
   // Has the backup of `node` asked first, until `node` is heard from.
   void doubt(NodeId node) { overtaken_[node] = env().now(); }
@@ -55,18 +58,25 @@ class Asker {
     std::optional<Error> refusal;
   };
 
+  static constexpr Duration kRecent = 250ms;  // A node that was heard so lately is worth asking.
+
   Holders holders_of(const Location& location, NodeId owner) const;
   bool in_doubt(NodeId node) const;
+  bool is_away(const Location& location, NodeId node, Time since) const;
   bool are_away(const Location& location, const Holders& holders, Time since) const;
 
   template <class Request>
   std::optional<typename Request::Reply> ask_here(const Request& request);
 
-  // Returns whether the vault has answered.
+  // Returns whether the vault or the coded copy has answered.
   template <class Request>
-  bool read_vault(const Location& location, const Request& request, Request::Reply& reply) {
+  bool read_spare_copy(const Location& location, const Request& request, Time since, Time limit,
+                       Request::Reply& reply) {
     if constexpr (!Merges<Request>) {
-      if (!is_in_vault(location)) return false;
+      const auto away = [&](NodeId node) { return is_away(location, node, since); };
+      if (!is_in_vault(location) && !holder_.rebuild(location, request.share.owner, limit, away)) {
+        return false;
+      }
       reply = holder_.read(request);
     }
     return !Merges<Request>;
@@ -114,12 +124,13 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   const auto is_deserted = [&](const auto& request) {
     return request.second.asked > 1 && are_away(location, request.second, start);
   };
-  const auto ask_vault = [&](size_t i) { return read_vault(location, requests[i], replies[i]); };
+  const auto ask_spare = [&](size_t i) { return read_spare_copy(location, requests[i], start, limit, replies[i]); };
   for (size_t i = 0; i < requests.size(); ++i) {
     Holders holders = holders_of(location, requests[i].share.owner);
+    const bool is_deserted_already = are_away(location, holders, start - kRecent);
     if (is_in_vault(location) && are_away(location, holders, start)) {
-      if (!ask_vault(i)) throw Error(Code::kUnavailable, "the nodes that merge are away");
-    } else {
+      if (!ask_spare(i)) throw Error(Code::kUnavailable, "the nodes that merge are away");
+    } else if (!is_deserted_already || !ask_spare(i)) {
       ask_next(i, open[i] = std::move(holders));
     }
   }
@@ -130,7 +141,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
       if (location.is_unwanted && location.is_unwanted()) break;
       const bool is_late = env().now() >= limit;
       std::erase_if(open, [&](const auto& request) {
-        return (is_late || is_deserted(request)) && ask_vault(request.first);
+        return (is_late || is_deserted(request)) && ask_spare(request.first);
       });
       if (is_late || std::ranges::any_of(open, is_deserted)) break;
       for (auto& [request, holders] : open) {
@@ -153,7 +164,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
       if (!holders.refusal || holders.refusal->code() == Code::kGone)
         holders.refusal = answer->error;
       if (holders.nodes.empty()) {
-        if (!ask_vault(request)) throw Error(*holders.refusal);
+        if (!ask_spare(request)) throw Error(*holders.refusal);
         open.erase(found);
       } else if (holders.asked == 1) {
         ask_next(request, holders);

@@ -7,6 +7,7 @@
 #include "factors/rows.h"
 #include "net/rpc.h"
 #include "versions/archive.h"
+#include "versions/coded_rows.h"
 #include "versions/messages.h"
 
 namespace tidecp::versions {
@@ -28,7 +29,7 @@ struct Vault {
 // serves both to Readers. One per node, for the node's life. Use it under the node's lock.
 class Holder {
  public:
-  explicit Holder(net::Rpc& rpc, Archive::Policy archiving = {});
+  explicit Holder(net::Rpc& rpc, Archive::Policy archiving = {}, CodedRows::Policy coding = {});
   Holder(const Holder&) = delete;
 
   void fall_back_on(Vault vault) { vault_ = std::move(vault); }
@@ -44,6 +45,16 @@ class Holder {
   // dropped once it has, or after a while. Other stages may come between. Throws as stage() does.
   void send_ahead(uint64_t attempt, factors::Rows rows, NodeId backup,
                   absl::FunctionRef<bool()> abandoned);
+
+  CodedRows& coded() { return coded_; }
+
+  // Whether this node may ask its peers for coded rows, and has the memory for a share.
+  std::function<bool()> may_rebuild = [] { return false; };
+
+  // Brings a share here from its coded copy, unless it is here. Returns whether it is now.
+  // Throws as CodedRows::rebuild() does.
+  bool rebuild(const Location& location, NodeId owner, Time deadline,
+               absl::FunctionRef<bool(NodeId)> is_away);
 
   // Keeps rows that this node staged before it restarted, unless it has them back already.
   void recall(Version version, uint64_t attempt, factors::Rows rows);
@@ -130,6 +141,8 @@ class Holder {
   uint64_t next_serial_;
   Archive archive_;
   Vault vault_;
+  CodedRows coded_;
+  std::set<Holding> rebuilding_;
   const std::unique_ptr<Signal> restored_ = env_.make_signal();
   bool restoring_ = false;
   bool recalling_ = false;

@@ -197,6 +197,28 @@ factors::Rows Holder::restore(const Holding& share, const Sieve& sieve) {
   return rows;
 }
 
+bool Holder::rebuild(const Location& location, NodeId owner, Time deadline,
+                     absl::FunctionRef<bool(NodeId)> is_away) {
+  const Holding share = location.share_of(owner);
+  if (!may_rebuild()) return false;
+  if (!restored_->wait_until(deadline, [&] { return !rebuilding_.contains(share); })) {
+    throw Error(Code::kUnavailable, "node {}'s rows are being rebuilt", owner);
+  }
+  rebuilding_.insert(share);
+  const absl::Cleanup done = [&] {
+    rebuilding_.erase(share);
+    restored_->notify();
+  };
+  try {
+    if (holds(share) && held_rows(share)) return true;
+  } catch (const Error&) {
+    held_.erase(share);  // The archive has given it up.
+  }
+  const std::optional<factors::Rows> rows = coded_.rebuild(location, owner, deadline, is_away);
+  if (rows && !holds(share)) held_[share].archived = archive_.cache(*rows);
+  return rows.has_value();
+}
+
 factors::Rows Holder::sift(const Holding& share, const Sieve& sieve) const {
   factors::Rows kept;
   size_t unsifted_bytes = 0;

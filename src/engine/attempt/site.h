@@ -36,6 +36,7 @@ struct Attempt {
   Atom atom;
   Shared<std::vector<NodeId>> workers;
   Shared<std::vector<NodeId>> heirs;  // See ledger::State::heirs().
+  versions::RowCode row_code;
 
   Env& env() const { return site.rpc.env(); }
   NodeId self() const { return site.rpc.self(); }

@@ -25,6 +25,7 @@ void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows) {
                                      [&] { return attempt.abandoned(); });
     });
   }
+  attempt.site.holder.coded().send_ahead(team, attempt.row_code, rows);
   team.gather(true);  // The root's job ends last.
 }
 

@@ -160,9 +160,11 @@ void Rounds::mend_rows() {
   share_.model = cp::mend(shop_.context(), share_.model, share_.store.cells());
 }
 
-// Puts the rows on two nodes, and keeps the share to fall back on should this version be published.
+// Collective. Puts the rows on two nodes and their fragments on the others, and keeps the share to
+// fall back on should this version be published.
 void Rounds::stage(Version version) {
   keep(version);
+  attempt_.site.holder.coded().stage(team_, attempt_.row_code, version, share_.model.rows);
   env_.locked([&] {
     const cp::Summary& summary = share_.model.summary;
     ModelLog::Entry entry{{version, attempt_.number, share_.through, cp::describe(summary).fit}};

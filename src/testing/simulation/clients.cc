@@ -246,8 +246,13 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
 
   const bool opened = read.info.version != 0;
   if (error->code() == Code::kGone) {
-    history_.losses.push_back({opened ? read.info.version : read.query.version.value_or(0),
-                               cluster_.now(), opened, read.began});
+    Loss loss{opened ? read.info.version : read.query.version.value_or(0), cluster_.now(), opened,
+              read.began};
+    const ledger::Versions& retained = cluster_.newest_state().versions.retained;
+    if (const auto found = retained.find(loss.version); found != retained.end()) {
+      loss.outlives = largest_minority(found->second.published->workers->size());
+    }
+    history_.losses.push_back(loss);
     cluster_.mark(opened ? "a version's rows were gone" : "a version had expired");
   } else if (error->code() == Code::kBusy && read.pinned_for > 0s) {
     require(std::string_view(error->what()).find("disk") != std::string_view::npos &&

@@ -90,6 +90,7 @@ struct Loss {
   Time at;
   bool rows_only = false;
   Time began;  // The read that found it gone.
+  size_t outlives = 0;  // How many failures the version's coded rows should have outlived.
 };
 
 // The events that a node had as it served a version.

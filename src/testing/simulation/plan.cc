@@ -61,6 +61,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   if (random.chance(0.7)) options.engine.least_cells_in_arrears = 0;
   network.refusals = random.chance(0.5);
   collectors = one_of(random, {0, 0, 2});
+  options.row_coding.least_chain_bytes = one_of<uint64_t>(random, {0, 1 << 20});
   if (options.retain_seconds != 0 && mix(~seed) % 3 != 0) keep_history();
 }
 

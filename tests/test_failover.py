@@ -1,0 +1,55 @@
+"""A recovery redoes only what was lost."""
+
+import itertools
+
+import pytest
+
+from promises.client import Client
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.transport import Reply
+from trial import StartCluster, generated_batches, publish
+
+
+def read(cluster: Cluster, path: str) -> Reply:
+    """The first answer that is final."""
+
+    def attempt() -> Reply | None:
+        reply = cluster.transport.get(f"{cluster.nodes[0].url}/v1/versions/{path}")
+        return reply if reply.status in (200, 410) else None
+
+    return eventually(path, attempt)
+
+
+def logs(cluster: Cluster) -> str:
+    return "".join(node.log.read_text() for node in cluster.nodes)
+
+
+@pytest.mark.parametrize(("size", "lost"), [(5, [2, 3]), (9, [3, 4, 5, 6])])
+def test_rows_outlive_both_of_their_holders(start_cluster: StartCluster, size: int, lost: list[int]) -> None:
+    """The victims include the node that merges reads, and its backup."""
+    cluster = start_cluster(size, rank=4)
+    victims = [cluster.nodes[i] for i in lost]
+    client = Client(cluster.urls[:1], cluster.transport)
+    bodies = generated_batches(20_000, 1000)
+    seqs = itertools.count()
+
+    def publish_one() -> int:
+        seq = next(seqs)
+        return publish(client, "p", [bodies[seq % len(bodies)]], seq)
+
+    def is_read_before_it_expires() -> bool:
+        start(node for node in victims if node.pid is None)
+        cluster.await_repair()
+        version = max(publish_one() for _ in range(5))
+        paths = [f"{version}/{part}" for part in ("factors/src", "factors/dst", "components")]
+        before = [read(cluster, path) for path in paths[:2]]
+        kill(victims)
+        after = [read(cluster, path) for path in paths]
+        if any(reply.status == 410 for reply in before + after):
+            return False
+        assert [reply.text for reply in before] == [reply.text for reply in after[:2]]
+        return True
+
+    eventually("a version to be read without two of its holders", is_read_before_it_expires)
+    publish_one()
+    assert "some rows are lost" not in logs(cluster)
