@@ -11,13 +11,14 @@ namespace tidecp::simulation {
 
 Nemesis::Nemesis(Cluster& cluster, Clients& clients, Operator& admin)
     : cluster_(cluster), clients_(clients), admin_(admin), random_(cluster.random()) {
-  cluster_.no_disk_went_back = [this] { return damaged_ == rotten_; };
+  cluster_.no_disk_went_back = [this] { return damaged_ == rotten_ && gone_back_.empty(); };
   admin_.on_retirement = [this](NodeId node) {
     for (auto next = faults_.begin(); next != faults_.end();) {
       if (const auto fault = next++; fault->victims.contains(node)) end(fault);
     }
     damaged_.erase(node);
     rotten_.erase(node);
+    gone_back_.erase(node);
     backups_.erase(node);
   };
 }
@@ -79,8 +80,9 @@ void Nemesis::review_damage() {
   if (!damaged_.contains(node) && (!backups_.contains(node) || random_.chance(0.3))) {
     backups_[node] = remember(node);
   }
-  if (damaged_ == rotten_) return;
+  if (cluster_.no_disk_went_back()) return;
   for (const NodeId up : nodes_up(cluster_)) {
+    gone_back_.erase(up);
     if (!rotten_.contains(up) && damaged_.erase(up) > 0) cluster_.mark("a disk was repaired");
   }
 }

@@ -119,6 +119,7 @@ class Nemesis {
   std::list<Fault> faults_;
   std::set<NodeId> damaged_;  // Until the cluster says that they are up.
   std::set<NodeId> rotten_;   // A flipped bit goes unseen until it is read, so these stay damaged.
+  std::set<NodeId> gone_back_;  // Their disks are old or empty, whether or not they are rotten too.
   std::map<NodeId, Past> backups_;
   bool outgrown_ = false;
 };

@@ -27,6 +27,7 @@ void Nemesis::lose(NodeId victim, Loss loss, const Past& past) {
   cluster_.stop(
       victim, loss == Loss::kOverwritten ? false : loss >= Loss::kReverted || random_.chance(0.5));
   damaged_.insert(victim);
+  gone_back_.insert(victim);
   sim::Machine& machine = cluster_.machine(victim);
   loss == Loss::kEmptied ? machine.drive().wipe() : machine.drive().restore(past.disk);
   if (loss == Loss::kCopied) machine.drive().mark_copied();
