@@ -27,12 +27,16 @@ SECONDS_BEFORE_FAULT = 5
 PHASES = re.compile("leads in term|computing on|rebuil|replayed|refusing|lost")
 
 
-def latest(cluster: Cluster, node: Node) -> Json:
+def latest(cluster: Cluster, node: Node, part: str = "") -> Json:
     def attempt() -> Json | None:
-        reply = cluster.transport.get(f"{node.url}/v1/versions/latest/components?top=1")
+        reply = cluster.transport.get(f"{node.url}/v1/versions/latest{part}")
         return reply.json() if reply.status == 200 else None
 
     return eventually("the latest version", attempt, patience=600)
+
+
+def component_ids(cluster: Cluster, node: Node) -> set[int]:
+    return {it["id"] for it in latest(cluster, node, "/components?top=1")["components"]}
 
 
 def await_balance(cluster: Cluster) -> None:
@@ -71,17 +75,17 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
         assert load.stderr is not None
         next(line for line in load.stderr if " sending " in line)
         time.sleep(SECONDS_BEFORE_FAULT)
-        before = latest(cluster, survivors[0])
+        before = component_ids(cluster, survivors[0])
         failed_at = time.time()
         for node in victims:
             node.signal(signal.SIGKILL if manner == "kill" else signal.SIGSTOP)
         output, errors = load.communicate()
     assert load.returncode == 0, errors
     figures = json.loads(output)
-    ids = [{it["id"] for it in version["components"]} for version in (before, latest(cluster, survivors[0]))]
+    kept = before & component_ids(cluster, survivors[0])
     print(
         f"{fault}: worst freshness {figures['load']['freshness']['worst']:.1f} s,",
-        f"{figures['load']['refusals']} refusals, {len(ids[0] & ids[1])} of {len(ids[0])} ids kept",
+        f"{figures['load']['refusals']} refusals, {len(kept)} of {len(before)} ids kept",
     )
     print_phases(survivors, failed_at)
     kill(victims)

@@ -31,13 +31,14 @@ def test_what_an_outage_wrote_outlives_the_disks_that_took_it(
         span = ("--from", entries * part // 4, "--to", entries * (part + 1) // 4)
         tidecp("generate", "--url", f"{first.url},{second.url}", "--entries", entries, *span)
     written = settled(cluster)
-    eventually("a save during the outage", lambda: cluster.entry_of(first)["checkpoints"] > 0)
+    cells = int(written["nonzeros"])
+    eventually("a save during the outage", lambda: int(cluster.entry_of(first)["checkpoints"]))
 
     start([absent])
     cluster.await_repair()
-    eventually("the cells to be coded over all nodes", lambda: absent.disk_bytes() > 2 * written["nonzeros"], 600)
+    eventually("the cells to be coded over all nodes", lambda: absent.disk_bytes() > 2 * cells, 600)
     kill(cluster.nodes)
     first.wipe()
     start([second, absent])
-    eventually("the cells", lambda: sum(n["nonzeros"] for n in cluster.describe()["nodes"]) == written["nonzeros"], 600)
+    eventually("the cells", lambda: sum(int(n["nonzeros"]) for n in cluster.describe()["nodes"]) == cells, 600)
     assert settled(cluster)["cell_digest"] == written["cell_digest"]
