@@ -21,9 +21,8 @@ size_t failures_coded_for(const ledger::Roster& roster) {
 // Collective, since the members may have applied different changes of the roster.
 versions::RowCode agree_on_row_code(const Attempt& attempt, Team& team) {
   const size_t tolerated = failures_coded_for(attempt.state().roster);
-  versions::RowCode code{
-      attempt.number,
-      team.agree(versions::RowCode::fragments_needed(attempt.heirs->size(), tolerated))};
+  versions::RowCode code{attempt.number, team.agree(versions::RowCode::fragments_needed(
+                                             attempt.heirs->size(), tolerated))};
   if (const std::optional<NodeId> backup = attempt.backup()) {
     code.holders = *attempt.heirs;
     std::erase_if(code.holders,
@@ -89,11 +88,11 @@ void Worker::work_forever() {
       return state.work.attempt != last && is_named() && ledger::working_release(state);
     });
     Attempt attempt{site_,
-                          state.work.attempt,
-                          *state.founding.settings,
-                          state.founding.atom,
-                          state.work.workers,
-                          state.work.heirs()};
+                    state.work.attempt,
+                    *state.founding.settings,
+                    state.founding.atom,
+                    state.work.workers,
+                    state.work.heirs()};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     try {

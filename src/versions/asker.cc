@@ -7,6 +7,13 @@ constexpr Duration kDoubt = 5s;
 
 }  // namespace
 
+// The rows are gone only if both say so.
+bool Asker::Holders::note_refusal(NodeId node, const Error& error) {
+  if (std::erase(nodes, node) == 0) return false;
+  if (!refusal || refusal->code() == Code::kGone) refusal = error;
+  return true;
+}
+
 Asker::Holders Asker::holders_of(const Location& location, NodeId owner) const {
   const std::optional<NodeId> backup = location.backup_of(owner);
   if (!backup) return {{owner}};

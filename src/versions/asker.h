@@ -35,7 +35,8 @@ class Asker {
     return holder_.vault().has(location.share_of(0));
   }
 
-  // The worker to merge in place of `usual`: the first from it on that is there, or whose backup is.
+  // The worker to merge in place of `usual`: the first from it on that is there, or whose backup
+  // is.
   NodeId stand_in(const Location& location, NodeId usual) const;
 
   // Has the backup of `node` asked first, until `node` is heard from.
@@ -56,6 +57,9 @@ class Asker {
     std::vector<NodeId> nodes;
     size_t asked = 0;
     std::optional<Error> refusal;
+
+    // Returns false if that node had refused already.
+    bool note_refusal(NodeId node, const Error& error);
   };
 
   static constexpr Duration kRecent = 250ms;  // A node that was heard so lately is worth asking.
@@ -124,15 +128,17 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   const auto is_deserted = [&](const auto& request) {
     return request.second.asked > 1 && are_away(location, request.second, start);
   };
-  const auto ask_spare = [&](size_t i) { return read_spare_copy(location, requests[i], start, limit, replies[i]); };
+  const auto ask_spare = [&](size_t i) {
+    return read_spare_copy(location, requests[i], start, limit, replies[i]);
+  };
   for (size_t i = 0; i < requests.size(); ++i) {
     Holders holders = holders_of(location, requests[i].share.owner);
-    const bool is_deserted_already = are_away(location, holders, start - kRecent);
-    if (is_in_vault(location) && are_away(location, holders, start)) {
-      if (!ask_spare(i)) throw Error(Code::kUnavailable, "the nodes that merge are away");
-    } else if (!is_deserted_already || !ask_spare(i)) {
-      ask_next(i, open[i] = std::move(holders));
+    const bool is_kept = is_in_vault(location);
+    if (are_away(location, holders, is_kept ? start : start - kRecent)) {
+      if (ask_spare(i)) continue;
+      if (is_kept) throw Error(Code::kUnavailable, "the nodes that merge are away");
     }
+    ask_next(i, open[i] = std::move(holders));
   }
 
   for (Time wake = env().now() + patience.hedge; !open.empty();) {
@@ -159,10 +165,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
     if (answer->reply) {
       replies[request] = *std::move(answer->reply);
       open.erase(found);
-    } else if (std::erase(holders.nodes, answer->from) > 0) {
-      // The rows are gone only if both say so.
-      if (!holders.refusal || holders.refusal->code() == Code::kGone)
-        holders.refusal = answer->error;
+    } else if (holders.note_refusal(answer->from, *answer->error)) {
       if (holders.nodes.empty()) {
         if (!ask_spare(request)) throw Error(*holders.refusal);
         open.erase(found);

@@ -186,8 +186,8 @@ void CodedRows::receive(const Team& team, uint64_t attempt, std::optional<Versio
       if (parcel.base && base == received.end()) {
         throw Error(Code::kCorrupt, "node {} sent a patch on rows that it never sent", owner);
       }
-      const auto chain =
-          std::make_shared<const Link>(std::move(parcel), base == received.end() ? nullptr : base->second);
+      const auto chain = std::make_shared<const Link>(
+          std::move(parcel), base == received.end() ? nullptr : base->second);
       for (const uint64_t serial : chain->parcel.retired) received.erase({owner, serial});
       received[{owner, chain->parcel.serial}] = chain;
       if (version) chains_[{*version, attempt, owner}] = chain;
@@ -204,7 +204,8 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   awaited.erase(location.backup_of(owner).value_or(owner));
   std::vector<ReadChain::Reply> chains;
   net::Calls<ReadChain> calls(rpc_);
-  size_t needed = std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes));
+  size_t needed =
+      std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes));
   for (std::optional<Time> asked_at; chains.size() < needed;) {
     if (chains.size() + awaited.size() < needed) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);

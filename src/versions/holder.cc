@@ -21,7 +21,11 @@ bool is_ahead(const Holding& share) { return share.version >= kFirstAhead; }
 
 // Serials start at random, so that a copy from an earlier boot is never taken for a base.
 Holder::Holder(net::Rpc& rpc, Archive::Policy archiving, CodedRows::Policy coding)
-    : rpc_(rpc), env_(rpc.env()), next_serial_(env_.random() >> 8), archive_(env_, archiving), coded_(rpc, coding) {
+    : rpc_(rpc),
+      env_(rpc.env()),
+      next_serial_(env_.random() >> 8),
+      archive_(env_, archiving),
+      coded_(rpc, coding) {
   rpc.serve<StagePiece>([this](NodeId, const StagePiece& piece) {
     receive(piece);
     return true;

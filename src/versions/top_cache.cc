@@ -115,7 +115,8 @@ TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
 }
 
 std::vector<Top> TopCache::ask_merger(const Location& location, TopQuery query) {
-  const MergeTop request{location.share_of(asker_.stand_in(location, *location.merger())), query, *location.workers};
+  const MergeTop request{location.share_of(asker_.stand_in(location, *location.merger())), query,
+                         *location.workers};
   try {
     const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
     return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
@@ -141,8 +142,8 @@ std::vector<Top> TopCache::merge_groups(const Location& location, TopQuery query
     for (const size_t group : groups) {
       const auto members = group_of(location, group);
       const NodeId merger = asker_.stand_in(location, members[members.size() / 2]);
-      requests.push_back({location.share_of(merger), part, *location.workers,
-                          static_cast<uint32_t>(group)});
+      requests.push_back(
+          {location.share_of(merger), part, *location.workers, static_cast<uint32_t>(group)});
     }
     return asker_.ask(location, requests, kGroup);
   });

@@ -89,7 +89,7 @@ struct Loss {
   Version version = 0;
   Time at;
   bool rows_only = false;
-  Time began;  // The read that found it gone.
+  Time began;           // The read that found it gone.
   size_t outlives = 0;  // How many failures the version's coded rows should have outlived.
 };
 

@@ -232,7 +232,9 @@ void check_versions_stay(const History& history, std::span<const Time> stops, bo
     require(loss.at >= pinned_until, "version {} was gone while it was pinned", loss.version);
     const auto stopped = std::ranges::count_if(
         stops, [&](Time stop) { return staged_after <= stop && stop <= loss.at; });
-    require(loss.at >= promised_until || (loss.rows_only && std::cmp_greater(stopped, std::max<size_t>(loss.outlives, has_copies ? 1 : 0))),
+    require(loss.at >= promised_until ||
+                (loss.rows_only &&
+                 std::cmp_greater(stopped, std::max<size_t>(loss.outlives, has_copies ? 1 : 0))),
             "version {} was gone {:.1f} s early, after {} nodes had stopped", loss.version,
             to_seconds(promised_until - loss.at), stopped);
   }
