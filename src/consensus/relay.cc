@@ -111,7 +111,8 @@ bool Relay::needs_copies(const Raft& raft, NodeId to) const {
   return waiting_since_ && now > *waiting_since_ + kUsualWait;
 }
 
-// They go through other members, drawn anew each time if there are too many.
+// They go through other members, drawn anew each time if there are too many. They take any lane, since a
+// lost packet holds up only its own connection, and the other lanes are idle without a leader.
 template <class Any>
 void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
   if (Any::kLane != Lane::kControl || wire::encode(message).size() > kMostCopiedBytes) return;
@@ -119,7 +120,8 @@ void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
   if (members.size() > kMostCopies + 1) first = rpc_.env().random() % members.size();
   for (size_t i = 0; i < std::min(members.size(), kMostCopies); ++i) {
     const NodeId carrier = members[(first + i) % members.size()].id;
-    if (carrier != to && carrier != rpc_.self()) transmit({&to, 1}, {Any::kLane, carrier}, message);
+    const auto lane = static_cast<Lane>(rpc_.env().random() % kLanes);
+    if (carrier != to && carrier != rpc_.self()) transmit({&to, 1}, {lane, carrier}, message);
   }
 }
 
