@@ -1,13 +1,14 @@
 """A recovery redoes only what was lost."""
 
 import itertools
+import re
 
 import pytest
 
 from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.transport import Reply
-from trial import StartCluster, generated_batches, publish
+from trial import StartCluster, StartTrial, generated_batches, publish
 
 
 def read(cluster: Cluster, path: str) -> Reply:
@@ -53,3 +54,29 @@ def test_rows_outlive_both_of_their_holders(start_cluster: StartCluster, size: i
     eventually("a version to be read without two of its holders", is_read_before_it_expires)
     publish_one()
     assert "some rows are lost" not in logs(cluster)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_replay_reads_only_what_the_lost_node_got(
+    start_cluster: StartCluster, start_trial: StartTrial, is_damaged: bool
+) -> None:
+    """A save may have emptied the log just before a failure, so the node fails until a replay had work to do."""
+    cluster = start_cluster(3, rank=4)
+    trial = start_trial(cluster)
+    *survivors, victim = cluster.nodes
+
+    def has_shown_it() -> bool:
+        trial.await_progress("before a failure", batches=30)
+        for path in (path for node in survivors for path in node.folder.glob("delivered-*") if is_damaged):
+            path.write_bytes(b"")
+        kill([victim])
+        trial.await_progress("without the node")
+        start([victim])
+        cluster.await_repair()
+        if is_damaged:
+            return "could not read an earlier delivery" in logs(cluster)
+        replays = re.findall(r"replaying (\d+) entries: (\d+) are read .* and (\d+) from the log", logs(cluster))
+        return any(int(delivered) + int(decoded) < 0.8 * int(logged) for logged, delivered, decoded in replays)
+
+    eventually("a replay of deliveries", has_shown_it)
+    trial.finish(refits=0)

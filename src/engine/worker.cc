@@ -198,6 +198,7 @@ void Worker::collect_garbage_forever() {
     for (const fragments::Receipt& receipt : state.receipts()) live.push_back(receipt.id);
     for (const auto& folded : state.history.folded) live.push_back(folded.stripe);
     site_.log.keep_only(live, state.catalog.oldest_era);
+    site_.delivery_log.forget_through(state.catalog.saved_through);
     const auto collected = stage();
     site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });
   }

@@ -32,7 +32,7 @@ Node::Node(Env& env, Options options)
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
       site_{rpc_,    teams_,  ledger_,    log_,     objects_,       writer_,
-            holder_, reader_, model_log_, archive_, options_.engine},
+            holder_, reader_, model_log_, archive_, delivery_log_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries,
@@ -52,6 +52,7 @@ void Node::start() {
   ledger_.consensus().start();
   writer_.start();
   model_log_.start();
+  delivery_log_.start();
   archive_.start();
   repacker_.start();
   worker_.start();

@@ -67,6 +67,7 @@ class Node {
   engine::ModelLog model_log_;
   history::Archive archive_{rpc_, ledger_, log_, objects_, options_.history};
   history::Repacker repacker_{rpc_, ledger_, objects_, archive_};
+  engine::DeliveryLog delivery_log_{env_, options_.deliveries};
   const engine::Site site_;
   engine::Worker worker_;
 

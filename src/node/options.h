@@ -5,6 +5,7 @@
 #include "base/protocol.h"
 #include "cluster/ledger/settings.h"
 #include "consensus/consensus.h"
+#include "engine/attempt/delivery_log.h"
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
 #include "history/policy.h"
@@ -41,6 +42,7 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   versions::CodedRows::Policy row_coding;
+  engine::DeliveryLog::Policy deliveries;
   fragments::Options log;
   objects::Policy objects;
   query::Policy queries;

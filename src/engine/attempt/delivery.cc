@@ -27,13 +27,15 @@ std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batche
   return bundles;
 }
 
+void unpack_parts(BytesView bytes, std::vector<BytesView>& parts) {
+  for (wire::Reader reader(bytes); !reader.rest().empty();) {
+    parts.push_back(reader.raw(reader.count()));
+  }
+}
+
 std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
   std::vector<BytesView> parts;
-  for (const Bytes& bytes : incoming) {
-    for (wire::Reader reader(bytes); !reader.rest().empty();) {
-      parts.push_back(reader.raw(reader.count()));
-    }
-  }
+  for (const Bytes& bytes : incoming) unpack_parts(bytes, parts);
   std::vector<Entries> entries(parts.size());
   parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<Entries>(parts[i]); });
   return entries;
@@ -41,22 +43,16 @@ std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
 
 }  // namespace
 
-// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
-std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
-                                       StripeNumber through) {
-  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
-  const ledger::State& state = attempt.state();
+std::vector<Fetched> fetch_stripes(const Attempt& attempt, std::span<const StripeNumber> numbers) {
+  attempt.insist_on_current();
   std::vector<Fetched> own;
-  for (StripeNumber number = after + 1; number <= through; ++number) {
-    const ledger::Stripe& stripe = state.catalog.stripe(number);
-    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
-    if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
-      own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
-    }
+  for (const StripeNumber number : numbers) {
+    const ledger::Stripe& stripe = attempt.state().catalog.stripe(number);
+    own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id), number});
   }
   std::vector<fragments::SegmentRef> uncached;
   for (const Fetched& fetched : own) {
-    if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
+    if (!fetched.bytes) uncached.push_back({&fetched.stripe->receipt, 0});
   }
   if (uncached.empty()) return own;
   std::vector<Bytes> decoded = attempt.site.log.read(uncached);
@@ -67,17 +63,31 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
   return own;
 }
 
-StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog, StripeNumber after,
-                             StripeNumber limit) {
-  for (uint64_t held = 0; after < limit && held < entries;) {
-    held += catalog.stripe(++after).entries + kStripeOverheadEntries;
+// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
+                                       StripeNumber through) {
+  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
+  std::vector<StripeNumber> own;
+  for (StripeNumber number = after + 1; number <= through; ++number) {
+    const NodeId writer = attempt.state().catalog.stripe(number).writer;
+    const NodeId in_turn = team.members()[number % team.size()];
+    if ((attempt.state().is_worker(writer) ? writer : in_turn) == attempt.self()) {
+      own.push_back(number);
+    }
   }
-  return after;
+  return fetch_stripes(attempt, own);
+}
+
+uint64_t reading_cost(const ledger::Stripe& stripe) {
+  return stripe.entries + kStripeOverheadEntries;
 }
 
 StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
   // The slack keeps the end of a full admission from becoming a round of its own.
-  return stripes_holding(attempt.version_entries() * 9 / 8, attempt.state().catalog, after, limit);
+  for (uint64_t held = 0; after < limit && held < attempt.version_entries() * 9 / 8;) {
+    held += reading_cost(attempt.state().catalog.stripe(++after));
+  }
+  return after;
 }
 
 void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {
@@ -89,13 +99,15 @@ void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber th
 }
 
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 Atom atom, std::optional<SeatAt> seat_at) {
+                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent) {
   std::vector<BytesView> batches;
-  uint64_t routed = 0;
   for (const Fetched& fetched : own) {
-    routed += fetched.stripe.entries;
-    std::ranges::copy(intake::unpack_stripe(*fetched.bytes, fetched.stripe),
-                      std::back_inserter(batches));
+    if (fetched.stripe) {
+      std::ranges::copy(intake::unpack_stripe(*fetched.bytes, *fetched.stripe),
+                        std::back_inserter(batches));
+    } else {
+      unpack_parts(*fetched.bytes, batches);
+    }
   }
 
   const auto bundles = bundle(batches, team.size());
@@ -111,11 +123,11 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
       return;
     }
     auto parts = entries.scatter(team.size(), atom, *seat_at);
-    mine[i] = std::move(parts[team.seat()]);
     for (size_t seat = 0; seat < team.size(); ++seat) {
-      if (seat == team.seat() || parts[seat].empty()) continue;
+      if ((seat == team.seat() && !returns_sent) || parts[seat].empty()) continue;
       theirs[i][seat] = wire::encode(wire::encode(parts[seat]));
     }
+    mine[i] = std::move(parts[team.seat()]);
   });
 
   std::vector<Bytes> outgoing(team.size());
@@ -123,9 +135,31 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
     for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += parts[seat];
     parts.clear();
   }
+  std::map<NodeId, Bytes> sent;
+  for (size_t seat = 0; returns_sent && seat < team.size(); ++seat) {
+    if (!outgoing[seat].empty()) sent[team.members()[seat]] = outgoing[seat];
+  }
+  outgoing[team.seat()] = {};
   std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));
   std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
-  return {std::move(mine), routed};
+  return {std::move(mine), std::move(sent)};
+}
+
+std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, std::span<const Fetched> own,
+                                   const Shared<partition::Placement>& placement,
+                                   std::optional<Key> window_start, bool is_logged) {
+  if (team.size() == 1) return deliver(team, own, window_start, attempt.atom, {}).entries;
+  DeliveryLog::Round round{.window_start = window_start, .placement = placement};
+  for (const Fetched& fetched : own) {
+    // Only its writer logs a stripe, so no two members ever offer the same one to a replay.
+    is_logged &= fetched.stripe->writer == attempt.self();
+    round.stripes[fetched.number] = fetched.stripe->receipt.id;
+  }
+  const auto owner = [&](Position at) { return team.seat_of(placement->owner_at(at)); };
+  Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged);
+  round.parts = std::move(delivery.sent);
+  if (is_logged) attempt.env().locked([&] { attempt.site.delivery_log.add(std::move(round)); });
+  return std::move(delivery.entries);
 }
 
 }  // namespace tidecp::engine

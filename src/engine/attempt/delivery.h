@@ -17,9 +17,8 @@ inline auto owners_within(std::span<const Range> ranges, const partition::Placem
   };
 }
 
-// The stripe, up to `limit`, at which those after `after` come to so many entries.
-ledger::StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog,
-                                     ledger::StripeNumber after, ledger::StripeNumber limit);
+// What it takes to read and route a stripe, in entries.
+uint64_t reading_cost(const ledger::Stripe& stripe);
 
 // The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
@@ -27,13 +26,19 @@ ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber afte
 
 struct Delivery {
   std::vector<tensor::Entries> entries;
-  uint64_t routed = 0;  // The entries of the stripes that this member read.
+  std::map<NodeId, Bytes> sent;  // If they were asked for: the parts, this member's own included.
 };
 
+// Encoded entries: a stripe, or else parts that were delivered before, end to end.
 struct Fetched {
-  ledger::Stripe stripe;
+  std::optional<ledger::Stripe> stripe;
   std::shared_ptr<const Bytes> bytes;
+  ledger::StripeNumber number = 0;
 };
+
+// Admitted stripes, from the writer's memory or else from the log. Needs the lock.
+std::vector<Fetched> fetch_stripes(const Attempt& attempt,
+                                   std::span<const ledger::StripeNumber> numbers);
 
 // This member's part of the admitted stripes after `after` up to `through`. Needs the lock.
 std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
@@ -42,7 +47,14 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
 // Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
 // before `window_start`. A team of one that wants them all needs no `seat_at`.
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 Atom atom, std::optional<SeatAt> seat_at);
+                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent = false);
+
+// Collective. Delivers a round's stripes to the owners in `placement`. If the round `is_logged`,
+// the DeliveryLog gets what this member sent.
+std::vector<tensor::Entries> deliver_round(const Attempt& attempt, Team& team,
+                                           std::span<const Fetched> own,
+                                           const Shared<partition::Placement>& placement,
+                                           std::optional<Key> window_start, bool is_logged);
 
 // Frees the writer's copies of stripes that were delivered. In a load their version is minutes
 // away.

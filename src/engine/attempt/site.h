@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/model.h"
+#include "engine/attempt/delivery_log.h"
 #include "engine/attempt/model_log.h"
 #include "engine/attempt/options.h"
 #include "history/archive.h"
@@ -25,6 +26,7 @@ struct Site {
   versions::Reader& reader;
   ModelLog& model_log;
   history::Archive& archive;
+  DeliveryLog& delivery_log;
   Options options;
 };
 

@@ -120,22 +120,23 @@ void Rounds::note_share() {
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
-  const partition::Placement& placement = *share_.placement;
-  const auto owner = [&](Position position) { return team_.seat_of(placement.owner_at(position)); };
-  const auto fetch = [&] {
-    return fetch_own_stripes(attempt_, team_, share_.through, step.through);
-  };
-  Delivery delivery = deliver(team_, locked(env_, fetch), share_.window_start, attempt_.atom,
-                              team_.size() == 1 ? std::nullopt : std::optional<SeatAt>(owner));
+  std::vector<Fetched> stripes = locked(
+      env_, [&] { return fetch_own_stripes(attempt_, team_, share_.through, step.through); });
+  uint64_t routed = 0;
+  for (const Fetched& fetched : stripes) routed += fetched.stripe->entries;
+  // No recovery in a load is quick, and a load needs the disk.
+  std::vector<tensor::Entries> entries =
+      deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
+                    share_.window_start, /*is_logged=*/!step.cells_only);
 
-  for (const tensor::Entries& part : delivery.entries) {
+  for (const tensor::Entries& part : entries) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  if (share_.arrears) share_.arrears->pay_for(attempt_, delivery.entries, share_.store);
-  tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
-  for (JobKind* kind : kinds_) kind->note_entries(delivery.entries);
-  delivery.entries = {};
+  if (share_.arrears) share_.arrears->pay_for(attempt_, entries, share_.store);
+  tensor::Cells changes = share_.store.apply(entries, step.through);
+  for (JobKind* kind : kinds_) kind->note_entries(entries);
+  entries = {};
   const cp::Accounts before = share_.model.summary.accounts;
   share_.model = step.cells_only || !before.trusted()
                      ? cp::distrust(share_.model)
@@ -150,7 +151,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
-    progress_.entries_routed += delivery.routed;
+    progress_.entries_routed += routed;
   });
   return changes.pieces();
 }
