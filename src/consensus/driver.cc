@@ -125,9 +125,21 @@ void Driver::run() {
   }
 }
 
+// The machine of a leader that was killed refuses connections.
+void Driver::watch_leader() {
+  const std::optional<NodeId> leader = raft_->leader();
+  if (!leader || leader == rpc_.self()) return;
+  const Duration silence = raft_->leader_silence();
+  if (silence > Timing(raft_->log().members().size()).resend() &&
+      env_.network().has_refused(*leader, silence)) {
+    raft_->give_up_on_leader();
+  }
+}
+
 // It never waits. One write covers many steps.
 void Driver::step() {
   advance_clock();
+  watch_leader();
   update_addresses();
   std::vector<Envelope> out = raft_->step();
   update_addresses();

@@ -49,6 +49,7 @@ class Driver {
   void weigh_disk(Write& stored);
   void receive(NodeId from, Message message);
   void advance_clock();
+  void watch_leader();
   void run();
   void step();
   Time next_step_at() const;

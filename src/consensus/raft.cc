@@ -118,6 +118,14 @@ void Raft::usurp() {
   role_.emplace<Campaign>(replica_);
 }
 
+// Unlike an abdication, this binds nobody else. If it is wrong, the others refuse the canvass.
+void Raft::give_up_on_leader() {
+  const Timing timing = replica_.timing();
+  leader_heard_ = replica_.now - timing.leader_memory();
+  const Duration turn = timing.election_timeout(replica_.random()) - timing.timeout;
+  election_at_ = std::min(election_at_, replica_.now + timing.heartbeat / 2 + turn);
+}
+
 std::optional<NodeId> Raft::leader() const {
   if (std::holds_alternative<Leader>(role_)) return replica_.self;
   const auto* follower = std::get_if<Follower>(&role_);

@@ -65,6 +65,12 @@ class Raft {
   bool abdicate(NodeId heir);
   void usurp();
 
+  // For how long the leader that this node follows has not been heard.
+  Duration leader_silence() const { return replica_.now - leader_heard_; }
+
+  // That leader's process has ended, so the election need not wait until it is missed.
+  void give_up_on_leader();
+
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
 
   // With a mandate this node stands at once, and until it leads or follows.

@@ -111,8 +111,9 @@ bool Relay::needs_copies(const Raft& raft, NodeId to) const {
   return waiting_since_ && now > *waiting_since_ + kUsualWait;
 }
 
-// They go through other members, drawn anew each time if there are too many. They take any lane, since a
-// lost packet holds up only its own connection, and the other lanes are idle without a leader.
+// They go through other members, drawn anew each time if there are too many. They take any lane,
+// since a lost packet holds up only its own connection, and the other lanes are idle without a
+// leader.
 template <class Any>
 void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
   if (Any::kLane != Lane::kControl || wire::encode(message).size() > kMostCopiedBytes) return;

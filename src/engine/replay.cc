@@ -176,8 +176,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   };
   const std::array<Stage, 3> stages{
       [&](size_t i) {
-        stripes[i] =
-            locked(env, [&] { return fetch(attempt, std::move(readings[i])); });
+        stripes[i] = locked(env, [&] { return fetch(attempt, std::move(readings[i])); });
       },
       [&](size_t i) {
         entries[i] =

@@ -31,7 +31,7 @@ Node::Node(Env& env, Options options)
       holder_(rpc_, archiving(options_), options_.row_coding),
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
-      site_{rpc_,    teams_,  ledger_,    log_,     objects_,       writer_,
+      site_{rpc_,    teams_,  ledger_,    log_,     objects_,      writer_,
             holder_, reader_, model_log_, archive_, delivery_log_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),

@@ -21,8 +21,8 @@ constexpr Duration kLinkPatience = 2s;
 // Nodes that are killed together are all found dead within this time.
 constexpr Duration kRefusalPatience = 250ms;
 
-// At least this much passes between a leader's last word and the election of the next.
-constexpr Duration kLeastInterregnum = 900ms;
+// In a small cluster, up to this much passes between a leader's last word and the next election.
+constexpr Duration kInterregnum = 1400ms;
 
 // The leader looks at the workers again after enlisting this many standbys.
 constexpr size_t kEnlistedAtOnce = 32;
@@ -95,9 +95,11 @@ Duration Supervisor::silence(NodeId node) const {
   if (quiet > kRefusalPatience && env_.network().has_refused(node, quiet)) {
     return Duration::max();
   }
-  // The log counts from the election, but the last leader's silence began before that.
-  if (node != predecessor_ || reports_.contains(node)) return silence;
-  return std::clamp(unheard, silence, silence + kLeastInterregnum);
+  // The log counts from the election, but the last leader's silence began before that. So did that
+  // of the nodes which failed with it, as probes show where they cover all links.
+  const bool was_watched = node == predecessor_ || !rpc_.topology().is_wide(roll_.size());
+  if (!was_watched || reports_.contains(node) || state_.work.attempt == 0) return silence;
+  return std::clamp(unheard, silence, silence + kInterregnum);
 }
 
 std::optional<ledger::Record> Supervisor::decide() {

@@ -54,8 +54,8 @@ class DeliveryLog {
   void add(Round round);
   void forget_through(ledger::StripeNumber saved);
 
-  // For each round that it has of the stripes after `after` up to `through`, the parts that hold all
-  // its entries in `ranges` from `window_start` on. The newest round comes first.
+  // For each round that it has of the stripes after `after` up to `through`, the parts that hold
+  // all its entries in `ranges` from `window_start` on. The newest round comes first.
   std::vector<Excerpt> find(const ledger::Catalog& catalog, ledger::StripeNumber after,
                             ledger::StripeNumber through, std::span<const Range> ranges,
                             std::optional<Key> window_start) const;

@@ -1,5 +1,7 @@
 #include "engine/conductor/conductor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
@@ -297,9 +299,13 @@ bool Conductor::publish(const Share& share) {
   const ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
                                        before.edits_to(*share.placement),
                                        figures_of(share, tallies_)}};
+  const bool is_first = state.latest() != nullptr && state.latest()->attempt != attempt_.number;
   attempt_.site.ledger.petition(request, [&] { return !state.accepts(request.publication); });
   attempt_.insist_on_current();
-  return state.latest_version() == request.publication.version;
+  const bool is_published = state.latest_version() == request.publication.version;
+  if (is_first && is_published)
+    spdlog::info("publishing again from version {}", state.latest_version());
+  return is_published;
 }
 
 }  // namespace tidecp::engine

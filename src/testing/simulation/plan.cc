@@ -62,7 +62,8 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   network.refusals = random.chance(0.5);
   collectors = one_of(random, {0, 0, 2});
   options.row_coding.least_chain_bytes = one_of<uint64_t>(random, {0, 1 << 20});
-  options.deliveries = {.file_bytes = one_of<uint64_t>(random, {500, 1 << 20}), .least_free_bytes = 128 << 20};
+  options.deliveries = {.file_bytes = one_of<uint64_t>(random, {500, 1 << 20}),
+                        .least_free_bytes = 128 << 20};
   if (options.retain_seconds != 0 && mix(~seed) % 3 != 0) keep_history();
 }
 
