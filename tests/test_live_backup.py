@@ -154,6 +154,9 @@ def test_a_restore_undoes_no_revocation_in_silence(start_cluster: StartCluster, 
     secret = original.add("ann", "analyst")
     assert original.ask(secret, "POST", "/v1/backup/begin").status == 403
     tidecp("backup", *original.as_admin, tmp_path / "backup")
+    audited = tidecp("audit", *original.as_admin)
+    assert "/v1/backup/begin" in audited
+    assert "/v1/backup/object" not in audited
     copy.add("bob", "admin")
     assert "suspended" in tidecp("restore", *copy.as_admin, tmp_path / "backup")
     assert copy.states() == {"ann": "suspended", "bob": "active"}

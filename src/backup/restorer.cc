@@ -43,10 +43,12 @@ BeginRestore::Reply Restorer::answer(const BeginRestore& request) {
 }
 
 BeginUpload::Reply Restorer::answer(const BeginUpload& request) {
-  insist_on_uploading(request.backup);
   // The record also keeps an object that an earlier try has left.
   const fragments::Receipt receipt = site_.objects.plan(request.object.bytes);
   site_.ledger.propose(ledger::BeginUpload{request.backup, request.object.id, receipt});
+  // A node goes on applying a backup after the command has been killed.
+  if (state_.backups.restored_from == request.backup) return {.is_stored = true};
+  insist_on_uploading(request.backup);
   return {state_.objects.contains(request.object.id), receipt.id,
           site_.objects.piece_bytes(receipt)};
 }

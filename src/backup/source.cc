@@ -8,10 +8,10 @@
 namespace tidecp::backup {
 namespace {
 
-BeginBackup::Reply list_contents(const engine::Site& site) {
+BeginBackup::Reply list_contents(const engine::Site& site, BackupId id) {
   Env& env = site.rpc.env();
   const ledger::State& state = site.ledger.state();
-  BeginBackup::Reply listing{{.id = env.random() | 1,
+  BeginBackup::Reply listing{{.id = id,
                               .cluster = site.ledger.consensus().lineage().front(),
                               .restored_from = state.backups.restored_from,
                               .wall_seconds = env.wall_seconds(),
@@ -59,15 +59,16 @@ Error transfer_is_over() {
       to_seconds(kLease)};
 }
 
-// The hold comes after the snapshot, so a save in between may have freed a part of it.
+// The snapshot may be a few records past the hold, and so name something that is not held.
 BeginBackup::Reply answer(const engine::Site& site, const BeginBackup& /*request*/) {
-  site.ledger.confirm();
-  BeginBackup::Reply listing = list_contents(site);
+  const BackupId id = site.rpc.env().random() | 1;
+  site.ledger.propose(ledger::BeginBackup{id});
+  BeginBackup::Reply listing = list_contents(site, id);
   Manifest& manifest = listing.manifest;
   Bytes snapshot = unlocked(site.rpc.env(), ledger::begin_snapshot(site.ledger.state(), 0));
   const fragments::Extent stored = site.objects.write({objects::file_of(std::move(snapshot))})[0];
   manifest.objects.push_back({stored.object, stored.bytes});
-  site.ledger.propose(ledger::BeginBackup{manifest.id, stored.object});
+  site.ledger.propose(ledger::RenewTransfer{manifest.id, false, stored.object});
   if (!is_held(manifest, site.ledger.state().backups)) {
     site.ledger.propose(ledger::EndTransfer{manifest.id});
     throw Error(Code::kUnavailable, "the cluster saved its cells just as the backup began");

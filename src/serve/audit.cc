@@ -22,6 +22,7 @@ access::Request request_of(Call& call) {
 
 void audited(AccessService& access, const Route& route, Call& call,
              absl::FunctionRef<void()> answer) {
+  if (!route.is_audited) return answer();
   const bool changes = route.is_write() && route.audience != Audience::kCollector;
   if (!changes && (call.caller().name.empty() || !is_query(route, call))) return answer();
   access::Request request = request_of(call);

@@ -2,17 +2,19 @@
 
 namespace tidecp::serve {
 
-// Their bodies are as large as a batch's, and share that memory.
+// Their bodies are as large as a batch's, and share that memory. A transfer may take a million
+// steps, which would push all else out of the audit log, so that has only its first.
 Routes backup_routes(const Services& services) {
+  const auto answer = [services](Call& call) {
+    Exchange& exchange = call.exchange();
+    exchange.reply(200, "application/octet-stream",
+                   services.backups.answer(exchange.target(), exchange.take_body()));
+  };
   Routes routes;
-  for (const std::string prefix : {"/v1/backup/", "/v1/restore/"}) {
-    const auto answer = [services, prefix](Call& call) {
-      Exchange& exchange = call.exchange();
-      exchange.reply(200, "application/octet-stream",
-                     services.backups.answer(prefix + *call.text("step"), exchange.take_body()));
-    };
-    routes.push_back(
-        {"POST", prefix + "{step}", no_arguments(), Audience::kAdmin, answer, Work::kBatch});
+  for (const std::string path :
+       {"/v1/backup/begin", "/v1/restore/begin", "/v1/backup/{step}", "/v1/restore/{step}"}) {
+    routes.push_back({"POST", path, no_arguments(), Audience::kAdmin, answer, Work::kBatch});
+    routes.back().is_audited = path.ends_with("/begin");
   }
   return routes;
 }

@@ -24,6 +24,7 @@ struct Route {
   std::function<void(Call&)> answer;
   Work work = Work::kRead;
   std::function<void(Call&, size_t held, size_t total)> check_memory;  // See Plan.
+  bool is_audited = true;
 
   // A query and a pin are POSTs, but whoever may read may make them.
   bool is_write() const { return method != "GET" && audience != Audience::kReader; }

@@ -5,9 +5,8 @@
 namespace tidecp::ledger {
 
 void BackupBook::apply(const Entry& entry, const BeginBackup& begin) {
-  if (holds.contains(begin.backup) || !entry.state.objects.contains(begin.ledger)) return;
+  if (holds.contains(begin.backup)) return;
   Hold hold{entry.index, objects_to_back_up(entry.state)};
-  hold.objects.insert(begin.ledger);
   for (const fragments::Receipt& receipt : log_to_back_up(entry.state)) {
     hold.log.push_back(receipt.id);
   }
@@ -39,6 +38,9 @@ void BackupBook::apply(const Entry& entry, const RenewTransfer& renew) {
   if (hold == holds.end()) return;
   hold->second.renewed_at = entry.index;
   if (renew.has_copied_log) hold->second.log.clear();
+  if (renew.snapshot && entry.state.objects.contains(*renew.snapshot)) {
+    hold->second.objects.insert(*renew.snapshot);
+  }
 }
 
 void BackupBook::apply(const Entry& /*entry*/, const EndTransfer& end) {

@@ -10,7 +10,6 @@ using BackupId = uint64_t;  // Random, and never 0.
 // Keeps all that the cluster stores at this moment, until the backup ends.
 struct BeginBackup {
   BackupId backup = 0;
-  fragments::ObjectId ledger;  // The object with its snapshot of the ledger.
 };
 
 // Has an empty cluster refuse batches, and keep the objects that are uploaded for that backup.
@@ -43,6 +42,7 @@ struct Restore {
 struct RenewTransfer {
   BackupId backup = 0;
   bool has_copied_log = false;
+  std::optional<fragments::ObjectId> snapshot;  // A backup keeps this object too from now on.
 };
 
 struct EndTransfer {

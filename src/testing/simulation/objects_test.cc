@@ -1,5 +1,7 @@
 // Large objects on whole nodes: their reads, their repair and their end.
 
+#include <numeric>
+
 #include "objects/layout.h"
 #include "testing/simulation/scenario_test.h"
 
@@ -236,6 +238,23 @@ TEST_F(Objects, AnObjectThatNoBookNamesLastsWhileItIsOpen) {
   }
   const auto read = [&](node::Node& node) { node.objects().open(last_)->read(0, 1); };
   EXPECT_EQ(cluster().ask(0, read).value().code(), Code::kGone);
+}
+
+// From 256 nodes on, the code has 16-bit words.
+TEST_F(Objects, DISABLED_AWideCodeIsRepairedAndOutlivesAMinority) {
+  Plan plan = plan_of(261);
+  plan.options.engine.first_tiles_per_node = 1;
+  found(plan);
+  store(7, {100'001});
+  replace_disk(3);
+  EXPECT_TRUE(comes_true([&] { return !receipt().holders.contains(3); }));
+  EXPECT_TRUE(comes_true([&] { return receipt().holders.size() == 261; }));
+  std::vector<NodeId> minority(130);
+  std::iota(minority.begin(), minority.end(), 100);
+  for (const NodeId node : minority) cluster().stop(node);
+  demand_progress(cluster(), clients(), all_but(minority), 300s);
+  expect_all_read_back(3);
+  trial_.reset();
 }
 
 // A node loses its power at a point in a repair that the parameter chooses.
