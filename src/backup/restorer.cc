@@ -39,7 +39,7 @@ BeginRestore::Reply Restorer::answer(const BeginRestore& request) {
   const bool is_applied =
       state_.backups.restoring && state_.backups.restored_from == request.backup;
   if (!is_applied) insist_on_uploading(request.backup);
-  return {is_applied, state_.retention.bins};
+  return {is_applied, state_.retention.stored_bins()};
 }
 
 BeginUpload::Reply Restorer::answer(const BeginUpload& request) {

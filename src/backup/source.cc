@@ -18,7 +18,7 @@ BeginBackup::Reply list_contents(const engine::Site& site, BackupId id) {
                               .version = state.latest_version(),
                               .batches = site.ledger.producers().batches(),
                               .settings = *state.founding.settings,
-                              .stored_bins = state.retention.bins},
+                              .stored_bins = state.retention.stored_bins()},
                              log_to_back_up(state)};
   for (const ObjectId object : objects_to_back_up(state)) {
     listing.manifest.objects.push_back({object, state.objects.receipts.at(object).bytes});

@@ -77,7 +77,7 @@ ledger::CursorPage BatchService::cursors(const ledger::CursorQuery& query) {
     ledger_.confirm();
     insist_on_level6();
     ledger::CursorPage page = ledger_.state().cursors.list(query);
-    page.epoch = ledger_.consensus().lineage().back();
+    page.epoch = ledger_.consensus().lineage().back() + ledger_.state().backups.restored_from;
     return page;
   });
 }

@@ -45,7 +45,7 @@ struct CursorPage {
   Bytes next;  // Empty on the last page. A page with no items may not be the last.
   uint64_t serial = 0;
   uint64_t first_seq = 0;  // A producer that starts here uses no id of a forgotten one.
-  ClusterId epoch = 0;     // It changes at each resume, which may take cursors back.
+  ClusterId epoch = 0;     // It changes at each resume or restore, which may move cursors.
 };
 
 }  // namespace tidecp::ledger

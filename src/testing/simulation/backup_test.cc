@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "env/os/scratch_folder.h"
+#include "testing/simulation/promises.h"
 #include "testing/simulation/scenario_test.h"
 #include "tools/backup/restore.h"
 
@@ -112,17 +113,29 @@ backup::RestoreReport restore_under_faults(Cluster& cluster, const Folder& folde
   }
 }
 
+// Throws Violation if the cells of the history are not those that the clients sent.
+std::optional<Error> compare_archive(Cluster& cluster, History history) {
+  Clients clients(cluster);
+  if (!clients.read_archive(0)) return Error(Code::kUnavailable, "the history cannot be read");
+  history.reads = clients.history().reads;
+  history.archives = clients.history().archives;
+  check_archives(history);
+  return std::nullopt;
+}
+
 class Restored : public testing::TestWithParam<int> {};
 
 TEST_P(Restored, HasExactlyTheBatchesThatItCovers) {
   const os::ScratchFolder scratch;
   Folder folder(scratch / "backup", Folder::Use::kWrite);
-  const Plan original(GetParam());
+  Plan original(GetParam());
+  if (GetParam() % 3 == 0) original.keep_history();
   const BackedUp backed_up = back_up_under_faults(original, folder);
 
   Plan other(GetParam() + 1'000'000);
   other.options.settings.values = original.options.settings.values;
   other.options.retain_seconds = original.options.retain_seconds;
+  other.options.history_seconds = original.options.history_seconds;
   if (GetParam() % 2 == 0) other.options.settings = original.options.settings;
   Trial trial(other, std::getenv("TIDECP_VERBOSE") != nullptr);
   Cluster& cluster = trial.cluster;
@@ -139,6 +152,7 @@ TEST_P(Restored, HasExactlyTheBatchesThatItCovers) {
     std::optional<Error> error;
     const auto is_compared = [&] {
       error = compare_cells(cluster, 0, backed_up.history);
+      if (!error && other.options.history_seconds != 0) error = compare_archive(cluster, backed_up.history);
       return !error || error->code() == Code::kCorrupt;
     };
     cluster.world().run_until(is_compared, 120s, 1s);
