@@ -152,7 +152,8 @@ TEST_P(Restored, HasExactlyTheBatchesThatItCovers) {
     std::optional<Error> error;
     const auto is_compared = [&] {
       error = compare_cells(cluster, 0, backed_up.history);
-      if (!error && other.options.history_seconds != 0) error = compare_archive(cluster, backed_up.history);
+      if (!error && other.options.history_seconds != 0)
+        error = compare_archive(cluster, backed_up.history);
       return !error || error->code() == Code::kCorrupt;
     };
     cluster.world().run_until(is_compared, 120s, 1s);
