@@ -104,6 +104,7 @@ Duration Supervisor::silence(NodeId node) const {
 
 std::optional<ledger::Record> Supervisor::decide() {
   if (!state_.founding.settings || state_.roster.is_of_first_releases()) return std::nullopt;
+  doubt_silent_boots();
   watch_workers();
   choose();
   if (!lossy_.contains(roll_.self) && !setbacks_.keeps_out(roll_.self) &&
@@ -120,6 +121,15 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
   return next_refusal();
+}
+
+// The next process that is heard under a silent node's id may run on another machine, and must not
+// be chosen by this one's last report.
+void Supervisor::doubt_silent_boots() {
+  const Duration limit = silence_limit(roll_.size()) + forbearance(state_);
+  for (auto& [node, report] : reports_) {
+    if (node != roll_.self && silence(node) > limit) report.boot = 0;
+  }
 }
 
 void Supervisor::watch_workers() {

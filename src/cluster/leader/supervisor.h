@@ -22,6 +22,7 @@ class Supervisor {
   Duration silence(NodeId node) const;
   std::optional<ledger::Record> decide();
 
+  void doubt_silent_boots();
   void watch_workers();
   bool is_barred(NodeId node) const;
   void choose();
