@@ -7,7 +7,7 @@
 #include "cp/update/waiting.h"
 #include "engine/attempt/tasks.h"
 #include "engine/model/published_summary.h"
-#include "engine/save/checkpoint.h"
+#include "engine/save/restore.h"
 
 namespace tidecp::engine {
 namespace {

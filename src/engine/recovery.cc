@@ -5,10 +5,9 @@
 #include <ranges>
 
 #include "cluster/ledger/ranges.h"
-#include "cp/gate.h"
 #include "engine/lost_rows.h"
 #include "engine/replay.h"
-#include "engine/save/checkpoint.h"
+#include "engine/save/restore.h"
 #include "engine/save/stretch.h"
 
 namespace tidecp::engine {
@@ -38,60 +37,33 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   return team.agree(plan);
 }
 
-// The newest checkpoint that has objects and is of the last save's stripes, or null.
-const ledger::Checkpoint* last_written(const ledger::Catalog& saved, bool or_model) {
+// What the cells came to that were saved ahead of any version, if the save says.
+std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, const ledger::Catalog& saved,
+                                             const Share& share) {
   for (const ledger::Saved& one : saved.checkpoints | std::views::reverse) {
     const ledger::Checkpoint& checkpoint = one.checkpoint;
-    if (checkpoint.through != saved.newest().through) break;
-    if (!checkpoint.writers.empty() && (or_model || !checkpoint.has_model)) return &checkpoint;
+    if (checkpoint.writers.empty() && !checkpoint.is_sealed()) continue;
+    if (checkpoint.through != share.through || checkpoint.window_start != share.window_start) break;
+    return restore_totals(attempt, checkpoint);
   }
-  return nullptr;
+  return std::nullopt;
 }
 
-// Collective. What the cells came to that were saved ahead of any version, if the save says.
-std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, Team& team,
-                                             const ledger::Catalog& saved, const Share& share) {
-  std::optional<CellTotals> totals;
-  const ledger::Checkpoint* last = last_written(saved, true);
-  if (team.is_root() && last != nullptr && last->through == share.through &&
-      last->window_start == share.window_start) {
-    totals = restore_manifest(attempt, *last, last->writers.front()).whole;
-  }
-  return team.agree(totals);
-}
-
-// A tile that has moved or been cut since the last save is not in its last owner's manifest.
-void expect_saved_cells(const Attempt& attempt, const Placement& before,
-                        const ledger::Catalog& saved, Share& share) {
-  const ledger::Checkpoint* last = last_written(saved, false);
-  std::map<NodeId, Manifest> manifests;
-  const auto saved_totals = [&](Range range, tensor::Times times) -> std::optional<CellTotals> {
-    if (last == nullptr) return std::nullopt;
-    const NodeId owner = before.owner_at(range.first);
-    if (!manifests.contains(owner)) manifests[owner] = restore_manifest(attempt, *last, owner);
-    return manifests[owner].totals_of(range, times);
-  };
-  share.arrears->expect(attempt, saved_totals, share.store);
-}
-
-// Checks the cells before any version can rest on them. It leaves some in arrears only if rounds
-// can go on without them, and it is known what they should come to.
-void settle_cells(const Attempt& attempt, Team& team, const ledger::Published& latest,
-                  const ledger::Catalog& saved, bool ahead, Share& share) {
-  const ledger::Figures& figures = latest.figures;
-  if (cp::need(share.model.summary) == cp::Need::kRefreshNow ||
-      figures.nonzeros < attempt.site.options.least_cells_in_arrears * team.size()) {
-    share.arrears->pay_all(attempt, share.store);
-  }
-  expect_saved_cells(attempt, *latest.placement, saved, share);
+// Collective. Checks the cells before any version can rest on them.
+void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& latest,
+                     const ledger::Catalog& saved, bool ahead, const Share& share) {
   std::optional<CellTotals> totals{
-      {static_cast<int64_t>(figures.nonzeros), figures.cell_digest, figures.energy}};
-  if (ahead) totals = totals_saved_ahead(attempt, team, saved, share);
-  if (totals) {
-    share.arrears->open_account(*totals, share.store);
-    share.arrears->check_expected(attempt, team, share.store);
-  }
-  if (!totals || share.arrears->audit(attempt, team, share.store)) share.arrears.reset();
+      {static_cast<int64_t>(latest.nonzeros), latest.cell_digest, latest.energy}};
+  if (ahead)
+    totals = team.agree(team.is_root() ? totals_saved_ahead(attempt, saved, share) : totals);
+  if (totals) check_cells(attempt, team, *totals, share.store);
+}
+
+// Collective.
+bool any_lacks_files(const Attempt& attempt, Team& team, const Share& share) {
+  double lacking = attempt.site.files.lacks_any(share.store.tiles()) ? 1 : 0;
+  team.sum({&lacking, 1});
+  return lacking > 0;
 }
 
 }  // namespace
@@ -170,9 +142,9 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const bool ahead = locked(attempt.env(), [&] { return attempt.state().is_saved_ahead(); });
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
-  if (!share.arrears) share.arrears.emplace();
-  share.arrears->incur(Shared(saved.checkpoints), restore_cells, adopted, share.window_start);
   const Time started_at = attempt.env().now();
+  restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+  const Time restored_at = attempt.env().now();
   for (const Stretch& stretch : stretches_to_replay(saved, share.through)) {
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);
   }
@@ -183,14 +155,13 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
                  plan.survivors.size() > 0},
                 share);
   if (ahead) share.model = cp::distrust(share.model);
-  const Time modelled_at = attempt.env().now();
-  settle_cells(attempt, team, *latest, saved, ahead, share);
+  check_recovered(attempt, team, latest->figures, saved, ahead, share);
+  share.lacks_files = any_lacks_files(attempt, team, share);
   if (team.is_root() && !lost.empty()) {
-    spdlog::info("rebuilt them: {:.1f} s for the log and its bins, {:.1f} s for rows, and {}",
-                 to_seconds(replayed_at - started_at), to_seconds(modelled_at - replayed_at),
-                 share.arrears ? "other bins follow"
-                               : fmt::format("{:.1f} s for other bins",
-                                             to_seconds(attempt.env().now() - modelled_at)));
+    spdlog::info(
+        "rebuilt them: {:.1f} s for checkpoints, {:.1f} s for the log and {:.1f} s for rows",
+        to_seconds(restored_at - started_at), to_seconds(replayed_at - restored_at),
+        to_seconds(attempt.env().now() - replayed_at));
   }
   return share;
 }

@@ -11,7 +11,7 @@ namespace tidecp::engine {
 // If it has restarted since, it may have `remembered` that version's summary.
 //
 // Survivors keep their tiles. The tiles of all others are spread over the team and rebuilt from the
-// checkpoints and the log, though the time bins that the log does not name may stay in arrears.
+// checkpoints and the log. Their sealed cells stay in files, which are copied later.
 // Their rows come from either node that held them. If both have lost them, and that version's model
 // was not saved, the model is only a warm start, and the gate stays closed until a refresh has
 // solved it again.

@@ -27,7 +27,6 @@ void store_replayed(const Attempt& attempt, const Stretch& stretch,
                     std::vector<tensor::Entries> entries, Share& share) {
   parallel_for(entries.size(),
                [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
-  share.arrears->pay_for(attempt, entries, share.store);
   // Some of the restored cells have that stamp already, and stamps must not fall.
   share.store.compact(10 * share.store.apply(entries, share.through).pieces());
 }

@@ -40,6 +40,10 @@ void Worker::start() {
     return failures_coded_for(state.roster) > 1 && !state.work.spared.contains(self) &&
            !state.work.spared_away.contains(self);
   };
+  site_.files.start([this] {
+    const auto share = published_share();
+    return share ? share->store.tiles() : std::vector<tensor::Tile>();
+  });
   site_.rpc.env().spawn([this] { work_forever(); });
   site_.rpc.env().spawn([this] { tidy_forever(); });
   site_.rpc.env().spawn([this] { collect_garbage_forever(); });
@@ -175,7 +179,8 @@ void Worker::tidy_forever() {
     site_.holder.coded().keep_only(attempt, is_wanted);
     const auto share = published_share();
     if (!is_named() && !share) progress_.staged.clear();
-    if (share && !share->arrears && !progress_.recovering && state.latest()->attempt == attempt) {
+    if (share && !share->lacks_files && !progress_.recovering &&
+        state.latest()->attempt == attempt) {
       failures_ = 0;
     }
     site_.ledger.wait_until(env.now() + 500ms, [&] { return state.work.attempt != attempt; });

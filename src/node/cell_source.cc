@@ -6,11 +6,6 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kHoldLife = 5s;
 
-bool has_read(const engine::Share& share, std::span<const Range> ranges) {
-  const auto is_absent = [&](Range range) { return share.arrears->meets(range); };
-  return !share.arrears || std::ranges::none_of(ranges, is_absent);
-}
-
 }  // namespace
 
 bool owns(const partition::Placement& placement, NodeId node, std::span<const Range> ranges) {
@@ -32,8 +27,7 @@ AskCells::Reply CellSource::answer(const AskCells& ask) {
   await_version(ask.version);
   Version version = ask.version;
   SharePointer share = release(ask.hold.value, version);
-  if (!share || !owns(*share->placement, site_.rpc.self(), ask.ranges) ||
-      !has_read(*share, ask.ranges)) {
+  if (!share || !owns(*share->placement, site_.rpc.self(), ask.ranges)) {
     share = await_latest_share(ask.ranges);
     version = site_.ledger.state().latest_version();
   }
@@ -55,8 +49,7 @@ CellSource::SharePointer CellSource::await_latest_share(std::span<const Range> r
   const NodeId self = site_.rpc.self();
   const auto is_settled = [&] {
     const SharePointer share = worker_.published_share();
-    return !owns(*site_.ledger.state().latest()->placement, self, ranges) ||
-           (share && has_read(*share, ranges));
+    return !owns(*site_.ledger.state().latest()->placement, self, ranges) || share;
   };
   if (!site_.ledger.wait_until(site_.rpc.env().now() + kPatience, is_settled)) {
     throw Error(Code::kUnavailable, "node {} is still rebuilding these cells", self);

@@ -151,7 +151,7 @@ intake::MemorySample MemoryWatch::sample() const {
   if (!state.work.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
   if (!progress.awaits_search &&
-      (!share || share->arrears || state.latest()->attempt != state.work.attempt)) {
+      (!share || share->lacks_files || state.latest()->attempt != state.work.attempt)) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
     sample.phase = Phase::kRecovering;
     return sample;

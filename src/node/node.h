@@ -68,6 +68,8 @@ class Node {
   history::Archive archive_{rpc_, ledger_, log_, objects_, options_.history};
   history::Repacker repacker_{rpc_, ledger_, objects_, archive_};
   engine::DeliveryLog delivery_log_{env_, options_.deliveries};
+  engine::FileCache files_{env_, ledger_, objects_, options_.engine.files,
+                           [this] { return log_.has_room(); }};
   const engine::Site site_;
   engine::Worker worker_;
 

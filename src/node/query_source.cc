@@ -39,8 +39,7 @@ query::Memory& QuerySource::memory() {
 query::Page QuerySource::run(const RunQuery& request) {
   cells_.await_version(request.version);
   auto share = cells_.release(request.id, request.version);
-  if (!share || (share->arrears && !share->arrears->empty()) ||
-      !query::has_tiles(share->store, request.tiles)) {
+  if (!share || !query::has_tiles(share->store, request.tiles)) {
     throw Error(Code::kUnavailable, "node {} does not have its cells of version {}",
                 site_.rpc.self(), request.version);
   }

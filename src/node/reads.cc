@@ -177,7 +177,7 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
                                   bool confirmed) const {
   Env& env = site_.rpc.env();
   const auto share = worker_.published_share();
-  const bool recovering = worker_.progress().recovering || (share && share->arrears);
+  const bool recovering = worker_.progress().recovering || (share && share->lacks_files);
   // When every machine has rebooted since, no clock gives a bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
   const uint64_t behind = site_.ledger.producers().batches() - version.batches;

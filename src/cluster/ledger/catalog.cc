@@ -31,6 +31,11 @@ std::vector<Region> supersede(std::span<Saved> older, const Checkpoint& newer) {
 
 }  // namespace
 
+const SealedFile* Checkpoint::file_of(const Tile& tile) const {
+  const auto found = std::ranges::lower_bound(files, tile.writer, {}, &SealedFile::writer);
+  return found != files.end() && found->writer == tile.writer ? &*found : nullptr;
+}
+
 bool is_safe(const fragments::Receipt& receipt,
              std::span<const fragments::NodeSet> configurations) {
   return std::ranges::all_of(configurations, [&](const fragments::NodeSet& voters) {
@@ -40,9 +45,14 @@ bool is_safe(const fragments::Receipt& receipt,
 
 bool Catalog::save(const State& state, const Checkpoint& checkpoint) {
   const auto accepted = [&](const fragments::Receipt& receipt) { return state.accepts(receipt); };
+  const auto is_stored = [&](const SealedFile& file) {
+    return state.objects.contains(file.extent.object);
+  };
+  const bool needs_receipts =
+      !checkpoint.is_sealed() && !(checkpoint.overlay && checkpoint.overlay->empty());
   if (checkpoint.attempt != state.work.attempt || checkpoint.through < newest().through ||
-      checkpoint.through > last() ||
-      (checkpoint.receipts.empty() && !(checkpoint.overlay && checkpoint.overlay->empty())) ||
+      checkpoint.through > last() || (needs_receipts && checkpoint.receipts.empty()) ||
+      !std::ranges::all_of(checkpoint.files, is_stored) ||
       checkpoint.receipts.size() != checkpoint.writers.size() ||
       !std::ranges::all_of(checkpoint.receipts, accepted)) {
     return false;
@@ -85,6 +95,12 @@ std::vector<fragments::Receipt> Catalog::receipts() const {
   }
   for (const Stripe& stripe : stripes) all.push_back(stripe.receipt);
   return all;
+}
+
+void Catalog::name_objects(ObjectNames& names) const {
+  for (const Saved& saved : checkpoints) {
+    for (const SealedFile& file : saved.checkpoint.files) names.insert(file.extent.object);
+  }
 }
 
 bool Catalog::is_damaged() const {

@@ -3,15 +3,26 @@
 #include <deque>
 #include <span>
 
-#include "cluster/ledger/book.h"
+#include "cluster/ledger/object_book.h"
 #include "cluster/ledger/regions.h"
-#include "fragments/receipt.h"
+#include "sealed/directory.h"
 
 namespace tidecp::ledger {
 
+// A file of one worker's cells of some times. The coded bytes at `extent` are the truth, and a copy
+// on a node's disk is only a cache of them.
+struct SealedFile {
+  NodeId writer = 0;
+  sealed::Identity identity;
+  fragments::Extent extent;
+  uint64_t labels = 0;  // In all modes.
+
+  bool operator==(const SealedFile&) const = default;
+};
+
 // A part of one version. It is one of these:
 // - All the cells of some times in some tiles. For those it replaces all older checkpoints, and the
-//   stripes up to `through`.
+//   stripes up to `through`. If it is *sealed*, they are in files, and it has no writers.
 // - An overlay: every cell that has changed since it was saved in that way. It replaces the overlay
 //   before it, and the stripes up to `through`. If no cell has changed it has no writers.
 // - The model. Releases up to 0.3.0 saved it together with cells.
@@ -40,9 +51,17 @@ struct Checkpoint {
   std::optional<std::vector<Changes>> overlay;  // What an overlay holds.
   Version version = 0;                          // Zero if it is not known.
   uint32_t tiles_sharing_keys = 0;  // So many of a writer's tiles have one list, or each its own.
+  std::vector<SealedFile> files;    // By writer, for those whose tiles had cells.
+  sealed::Totals tensor;            // With files, what the cells of all times came to.
+
+  bool is_sealed() const { return !files.empty(); }
+
+  // The file that has the tile's cells, or null if there are none.
+  const SealedFile* file_of(const Tile& tile) const;
 
   uint64_t bytes() const {
     uint64_t sum = 0;
+    for (const SealedFile& file : files) sum += file.identity.bytes;
     for (const fragments::Receipt& receipt : receipts) sum += receipt.bytes;
     return sum;
   }
@@ -106,7 +125,8 @@ struct Catalog {
   const Stripe& stripe(StripeNumber number) const { return stripes.at(number - saved_through - 1); }
   uint64_t entries(StripeNumber after, StripeNumber through) const;
   uint64_t checkpoint_bytes() const;
-  std::vector<fragments::Receipt> receipts() const;
+  std::vector<fragments::Receipt> receipts() const;  // Sealed files have none.
+  void name_objects(ObjectNames& names) const;
 
   bool is_damaged() const;
   bool has_degraded_checkpoint() const;

@@ -1,1 +1,1 @@
-tidecp_folder(engine_attempt USES cp_search history intake ledger objects versions TEST_USES sim)
+tidecp_folder(engine_attempt USES cp_search engine_files history intake versions TEST_USES sim)

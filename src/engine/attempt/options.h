@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/files/policy.h"
 #include "partition/planner.h"
 
 namespace tidecp::engine {
@@ -11,11 +12,11 @@ struct Options {
   uint64_t rebalance_cells = 2'000'000;    // The most that a worker splits, or moves, in one step.
   uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
-  uint64_t least_cells_in_arrears = 1'000'000;   // A worker with fewer reads all before any round.
   uint64_t pin_bundle_bytes = 8ULL << 20;  // A reader of one pinned share reads its whole bundle.
   double refresh_effort = 1;
   double search_bytes = 1e18;  // See cp::Settings.
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
+  FilePolicy files;
 };
 
 }  // namespace tidecp::engine

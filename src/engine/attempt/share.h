@@ -4,7 +4,7 @@
 
 #include "cluster/ledger/version.h"
 #include "cp/model.h"
-#include "engine/attempt/arrears.h"
+#include "engine/attempt/site.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {
@@ -25,10 +25,12 @@ class ChangeList {
 struct Share {
   Share(const ledger::Settings& settings, Atom atom);
 
+  tensor::Times window() const { return {.first = window_start.value_or(Key())}; }
+
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
-  std::optional<Arrears>
-      arrears;  // Set on all workers while any has yet to read some of its cells.
+  // Set on all workers after a recovery, while any reads some of its files from other nodes.
+  bool lacks_files = false;
   cp::Model model;
   std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,

@@ -4,6 +4,8 @@
 #include "engine/attempt/delivery_log.h"
 #include "engine/attempt/model_log.h"
 #include "engine/attempt/options.h"
+#include "engine/files/file_cache.h"
+#include "engine/files/saved_files.h"
 #include "history/archive.h"
 #include "intake/stripe_writer.h"
 #include "net/teams.h"
@@ -27,6 +29,7 @@ struct Site {
   ModelLog& model_log;
   history::Archive& archive;
   DeliveryLog& delivery_log;
+  FileCache& files;
   Options options;
 };
 
@@ -52,6 +55,8 @@ struct Attempt {
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
              site.options.search_bytes, settings.factors}};
   }
+
+  SavedFiles saved_files() const { return {site.files, site.options.files, self()}; }
 
   bool is_spared() const { return !std::ranges::binary_search(*heirs, self()); }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/attempt/arrears.h"
+#include "engine/attempt/cell_totals.h"
 #include "partition/planner.h"
 
 namespace tidecp::engine {
@@ -10,7 +10,7 @@ struct Tally {
   partition::Load load;
   partition::Load largest_tile;
   uint64_t tiles = 0;
-  CellTotals cells;      // They add up to the tensor's, also with arrears.
+  CellTotals cells;
   uint64_t arrived = 0;  // The entries of this step,
   Key newest_time;       // and the latest time among them.
 };

@@ -56,7 +56,7 @@ class Member {
   Rebalanced plan(std::span<const NodeId> hosts) const {
     const partition::Limits limits{static_cast<double>(counts_.size()) / 20, 1e9};
     return rebalance(team_, {.rebalance_cells = 1000}, limits, {{hosts.begin(), hosts.end()}, 1000},
-                     run_in_turn, share);
+                     run_in_turn, nullptr, share);
   }
 
   void expect_its_part() const {

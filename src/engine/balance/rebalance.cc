@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/parallel.h"
+#include "engine/balance/homecoming.h"
 #include "tensor/shared_keys.h"
 
 namespace tidecp::engine {
@@ -41,18 +42,49 @@ struct Parcel {
   Range range;
   Bytes keys;
   Bytes cells;
+  std::vector<FilePart> files;
 };
+
+// How the tiles of one step travel. Without `files`, all cells are sent.
+struct Transport {
+  size_t shipments = 1;
+  const SavedFiles* files = nullptr;
+  bool is_lending = false;
+};
+
+// The heirs that get only the names of their tiles' files.
+fragments::NodeSet heirs_of_files(const Placement& target, const Transport& transport,
+                                  const tensor::CellStore& store, NodeId self) {
+  fragments::NodeSet heirs;
+  if (transport.files == nullptr) return heirs;
+  std::map<NodeId, std::vector<const tensor::Tile*>> by_heir;
+  for (const tensor::Tile& tile : store.tiles()) {
+    by_heir[target.owner_at(tile.range.first)].push_back(&tile);
+  }
+  by_heir.erase(self);
+  for (const auto& [heir, tiles] : by_heir) {
+    if (transport.is_lending || transport.files->are_worth_naming(tiles, heir)) heirs.insert(heir);
+  }
+  return heirs;
+}
+
+Parcel parcel_of(const tensor::CellStore& store, size_t tile, const SavedFiles* files) {
+  const tensor::Tile& whole = store.tiles()[tile];
+  if (files == nullptr) {
+    const tensor::SharedKeys keys(whole.unsealed_runs(), store.labels(), whole.extents);
+    return {whole.range, wire::encode(keys), store.encode(tile, {}, {}, &keys)};
+  }
+  const tensor::SharedKeys keys(whole.unsealed_runs(), store.labels());
+  return {whole.range, wire::encode(keys), store.encode_unsealed(tile, &keys),
+          files->parts_of(whole)};
+}
 
 // Returns what goes to each seat.
 std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor::CellStore& store,
-                        std::span<const size_t> tiles) {
+                        std::span<const size_t> tiles,
+                        absl::FunctionRef<Parcel(size_t tile)> parcel) {
   std::vector<Bytes> packed(tiles.size());
-  parallel_for(tiles.size(), [&](size_t i, int) {
-    const tensor::Tile& tile = store.tiles()[tiles[i]];
-    const tensor::SharedKeys keys(store.cells_of(tiles[i]));
-    packed[i] =
-        wire::encode(Parcel{tile.range, wire::encode(keys), store.encode(tiles[i], {}, {}, &keys)});
-  });
+  parallel_for(tiles.size(), [&](size_t i, int) { packed[i] = wire::encode(parcel(tiles[i])); });
   std::vector<Bytes> outgoing(team.size());
   for (size_t i = 0; i < tiles.size(); ++i) {
     const NodeId owner = target.owner_at(store.tiles()[tiles[i]].range.first);
@@ -61,28 +93,37 @@ std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor:
   return outgoing;
 }
 
-void unpack(std::vector<Bytes> incoming, tensor::CellStore& store) {
+void unpack(std::vector<Bytes> incoming, const SavedFiles* files, tensor::CellStore& store) {
   std::vector<Parcel> parcels;
   std::deque<tensor::SharedKeys> keys;
+  std::vector<FilePart> sealed;
   for (Bytes& each : incoming) {
     const Bytes bytes = std::move(each);
     for (wire::Reader reader(bytes); !reader.rest().empty();) {
       parcels.push_back(reader.get<Parcel>());
       keys.push_back(wire::decode<tensor::SharedKeys>(parcels.back().keys));
+      std::ranges::move(parcels.back().files, std::back_inserter(sealed));
     }
   }
   std::vector<tensor::CellStore::Part> parts(parcels.size());
   for (size_t i = 0; i < parts.size(); ++i)
     parts[i] = {parcels[i].range, parcels[i].cells, {}, &keys[i]};
+  if (files != nullptr) files->attach(std::move(sealed), store);
   store.adopt(parts);
 }
 
 // Each tile of the store lies within one of `target`. One shipment is packed while another is sent
 // and a third is unpacked. Returns the bytes sent.
-uint64_t move_tiles(Team& team, const Placement& target, size_t shipments, Pipeline pipeline,
-                    tensor::CellStore& store) {
+uint64_t move_tiles(Team& team, const Placement& target, const Transport& transport,
+                    Pipeline pipeline, tensor::CellStore& store) {
   const NodeId self = team.members()[team.seat()];
   const tensor::CellStore before = store;
+  const size_t shipments = transport.shipments;
+  const fragments::NodeSet named = heirs_of_files(target, transport, before, self);
+  const auto parcel = [&](size_t tile) {
+    const bool is_named = named.contains(target.owner_at(before.tiles()[tile].range.first));
+    return parcel_of(before, tile, is_named ? transport.files : nullptr);
+  };
   std::vector<std::vector<size_t>> leaving(shipments);
   for (size_t tile = 0, count = 0; tile < store.tiles().size(); ++tile) {
     if (target.owner_at(store.tiles()[tile].range.first) != self) {
@@ -93,12 +134,12 @@ uint64_t move_tiles(Team& team, const Placement& target, size_t shipments, Pipel
   uint64_t sent_bytes = 0;
   std::vector<std::vector<Bytes>> by_seat(shipments);
   const std::array<Stage, 3> stages{
-      [&](size_t i) { by_seat[i] = pack(team, target, before, leaving[i]); },
+      [&](size_t i) { by_seat[i] = pack(team, target, before, leaving[i], parcel); },
       [&](size_t i) {
         for (const Bytes& bytes : by_seat[i]) sent_bytes += bytes.size();
         by_seat[i] = team.exchange(std::move(by_seat[i]));
       },
-      [&](size_t i) { unpack(std::move(by_seat[i]), store); }};
+      [&](size_t i) { unpack(std::move(by_seat[i]), transport.files, store); }};
   shipments == 1 ? run_in_turn(1, stages) : pipeline(shipments, stages);
   return sent_bytes;
 }
@@ -143,11 +184,11 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
   }
   share.store.recut(pieces);
   share.placement = Shared(target);
-  return move_tiles(team, target, 1, run_in_turn, share.store);
+  return move_tiles(team, target, {}, run_in_turn, share.store);
 }
 
 Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
-                     const Aim& aim, Pipeline pipeline, Share share) {
+                     const Aim& aim, Pipeline pipeline, const SavedFiles* files, Share share) {
   const NodeId self = team.members()[team.seat()];
   const uint64_t budget = options.rebalance_cells;
   const auto survey = [&](const TileLoads& mine) {
@@ -168,17 +209,25 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
     loads = survey(tile_loads(share.store));
   }
 
-  const partition::Edits moves =
-      team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, aim.hosts,
-                                                       options.strategy, aim.move_cells)
-                                : partition::Edits());
+  partition::Edits moves;
+  if (team.is_root() && !aim.returning.empty()) {
+    moves =
+        bring_home(*share.placement, loads, homes_of(*share.placement, aim.checkpoints),
+                   {aim.returning, aim.move_cells, total_load(loads).stored / aim.hosts.size()});
+  }
+  const bool brought_home = !moves.empty();
+  if (team.is_root() && !brought_home) {
+    moves =
+        partition::rebalance(*share.placement, loads, aim.hosts, options.strategy, aim.move_cells);
+  }
+  moves = team.agree(moves);
   if (moves.empty()) return {std::move(share), !reshapes.empty()};
   share.placement = Shared(share.placement->edited(moves));
-  const size_t count =
-      team.agree(std::clamp<uint64_t>(aim.move_cells / budget / 2, 1, kMostShipments));
-  const uint64_t sent_bytes = move_tiles(team, *share.placement, count, pipeline, share.store);
-  team.gather(true);  // So that the root is the last to be done.
-  return {std::move(share), true, sent_bytes};
+  const auto [count, is_lending] = team.agree(std::pair(
+      std::clamp<uint64_t>(aim.move_cells / budget / 2, 1, kMostShipments), aim.is_lending));
+  const uint64_t sent_bytes =
+      move_tiles(team, *share.placement, {count, files, is_lending}, pipeline, share.store);
+  return {std::move(share), true, sent_bytes, brought_home};
 }
 
 }  // namespace tidecp::engine

@@ -41,7 +41,12 @@ std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const T
   const auto limits = running_ ? std::nullopt : wanted(tallies);
   if (!limits) return std::nullopt;
   running_ = settled_ = true;
-  aim_ = {hosts(), move_cells(tallies)};
+  aim_ = {hosts(), move_cells(tallies), any_is(ledger::Relief::kStopping)};
+  for (size_t seat = 0; seat < tallies.size(); ++seat) {
+    if (tallies[seat].tiles == 0) returning_.insert((*attempt_.workers)[seat]);
+  }
+  std::ranges::set_intersection(returning_, aim_.hosts, std::back_inserter(aim_.returning));
+  if (!aim_.returning.empty()) aim_.checkpoints = attempt_.state().catalog.checkpoints;
   missed_ = 0;
   stored_ = mean_stored(tallies) * tallies.size();
   started_at_ = attempt_.env().now();
@@ -112,7 +117,9 @@ void RebalanceSchedule::note_spread(Duration took) {
 }
 
 // A hand-over delays a round, so those get at most a third of the time.
-void RebalanceSchedule::note_finish(bool changed, Duration hand_over_took) {
+void RebalanceSchedule::note_finish(const Rebalanced& step, Duration hand_over_took) {
+  const bool changed = step.changed;
+  if (!step.brought_home) returning_.clear();
   const Time now = attempt_.env().now();
   next_ = now + (changed ? 2 * hand_over_took : 1s + 2 * (now - started_at_));
   if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
@@ -133,11 +140,12 @@ uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
                             all_filled ? 0 : mean / kStepsToEmpty);
 }
 
+bool RebalanceSchedule::any_is(ledger::Relief relief) const {
+  return std::ranges::any_of(
+      *attempt_.workers, [&](NodeId node) { return attempt_.state().relief_of(node) == relief; });
+}
+
 bool RebalanceSchedule::is_only_shedding() const {
-  const auto any_is = [this](ledger::Relief relief) {
-    return std::ranges::any_of(
-        *attempt_.workers, [&](NodeId node) { return attempt_.state().relief_of(node) == relief; });
-  };
   return any_is(ledger::Relief::kSlow) && !any_is(ledger::Relief::kStopping);
 }
 

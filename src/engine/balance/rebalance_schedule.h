@@ -24,7 +24,7 @@ class RebalanceSchedule {
 
   void note_change() { settled_ = false; }  // Some worker's cells have changed.
   void note_entries(uint64_t entries) { missed_ += entries; }
-  void note_finish(bool changed, Duration hand_over_took);
+  void note_finish(const Rebalanced& step, Duration hand_over_took);
   void note_tiles(std::span<const Tally> tallies);  // After that step.
 
   const Aim& aim() const { return aim_; }  // Of the last that started.
@@ -32,6 +32,7 @@ class RebalanceSchedule {
  private:
   // The workers that should own tiles.
   std::vector<NodeId> hosts() const;
+  bool any_is(ledger::Relief relief) const;
   bool is_only_shedding() const;
   uint64_t move_cells(std::span<const Tally> tallies) const;
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
@@ -47,6 +48,7 @@ class RebalanceSchedule {
   size_t tiles_ = 0;         // After the last rebalance.
   bool continuing_ = false;  // The last rebalance ran out of budget, or may have.
   bool settled_ = false;  // The last rebalance found nothing to do, and nothing has changed since.
+  std::set<NodeId> returning_;  // Hosts that had no tiles, and may lack some of their own.
   Aim aim_;
 };
 

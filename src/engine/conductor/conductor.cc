@@ -46,16 +46,16 @@ Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
   const auto closed = refreshes_are_put_off ? kLoading : kClosed;
   const auto open = now.unpublished ? kOpen : kPublished;
   const auto whole = now.checkpointing ? kSaving : kWhole;
-  return {now.gate_closed() ? closed : open, now.share.arrears ? kInArrears : whole,
+  return {now.gate_closed() ? closed : open, now.share.lacks_files ? kRemote : whole,
           now.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
 }
 
 bool does_work(const Step& step, const Share& share) {
-  return step.finish_arrears || step.start_arrears || step.start_checkpoint || step.start_verify ||
-         step.start_survey.any() || step.show_findings || step.start_flush || step.finish_flush ||
-         step.reading || step.replay_refresh || step.finish_refresh || step.window_check ||
-         step.start_refresh || step.through > share.through || step.finish_rebalance ||
-         step.start_rebalance;
+  return step.finish_copy || step.start_copy || step.swap_files || step.start_checkpoint ||
+         step.start_verify || step.start_survey.any() || step.show_findings || step.start_flush ||
+         step.finish_flush || step.reading || step.replay_refresh || step.finish_refresh ||
+         step.window_check || step.start_refresh || step.through > share.through ||
+         step.finish_rebalance || step.start_rebalance;
 }
 
 }  // namespace
@@ -78,7 +78,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   refreshes_.note_admissions();
   note_load(now.share);
   Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
-  rules.is_in_arrears() ? plan_arrears(now, step) : plan_background(now, rules, step);
+  rules.lacks_files() ? plan_copy(now, step) : plan_background(now, rules, step);
   if (step.start_checkpoint) rules.start_save();
   if (rules.is_saving() && is_log_too_long()) rules.note_long_log();
   refreshes_.note_starved(!now.refreshing && !rules.is_held() && !lacks_stripes(now.share));
@@ -86,7 +86,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   plan_refresh(now, rules, step);
   plan_check(now, step);
   plan_round(now, rules, step);
-  if (!rules.is_in_arrears()) {
+  if (!rules.lacks_files()) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
     step.start_rebalance = rebalances_.take_start(tallies_);
@@ -101,7 +101,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 // wait for it, so like a repair it is not put off while nodes are down.
 bool Conductor::should_open_window(const Situation& now) const {
   return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
-         !now.share.arrears && !now.expiring && !now.reading &&
+         !now.share.lacks_files && !now.expiring && !now.reading &&
          attempt_.env().now() >= next_opening_;
 }
 
@@ -117,22 +117,23 @@ bool Conductor::is_log_too_long() const {
 }
 
 // The first version comes first, unless it needs a refresh, and so all the cells.
-void Conductor::plan_arrears(const Situation& now, Step& step) const {
+void Conductor::plan_copy(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
-  step.finish_arrears = now.arrears_done;
-  step.start_arrears =
-      now.arrears_done || (!now.reading_arrears && (has_published || now.gate_closed()));
+  step.finish_copy = now.copy_done;
+  step.start_copy = !now.copying && (has_published || now.gate_closed());
 }
 
 // Most jobs must start from a share that is the latest version.
 void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
   const SaveOccasion occasion{now.share.through, is_idle(now.share),
-                              rules.is_load() ? std::optional(load_growth_) : std::nullopt};
+                              rules.is_load() ? std::optional(load_growth_) : std::nullopt,
+                              last_save_};
+  step.swap_files = now.has_saved;
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
-  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle(now.share));
-  if (step.save_model) idle_saves_.note_start();
+  if (step.start_checkpoint) step.save = scope_of_save(attempt_, occasion);
+  if (step.save.with_model) idle_saves_.note_start();
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
   step.start_verify = now.verify_seed;
@@ -147,7 +148,7 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   // Any refresh may turn out to be a full one, which would make the flush obsolete.
   if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
     // Early hosts are solved from all of their cells.
-    const bool awaited = now.share.arrears ? cp::is_waiting(model) : cp::awaits_flush(model);
+    const bool awaited = now.share.lacks_files ? cp::is_waiting(model) : cp::awaits_flush(model);
     step.start_flush =
         flushes_.take(attempt_.env().now(), {awaited, urgency >= 1, !lacks_stripes(now.share)});
   }
@@ -160,7 +161,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   if (step.finish_refresh) rules.finish_refresh();
   if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
-  if (rules.is_in_arrears()) return;
+  if (rules.lacks_files()) return;
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
@@ -284,11 +285,12 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
   if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 
-void Conductor::note_checkpoint(bool recorded, Duration took) {
+void Conductor::note_checkpoint(SaveOutcome outcome, Duration took) {
   saved_at_ = attempt_.env().now();
   save_took_ = took;
-  if (!recorded) idle_saves_.call_for();
-  if (!recorded) next_checkpoint_ = saved_at_ + kAfterFailedSave;
+  if (attempt_.state().roster.protocol() >= kLevel6) last_save_ = outcome;
+  if (!is_recorded(outcome)) idle_saves_.call_for();
+  if (!is_recorded(outcome)) next_checkpoint_ = saved_at_ + kAfterFailedSave;
 }
 
 bool Conductor::publish(const Share& share) {

@@ -25,8 +25,9 @@ struct Situation {
   bool flush_done = false;
   bool rebalance_done = false;
   bool checkpointing = false;
-  bool reading_arrears = false;
-  bool arrears_done = false;
+  bool has_saved = false;  // A save has ended, and the share does not use its files yet.
+  bool copying = false;
+  bool copy_done = false;
   SurveyState surveys;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 
@@ -45,10 +46,12 @@ class Conductor {
 
   // Notes what a step came to, on all workers.
   void note(const Step& step, std::vector<Tally> tallies);
-  void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
+  void note_rebalance(const Rebalanced& step, Duration took) {
+    rebalances_.note_finish(step, took);
+  }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_flush(Duration took) { flushes_.note_flush(took); }
-  void note_checkpoint(bool recorded, Duration took);
+  void note_checkpoint(SaveOutcome outcome, Duration took);
   void recall_stream_pace(double pace) { refreshes_.recall_stream_pace(pace); }
   void note_unfiled_cells() { window_.note_unfiled_cells(); }
   void note_unfinished_survey() { surveys_.note_change(); }
@@ -64,7 +67,7 @@ class Conductor {
   bool should_open_window(const Situation& now) const;
 
   // Each fills in its part of the step, and reads the parts before it.
-  void plan_arrears(const Situation& now, Step& step) const;
+  void plan_copy(const Situation& now, Step& step) const;
   void plan_background(const Situation& now, const Precedence& rules, Step& step);
   void plan_flush(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, Precedence& rules, Step& step);
@@ -95,6 +98,7 @@ class Conductor {
   // While the window must open: the last stripe whose batches may have been told that it left rows
   // out.
   std::optional<ledger::StripeNumber> last_under_window_;
+  std::optional<SaveOutcome> last_save_;  // Of this attempt, since files could be written.
   Time saved_at_;
   Duration save_took_{};
   Upkeep idle_saves_;

@@ -16,10 +16,10 @@ class Precedence {
   //   kClosed -> kOpen         A refresh or a check ends.
   enum class Gate : uint8_t { kPublished, kOpen, kClosed, kLoading };
 
-  //   kInArrears -> kWhole     All workers have read their old bins, which takes a step.
+  //   kRemote -> kWhole        All workers have their files on their own disks, which takes a step.
   //   kWhole -> kSaving        start_save(), and back when the save has ended.
   //   kSaving -> kOverflowing  note_long_log()
-  enum class Cells : uint8_t { kInArrears, kWhole, kSaving, kOverflowing };
+  enum class Cells : uint8_t { kRemote, kWhole, kSaving, kOverflowing };
 
   //   kNone -> kStarting       start_refresh(), and kRunning from the next step on.
   //   kRunning -> kFinishing   finish_refresh(), and kNone from the next step on.
@@ -49,7 +49,7 @@ class Precedence {
 
   bool is_closed() const { return gate_ == Gate::kClosed || is_load(); }
   bool is_load() const { return gate_ == Gate::kLoading; }
-  bool is_in_arrears() const { return cells_ == Cells::kInArrears; }
+  bool lacks_files() const { return cells_ == Cells::kRemote; }
   bool is_saving() const { return cells_ == Cells::kSaving; }
   bool is_between_refreshes() const { return refresh_ == Refresh::kNone; }
 
@@ -65,7 +65,7 @@ class Precedence {
 
   // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.
   bool may_check_window(bool refresh_is_due) const {
-    return !is_in_arrears() && !is_closed() &&
+    return !lacks_files() && !is_closed() &&
            (refresh_ == Refresh::kFinishing || (is_between_refreshes() && !refresh_is_due));
   }
 
@@ -77,7 +77,7 @@ class Precedence {
 
   // A refresh that has to open the gate starts from all that is admitted.
   bool may_refresh(bool lacks_stripes) const {
-    return !is_in_arrears() && is_between_refreshes() && !(is_closed() && lacks_stripes) &&
+    return !lacks_files() && is_between_refreshes() && !(is_closed() && lacks_stripes) &&
            !is_held();
   }
 

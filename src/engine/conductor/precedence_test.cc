@@ -24,11 +24,11 @@ TEST(Precedence, WhatWaitsAlwaysWaitsForSomethingThatRuns) {
 TEST(Precedence, NothingReadsAllCellsWhileSomeAreMissing) {
   for (const Gate gate : kGates) {
     for (const Refresh refresh : {Refresh::kNone, Refresh::kRunning, Refresh::kFinishing}) {
-      const Precedence it(gate, Cells::kInArrears, refresh);
+      const Precedence it(gate, Cells::kRemote, refresh);
       EXPECT_FALSE(it.may_checkpoint() || it.may_refresh(false) || it.may_check_window(false));
     }
   }
-  EXPECT_TRUE(Precedence(Gate::kOpen, Cells::kInArrears, Refresh::kNone).may_publish());
+  EXPECT_TRUE(Precedence(Gate::kOpen, Cells::kRemote, Refresh::kNone).may_publish());
 }
 
 TEST(Precedence, AClosedGateTakesInWhatIsAdmittedAndThenWaitsForOneRefresh) {

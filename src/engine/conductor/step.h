@@ -5,6 +5,7 @@
 #include "engine/attempt/share.h"
 #include "engine/attempt/site.h"
 #include "engine/attempt/tally.h"
+#include "engine/save/checkpoint.h"
 #include "engine/survey/survey_schedule.h"
 #include "engine/window/retention.h"
 
@@ -15,11 +16,12 @@ struct Step {
   Version version = 0;       // The one being computed.
   bool open_window = false;  // Let the share have none. Such a step does nothing else.
   bool start_checkpoint = false;
-  bool save_model = false;               // With that checkpoint.
+  SaveScope save;                        // What that save includes.
+  bool swap_files = false;               // Use the files that the last save has sealed.
   std::optional<uint64_t> start_verify;  // With this seed.
   SurveyStart start_survey;
-  bool finish_arrears = false;         // Take in the cells that were read behind the rounds,
-  bool start_arrears = false;          // and read more.
+  bool start_copy = false;  // Copy the files that workers lack to their disks, in a job.
+  bool finish_copy = false;
   bool show_findings = false;          // Publish a version, even if only the findings are new.
   bool start_flush = false;            // Solve the rows for the changes that wait, in a job.
   bool finish_flush = false;           // Wait for that job, and add its step to the model.

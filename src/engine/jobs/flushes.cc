@@ -15,9 +15,9 @@ bool Flushes::before_round(const Step& step) {
 }
 
 void Flushes::start() {
-  // Young sources are solved from all of their cells, so not while some have yet to be read.
+  // Young sources are solved from all of their cells, so not while some are only on other nodes.
   auto flush = [model = shop_.share.model, cells = shop_.share.store.cells(),
-                whole = !shop_.share.arrears,
+                whole = !shop_.share.lacks_files,
                 placement = shop_.share.placement](const Attempt& attempt, Team& team) {
     cp::Flushed flushed =
         cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);

@@ -32,7 +32,13 @@ void Rebalances::start(const partition::Limits& limits) {
     const auto pipeline = [&](size_t items, std::span<const Stage> stages) {
       run_pipeline(attempt.env(), items, stages, Priority::kBackground);
     };
-    return rebalance(team, attempt.site.options, limits, aim, pipeline, std::move(share));
+    const SavedFiles files = attempt.saved_files();
+    Rebalanced planned =
+        rebalance(team, attempt.site.options, limits, aim, pipeline, &files, std::move(share));
+    if (!planned.changed) return planned;
+    attempt.site.files.copy(planned.share.store.tiles(), [&] { attempt.insist_on_current(); });
+    team.gather(true);  // So that the root is the last to be done.
+    return planned;
   });
 }
 
@@ -63,7 +69,7 @@ bool Rebalances::finish() {
   hand_over_.reset();
   shop_.env().locked([&] {
     shop_.progress.moved_bytes += planned.sent_bytes;
-    shop_.conductor.note_rebalance(planned.changed, shop_.env().now() - started_at);
+    shop_.conductor.note_rebalance(planned, shop_.env().now() - started_at);
   });
   return planned.changed;
 }

@@ -5,7 +5,8 @@
 
 namespace tidecp::engine {
 
-// Writes checkpoints of the share as it was before the step.
+// Writes checkpoints of the share as it was before the step, and then puts the files that they
+// have sealed under the live share.
 class Saves : public JobKind {
  public:
   explicit Saves(Workshop& shop) : shop_(shop) {}
@@ -18,8 +19,12 @@ class Saves : public JobKind {
   void await_end();
 
  private:
+  bool swap_files();
+
   Workshop& shop_;
-  std::optional<Job<bool>> job_;
+  std::optional<Job<SaveOutcome>> job_;
+  bool has_saved_ = false;       // See Situation.
+  bool has_seen_files_ = false;  // Some worker may use one.
 };
 
 }  // namespace tidecp::engine

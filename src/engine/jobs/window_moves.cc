@@ -76,7 +76,7 @@ bool WindowMoves::open(Version latest) {
   }));
   if (shop_.share.window_start <= start) return false;
   saves_.await_end();
-  if (!write_checkpoints(shop_.attempt, shop_.team, shop_.share, latest, false)) return false;
+  if (!is_recorded(save(shop_.attempt, shop_.team, shop_.share, latest, {}))) return false;
   Share opened = shop_.share;
   const tensor::Times expired{start.value_or(Key()), ledger::key_before(*opened.window_start)};
   opened.window_start = start;

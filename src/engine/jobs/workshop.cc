@@ -12,9 +12,10 @@ void Workshop::adopt_new_tiles() {
     if (ledger::difference({&tile.range, 1}, share.adopted).empty()) continue;
     fresh.push_back(tile);
   }
-  share.model = cp::adopt(context(), share.model, share.store.cells_of(fresh));
-  // Tiles that lack their old bins are counted again once they are whole.
-  if (!share.arrears) share.adopted = ranges_of(*share.placement, attempt.self());
+  // Files that may be on other nodes are left out, and their tiles are counted again later.
+  const tensor::Cells cells = share.store.cells_of(fresh);
+  share.model = cp::adopt(context(), share.model, share.lacks_files ? cells.unsealed() : cells);
+  if (!share.lacks_files) share.adopted = ranges_of(*share.placement, attempt.self());
 }
 
 void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows) {

@@ -12,12 +12,11 @@ constexpr size_t kCompactionRatio = 10;
 
 constexpr Duration kLogPatience = 2s;
 
-void tally_store(const Share& share, bool is_root, Tally& tally) {
+void tally_store(const Share& share, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
   tally.load = total_load(loads);
   tally.tiles = loads.size();
   tally.cells = CellTotals::of(share.store);
-  if (share.arrears) tally.cells = tally.cells + share.arrears->correction(is_root);
   for (const partition::TileLoad& load : loads) {
     tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
     tally.largest_tile.arriving = std::max(tally.largest_tile.arriving, load.arriving);
@@ -82,7 +81,7 @@ void Rounds::take(const Step& step, bool is_first) {
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
   if (changed && !shop_.gate_closed()) stage(step.version);
-  tally_store(share_, team_.is_root(), tally);
+  tally_store(share_, tally);
   note_share();
   std::vector<Tally> tallies = team_.gather(tally);
   env_.locked([&] {
@@ -133,7 +132,6 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  if (share_.arrears) share_.arrears->pay_for(attempt_, entries, share_.store);
   tensor::Cells changes = share_.store.apply(entries, step.through);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
@@ -157,7 +155,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 }
 
 void Rounds::mend_rows() {
-  if (share_.arrears) return;  // It needs all cells.
+  if (share_.lacks_files) return;  // It needs all cells.
   share_.model = cp::mend(shop_.context(), share_.model, share_.store.cells());
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/jobs/arrears_reads.h"
+#include "engine/jobs/file_copies.h"
 #include "engine/jobs/flushes.h"
 #include "engine/jobs/survey_jobs.h"
 #include "engine/jobs/verifications.h"
@@ -39,14 +39,14 @@ class Rounds {
   Saves saves_{shop_};
   SurveyJobs surveys_{shop_};
   Verifications verifications_{shop_};
-  ArrearsReads arrears_{shop_};
+  FileCopies copies_{shop_};
   Flushes flushes_{shop_};
   Refreshes refreshes_{shop_};
   Rebalances rebalances_{shop_};
   WindowMoves window_{shop_, saves_, refreshes_, rebalances_};
 
   // The first three start from the share as the last step left it.
-  const std::array<JobKind*, 8> kinds_{&saves_,   &surveys_,   &verifications_, &arrears_,
+  const std::array<JobKind*, 8> kinds_{&saves_,   &surveys_,   &verifications_, &copies_,
                                        &flushes_, &refreshes_, &window_,        &rebalances_};
 };
 

@@ -17,7 +17,7 @@ size_t count_dead(const tensor::CellStore& store) {
 }  // namespace
 
 size_t DeadLabels::count(const Share& share) {
-  if (!cp::is_inherited(share.model.summary) || share.arrears) {
+  if (!cp::is_inherited(share.model.summary) || share.lacks_files) {
     *this = {};
     return 0;
   }

@@ -5,29 +5,35 @@
 #include "engine/save/checkpoint_format.h"
 #include "engine/save/checkpoint_plan.h"
 #include "engine/save/checkpoint_schedule.h"
+#include "engine/save/sealing.h"
 
 namespace tidecp::engine {
 namespace {
 
 using ledger::Checkpoint;
 
-// A ReadSegments that borrows the attempt.
-auto reader(const Attempt& attempt) {
-  return [&attempt](std::span<const fragments::SegmentRef> segments) {
-    return locked(attempt.env(), [&] {
-      attempt.insist_on_current();
-      return attempt.site.log.read(segments);
-    });
-  };
+// Collective. Returns the index of the last record that the root has applied, once this member has.
+uint64_t catch_up(const Attempt& attempt, Team& team) {
+  Env& env = attempt.env();
+  const auto applied = [&] { return attempt.site.ledger.consensus().applied_index(); };
+  const uint64_t index = team.agree(locked(env, applied));
+  env.locked([&] { attempt.wait_until(kNever, [&] { return applied() >= index; }); });
+  return index;
 }
 
-Head read_head(const Attempt& attempt, const fragments::Receipt& object) {
-  return decode_head(reader(attempt)(std::array{fragments::SegmentRef{&object, 0}}).front());
+// A sealed cell takes about twice the disk of another, so sealing stops well before batches would
+// be refused.
+uint64_t room_for_files(const Attempt& attempt) {
+  return locked(attempt.env(), [&] {
+    const uint64_t room = attempt.site.log.room_bytes();
+    const uint64_t kept = kCheckpointPolicy.room_kept_share * attempt.env().disk().used_bytes();
+    return room - std::min(room, kept);
+  });
 }
 
 // Collective. Only the root gets the plan.
-std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Share& share,
-                                  bool with_model) {
+SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveScope scope) {
+  uint64_t retained_bins = 0;
   ledger::Catalog catalog;
   std::vector<Period> periods;
   if (team.is_root()) {
@@ -36,6 +42,7 @@ std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Shar
                    attempt.state().catalog.stripe_bytes >> 20);
       catalog.checkpoints = attempt.state().catalog.checkpoints;
       periods = periods_of(attempt.state());
+      retained_bins = attempt.state().retention.bins;
     });
   }
   periods = team.agree(periods);
@@ -44,10 +51,15 @@ std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Shar
     sum.add(wire::decode<Inventory>(later));
     return wire::encode(sum);
   };
-  const Bytes inventory = team.reduce(wire::encode(Inventory::of(share.store, periods)), add);
+  Inventory mine = Inventory::of(share.store, periods);
+  if (scope.is_idle) mine.busy.clear();
+  if (scope.with_files) mine.least_room_bytes = room_for_files(attempt);
+  const Bytes inventory = team.reduce(wire::encode(mine), add);
   if (!team.is_root()) return {};
+  const Options& options = attempt.site.options;
   return plan_save({catalog, periods, wire::decode<Inventory>(inventory), *share.placement,
-                    attempt.site.options.least_checkpoint_bytes * team.size(), with_model});
+                    options.least_checkpoint_bytes * team.size(), scope.with_model,
+                    scope.with_files ? &options.files : nullptr, team.size(), retained_bins});
 }
 
 // Collective. Gives each member the root's checkpoint, but only the root keeps the tiles of others,
@@ -66,40 +78,17 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
   return checkpoint;
 }
 
-// Collective. Only the root's `is_last` counts.
-Manifest make_manifest(const Attempt& attempt, Team& team, const Share& share,
-                       const Checkpoint& checkpoint, bool is_last) {
-  Manifest manifest;
-  for (const CellTotals& part : team.gather(CellTotals::of(share.store))) {
-    manifest.whole = manifest.whole.value_or(CellTotals()) + part;
-  }
-  // A recovery reads a small tensor whole.
-  const bool is_large = std::cmp_greater_equal(4 * share.store.nonzeros(),
-                                               attempt.site.options.least_cells_in_arrears);
-  if (!team.agree(is_last) || !is_large) return manifest;
-  std::set<Key> starts{checkpoint.times.first, share.window_start.value_or(Key())};
-  attempt.env().locked([&] {
-    for (const ledger::Saved& saved : attempt.state().catalog.checkpoints) {
-      starts.insert(saved.checkpoint.times.first);
-    }
-  });
-  manifest.tiles = Manifest::list(share.store, starts);
-  return manifest;
-}
-
 // Collective. Sets the writers, and on the root the receipts of those that succeeded.
-void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint,
-                   bool is_last) {
+void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint) {
   Env& env = attempt.env();
   ledger::Ledger& ledger = attempt.site.ledger;
   checkpoint.writers = team.members();
   // Each checkpoint has a later era than the one before. So they share no file, and the freeing of
   // one never voids the next.
-  const auto applied = [&] { return ledger.consensus().applied_index(); };
-  const fragments::Era era = team.agree(locked(env, applied));
-  env.locked([&] { attempt.wait_until(kNever, [&] { return applied() >= era; }); });
+  catch_up(attempt, team);
+  const CellTotals all = CellTotals::of_team(team, share.store);
   ObjectEncoder object(checkpoint, share, team.seat(), kCheckpointPolicy.most_list_bytes,
-                       make_manifest(attempt, team, share, checkpoint, is_last));
+                       team.is_root() ? std::optional(all) : std::nullopt);
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
     return unlocked(env, [&] { return object.take(segment); });
@@ -130,7 +119,7 @@ bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
     const Checkpoint& newest = attempt.state().catalog.newest();
     const auto id = &fragments::Receipt::id;
     return written && newest.through == checkpoint.through &&
-           newest.window_start == checkpoint.window_start &&
+           newest.window_start == checkpoint.window_start && newest.files == checkpoint.files &&
            std::ranges::equal(newest.receipts, checkpoint.receipts, {}, id, id);
   };
   try {
@@ -143,16 +132,38 @@ bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
 }
 
 // Collective. Fills in what the plan left open.
-bool write_and_record(const Attempt& attempt, Team& team, const Share& share, Version version,
-                      Checkpoint& checkpoint, bool is_last) {
+SaveOutcome write_and_record(const Attempt& attempt, Team& team, const Share& share,
+                             Version version, Checkpoint& checkpoint) {
   checkpoint.attempt = attempt.number;
   checkpoint.version = version;
   checkpoint.through = share.through;
   checkpoint.window_start = share.window_start;
-  if (team.agree(!checkpoint.tiles.empty()))
-    write_objects(attempt, team, share, checkpoint, is_last);
-  return team.agree(team.is_root() &&
-                    locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
+  std::optional<FileHold> hold;
+  if (checkpoint.is_sealed()) {
+    hold = write_files(attempt, team, share, checkpoint);
+    if (!hold) return SaveOutcome::kFailedToSeal;
+  } else if (team.agree(!checkpoint.tiles.empty())) {
+    write_objects(attempt, team, share, checkpoint);
+  }
+  const bool recorded = team.agree(
+      team.is_root() && locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
+  if (hold) catch_up(attempt, team);  // A file is kept by what this member's own ledger says.
+  return recorded ? SaveOutcome::kComplete : SaveOutcome::kFailed;
+}
+
+void report(const SavePlan& plan) {
+  uint64_t rows = 0;
+  uint64_t sealed = 0;
+  uint64_t open = 0;
+  uint64_t changes = 0;
+  for (const Checkpoint& it : plan.checkpoints) {
+    uint64_t& cells = it.is_sealed() ? sealed : open;
+    (it.has_model ? rows : it.overlay ? changes : cells) += it.bytes();
+  }
+  spdlog::info(
+      "saved {} MB of rows, {} MB of sealed files, {} MB of whole bins and {} MB of changes to "
+      "others",
+      rows >> 20, sealed >> 20, open >> 20, changes >> 20);
 }
 
 }  // namespace
@@ -161,55 +172,33 @@ bool save_times(const Attempt& attempt, Team& team, const Share& share, Version 
                 tensor::Times times) {
   Checkpoint checkpoint{
       .tiles = all_tiles(*share.placement, true), .has_model = false, .times = times};
-  return write_and_record(attempt, team, share, version, checkpoint, true);
+  return is_recorded(write_and_record(attempt, team, share, version, checkpoint));
 }
 
-bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
-                       bool with_model) {
+SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version version,
+                 SaveScope scope) {
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.recent = share.settling = {};
   share.model.waiting.reset();
-  std::vector<Checkpoint> plan = make_plan(attempt, team, share, with_model);
-  std::array<uint64_t, 3> bytes{};  // Of the model, of whole periods and of the overlay.
+  // After a rollback or a move, cells that are sealed may be in memory, and would seem scattered.
+  const auto saved = locked(attempt.env(), [&] {
+    attempt.insist_on_current();
+    return attempt.state().catalog.checkpoints;
+  });
+  attempt.saved_files().swap_in(saved, share.window(), share.store);
+
+  SavePlan plan = make_plan(attempt, team, share, scope);
+  Checkpoint dealt;
   for (size_t next = 0;; ++next) {
-    Checkpoint checkpoint =
-        deal_out(team, team.is_root() ? std::move(plan.at(next)) : Checkpoint());
+    Checkpoint& checkpoint = team.is_root() ? plan.checkpoints.at(next) : dealt;
+    checkpoint = deal_out(team, std::move(checkpoint));
     if (!checkpoint.has_model) share.model = {};
-    // An overlay with no tiles has no objects.
-    const bool is_last =
-        checkpoint.overlay || (next + 2 == plan.size() && plan.back().tiles.empty());
-    if (!write_and_record(attempt, team, share, version, checkpoint, is_last)) return false;
-    bytes[checkpoint.has_model ? 0 : 1 + checkpoint.overlay.has_value()] += checkpoint.bytes();
+    const SaveOutcome outcome = write_and_record(attempt, team, share, version, checkpoint);
+    if (!is_recorded(outcome)) return outcome;
     if (checkpoint.overlay) break;
   }
-  if (team.is_root()) {
-    spdlog::info("saved {} MB of rows, {} MB of whole bins and {} MB of changes to others",
-                 bytes[0] >> 20, bytes[1] >> 20, bytes[2] >> 20);
-  }
-  return true;
-}
-
-Manifest restore_manifest(const Attempt& attempt, const Checkpoint& checkpoint, NodeId writer) {
-  const auto found = std::ranges::find(checkpoint.writers, writer);
-  if (found == checkpoint.writers.end()) return {};
-  return read_head(attempt, checkpoint.receipts[found - checkpoint.writers.begin()]).manifest;
-}
-
-void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                   const ledger::Region& region, tensor::CellStore& store) {
-  adopt_cells(locate_cells(checkpoints, region), reader(attempt), store);
-}
-
-cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,
-                        std::span<const Range> ranges) {
-  cp::Model model = Share(attempt.settings, attempt.atom).model;
-  if (checkpoint.writers.empty()) return model;
-  Head head = read_head(attempt, checkpoint.receipts[0]);
-  if (!head.summary) throw Error(Code::kCorrupt, "a checkpoint of the model has no summary");
-  model.summary = *std::move(head.summary);
-  const ledger::Region wanted{.ranges = {ranges.begin(), ranges.end()}};
-  adopt_rows(locate(checkpoint, Segment::Kind::kRows, {&wanted, 1}), reader(attempt), model.rows);
-  return model;
+  if (team.is_root()) report(plan);
+  return team.agree(plan.leaves_sealing ? SaveOutcome::kMoreToSeal : SaveOutcome::kComplete);
 }
 
 }  // namespace tidecp::engine

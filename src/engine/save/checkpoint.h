@@ -1,32 +1,30 @@
 #pragma once
 
-// Writing checkpoints to the coded store, and reading them back.
+// Writing checkpoints to the coded store.
 
 #include "engine/attempt/share.h"
 #include "engine/attempt/site.h"
-#include "engine/save/manifest.h"
 
 namespace tidecp::engine {
 
+// What a save includes beside the cells that have changed.
+struct SaveScope {
+  bool with_model = false;
+  bool with_files = false;  // It seals quiet periods.
+  bool is_idle = false;     // No batches come, so all periods are quiet.
+};
+
+enum class SaveOutcome : uint8_t { kFailed, kFailedToSeal, kComplete, kMoreToSeal };
+
+constexpr bool is_recorded(SaveOutcome outcome) { return outcome >= SaveOutcome::kComplete; }
+
 // Collective. Saves the share of a published version as plan_save() says, and has the root record
-// each checkpoint. Returns false on every member if some member could not write.
-bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
-                       bool with_model);
+// each checkpoint. Every member gets the same outcome.
+SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version version, SaveScope scope);
 
 // Collective. The same for one checkpoint of these times alone. `version` may be one that is to
-// come.
+// come. Returns whether it was recorded.
 bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
                 tensor::Times times);
-
-// It is empty if that node wrote none.
-Manifest restore_manifest(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
-                          NodeId writer);
-
-// These read whatever lies in the region, or in `ranges`, which ascend. Those are tiles of the
-// store. A checkpoint may be one with no writers.
-void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                   const ledger::Region& region, tensor::CellStore& store);
-cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
-                        std::span<const Range> ranges);
 
 }  // namespace tidecp::engine

@@ -135,12 +135,12 @@ std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
 }
 
 ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer,
-                             size_t most_list_bytes, Manifest manifest)
+                             size_t most_list_bytes, std::optional<CellTotals> tensor)
     : checkpoint_(checkpoint),
       share_(share),
       writer_(writer),
       most_list_bytes_(most_list_bytes),
-      manifest_(std::move(manifest)),
+      tensor_(tensor),
       layout_(lay_out(checkpoint)[writer]) {}
 
 Bytes ObjectEncoder::take(size_t segment) {
@@ -162,13 +162,15 @@ Bytes ObjectEncoder::take(size_t segment) {
 void ObjectEncoder::share_keys(size_t segment) {
   const std::vector<tensor::Tile>& tiles = share_.store.tiles();
   tensor::Runs runs;
+  tensor::Extents extents;
   for (const Segment cells : tensor::slice(layout_, segment + 1, checkpoint_.tiles_sharing_keys)) {
     const tensor::Tile& tile = tiles[tensor::tile_at(tiles, cells.range.first)];
     for (const tensor::SlabPointer& slab : tile.slabs_meeting(checkpoint_.times)) {
       runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
     }
+    std::ranges::move(tile.extents_meeting(checkpoint_.times), std::back_inserter(extents));
   }
-  encoded_keys_ = wire::encode(keys_.emplace(runs, share_.store.labels()));
+  encoded_keys_ = wire::encode(keys_.emplace(runs, share_.store.labels(), extents));
   if (encoded_keys_.size() > most_list_bytes_) encoded_keys_ = wire::encode(keys_.emplace());
 }
 
@@ -189,7 +191,7 @@ Bytes ObjectEncoder::encode(Segment segment) const {
 Bytes ObjectEncoder::encode_head() const {
   std::optional<cp::Summary> summary;
   if (checkpoint_.has_model && writer_ == 0) summary = share_.model.summary;
-  return stamped(Head{manifest_, std::move(summary)}, kHeadFormat);
+  return stamped(Head{tensor_, {}, std::move(summary)}, kHeadFormat);
 }
 
 std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,

@@ -1,12 +1,12 @@
 #pragma once
 
-// A checkpoint is one coded object from each worker. Its segments can be read alone: a head, then
-// for each of the worker's tiles the cells and the rows, where it has those. Tiles that share a
-// list of keys follow a segment with that list.
+// A checkpoint that is not sealed is one coded object from each worker. Its segments can be read
+// alone: a head, then for each of the worker's tiles the cells and the rows, where it has those.
+// Tiles that share a list of keys follow a segment with that list.
 
 #include "cluster/ledger/catalog.h"
+#include "engine/attempt/cell_totals.h"
 #include "engine/attempt/share.h"
-#include "engine/save/manifest.h"
 #include "tensor/shared_keys.h"
 
 namespace tidecp::engine {
@@ -20,7 +20,9 @@ struct Segment {
 
 // An object's first segment.
 struct Head {
-  Manifest manifest;
+  std::optional<CellTotals> tensor;  // Only the first writer has it.
+  // Release 0.5.0 listed the totals of each tile's periods here. Nothing reads them.
+  std::vector<std::pair<Range, std::vector<std::pair<tensor::Times, CellTotals>>>> tiles;
   std::optional<cp::Summary> summary;  // Only the first writer of a model has it.
 };
 
@@ -32,7 +34,7 @@ class ObjectEncoder {
  public:
   // Tiles whose list of keys would be longer than `most_list_bytes` get an empty one instead.
   ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer,
-                size_t most_list_bytes, Manifest manifest);
+                size_t most_list_bytes, std::optional<CellTotals> tensor);
 
   size_t segments() const { return layout_.size(); }
 
@@ -48,7 +50,7 @@ class ObjectEncoder {
   const Share& share_;
   const size_t writer_;
   const size_t most_list_bytes_;
-  const Manifest manifest_;
+  const std::optional<CellTotals> tensor_;
   const std::vector<Segment> layout_;
   std::optional<tensor::SharedKeys> keys_;
   Bytes encoded_keys_;

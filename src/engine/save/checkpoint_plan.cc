@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "engine/files/saved_files.h"
+#include "tensor/store_policy.h"
+
 namespace tidecp::engine {
 namespace {
 
@@ -15,35 +18,102 @@ bool cells_may_vanish(const ledger::State& state) {
          (state.batches.counts.unknown && !state.founding.settings->schema.is_flows());
 }
 
-uint64_t nonzeros_in(const Inventory& inventory, tensor::Times times) {
+uint64_t sum_over(const std::map<Key, int64_t>& by_time, tensor::Times times) {
   uint64_t sum = 0;
-  const auto end = inventory.nonzeros.upper_bound(times.last);
-  for (auto bin = inventory.nonzeros.lower_bound(times.first); bin != end; ++bin) {
-    sum += bin->second;
-  }
+  const auto end = by_time.upper_bound(times.last);
+  for (auto bin = by_time.lower_bound(times.first); bin != end; ++bin) sum += bin->second;
   return sum;
 }
 
+uint64_t nonzeros_in(const Inventory& inventory, tensor::Times times) {
+  return sum_over(inventory.nonzeros, times);
+}
+
+// Which cells one save seals, as far as its time and the disks' room go.
+class Sealing {
+ public:
+  explicit Sealing(const SaveRequest& request)
+      : request_(request),
+        room_cells_(request.inventory.least_room_bytes / kCheckpointPolicy.bytes_per_sealed_cell *
+                    request.workers) {}
+
+  bool is_left() const { return is_left_; }
+
+  // A period that is sealed stays so when it gets busy again, since memory may have no room for it.
+  bool suits(tensor::Times times, bool is_sealed) const {
+    if (request_.files == nullptr || times.last == tensor::Times().last) return false;
+    const Inventory& inventory = request_.inventory;
+    const uint64_t cells = nonzeros_in(inventory, times);
+    if (is_sealed) return cells > 0;
+    const uint64_t later = nonzeros_in(inventory, {.first = ledger::key_after(times.last)});
+    return cells >= request_.files->least_cells * request_.workers &&
+           2 * sum_over(inventory.busy, times) < cells &&
+           later >= kCheckpointPolicy.least_later_share * cells;
+  }
+
+  // Returns whether the save may seal so many more cells, and if so counts them.
+  bool take(uint64_t cells) {
+    if (request_.files == nullptr || taken_ + cells > room_cells_) return false;
+    is_left_ = taken_ >= request_.files->cells_in_a_save * request_.workers;
+    if (!is_left_) taken_ += cells;
+    return !is_left_;
+  }
+
+ private:
+  const SaveRequest& request_;
+  const uint64_t room_cells_;
+  uint64_t taken_ = 0;
+  bool is_left_ = false;
+};
+
+struct Reviewed {
+  Period period;
+  uint64_t changed = 0;
+  uint64_t nonzeros = 0;
+  bool is_taken = false;  // Sealing has counted its cells.
+};
+
 // Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
-// much as that would, or if some of its cells have expired. Small neighbours become one.
-std::vector<std::pair<Period, uint64_t>> review(const SaveRequest& request, uint64_t least_cells) {
-  std::vector<std::pair<Period, uint64_t>> reviewed;
-  uint64_t nonzeros_before = 0;
-  for (size_t i = 0; i < request.periods.size(); ++i) {
-    Period period = request.periods[i];
-    const uint64_t changed = request.inventory.changed.at(i);
-    const uint64_t nonzeros = nonzeros_in(request.inventory, period.times);
-    period.rewrite |= changed * (period.overlays + 2) > nonzeros || nonzeros < period.cells;
-    if (i > 0 && nonzeros_before + nonzeros < least_cells) {
-      Period& joined = reviewed.back().first;
-      joined.times.last = period.times.last;
-      joined.bytes += period.bytes;
-      joined.rewrite = true;
-      nonzeros_before += nonzeros;
-    } else {
-      reviewed.emplace_back(period, changed);
-      nonzeros_before = nonzeros;
+// much as that would, or if some of its cells have expired. Sealing can wait for a later save.
+Reviewed review_one(const SaveRequest& request, size_t place, Sealing& sealing) {
+  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
+  const Inventory& inventory = request.inventory;
+  Period period = request.periods[place];
+  const uint64_t changed = inventory.changed.at(place);
+  const uint64_t nonzeros = nonzeros_in(inventory, period.times);
+  const uint64_t overlaid = changed * (period.overlays + 2);
+  bool wants_files = sealing.suits(period.times, period.is_sealed);
+  if (period.is_sealed) {
+    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells);
+    wants_files &=
+        period.is_lost || overlaid > policy.sealing_cost * nonzeros || nonzeros < period.cells ||
+        inventory.scatter[place] > policy.most_scatter * nonzeros ||
+        inventory.worst_scatter[place] * request.workers > policy.most_own_scatter * nonzeros;
+  } else {
+    period.rewrite |= period.may_vanish || overlaid > nonzeros || nonzeros < period.cells;
+  }
+  const bool is_taken = wants_files && sealing.take(nonzeros);
+  period.rewrite |= is_taken;
+  return {period, changed, nonzeros, is_taken};
+}
+
+// Small neighbours become one.
+std::vector<Reviewed> review(const SaveRequest& request, uint64_t least_cells, Sealing& sealing) {
+  std::vector<Reviewed> reviewed{review_one(request, 0, sealing)};
+  for (size_t i = 1; i < request.periods.size(); ++i) {
+    const Reviewed next = review_one(request, i, sealing);
+    Reviewed& joined = reviewed.back();
+    const uint64_t nonzeros = joined.nonzeros + next.nonzeros;
+    const bool is_sealed = joined.period.is_sealed || next.period.is_sealed;
+    if (nonzeros >= least_cells || (is_sealed && !sealing.take(nonzeros))) {
+      reviewed.push_back(next);
+      continue;
     }
+    joined.period.times.last = next.period.times.last;
+    joined.period.bytes += next.period.bytes;
+    joined.period.rewrite = true;
+    joined.period.is_sealed = is_sealed;
+    joined.nonzeros = nonzeros;
   }
   return reviewed;
 }
@@ -95,14 +165,15 @@ std::vector<Turn> order_tiles(const ledger::Catalog& catalog, const Placement& p
 }
 
 // A period that is much of the tensor goes in parts, by tile, each of which frees an older one.
-void plan_whole(const SaveRequest& request, const Period& period, uint64_t least_cells,
-                std::vector<Checkpoint>& plan) {
-  const std::vector<tensor::Times> pieces = cut(request.inventory, period.times, least_cells);
+// Sealed files are freed only whole.
+void plan_whole(const SaveRequest& request, const Period& period,
+                std::span<const tensor::Times> pieces, std::vector<Checkpoint>& plan) {
   const std::vector<Turn> turns = order_tiles(request.catalog, request.placement, period.times);
   const uint64_t part_bytes =
       std::max(request.least_bytes * pieces.size(),
                request.catalog.checkpoint_bytes() / kCheckpointPolicy.most_parts);
-  const size_t parts = std::clamp<uint64_t>(period.bytes / part_bytes, 1, turns.size());
+  const size_t parts =
+      period.is_sealed ? 1 : std::clamp<uint64_t>(period.bytes / part_bytes, 1, turns.size());
   const std::vector<Checkpoint::Tile> all = all_tiles(request.placement, true);
   std::vector<std::vector<Checkpoint::Tile>> by_part(parts);
   for (size_t i = 0; i < turns.size(); ++i) {
@@ -124,6 +195,35 @@ void plan_whole(const SaveRequest& request, const Period& period, uint64_t least
   }
 }
 
+void plan_rewrite(const SaveRequest& request, const Reviewed& reviewed, uint64_t least_cells,
+                  Sealing& sealing, std::vector<Checkpoint>& plan) {
+  const Period& period = reviewed.period;
+  std::vector<tensor::Times> unsealed;
+  for (const tensor::Times times : cut(request.inventory, period.times, least_cells)) {
+    const uint64_t cells = nonzeros_in(request.inventory, times);
+    if (sealing.suits(times, period.is_sealed) &&
+        (reviewed.is_taken || period.is_sealed || sealing.take(cells))) {
+      plan.push_back({.tiles = all_tiles(request.placement, true),
+                      .has_model = false,
+                      .times = times,
+                      .cells = cells,
+                      .files = {ledger::SealedFile()}});
+    } else {
+      unsealed.push_back(times);
+    }
+  }
+  if (!unsealed.empty()) plan_whole(request, period, unsealed, plan);
+}
+
+// From the first to the last time in which a checkpoint is current.
+tensor::Times current_times(const Saved& saved) {
+  tensor::Times times = saved.current.front().times;
+  for (const ledger::Region& region : saved.current) {
+    times = {std::min(times.first, region.times.first), std::max(times.last, region.times.last)};
+  }
+  return times;
+}
+
 }  // namespace
 
 std::vector<Checkpoint::Tile> all_tiles(const Placement& placement, bool has_cells) {
@@ -143,14 +243,18 @@ bool is_weak(const ledger::State& state, const Saved& saved) {
          !std::ranges::all_of(saved.checkpoint.receipts, is_safe);
 }
 
+bool is_lost(const ledger::State& state, const Checkpoint& checkpoint) {
+  return checkpoint.is_sealed() && state.objects.is_lost(checkpoint.files.front().extent.object);
+}
+
 std::vector<Period> periods_of(const ledger::State& state) {
   std::vector<Period> parts;
   for (const Saved& saved : state.catalog.checkpoints) {
     const Checkpoint& checkpoint = saved.checkpoint;
     if (checkpoint.overlay || saved.current.empty()) continue;
-    parts.push_back({checkpoint.times, checkpoint.through, checkpoint.cells.value_or(0),
-                     checkpoint.bytes(), saved.overlays,
-                     !checkpoint.cells || is_weak(state, saved) || cells_may_vanish(state)});
+    parts.push_back({current_times(saved), checkpoint.through, checkpoint.cells.value_or(0),
+                     checkpoint.bytes(), saved.overlays, !checkpoint.cells || is_weak(state, saved),
+                     checkpoint.is_sealed(), is_lost(state, checkpoint), cells_may_vanish(state)});
   }
   std::ranges::stable_sort(parts, {}, [](const Period& part) { return part.times.first; });
 
@@ -166,16 +270,27 @@ std::vector<Period> periods_of(const ledger::State& state) {
     period.times.last = std::max(period.times.last, part.times.last);
     period.through = std::min(period.through, part.through);
     period.bytes += part.bytes;
+    period.is_sealed |= part.is_sealed;
   }
   periods.front().times.first = {};  // All before it has expired.
   return periods;
 }
 
 Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> periods) {
-  Inventory inventory{store.nonzeros_by_time(), std::vector<uint64_t>(periods.size())};
-  for (size_t i = 0; i < periods.size(); ++i) {
+  Inventory inventory{store.nonzeros_by_time()};
+  for (const Period& period : periods) {
+    uint64_t& changed = inventory.changed.emplace_back();
     for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
-      inventory.changed[i] += store.changed(tile, periods[i].times, periods[i].through);
+      changed += store.changed(tile, period.times, period.through);
+    }
+    inventory.scatter.push_back(scatter_of(store, period.times));
+  }
+  inventory.worst_scatter = inventory.scatter;
+  for (const tensor::Tile& tile : store.tiles()) {
+    for (const tensor::SlabPointer& slab : tile.slabs) {
+      if (tile.rounds - slab->busy_at <= tensor::kStorePolicy.quiet_rounds) {
+        inventory.busy[slab->times.last] += static_cast<int64_t>(slab->pieces());
+      }
     }
   }
   return inventory;
@@ -183,27 +298,35 @@ Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> 
 
 void Inventory::add(const Inventory& other) {
   for (const auto& [time, count] : other.nonzeros) nonzeros[time] += count;
-  changed.resize(std::max(changed.size(), other.changed.size()));
-  for (size_t i = 0; i < other.changed.size(); ++i) changed[i] += other.changed[i];
+  for (const auto& [time, count] : other.busy) busy[time] += count;
+  for (size_t i = 0; i < changed.size(); ++i) {
+    changed[i] += other.changed.at(i);
+    scatter[i] += other.scatter.at(i);
+    worst_scatter[i] = std::max(worst_scatter[i], other.worst_scatter.at(i));
+  }
+  least_room_bytes = std::min(least_room_bytes, other.least_room_bytes);
 }
 
-std::vector<Checkpoint> plan_save(const SaveRequest& request) {
-  const uint64_t least_cells =
-      std::max({uint64_t{1}, request.least_bytes / kCheckpointPolicy.bytes_per_cell,
-                nonzeros_in(request.inventory, {}) / kCheckpointPolicy.most_periods});
+SavePlan plan_save(const SaveRequest& request) {
+  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
+  const uint64_t periods = std::clamp(policy.periods_per_retained_bin * request.retained_bins,
+                                      policy.most_periods, policy.most_retained_periods);
+  const uint64_t least_cells = std::max({uint64_t{1}, request.least_bytes / policy.bytes_per_cell,
+                                         nonzeros_in(request.inventory, {}) / periods});
   std::vector<Checkpoint> plan;
   if (request.with_model) plan.push_back({.tiles = all_tiles(request.placement, false)});
+  Sealing sealing(request);
   std::vector<Checkpoint::Changes> overlay;
-  for (const auto& [period, changed] : review(request, least_cells)) {
-    if (period.rewrite) {
-      plan_whole(request, period, least_cells, plan);
-    } else if (changed > 0) {
-      overlay.push_back({period.times, period.through});
+  for (const Reviewed& reviewed : review(request, least_cells, sealing)) {
+    if (reviewed.period.rewrite) {
+      plan_rewrite(request, reviewed, least_cells, sealing, plan);
+    } else if (reviewed.changed > 0) {
+      overlay.push_back({reviewed.period.times, reviewed.period.through});
     }
   }
   plan.push_back({.tiles = {}, .has_model = false, .overlay = overlay});
   if (!overlay.empty()) plan.back().tiles = all_tiles(request.placement, true);
-  return plan;
+  return {std::move(plan), sealing.is_left()};
 }
 
 }  // namespace tidecp::engine

@@ -2,11 +2,13 @@
 
 // What a save writes. The time axis is divided into *periods*, each one large bin or some small
 // ones. A period is saved whole only if it has changed much, or if its checkpoints are weak. What
-// has changed in all the others goes into one *overlay*. So a sealed bin is written once.
+// has changed in all the others goes into one *overlay*. A large period that has gone quiet is
+// *sealed*: it is saved as files, which the workers then use in place of its cells in memory.
 
 #include <map>
 
 #include "cluster/ledger/state.h"
+#include "engine/files/policy.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {
@@ -15,6 +17,26 @@ struct CheckpointPolicy {
   uint64_t most_periods = 64;  // Of equal size. Smaller neighbours are joined.
   uint64_t most_parts = 16;    // About this share of the tensor is on the disks twice at a time.
   uint64_t bytes_per_cell = 4;
+
+  // With retention even a small bin is a period, since a file that partly expires is written again.
+  uint64_t periods_per_retained_bin = 8;
+  uint64_t most_retained_periods = 512;
+
+  // A period is not sealed until the later bins have this share of its cells.
+  double least_later_share = 1.0 / 64;
+
+  // Sealing a cell costs about as much as so many overlays of it.
+  uint64_t sealing_cost = 8;
+
+  // A period is sealed again once its scatter_of() is this share of its cells, or the second share
+  // of one worker's.
+  double most_scatter = 1.0 / 8;
+  double most_own_scatter = 1.0 / 2;
+
+  // A sealed cell takes this much of the disks, with its local copy. Sealing leaves room for the
+  // second figure's share of what a disk holds.
+  uint64_t bytes_per_sealed_cell = 14;
+  double room_kept_share = 0.25;
 
   // Tiles with about this many cells share a list of keys. Whoever needs one tile reads all of it.
   uint64_t cells_sharing_keys = 16'000'000;
@@ -64,6 +86,9 @@ struct Period {
   uint64_t bytes = 0;
   uint32_t overlays = 0;  // Recorded since.
   bool rewrite = false;   // It must be saved whole, whatever has changed.
+  bool is_sealed = false;
+  bool is_lost = false;     // See is_lost().
+  bool may_vanish = false;  // Its cells may cancel, which an overlay cannot say.
 };
 
 // They ascend, and cover all times.
@@ -72,6 +97,10 @@ std::vector<Period> periods_of(const ledger::State& state);
 // Whether a checkpoint is damaged or unsafe, or would now be coded less wastefully.
 bool is_weak(const ledger::State& state, const ledger::Saved& saved);
 
+// Whether a sealed checkpoint's object is beyond repair, as after rot on a lone node. The local
+// copies of its files may still be whole.
+bool is_lost(const ledger::State& state, const ledger::Checkpoint& checkpoint);
+
 std::vector<ledger::Checkpoint::Tile> all_tiles(const partition::Placement& placement,
                                                 bool has_cells);
 
@@ -79,6 +108,10 @@ std::vector<ledger::Checkpoint::Tile> all_tiles(const partition::Placement& plac
 struct Inventory {
   std::map<Key, int64_t> nonzeros;  // By time.
   std::vector<uint64_t> changed;    // By period: about how many cells an overlay would need.
+  std::map<Key, int64_t> busy;    // By time: about how many cells lie in slabs that are not quiet.
+  std::vector<uint64_t> scatter;  // By period. See scatter_of().
+  std::vector<uint64_t> worst_scatter;  // The same for the store that has most.
+  uint64_t least_room_bytes = 0;        // That any worker's disk has for files.
 
   static Inventory of(const tensor::CellStore& store, std::span<const Period> periods);
   void add(const Inventory& other);
@@ -91,10 +124,18 @@ struct SaveRequest {
   const partition::Placement& placement;
   uint64_t least_bytes;  // That a checkpoint should come to, unless the tensor is smaller.
   bool with_model;
+  const FilePolicy* files = nullptr;  // Without it nothing is sealed.
+  size_t workers = 1;
+  uint64_t retained_bins = 0;
 };
 
-// The checkpoints of one save, which must be recorded in this order. The last is the overlay, and
-// frees the log. What a checkpoint says of its version and its objects is left to be filled in.
-std::vector<ledger::Checkpoint> plan_save(const SaveRequest& request);
+struct SavePlan {
+  // They must be recorded in this order. The last is the overlay, and frees the log. What one says
+  // of its version, its objects and its files is left to be filled in.
+  std::vector<ledger::Checkpoint> checkpoints;
+  bool leaves_sealing = false;  // There is more to seal than one save should.
+};
+
+SavePlan plan_save(const SaveRequest& request);
 
 }  // namespace tidecp::engine

@@ -62,7 +62,8 @@ class Disks {
   std::vector<Checkpoint> plan() const {
     const std::vector<Period> periods = periods_of(state);
     return plan_save({state.catalog, periods, Inventory::of(share.store, periods), *share.placement,
-                      least_bytes_, true});
+                      least_bytes_, true})
+        .checkpoints;
   }
 
   // Stops after `most` checkpoints.

@@ -39,6 +39,28 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
   return catalog.checkpoints[catalog.model_place()];
 }
 
+// Under load the saved model is only a warm start.
+bool model_is_due(const Attempt& attempt, bool idle) {
+  const ledger::Catalog& catalog = attempt.state().catalog;
+  const ledger::Saved& model = saved_model(catalog);
+  // Saves come at about equal lengths of log.
+  const double log_since = static_cast<double>(model.overlays) * catalog.stripe_bytes;
+  return idle || !model.checkpoint.cells || is_weak(attempt.state(), model) ||
+         log_since >= kPolicy.log_bytes_per_model_byte * model.checkpoint.bytes();
+}
+
+// An attempt may inherit old periods that are not sealed, above all from an earlier release.
+bool is_sealing_owed(const Attempt& attempt, std::optional<SaveOutcome> last_save) {
+  if (last_save) return last_save == SaveOutcome::kMoreToSeal;
+  const auto could_be_sealed = [&](const ledger::Saved& saved) {
+    const ledger::Checkpoint& checkpoint = saved.checkpoint;
+    return !checkpoint.is_sealed() && checkpoint.times.last != tensor::Times().last &&
+           checkpoint.cells >= attempt.site.options.files.least_cells * attempt.workers->size();
+  };
+  return attempt.state().roster.protocol() >= kLevel6 &&
+         std::ranges::any_of(attempt.state().catalog.checkpoints, could_be_sealed);
+}
+
 }  // namespace
 
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
@@ -62,11 +84,14 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
-  if (state.catalog.needs_repair) return true;
+  if (state.catalog.needs_repair || is_sealing_owed(attempt, occasion.last_save)) return true;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
-  if (occasion.idle && saved_model(catalog).checkpoint.version < state.latest_version())
+  const auto has_lost_files = [&](const auto& saved) { return is_lost(state, saved.checkpoint); };
+  if (occasion.idle && (saved_model(catalog).checkpoint.version < state.latest_version() ||
+                        std::ranges::any_of(catalog.checkpoints, has_lost_files))) {
     return true;
+  }
   if (occasion.through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
   return ledger::refuses_all(state.backlog.refusing) ||
@@ -84,13 +109,12 @@ double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t 
                     kPolicy.most_foreseen_growth);
 }
 
-bool model_is_due(const Attempt& attempt, bool idle) {
-  const ledger::Catalog& catalog = attempt.state().catalog;
-  const ledger::Saved& model = saved_model(catalog);
-  // Saves come at about equal lengths of log.
-  const double log_since = static_cast<double>(model.overlays) * catalog.stripe_bytes;
-  return idle || !model.checkpoint.cells || is_weak(attempt.state(), model) ||
-         log_since >= kPolicy.log_bytes_per_model_byte * model.checkpoint.bytes();
+SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion) {
+  // The log must be freed even if sealing keeps failing.
+  return {.with_model = model_is_due(attempt, occasion.idle),
+          .with_files = attempt.state().roster.protocol() >= kLevel6 &&
+                        occasion.last_save != SaveOutcome::kFailedToSeal,
+          .is_idle = occasion.idle};
 }
 
 double await_checkpoint_wave(const Attempt& attempt) {

@@ -2,7 +2,7 @@
 
 // When the tensor is saved, and how fast.
 
-#include "engine/attempt/site.h"
+#include "engine/save/checkpoint.h"
 
 namespace tidecp::engine {
 
@@ -11,7 +11,8 @@ struct SaveOccasion {
   // An idle cluster also saves a short log, and its model. If every node then restarts, none needs
   // a refresh.
   bool idle = false;
-  std::optional<double> load_growth;  // In a load, foreseen_growth().
+  std::optional<double> load_growth;     // In a load, foreseen_growth().
+  std::optional<SaveOutcome> last_save;  // Of this attempt.
 };
 
 // How long the log of a stream may grow.
@@ -24,8 +25,8 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
 // largest. The disks were sized for that, so a load may use their room for a longer log.
 double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t retained_bins);
 
-// Whether that save should have the model, which under load is only a warm start. Needs the lock.
-bool model_is_due(const Attempt& attempt, bool idle);
+// What a save that is due should include. Needs the lock.
+SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion);
 
 // Paces a checkpoint, behind which every hop of a round would queue. It waits for the next
 // admission and returns the bytes that this worker may then send, so all send together, once a

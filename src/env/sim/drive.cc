@@ -167,6 +167,11 @@ Drive::Image Drive::save() const {
   return image;
 }
 
+bool Drive::has_file(const std::string& prefix) const {
+  const auto found = names_.lower_bound(prefix);
+  return found != names_.end() && found->first.starts_with(prefix);
+}
+
 void Drive::restore(const Image& image) {
   names_.clear();
   for (const auto& [name, content] : image) names_[name] = std::make_shared<Inode>(*this, content);

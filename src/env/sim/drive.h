@@ -32,6 +32,7 @@ class Drive final : public Disk {
 
   // The files as the node sees them now, synced or not.
   Image save() const;
+  bool has_file(const std::string& prefix) const;
 
   // For a node that is down. A restore does not show, as with a snapshot, unless it is marked.
   void restore(const Image& image);

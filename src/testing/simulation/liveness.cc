@@ -45,7 +45,12 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
 // A log file is named after the newest era of its fragments, and has their objects' ids.
 std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t most_control_bytes) {
   const std::vector<fragments::Receipt> live = state.receipts();
+  const std::set<std::string> sealed = engine::FileCache::stems_in(state.catalog);
   for (const auto& [name, bytes] : drive.save()) {
+    if (name.starts_with(engine::FileCache::kPrefix) &&
+        !sealed.contains(name.substr(0, name.find('.')))) {
+      return name;
+    }
     const auto is_here = [&](const fragments::Receipt& receipt) {
       return bytes.find(wire::encode(receipt.id)) != Bytes::npos;
     };

@@ -26,6 +26,11 @@ net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
 
 }  // namespace
 
+engine::FilePolicy tiny_files() {
+  return {
+      .format = {.page_cells = 16, .index_part_pages = 16}, .least_cells = 1, .chunk_bytes = 256};
+}
+
 Plan::Plan(uint64_t seed) : seed(seed) {
   sim::Random random(~seed);
   nodes = random.chance(0.01) ? 17 + random.below(24)
@@ -58,12 +63,16 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   options.engine.refresh_rest = one_of(random, {2, 10'000});
   if (random.chance(0.2)) options.freshness = 100ms;
   if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
-  if (random.chance(0.7)) options.engine.least_cells_in_arrears = 0;
+  if (random.chance(0.7)) options.engine.files = tiny_files();
   network.refusals = random.chance(0.5);
   collectors = one_of(random, {0, 0, 2});
   options.row_coding.least_chain_bytes = one_of<uint64_t>(random, {0, 1 << 20});
   options.deliveries = {.file_bytes = one_of<uint64_t>(random, {500, 1 << 20}),
                         .least_free_bytes = 128 << 20};
+  options.engine.files.cells_in_a_save = one_of<uint64_t>(random, {1, 100'000});
+  options.engine.files.least_cells_per_label = one_of(random, {0.0, 0.5, 100.0});
+  options.engine.files.unused_life = one_of<Duration>(random, {1s, 10min});
+  copy_rot_chance = one_of(random, {0.0, 0.02, 0.5});
   if (options.retain_seconds != 0 && mix(~seed) % 3 != 0) keep_history();
 }
 

@@ -25,6 +25,10 @@ struct Plan {
   double scan_chance;        // That a batch is a scan, large enough to split a tile.
   double attack_chance = 0;  // That a batch has a port scan, which the surveys find.
   int fault_steps;
+  double copy_rot_chance = 0;  // That a byte of some local copy of a sealed file rots, every 0.1 s.
 };
+
+// A policy under which bins of a few cells are sealed, into files of many pages and chunks.
+engine::FilePolicy tiny_files();
 
 }  // namespace tidecp::simulation

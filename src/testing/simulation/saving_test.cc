@@ -18,7 +18,7 @@ class Saving : public Scenario, public testing::WithParamInterface<int> {
     plan.options.engine.least_log_bytes = 30'000;
     plan.options.engine.least_checkpoint_bytes = 20;
     plan.options.engine.rebalance_cells = 100;
-    plan.options.engine.least_cells_in_arrears = 0;
+    plan.options.engine.files = tiny_files();
     found(plan);
     clients().start();
     world().run_for(25s);
@@ -94,11 +94,11 @@ TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
       return !state().is_worker(node) && state().latest()->attempt == state().work.attempt;
     };
     ASSERT_TRUE(world().run_until(has_resumed, 10s, 100us));
-    EXPECT_EQ(cluster().marks()["all bins of the lost tiles are back"], 0);
+    EXPECT_EQ(cluster().marks()["copied the files of the lost tiles in s"], 0);
   }
   demand_progress(cluster(), clients(), all_but(lost));
   world().run_for(2s);
-  EXPECT_EQ(cluster().marks()["all bins of the lost tiles are back"], 1);
+  EXPECT_EQ(cluster().marks()["copied the files of the lost tiles in s"], 1);
   for (const NodeId node : lost) cluster().start(node);
 }
 

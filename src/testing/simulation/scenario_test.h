@@ -21,7 +21,7 @@ class Scenario : public testing::Test {
     plan.producers = 2;
     plan.collectors = 0;
     plan.pause = 1s;
-    plan.scan_chance = 0;
+    plan.scan_chance = plan.copy_rot_chance = 0;
     return plan;
   }
 

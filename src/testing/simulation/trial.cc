@@ -50,7 +50,8 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   mark_if(catalog.saved_through > 0, "a checkpoint was recorded");
   for (const ledger::Saved& saved : catalog.checkpoints) {
     const ledger::Checkpoint& checkpoint = saved.checkpoint;
-    if (checkpoint.writers.empty() || checkpoint.has_model) continue;
+    mark_if(checkpoint.is_sealed(), "a bin was sealed in files");
+    if (checkpoint.bytes() == 0 || checkpoint.has_model) continue;
     mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
     mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
     mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.work.attempt,
@@ -86,6 +87,16 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   };
   mark_if(std::ranges::any_of(std::views::iota(size_t{0}, latest.placement->size()), moved),
           "tiles were moved");
+}
+
+// These are only a cache, so any number may rot at any time.
+void rot_a_copy(Cluster& cluster) {
+  if (cluster.plan().copy_rot_chance > 0 &&
+      cluster.random().chance(cluster.plan().copy_rot_chance)) {
+    cluster.machine(cluster.any_of(cluster.members()))
+        .drive()
+        .flip_byte(engine::FileCache::kPrefix);
+  }
 }
 
 }  // namespace
@@ -134,6 +145,7 @@ void Trial::watch() {
           "the log would not survive a minority of the voters");
   check_fragments(*std::next(cluster.members().begin(), ++watches_ % cluster.members().size()));
   mark_state(cluster, state);
+  rot_a_copy(cluster);
   cluster.absentees();
 }
 

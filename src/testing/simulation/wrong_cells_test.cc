@@ -22,13 +22,13 @@ class WrongCells : public Scenario {
     }
   }
 
-  // Afterwards every bin is saved, and a recovery may leave any in arrears.
+  // Afterwards every bin is saved, and most are sealed.
   void stream_and_rest() {
     Plan plan = calm_plan(3);
     plan.pause = 300ms;
     plan.options.engine.least_log_bytes = 30'000;
     plan.options.engine.least_checkpoint_bytes = 20;
-    plan.options.engine.least_cells_in_arrears = 0;
+    plan.options.engine.files = tiny_files();
     found(plan);
     clients().start();
     world().run_for(25s);
@@ -59,11 +59,11 @@ TEST_F(WrongCells, AreFoundBeforeTheFirstVersionAfterAFailure) {
   EXPECT_EQ(versions_until("recovered cells differ"), 0);
 }
 
-TEST_F(WrongCells, OfAnOldBinAreFoundAsItIsRead) {
+TEST_F(WrongCells, OfAnOldBinAreFoundBeforeItIsRead) {
   stream_and_rest();
   plant(forget_saved_cells);
   cluster().stop(2);
-  versions_until("cells that were read differ");
+  EXPECT_EQ(versions_until("recovered cells differ"), 0);
 }
 
 TEST_F(WrongCells, AreFoundInALoad) {

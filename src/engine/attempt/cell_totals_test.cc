@@ -1,4 +1,4 @@
-#include "engine/attempt/arrears.h"
+#include "engine/attempt/cell_totals.h"
 
 #include <gtest/gtest.h>
 

@@ -5,20 +5,17 @@
 
 namespace tidecp::engine {
 
-// Reads the old bins of adopted tiles from the checkpoints, a few at a time.
-class ArrearsReads : public JobKind {
+// After a recovery, copies the sealed files of adopted tiles to their new owners' disks.
+class FileCopies : public JobKind {
  public:
-  explicit ArrearsReads(Workshop& shop) : shop_(shop) {}
+  explicit FileCopies(Workshop& shop) : shop_(shop) {}
 
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
 
  private:
-  void start();
-  bool finish();
-
   Workshop& shop_;
-  std::optional<Job<std::vector<Arrears::Payment>>> job_;
+  std::optional<Job<bool>> job_;
 };
 
 }  // namespace tidecp::engine

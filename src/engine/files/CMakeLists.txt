@@ -1,0 +1,1 @@
+tidecp_folder(engine_files USES ledger objects sealed TEST_USES sim)

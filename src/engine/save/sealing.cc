@@ -1,0 +1,81 @@
+#include "engine/save/sealing.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/attempt/cell_totals.h"
+#include "sealed/verify.h"
+
+namespace tidecp::engine {
+namespace {
+
+using ledger::Checkpoint;
+
+// Collective. Whether `work` threw on no member.
+bool all_succeed(const Attempt& attempt, Team& team, absl::FunctionRef<void()> work) {
+  double failures = 0;
+  try {
+    work();
+  } catch (const Error& error) {
+    attempt.env().locked([&] { attempt.insist_on_current(); });
+    spdlog::warn("could not seal cells: {}", error.what());
+    failures = 1;
+  }
+  team.sum({&failures, 1});
+  return failures == 0;
+}
+
+bool has_cells(const tensor::CellStore& store, tensor::Times times) {
+  const std::map<Key, int64_t> bins = store.nonzeros_by_time();
+  return bins.lower_bound(times.first) != bins.upper_bound(times.last);
+}
+
+// A file needs no bounds between its tiles, and the ledger holds this list for hours.
+std::vector<Checkpoint::Tile> join_neighbours(std::span<const Checkpoint::Tile> tiles) {
+  std::vector<Checkpoint::Tile> joined;
+  for (const Checkpoint::Tile& tile : tiles) {
+    if (joined.empty() || joined.back().writer != tile.writer) joined.push_back(tile);
+    joined.back().range.last = tile.range.last;
+  }
+  return joined;
+}
+
+}  // namespace
+
+std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Share& share,
+                                    Checkpoint& checkpoint) {
+  const Site& site = attempt.site;
+  const auto insist = [&] { attempt.insist_on_current(); };
+  std::shared_ptr<const FileCache::Draft> draft;
+  const auto write = [&] {
+    if (!has_cells(share.store, checkpoint.times)) return;
+    draft = site.files.write(share.store, checkpoint.times, insist);
+  };
+  std::optional<ledger::SealedFile> mine;
+  FileHold hold;
+  const auto code_and_check = [&] {
+    const objects::Files files = draft ? objects::Files{draft->file} : objects::Files();
+    const std::vector<objects::Extent> extents = site.objects.write_together(team, files, insist);
+    if (!draft) return;
+    // The coded copy is the one that counts, and the local one may have rotted on its way there.
+    hold.coded = site.objects.open(extents.at(0));
+    const sealed::Reader coded(hold.coded, draft->identity);
+    sealed::verify(coded);
+    mine = {attempt.self(), draft->identity, extents[0], count_labels(coded)};
+    hold.local = site.files.open(*mine);
+    tensor::CellStore(share.store).seal(hold.local, share.through);  // This compares the digests.
+  };
+  if (!all_succeed(attempt, team, write) || !all_succeed(attempt, team, code_and_check)) {
+    return std::nullopt;
+  }
+
+  checkpoint.files.clear();
+  for (const auto& file : team.gather(mine)) {
+    if (file) checkpoint.files.push_back(*file);
+  }
+  const CellTotals all = CellTotals::of_team(team, share.store);
+  checkpoint.tensor = {static_cast<uint64_t>(all.nonzeros), all.digest, all.energy};
+  if (team.is_root()) checkpoint.tiles = join_neighbours(checkpoint.tiles);
+  return hold;
+}
+
+}  // namespace tidecp::engine
