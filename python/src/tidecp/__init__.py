@@ -1,6 +1,7 @@
-"""Send batches to a tidecp cluster, and read its CP model as NumPy arrays."""
+"""Send batches to a tidecp cluster, query its cells, and read its CP model as NumPy arrays."""
 
 from ._client import Ack, Client, Model
+from ._query import Result
 from ._transport import Error
 
-__all__ = ["Ack", "Client", "Error", "Model"]
+__all__ = ["Ack", "Client", "Error", "Model", "Result"]

@@ -3,6 +3,7 @@ import json
 import math
 import os
 import time
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -14,9 +15,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._batch import Columns, encode
+from ._query import Result, body_of
 from ._transport import Error, Transport
 
 _PROTOCOL_OF_SITES = 6
+_PAGE_ROWS = 10_000
 
 
 @dataclass(frozen=True)
@@ -133,6 +136,25 @@ class Client:
             text = np.datetime_as_string(hour, "s")
         return list(self.get(f"/v1/hours/{quote(str(text), safe='')}/components?top={top:d}")["components"])
 
+    def query(self, *, limit: int | None = None, min_version: int = 0, **fields: object) -> Result:
+        """All rows of a query, or the first `limit`, of `min_version` or a later one.
+
+        The fields are those of /v1/query, with `from_` for `from`: query(dst="10.0.0.0/8", group_by=["src"]).
+        """
+        body = body_of(fields)
+        rows: list[dict[str, Any]] = []
+        while True:
+            body["limit"] = _PAGE_ROWS if limit is None else min(int(limit) - len(rows), _PAGE_ROWS)
+            page = self._ask("/v1/query", body, 0 if rows else min_version)
+            rows += page["rows"]
+            if page["next"] is None or len(rows) == limit:
+                return Result(page["version"], page["total"], rows)
+            body = {"after": page["next"]}
+
+    def decompose(self, *, min_version: int = 0, **fields: object) -> dict[str, Any]:
+        """The reply of /v1/decompose. The fields are a query's filter or `findings`, with `rank` and `top`."""
+        return self._ask("/v1/decompose", body_of(fields), min_version)
+
     def read(self, *, min_version: int = 1, pin_seconds: int = 60) -> Model:
         """Waits for `min_version` or a later one, and fetches it under a pin of at most `pin_seconds`."""
         self._await_version(min_version)
@@ -152,6 +174,14 @@ class Client:
         finally:
             with suppress(Error):  # It runs out by itself.
                 self._transport.request("DELETE", f"/v1/pins/{name}", time.monotonic())
+
+    def _ask(self, path: str, body: dict[str, Any], min_version: int) -> dict[str, Any]:
+        if min_version:
+            self._await_version(min_version)
+        reply = dict(json.loads(self._request("POST", path, json.dumps(body).encode())))
+        if "warning" in reply:
+            warnings.warn(reply["warning"], stacklevel=3)
+        return reply
 
     def _fetch(self, document: dict[str, Any]) -> Model:
         staleness = document["staleness"]["seconds"]
