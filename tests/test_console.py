@@ -11,6 +11,8 @@ import pytest
 from browser import Browser, start_browser
 from local_cluster import local_cluster, tidecp
 from promises.nemesis import eventually, kill, start
+from promises.workload import FIRST_HOUR
+from test_decompose import TOGETHER, attacks, lines_of, sources_by_id
 from test_ledger import latest, put
 from trial import StartCluster
 
@@ -334,3 +336,64 @@ def test_shows_gaps_in_time_and_a_component_that_is_gone(browser: Browser, start
         it["id"] for it in latest(cluster, put(cluster, "p/1", "\n".join(flood)).json()["version"])["components"]
     ]
     browser.wait_for(".caveat", "it was retired in version")
+
+
+def test_a_hosts_page_shows_what_it_received_and_its_ended_findings(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 4, rank=2)
+    put(cluster, "p/0", "".join(f"{SCANNER},2001:db8::2,{port},{START},1\n" for port in range(1, 301)))
+    browser.open(f"{cluster.urls[0]}/#/lookup/2001:db8::2")
+    browser.wait_for("h2", "Findings that name it")
+    calls = [("10.0.0.1", 443, 10, 7), ("10.0.0.1", 443, 11, 5), ("10.0.0.2", 22, 11, 3)]
+    put(cluster, "p/1", 200 * "".join(f"{src},2001:db8::2,{p},{START + 3600 * h},{n}\n" for src, p, h, n in calls))
+    browser.wait_for("h2", "Findings that have ended")
+
+    def sources_of(wanted: str) -> list[str]:
+        browser.enter("#search input", wanted)
+        browser.wait_for("h1", wanted)
+        browser.wait_for(".by-src h2", "read at version")
+        return browser.texts(".by-src tbody td")
+
+    assert sources_of("[2001:db8::2]:22") == ["10.0.0.2", "600", "1"]
+    assert sources_of("10.0.0.1:443") == []
+    browser.wait_for(".by-dst tbody tr", "2001:db8::22,4002")
+    assert sources_of("2001:db8::/32") == ["10.0.0.1", "2,400", "2", "10.0.0.2", "600", "1"]
+    assert browser.texts(".by-src .time-plot rect") == ["2023-11-15 09:00: 1,400", "2023-11-15 10:00: 1,600"]
+    browser.click(".by-src .heading a")
+    browser.wait_for("tbody tr", "10.0.0.14432023-11-15 10:001,0001")
+    browser.enter("#search input", "10.0.0.0/33")
+    browser.wait_for("#notice", "neither an address nor a CIDR network")
+
+
+def test_an_analyst_writes_a_query_and_finds_its_patterns(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    put(cluster, "p/0", lines_of(attacks()))
+    browser.open(f"{cluster.urls[0]}/#/query")
+    browser.enter(".query [name=dst]", "<img src=x>")
+    browser.wait_for(".caveat", "'<img src=x>' is neither")
+    assert browser.texts("main img") == []
+    browser.enter(".query [name=dst]", "10.1.0.0/24, 10.3.0.1")
+    browser.wait_for(".toolbar", "Rows 1 to 100 of 1,299")
+    browser.click(".heading button:nth-child(2)")
+    browser.wait_for(".toolbar", "Rows 101 to 200 of 1,299")
+    browser.click(".heading a")
+    browser.wait_for(".toolbar", "The fit is 1.000, on 1,299 cells")
+    browser.click("tbody tr:nth-child(2) a[href^='#/query']")
+    browser.wait_for(".toolbar", "Rows 1 to 100 of 400")
+
+
+def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    put(cluster, "p/0", f"{TOGETHER[3]},10.77.0.1,22,{FIRST_HOUR - 6 * 86400},5\n")
+    put(cluster, "p/1", lines_of(attacks()))
+    ids = {source: id for id, source in eventually("all findings", lambda: sources_by_id(cluster)).items()}
+    browser.open(f"{cluster.urls[1]}/#/campaigns")
+    browser.wait_for(".toolbar", "These hold 12 of 12 findings")
+    assert browser.texts("tbody td:nth-child(2)") == ["5", "4", "1", "1", "1"]
+
+    browser.open(f"{cluster.urls[1]}/#/findings/{ids[TOGETHER[0]]}")
+    browser.click("dd a[href^='#/campaigns/']")
+    browser.wait_for(".victims .toolbar", "of 101")
+    assert sorted(browser.texts(".findings td:nth-child(3)")) == TOGETHER
+    assert browser.texts(".victims tbody tr:first-child td") == ["10.77.0.1", "5", "1"]
+    browser.click(".victims tbody a")
+    browser.wait_for(".by-src tbody tr", TOGETHER[3])

@@ -3,6 +3,7 @@
 import { startStopwatch } from "./staleness.js";
 
 const TIMEOUT_MS = 15000;
+const QUERY_TIMEOUT_MS = 60000;
 
 export class ApiError extends Error {
   constructor(status, cause) {
@@ -22,9 +23,9 @@ export function forgetToken() {
 async function get(path, query = {}, options = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
-    ...options,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MS),
+    ...options,
   });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
@@ -42,12 +43,18 @@ export async function getJson(version, path, query = {}) {
 }
 
 // The same for cells. Their `age` is for noteOnCells().
-export async function getCells(version, path, query = {}) {
+export async function getCells(version, path, query = {}, options = {}) {
   const stopwatch = startStopwatch();
-  const response = await get(path, { ...query, allow_stale: true, min_version: version.version });
+  const response = await get(path, { ...query, allow_stale: true, min_version: version.version }, options);
   const reply = await jsonOf(response);
   const seconds = Number(response.headers.get("Tidecp-Staleness-Seconds") ?? Infinity);
   return { ...reply, age: { version: reply.version, seconds, stopwatch } };
+}
+
+// The same for a query or a decomposition.
+export function postCells(version, path, body) {
+  const signal = AbortSignal.timeout(QUERY_TIMEOUT_MS);
+  return getCells(version, path, {}, { method: "POST", body: JSON.stringify(body), signal });
 }
 
 // Sends a JSON body.

@@ -11,7 +11,7 @@ export const NOISE_SHARE = 0.02;
 const CANCELLED =
   "Other components take back most of this one, so its weight and labels do not describe traffic.";
 
-function strong(loadings) {
+export function strong(loadings) {
   return loadings.filter((it) => Math.abs(it.value) > NOISE_SHARE * Math.abs(loadings[0].value));
 }
 

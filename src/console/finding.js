@@ -97,6 +97,7 @@ export function findingPage(refresh, id) {
       figures([
         ["Finding", `#${finding.id}`],
         ["Status", statusOf(finding)],
+        ["Campaign", el("a", { href: `#/campaigns/${finding.id}` }, "Show it")],
         ["Flows", count(finding.counts.flows)],
         ["Last seen (UTC)", time(finding.last_seen)],
       ]),

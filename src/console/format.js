@@ -10,6 +10,11 @@ export function count(number) {
   return Math.round(number).toLocaleString("en-US");
 }
 
+// As in "12K".
+export function brief(number) {
+  return number.toLocaleString("en-US", { notation: "compact" });
+}
+
 // With all its digits, since a cell's count need not be whole.
 export function exact(number) {
   return number.toLocaleString("en-US", { maximumSignificantDigits: 21 });

@@ -1,10 +1,14 @@
-import { getCells, readAllFindings, readJson } from "./api.js";
+import { getCells, getJson, readAllFindings, readJson } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
 import { PAGE, findingsTable } from "./findings.js";
 import { badgesOf, cancelledBadge, componentLink, count, labels, modeTitle, real } from "./format.js";
 import { meter } from "./plots.js";
+import { allStored, queryCard, queryLink } from "./query.js";
+
+const PEERS = 20;
+const HISTORY_PAGE = 1000;
 
 // A bar compares the label with the strongest label of that component, and never with the label's
 // other loadings, which may all be noise. `findings` are those that name the label in this mode.
@@ -43,31 +47,91 @@ function membershipCard(mode, memberships, components, findings, cluster) {
   return card(`As ${modeTitle(mode).toLowerCase()}`, note, body);
 }
 
+// A port, or a host or network that may have ":port" after it. The node judges the rest.
+function parseWanted(text) {
+  if (/^\d+$/.test(text)) return { port: text };
+  const [, host, site = "", port] =
+    text.match(/^\[(.+)\](@[^:]+)?(?::(\d+))?$/) ?? text.match(/^([^:]+|.+[/@][^:]+)():(\d+)$/) ?? [null, text];
+  return { host: host + site, ...(port && { port }) };
+}
+
+// The newest first.
+async function readEnded(version, filter) {
+  const all = [];
+  for (let after = 0, isFull = true; isFull; ) {
+    const page = await getJson(version, "findings", { ...filter, after, top: 3, limit: HISTORY_PAGE });
+    all.push(...page.findings.filter((it) => it.ended !== null && it.ended <= version.version));
+    [after, isFull] = [page.after, page.findings.length === HISTORY_PAGE];
+  }
+  return all.sort((a, b) => b.last_seen - a.last_seen);
+}
+
+async function findingCards(version, cluster, filter) {
+  const [{ findings, total }, ended] = await Promise.all([
+    readJson(version, "findings", { ...filter, limit: PAGE }),
+    readEnded(version, filter),
+  ]);
+  const all = total > PAGE ? el("a", { href: `#/?${new URLSearchParams(filter)}` }, `All ${count(total)}`) : "";
+  const newest = ended.length > PAGE ? `The newest ${PAGE} of ${count(ended.length)}` : "";
+  const isRough = [...findings, ...ended].some((it) => !it.filters_exact);
+  return [
+    isRough && caveat("A finding here is known only roughly, and may not have touched it."),
+    findings.length > 0 && card("Findings that name it", all, findingsTable(findings, cluster)),
+    ended.length > 0 && card("Findings that have ended", newest, findingsTable(ended.slice(0, PAGE), cluster)),
+  ];
+}
+
+// A host that the model lacks may still be in the history.
+async function modelCards(version, cluster, wanted, filter) {
+  const { label, modes, lack } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`).catch((error) => {
+    if (error.status !== 404) throw error;
+    return { lack: error.message };
+  });
+  if (lack) return card("In the model", "", empty(`The model of ${lack}.`));
+  const [{ components }, shown] = await Promise.all([
+    readJson(version, "components", { top: 1 }),
+    cluster.bin_seconds ? readAllFindings(version, { ...filter, top: 1024, component: "any" }) : [],
+  ]);
+  return Object.entries(modes).map(([mode, memberships]) => {
+    const naming = shown.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));
+    return membershipCard(mode, memberships, components, naming, cluster);
+  });
+}
+
+// The busiest peers of the hosts at one end, in all that is stored.
+function peersCard(title, refresh, { host, port }, own, other) {
+  const queryAt = (version) => ({
+    ...(host && { [own]: host }),
+    ...(port && { port }),
+    ...allStored(version),
+    group_by: [other],
+    order_by: "count",
+  });
+  const link = (body) => queryLink("By port and hour", { ...body, group_by: [other, "port", "hour"], order_by: "labels" });
+  const peers = queryCard(title, refresh, queryAt, { limit: PEERS, link });
+  peers.element.classList.add(`by-${other}`);
+  return peers;
+}
+
 export function lookupPage(refresh, wanted) {
   const results = el("div");
-  const isPort = /^\d+$/.test(wanted);
-  const cells = cellsCard("What it sent", refresh, (version, after) =>
-    getCells(version, `hosts/${encodeURIComponent(wanted)}/cells`, { limit: 100, ...(after && { after }) }),
+  const filter = parseWanted(wanted);
+  const { host, port } = filter;
+  const label = (host && port) || host?.includes("/") ? null : (host ?? port);
+  const received = peersCard("What it received, by source", refresh, filter, "dst", "src");
+  const called = peersCard(host ? "Whom it called" : "Where it was called", refresh, filter, "src", "dst");
+  const cells = cellsCard("What it sent in the window", refresh, (version, after) =>
+    getCells(version, `hosts/${encodeURIComponent(host)}/cells`, { limit: 100, ...(after && { after }) }),
   );
 
   async function update(version, cluster) {
-    const { label, modes } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`);
-    const filter = { [isPort ? "port" : "host"]: label };
-    const [{ components }, { findings: own, total }, shown] = await Promise.all([
-      readJson(version, "components", { top: 1 }),
-      cluster.bin_seconds ? readJson(version, "findings", { ...filter, top: 1024, limit: PAGE }) : { findings: [] },
-      cluster.bin_seconds ? readAllFindings(version, { ...filter, top: 1024, component: "any" }) : [],
-    ]);
-    const cards = Object.entries(modes).map(([mode, memberships]) => {
-      const naming = shown.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));
-      return membershipCard(mode, memberships, components, naming, cluster);
-    });
-    const all = total > PAGE ? el("a", { href: `#/?${new URLSearchParams(filter)}` }, `All ${count(total)}`) : "";
-    if (own.length) cards.unshift(card("Findings that name it", all, findingsTable(own, cluster)));
-    const isRough = own.some((it) => !it.filters_exact);
-    show(results, isRough && caveat("A finding here is known only roughly, and may not have touched it."), cards);
-    if (modes.src) cells.update(version, cluster);
+    const isFlows = cluster.bin_seconds > 0;
+    const inModel = label !== null || !isFlows ? await modelCards(version, cluster, label ?? wanted, filter) : [];
+    show(results, isFlows && (await findingCards(version, cluster, filter)), inModel);
+    if (!isFlows) return;
+    for (const part of [received, called, ...(host && label ? [cells] : [])]) part.update(version, cluster);
   }
 
-  return { element: el("div", {}, el("h1", {}, wanted), results, cells.element), update };
+  const parts = [received, called, cells].map((it) => it.element);
+  return { element: el("div", {}, el("h1", {}, wanted), results, parts), update };
 }

@@ -4,11 +4,13 @@
 // `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
 
 import { forgetToken, getCaller, getCluster, getLatest, useToken } from "./api.js";
+import { campaignPage, campaignsPage, patternsPage } from "./campaigns.js";
 import { componentPage, componentsPage } from "./components.js";
 import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
+import { queryPage } from "./query.js";
 import { showCondition, showFailure, showVersion, startStopwatch } from "./staleness.js";
 
 const POLL_MS = 2000;
@@ -43,10 +45,13 @@ function route() {
   const [, name, ...rest] = location.hash.split("?")[0].split("/");
   const argument = decode(rest.join("/"));
   const pages = new Map([
+    ["campaigns", argument ? campaignPage : campaignsPage],
     ["components", argument ? componentPage : componentsPage],
     ["findings", argument ? findingPage : findingsPage],
     ["lookup", lookupPage],
     ["nodes", nodesPage],
+    ["patterns", patternsPage],
+    ["query", queryPage],
   ]);
   page = (pages.get(name) ?? findingsPage)(refresh, argument);
   place = history.state?.place ?? 0;

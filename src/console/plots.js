@@ -46,7 +46,7 @@ export function activityStrip(hours, { places, length }, style) {
 }
 
 // One column per bin. Bins without any flow are left out, and a dashed line stands for them.
-export function timePlot(points, binSeconds) {
+export function timePlot(points, binSeconds, format = (value) => value.toFixed(2)) {
   const [width, height, left, top, bottom] = [1200, 190, 48, 10, 26];
   const high = points.reduce((most, it) => Math.max(most, it.value), 1e-9);
   const low = points.reduce((least, it) => Math.min(least, it.value), 0);
@@ -65,7 +65,7 @@ export function timePlot(points, binSeconds) {
   };
   const level = (value) => [
     svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
-    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, value.toFixed(2)),
+    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, format(value)),
   ];
   const every = Math.ceil(points.length / 6);
   const tick = ({ label: hour }, i) => {

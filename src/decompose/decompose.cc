@@ -11,13 +11,24 @@ namespace {
 
 using query::Box;
 using tensor::Entries;
+using Shares = decltype(Component::boxes);
 using Cell = std::array<Key, kMaxModes>;
 
 // Two boxes whose cells have a cosine of c gain 1 - c from a second component. So they share one
-// from a cosine of 0.6, as two scans of two thirds of one network each do.
-constexpr double kLeastGain = 0.4;    // Of one box's energy.
-constexpr double kLeastShare = 0.25;  // Of a box's energy, for a component to list it.
+// from a cosine of 0.4, which two scans of random halves of a network pass.
+constexpr double kLeastGain = 0.6;  // Of one box's energy.
+constexpr double kLeastShare = 0.2;  // Of a box's energy, for a component to list it.
 constexpr double kNegligible = 1e-6;  // Of all energy, where there are no boxes.
+
+// The solver, for a team of one.
+struct Solo {
+  Solo(const tensor::Cells& cells, int rank)
+      : als({team, placement, {.modes = cells.modes(), .rank = rank, .factors = factors::Kind::kNonnegative}}, cells) {}
+
+  SoloTeam team;
+  partition::Placement placement;
+  cp::Als als;
+};
 
 // A search holds a few copies of the factors, which its scouts widen.
 size_t bytes_needed(const tensor::Cells& cells, int rank) {
@@ -64,6 +75,16 @@ double to_values(Entries& cells, const std::optional<std::vector<Box>>& boxes,
   return boxes ? mean : mean * largest;
 }
 
+// The tensor without its last mode, in which each value is the norm of a fibre.
+tensor::Cells fibres_of(const Entries& cells) {
+  Entries squares = cells;
+  squares.keys.pop_back();
+  for (double& value : squares.counts) value = value == 0 ? 0 : std::max(value * value, 1e-30);
+  Entries norms = tensor::Cells::of(std::exchange(squares, {}), tensor::Values::kCount).entries();
+  for (double& value : norms.counts) value = std::sqrt(value);
+  return tensor::Cells::of(norms, tensor::Values::kCount);
+}
+
 Component describe(const cp::Als& als, const cp::Factors& factors, Eigen::Index column,
                    size_t top) {
   Component component{.weight = 1};
@@ -84,8 +105,8 @@ Component describe(const cp::Als& als, const cp::Factors& factors, Eigen::Index 
 }
 
 // A component's share of a box is <X_box, M_component> / |X_box|^2.
-void attribute(std::span<const Box> boxes, const cp::Als& als, const cp::Factors& factors,
-               std::span<Component> components) {
+std::vector<Shares> attribute(std::span<const Box> boxes, const cp::Als& als, const cp::Factors& factors) {
+  std::vector<Shares> components(factors.width());
   const tensor::Cells& cells = als.layout().cells();
   const query::BoxIndex index(boxes);
   Eigen::ArrayXXd inner = Eigen::ArrayXXd::Zero(components.size(), boxes.size());
@@ -106,13 +127,28 @@ void attribute(std::span<const Box> boxes, const cp::Als& als, const cp::Factors
   };
   for (const tensor::RunPointer& run : cells.runs()) run->for_each(add);
   for (size_t column = 0; column < components.size(); ++column) {
-    auto& listed = components[column].boxes;
+    Shares& listed = components[column];
     for (uint32_t box = 0; box < boxes.size(); ++box) {
       const double share = energies[box] > 0 ? inner(column, box) / energies[box] : 0;
       if (share >= kLeastShare) listed.emplace_back(box, share);
     }
     std::ranges::stable_sort(listed, std::greater(), [](auto it) { return it.second; });
   }
+  return components;
+}
+
+// Scanners that take turns share no time, so no component with times could explain two of them.
+// The components are therefore found without times, and only then given theirs.
+cp::Factors fit_campaigns(cp::Als& als, const tensor::Cells& fibres, std::vector<Box> boxes, double unit, std::vector<Shares>& shares, query::Effort& effort) {
+  Solo timeless(fibres, als.settings().rank);
+  const double one_box = 1 / (unit * unit);
+  cp::Factors factors = fit(timeless.als, {kLeastGain * one_box, kLeastShare * one_box}, effort);
+  for (Box& box : boxes) box.pop_back();
+  effort.step([&] {
+    shares = attribute(boxes, timeless.als, factors);
+    factors = with_times(als, timeless.als.layout(), factors);
+  });
+  return factors;
 }
 
 }  // namespace
@@ -123,8 +159,10 @@ Model decompose(Entries cells, const std::optional<std::vector<Box>>& boxes, con
   if (cells.empty()) return model;
   double unit = 1;
   tensor::Cells tensor;
+  tensor::Cells fibres;
   effort.step([&] {
     unit = to_values(cells, boxes, request.values);
+    if (boxes) fibres = fibres_of(cells);
     tensor = tensor::Cells::of(std::exchange(cells, {}), tensor::Values::kCount);
   });
   const size_t bytes = bytes_needed(tensor, request.rank);
@@ -138,22 +176,19 @@ Model decompose(Entries cells, const std::optional<std::vector<Box>>& boxes, con
   query::Memory::Lease lease(memory);
   lease.resize(bytes);
 
-  SoloTeam team;
-  const partition::Placement placement;
-  cp::Als als(
-      {team,
-       placement,
-       {.modes = tensor.modes(), .rank = request.rank, .factors = factors::Kind::kNonnegative}},
-      tensor);
-  const cp::Factors factors =
-      fit(als, boxes ? kLeastGain / (unit * unit) : kNegligible * als.energy(), effort);
-  model.fit = als.fit(factors);
+  Solo whole(tensor, request.rank);
+  std::vector<Shares> shares;
+  const double negligible = kNegligible * whole.als.energy();
+  const cp::Factors factors = boxes ? fit_campaigns(whole.als, fibres, *boxes, unit, shares, effort)
+                                    : fit(whole.als, {negligible, negligible}, effort);
+  model.fit = whole.als.fit(factors);
+  shares.resize(factors.width());
   effort.step([&] {
     for (Eigen::Index column = 0; column < factors.width(); ++column) {
-      model.components.push_back(describe(als, factors, column, request.top));
-      model.components.back().weight *= unit;
+      Component& component = model.components.emplace_back(describe(whole.als, factors, column, request.top));
+      component.weight *= unit;
+      component.boxes = std::move(shares[column]);
     }
-    if (boxes) attribute(*boxes, als, factors, model.components);
   });
   std::erase_if(model.components, [](const Component& it) { return it.weight == 0; });
   std::ranges::stable_sort(model.components, std::greater(), &Component::weight);

@@ -30,8 +30,8 @@ struct Model {
   std::vector<Component> components;  // The heaviest first.
 };
 
-// Each cell comes once. Given boxes, each one's cells are first scaled to an energy of 1, and a
-// component must explain a fair part of that. Throws kTooLarge if the factors could never fit in
+// Each cell comes once. Given boxes, each one's cells are first scaled to an energy of 1, and
+// boxes that are alike but for their times share a component. Throws kTooLarge if the factors could never fit in
 // the memory.
 Model decompose(tensor::Entries cells, const std::optional<std::vector<query::Box>>& boxes,
                 const Request& request, query::Memory& memory, query::Effort& effort);

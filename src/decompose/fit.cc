@@ -17,6 +17,8 @@ constexpr double kIdleGain = 0.005;  // Of the energy explained so far.
 constexpr int kRounds = 4;           // Of sweeps, at the end.
 constexpr int kSweepsInRound = 5;
 constexpr double kTolerance = 1e-4;
+constexpr int kTimeSolves = 4;
+constexpr double kNextToNothing = 0.1;
 
 cp::Factors search(cp::Als& als, query::Effort& effort) {
   cp::Search search(als, als.zeros(als.settings().rank), kSeed);
@@ -39,11 +41,10 @@ void settle(cp::Als& als, cp::Factors& factors, query::Effort& effort) {
   }
 }
 
-// Two components that say nearly the same each seem useless, so they go one at a time. The Gram
-// matrices are enough to tell how many stay.
-void drop_weak(cp::Als& als, double least_energy, cp::Factors& factors) {
-  cp::PerMode grams = factors.grams;
-  cp::PerMode mix(grams.size(), cp::Small::Identity(factors.width(), factors.width()));
+// Two components that say nearly the same each seem useless, so they go one at a time. Returns for
+// each mode the matrix that mixes the columns into those that stay.
+cp::PerMode narrowing(cp::PerMode grams, double least_energy) {
+  cp::PerMode mix(grams.size(), cp::Small::Identity(grams[0].rows(), grams[0].cols()));
   while (grams[0].cols() > 1 && cp::losses(grams).front() < least_energy) {
     const cp::PerMode step = cp::prune(grams, static_cast<int>(grams[0].cols()) - 1, 0);
     for (size_t mode = 0; mode < grams.size(); ++mode) {
@@ -51,6 +52,27 @@ void drop_weak(cp::Als& als, double least_energy, cp::Factors& factors) {
       mix[mode] *= step[mode];
     }
   }
+  return mix;
+}
+
+// Takes back the components of which the narrow model explains next to nothing.
+void keep_lone(const cp::PerMode& grams, double least_energy, cp::PerMode& mix) {
+  cp::PerMode shared;
+  std::ranges::transform(grams, mix, std::back_inserter(shared), std::multiplies<cp::Small>());
+  const Eigen::VectorXd kept = cp::hadamard(shared).rowwise().sum();
+  const Eigen::VectorXd own = cp::hadamard(grams).diagonal();
+  for (Eigen::Index i = 0; i < own.size() && mix[0].cols() < own.size(); ++i) {
+    if (own[i] < least_energy || kept[i] > kNextToNothing * own[i]) continue;
+    for (cp::Small& it : mix) {
+      it.conservativeResize(Eigen::NoChange, it.cols() + 1);
+      it.rightCols(1) = Eigen::VectorXd::Unit(own.size(), i);
+    }
+  }
+}
+
+void drop_weak(cp::Als& als, LeastEnergy least, cp::Factors& factors) {
+  cp::PerMode mix = narrowing(factors.grams, least.beside_others);
+  keep_lone(factors.grams, least.alone, mix);
   if (mix[0].cols() == factors.width()) return;
   cp::Shards rows{.own = std::vector<tensor::Matrix>(mix.size())};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
@@ -63,12 +85,27 @@ void drop_weak(cp::Als& als, double least_energy, cp::Factors& factors) {
 
 }  // namespace
 
-cp::Factors fit(cp::Als& als, double least_energy, query::Effort& effort) {
+cp::Factors fit(cp::Als& als, LeastEnergy least, query::Effort& effort) {
   cp::Factors factors = search(als, effort);
-  effort.step([&] { drop_weak(als, least_energy, factors); });
+  effort.step([&] { drop_weak(als, least, factors); });
   settle(als, factors, effort);
   effort.step([&] { als.measure(factors); });
   return factors;
+}
+
+cp::Factors with_times(cp::Als& als, const cp::Layout& timeless, const cp::Factors& factors) {
+  cp::Shards rows = cp::random_rows(als.layout(), static_cast<int>(factors.width()), kSeed);
+  for (int mode = 0; mode < timeless.modes(); ++mode) {
+    tensor::Dictionary places;
+    places.add(timeless.keys(mode));
+    for (size_t row = 0; const tensor::Index place : places.add(als.layout().keys(mode))) {
+      std::ranges::copy(factors.rows.own[mode].row(place), rows.own[mode].row(row++).begin());
+    }
+  }
+  cp::Factors timed = als.factors(std::move(rows));
+  for (int i = 0; i < kTimeSolves; ++i) als.solve_time(timed);
+  als.measure(timed);
+  return timed;
 }
 
 }  // namespace tidecp::decompose

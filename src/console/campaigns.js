@@ -1,0 +1,125 @@
+// Decompositions: the campaigns among the findings, one finding's campaign, and a query's patterns.
+
+import { getJson, postCells } from "./api.js";
+import { strong } from "./components.js";
+import { card, caveat, el, empty, table } from "./dom.js";
+import { findingsTable } from "./findings.js";
+import { badge, count, labels, modeTitle, real, time } from "./format.js";
+import { loadingPlot } from "./plots.js";
+import { allStored, fieldsOfPage, filterOf, queryCard, queryLink, spanOf } from "./query.js";
+import { readingCard } from "./reading.js";
+
+const LISTED_LABELS = 50;
+const MOST_LABELS = 1000;
+const PLOTTED_LABELS = 8;
+const SHOWN_FINDINGS = 50;
+
+function labelsOf(component, mode) {
+  return strong(component.top[mode]).map((it) => it.label);
+}
+
+// Findings that have expired count too, for as long as their cells are stored.
+function readCampaigns(version, top) {
+  return postCells(version, "decompose", { findings: true, top, ...allStored(version) });
+}
+
+function leftOut({ left_out: ids }) {
+  return ids.length > 0 && caveat(`There was no room for ${count(ids.length)} of the findings.`);
+}
+
+// `first` and `last` give a component's cells on either side of its labels.
+function componentsTable(components, cluster, [firstTitles, first], last) {
+  const modes = cluster.modes.filter((mode) => mode !== "hour");
+  const busiest = (it) => (it.top.hour ? [el("span", { class: "time" }, time(it.top.hour[0].label))] : []);
+  const row = (it) => [...first(it), ...modes.map((mode) => labels(mode, labelsOf(it, mode), 2)), ...busiest(it), last(it)];
+  const titles = [...firstTitles, ...modes.map(modeTitle), ...(cluster.bin_seconds ? ["Busiest (UTC)"] : []), ">"];
+  const whole = table(titles, components.map(row));
+  whole.classList.add("patterns");
+  return whole;
+}
+
+export function campaignsPage(refresh) {
+  async function read(version) {
+    const model = await readCampaigns(version, 3);
+    const components = model.components.filter((it) => it.findings.length > 0);
+    const describe = async (it) => ({ ...it, kind: (await getJson(version, `findings/${it.findings[0]}`)).kind });
+    const described = await Promise.all(components.map(describe));
+    return { ...model, components: described.sort((a, b) => b.findings.length - a.findings.length) };
+  }
+
+  const { element, update } = readingCard("Campaigns", refresh, read, (model, cluster) => {
+    if (!model.components.length) return { body: [leftOut(model), empty("There are no findings to group.")] };
+    const first = [["Kind", ">Findings"], (it) => [badge(it.kind), count(it.findings.length)]];
+    const last = (it) => el("a", { href: `#/campaigns/${it.findings[0]}` }, "Details");
+    const placed = new Set(model.components.flatMap((it) => it.findings)).size;
+    const note = `These hold ${count(placed)} of ${count(model.findings)} findings${spanOf(model, cluster)}.`;
+    const list = componentsTable(model.components, cluster, first, last);
+    return { body: [leftOut(model), list, el("div", { class: "toolbar faint" }, note)] };
+  });
+  return { element, update: async (...state) => void update(...state) };
+}
+
+// A beacon's victims are those who call its server. A scan's are those whom its sources probed.
+function victimsQuery({ kind, src, dst, port }) {
+  const ports = kind === "port_scan" ? {} : { port };
+  return kind === "beacon" ? { dst, ...ports, group_by: ["src"] } : { src, ...ports, group_by: ["dst"] };
+}
+
+// A campaign has no id, since each decomposition finds it anew. So it is known by any of its findings.
+export function campaignPage(refresh, id) {
+  let subject;
+
+  async function read(version) {
+    const finding = await getJson(version, `findings/${encodeURIComponent(id)}`);
+    const model = await readCampaigns(version, MOST_LABELS);
+    const components = model.components.filter((it) => it.findings.includes(finding.id));
+    const ids = [...new Set([finding.id, ...components.flatMap((it) => it.findings)])];
+    const findings = await Promise.all(ids.slice(0, SHOWN_FINDINGS).map((it) => getJson(version, `findings/${it}`)));
+    const all = (mode) => [...new Set([...finding[mode], ...components.flatMap((it) => labelsOf(it, mode))])];
+    subject = { kind: finding.kind, src: all("src"), dst: all("dst"), port: all("port") };
+    refresh();
+    return { ...model, components, ids, findings };
+  }
+
+  const campaign = readingCard(`The campaign of finding #${id}`, refresh, read, (model, cluster) => {
+    const { components, ids, findings } = model;
+    const plot = (it, mode) => card(modeTitle(mode), "", loadingPlot(mode, strong(it.top[mode]).slice(0, PLOTTED_LABELS)));
+    const notes = [
+      !components.length && "No component holds this finding, so others like it may have been missed.",
+      ids.length > findings.length && `These are ${count(findings.length)} of its ${count(ids.length)} findings.`,
+      subject.kind !== "beacon" && subject.src.length >= MOST_LABELS && "The victims are those of its strongest sources.",
+    ];
+    return {
+      body: [leftOut(model), notes.filter(Boolean).map(caveat), findingsTable(findings, cluster)],
+      below: components.map((it) => el("div", { class: "columns" }, ["src", "dst", "port"].map((mode) => plot(it, mode)))),
+    };
+  });
+  const queryAt = (version) => ({ ...victimsQuery(subject), ...allStored(version), order_by: "count" });
+  const victims = queryCard("Its victims", refresh, queryAt, { link: (body) => queryLink("Open as a query", body) });
+  victims.element.classList.add("victims");
+
+  async function update(version, cluster) {
+    campaign.update(version, cluster);
+    if (subject) victims.update(version, cluster);
+  }
+
+  return { element: el("div", {}, campaign.element, victims.element), update };
+}
+
+export function patternsPage(refresh) {
+  const fields = fieldsOfPage();
+  const read = (version, _, cluster) => postCells(version, "decompose", { ...filterOf(fields, cluster), top: LISTED_LABELS });
+
+  const { element, update } = readingCard("Patterns", refresh, read, (model, cluster) => {
+    if (!model.components.length) return { body: empty("These cells have no pattern.") };
+    // A mode with more strong labels than were listed keeps the query's own filter.
+    const cellsOf = (it) => {
+      const narrow = cluster.modes.filter((mode) => mode !== "hour" && labelsOf(it, mode).length < LISTED_LABELS);
+      return queryLink("Rows", Object.fromEntries([...fields, ...narrow.map((mode) => [mode, labelsOf(it, mode)])]));
+    };
+    const list = componentsTable(model.components, cluster, [[">Weight"], (it) => [real(it.weight)]], cellsOf);
+    const note = `The fit is ${model.fit.toFixed(3)}, on ${count(model.nonzeros)} cells${spanOf(model, cluster)}.`;
+    return { body: [list, el("div", { class: "toolbar faint" }, note)] };
+  });
+  return { element, update: async (...state) => void update(...state) };
+}

@@ -1,0 +1,55 @@
+// A part of a page whose answer takes work on many nodes. It is read once, and again only when asked
+// for, and the page does not wait for it.
+
+import { card, caveat, el, empty, show } from "./dom.js";
+import { count } from "./format.js";
+import { noteOnCells } from "./staleness.js";
+
+// `read(version, after, cluster)` gives a reply with its `age`, and `next` if there is a further page.
+// `draw(reply, cluster, redraw)` gives the card's `body`, and may give `buttons` and what goes `below`.
+export function readingCard(title, refresh, read, draw) {
+  const [fault, age, content] = [el("div"), el("div"), el("div")];
+  const element = el("div", {}, fault, age, content);
+  let wanted = {};
+  let isReading = false;
+
+  function button(text, after) {
+    const onclick = () => {
+      wanted = { after };
+      refresh();
+    };
+    return el("button", { onclick }, text);
+  }
+
+  function paint(reply, cluster) {
+    const { body, buttons, below } = draw(reply, cluster, () => paint(reply, cluster));
+    const all = el("span", { class: "labels" }, button("Read again"), reply.next && button("Next", reply.next), buttons);
+    show(content, card(`${title}, read at version ${count(reply.age.version)}`, all, body), below);
+    age.replaceChildren(noteOnCells(reply.age));
+  }
+
+  async function update(version, cluster) {
+    if (!wanted || isReading) return;
+    const asked = wanted;
+    isReading = true;
+    if (!content.firstChild && !fault.firstChild) show(fault, el("section", { class: "card" }, empty(`${title}: reading`)));
+    try {
+      const reply = await read(version, asked.after, cluster);
+      if (!element.isConnected) return;
+      paint(reply, cluster);
+      show(fault);
+      if (wanted === asked) wanted = null;
+      else refresh();
+    } catch (error) {
+      // A refusal would only be repeated, and a page that has expired must start from the first.
+      const isFinal = [400, 404, 410, 413].includes(error.status);
+      if (isFinal && wanted === asked) wanted = null;
+      const again = button("Try again", isFinal ? undefined : asked.after);
+      show(fault, card(title, again, caveat(`The cells were not read: ${error.message}.`)));
+    } finally {
+      isReading = false;
+    }
+  }
+
+  return { element, update };
+}
