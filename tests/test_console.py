@@ -368,8 +368,8 @@ def test_an_analyst_writes_a_query_and_finds_its_patterns(browser: Browser, star
     cluster = start_cluster(1, rank=2)
     put(cluster, "p/0", lines_of(attacks()))
     browser.open(f"{cluster.urls[0]}/#/query")
-    browser.enter(".query [name=dst]", "<img src=x>")
-    browser.wait_for(".caveat", "'<img src=x>' is neither")
+    browser.enter(".query [name=dst]", "<img/src=x>")
+    browser.wait_for(".caveat", "'<img/src=x>' is neither")
     assert browser.texts("main img") == []
     browser.enter(".query [name=dst]", "10.1.0.0/24, 10.3.0.1")
     browser.wait_for(".toolbar", "Rows 1 to 100 of 1,299")

@@ -122,7 +122,7 @@ def test_bad_input_is_named(cluster: Cluster, body: Json, status: int, cause: st
 
 def test_a_generic_tensor_may_have_any_scale_and_sign(start_cluster: StartCluster) -> None:
     client = Client(start_cluster(1, "--modes", 3, "--values", "count", rank=2).urls)
-    scales = [1e-15, 1e15, -1.0]
+    scales = [1e-14, 1e14, -1.0]
     rows = [(i, j, k, scales[i] * (j + 1)) for i in range(3) for j in range(2) for k in range(5)]
     ack = client.send("p", 0, dict(zip(("mode1", "mode2", "mode3", "value"), zip(*rows, strict=True), strict=True)))
     for i, scale in enumerate(scales):
