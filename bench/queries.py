@@ -110,7 +110,9 @@ def ask_tidecp(node: http.client.HTTPConnection, pid: int, trial: Trial) -> Outc
 def ask_duckdb(command: list[str], threads: int, trials: list[Trial]) -> list[Outcome]:
     script = [f"SET threads = {threads};", "SELECT sum(src), sum(dst), sum(port), sum(hour), sum(count) FROM cells;"]
     for trial in trials:
-        script += [f"CREATE OR REPLACE TEMP TABLE list AS FROM hosts WHERE host IN (SELECT hash(unnest({trial.hosts})));"]
+        script += [
+            f"CREATE OR REPLACE TEMP TABLE list AS FROM hosts WHERE host IN (SELECT hash(unnest({trial.hosts})));"
+        ]
         script += ["SET VARIABLE one = (SELECT min(id) FROM list);"]
         tests = {0: "true", 1: f"{trial.mode} = getvariable('one')"}
         where = tests.get(len(trial.hosts), f"{trial.mode} IN (SELECT id FROM list)")
@@ -141,7 +143,10 @@ def main() -> None:
     options = parser.parse_args()
     generate = [str(TIDECP), "generate", "--entries", options.entries, "--hours", options.hours, "--seed", options.seed]
     flags = ("--rank", 1, "--threads", options.threads)
-    with tempfile.TemporaryDirectory() as folder, closing(Cluster(TIDECP, Path(folder), 1, flags, Transport())) as cluster:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        closing(Cluster(TIDECP, Path(folder), 1, flags, Transport())) as cluster,
+    ):
         cluster.up()
         url, pid, duckdb = cluster.urls[0], cluster.nodes[0].pid, [options.duckdb, f"{folder}/cells.duckdb"]
         assert pid

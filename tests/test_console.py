@@ -338,13 +338,16 @@ def test_shows_gaps_in_time_and_a_component_that_is_gone(browser: Browser, start
     browser.wait_for(".caveat", "it was retired in version")
 
 
-def test_a_hosts_page_shows_what_it_received_and_its_ended_findings(browser: Browser, start_cluster: StartCluster) -> None:
+def test_a_hosts_page_shows_what_it_received_and_its_ended_findings(
+    browser: Browser, start_cluster: StartCluster
+) -> None:
     cluster = start_cluster(1, "--retain-hours", 4, rank=2)
     put(cluster, "p/0", "".join(f"{SCANNER},2001:db8::2,{port},{START},1\n" for port in range(1, 301)))
     browser.open(f"{cluster.urls[0]}/#/lookup/2001:db8::2")
     browser.wait_for("h2", "Findings that name it")
     calls = [("10.0.0.1", 443, 10, 7), ("10.0.0.1", 443, 11, 5), ("10.0.0.2", 22, 11, 3)]
     put(cluster, "p/1", 200 * "".join(f"{src},2001:db8::2,{p},{START + 3600 * h},{n}\n" for src, p, h, n in calls))
+    put(cluster, "p/2", "".join(f"10.7.0.{i},10.8.0.1,80,{START + 11 * 3600},1\n" for i in range(20)))
     browser.wait_for("h2", "Findings that have ended")
 
     def sources_of(wanted: str) -> list[str]:
@@ -381,10 +384,13 @@ def test_an_analyst_writes_a_query_and_finds_its_patterns(browser: Browser, star
     browser.wait_for(".toolbar", "Rows 1 to 100 of 400")
 
 
-def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(browser: Browser, start_cluster: StartCluster) -> None:
-    cluster = start_cluster(3, rank=2)
+def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(
+    browser: Browser, start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2)
     put(cluster, "p/0", f"{TOGETHER[3]},10.77.0.1,22,{FIRST_HOUR - 6 * 86400},5\n")
     put(cluster, "p/1", lines_of(attacks()))
+    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
     ids = {source: id for id, source in eventually("all findings", lambda: sources_by_id(cluster)).items()}
     browser.open(f"{cluster.urls[1]}/#/campaigns")
     browser.wait_for(".toolbar", "These hold 12 of 12 findings")

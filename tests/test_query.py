@@ -24,6 +24,7 @@ from promises.record import Json
 from promises.transport import Reply
 from promises.workload import FIRST_HOUR
 from test_cells import ONE_MORE, SOURCES
+from test_decompose import lines_of
 from test_ledger import ask, latest, put, rows
 from trial import ROOT, TIDECP, StartCluster
 
@@ -225,6 +226,38 @@ def test_pages_are_of_one_version_under_load_and_a_crash(start_cluster: StartClu
     assert rest["version"] == first["version"]
     for version, found in [(first["version"], first["rows"] + rest["rows"]), *((r.version, r.rows) for r in results)]:
         assert [row["count"] for row in found] == [sum(it <= version for it in first_covering)] * len(SOURCES)
+
+
+def test_the_history_is_read_with_its_late_rows_and_a_node_down(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, "--retain-hours", 2, "--history-hours", 6, rank=2)
+    rng = random.Random(1)
+    sent: Cells = Counter()
+
+    def send(seq: int, hours: range) -> None:
+        batch = Counter(
+            (f"10.0.0.{rng.randrange(20)}", f"10.1.0.{rng.randrange(20)}", 80, FIRST_HOUR + 3600 * rng.choice(hours))
+            for _ in range(300)
+        )
+        sent.update(batch)
+        latest(cluster, put(cluster, f"p/{seq}", lines_of(batch)).json()["version"])
+
+    def check() -> None:
+        assert as_groups(pages(cluster, {})[1]) == counted(sent, {"from": FIRST_HOUR + 6 * 3600})
+        oldest = FIRST_HOUR + 2 * 3600
+        bodies: list[Json] = [{}, {"dst": ["10.1.0.7"]}, {"src": ["10.0.0.3"], "to": oldest + 7200}, {"group_by": []}]
+        for body in bodies:
+            assert as_groups(pages(cluster, {**body, "from": 0})[1]) == counted(sent, {**body, "from": oldest})
+        with pytest.warns(UserWarning, match="nothing is stored from before"):
+            tidecp.Client(cluster.urls).query(from_=0)
+
+    for hour in range(8):
+        send(hour, range(hour, hour + 1))
+    eventually("the last expiry", lambda: bool(latest(cluster)["history_start"] == FIRST_HOUR + 2 * 3600))
+    send(8, range(8))
+    check()
+    kill([cluster.nodes[0]])
+    send(9, range(8))
+    check()
 
 
 def test_too_many_rows_are_refused(start_cluster: StartCluster) -> None:

@@ -16,14 +16,17 @@ using Cell = std::array<Key, kMaxModes>;
 
 // Two boxes whose cells have a cosine of c gain 1 - c from a second component. So they share one
 // from a cosine of 0.4, which two scans of random halves of a network pass.
-constexpr double kLeastGain = 0.6;  // Of one box's energy.
-constexpr double kLeastShare = 0.2;  // Of a box's energy, for a component to list it.
+constexpr double kLeastGain = 0.6;    // Of one box's energy.
+constexpr double kLeastShare = 0.2;   // Of a box's energy, for a component to list it.
 constexpr double kNegligible = 1e-6;  // Of all energy, where there are no boxes.
 
 // The solver, for a team of one.
 struct Solo {
   Solo(const tensor::Cells& cells, int rank)
-      : als({team, placement, {.modes = cells.modes(), .rank = rank, .factors = factors::Kind::kNonnegative}}, cells) {}
+      : als({team,
+             placement,
+             {.modes = cells.modes(), .rank = rank, .factors = factors::Kind::kNonnegative}},
+            cells) {}
 
   SoloTeam team;
   partition::Placement placement;
@@ -105,7 +108,8 @@ Component describe(const cp::Als& als, const cp::Factors& factors, Eigen::Index 
 }
 
 // A component's share of a box is <X_box, M_component> / |X_box|^2.
-std::vector<Shares> attribute(std::span<const Box> boxes, const cp::Als& als, const cp::Factors& factors) {
+std::vector<Shares> attribute(std::span<const Box> boxes, const cp::Als& als,
+                              const cp::Factors& factors) {
   std::vector<Shares> components(factors.width());
   const tensor::Cells& cells = als.layout().cells();
   const query::BoxIndex index(boxes);
@@ -139,7 +143,8 @@ std::vector<Shares> attribute(std::span<const Box> boxes, const cp::Als& als, co
 
 // Scanners that take turns share no time, so no component with times could explain two of them.
 // The components are therefore found without times, and only then given theirs.
-cp::Factors fit_campaigns(cp::Als& als, const tensor::Cells& fibres, std::vector<Box> boxes, double unit, std::vector<Shares>& shares, query::Effort& effort) {
+cp::Factors fit_campaigns(cp::Als& als, const tensor::Cells& fibres, std::vector<Box> boxes,
+                          double unit, std::vector<Shares>& shares, query::Effort& effort) {
   Solo timeless(fibres, als.settings().rank);
   const double one_box = 1 / (unit * unit);
   cp::Factors factors = fit(timeless.als, {kLeastGain * one_box, kLeastShare * one_box}, effort);
@@ -185,7 +190,8 @@ Model decompose(Entries cells, const std::optional<std::vector<Box>>& boxes, con
   shares.resize(factors.width());
   effort.step([&] {
     for (Eigen::Index column = 0; column < factors.width(); ++column) {
-      Component& component = model.components.emplace_back(describe(whole.als, factors, column, request.top));
+      Component& component =
+          model.components.emplace_back(describe(whole.als, factors, column, request.top));
       component.weight *= unit;
       component.boxes = std::move(shares[column]);
     }

@@ -31,8 +31,8 @@ struct Model {
 };
 
 // Each cell comes once. Given boxes, each one's cells are first scaled to an energy of 1, and
-// boxes that are alike but for their times share a component. Throws kTooLarge if the factors could never fit in
-// the memory.
+// boxes that are alike but for their times share a component. Throws kTooLarge if the factors could
+// never fit in the memory.
 Model decompose(tensor::Entries cells, const std::optional<std::vector<query::Box>>& boxes,
                 const Request& request, query::Memory& memory, query::Effort& effort);
 

@@ -57,9 +57,10 @@ QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
   end();
   return {view_, query_,
           unlocked(env_, [&] { return std::exchange(tally, {})->finish(order, effort_); })};
-} catch (const Error&) {
+} catch (const Error& error) {
   end();
-  throw;
+  // The history of a later version will be there.
+  throw Error(error.code() == Code::kGone ? Code::kUnavailable : error.code(), "{}", error.what());
 }
 
 void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {
@@ -78,6 +79,8 @@ void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {
   if (view_->info().nonzeros > effort_.policy().most_rows && lists_every_cell(query_, *view_)) {
     query::refuse_rows(effort_.policy());
   }
+  const bool needs_history = query_.times.first < published->figures.window_start;
+  history_ = needs_history ? reads_.site().archive.hold(*published) : nullptr;
 }
 
 // Each owner keeps all versions from its own latest on, so all of them will have the highest.
@@ -98,20 +101,36 @@ Version QueryRun::hold() {
   return version;
 }
 
-void QueryRun::add_up(query::Tally& tally) {
+std::map<NodeId, RunQuery> QueryRun::requests(std::span<const NodeId> readers) const {
   const query::Policy& policy = effort_.policy();
-  RunQuery request{
-      .id = id_,
-      .version = view_->info().version,
-      .query = unlocked(env_, [&] { return wire::encode(query_); }),
-      .rows = std::max(policy.rows_in_flight / (tiles_.size() + 1), policy.chunk_rows)};
+  std::map<NodeId, RunQuery> requests;
+  for (const auto& [owner, tiles] : tiles_) requests[owner].tiles = tiles;
+  if (history_) {
+    for (size_t i = 0; auto& parts : query::deal(*history_, query_, readers.size(), policy)) {
+      if (!parts.empty()) requests[readers[i]].history = std::move(parts);
+      ++i;
+    }
+  }
+  const Bytes encoded = wire::encode(query_);
+  for (auto& [node, request] : requests) {
+    request.id = id_;
+    request.version = view_->info().version;
+    request.query = encoded;
+    request.rows = std::max(policy.rows_in_flight / requests.size(), policy.chunk_rows);
+  }
+  return requests;
+}
+
+void QueryRun::add_up(query::Tally& tally) {
+  std::vector<NodeId> readers = *state_.work.heirs();
+  std::erase_if(readers, [&](NodeId node) { return rpc_.is_unreachable(node); });
+  if (readers.empty()) readers.push_back(rpc_.self());
   net::Calls<RunQuery> calls(rpc_);
   std::set<NodeId> awaited;
-  for (const auto& [owner, tiles] : tiles_) {
-    request.tiles = tiles;
-    calls.add(owner, request);
-    awaited.insert(owner);
-    engaged_.insert(owner);
+  for (auto& [node, request] : unlocked(env_, [&] { return requests(readers); })) {
+    calls.add(node, std::exchange(request, {}));
+    awaited.insert(node);
+    engaged_.insert(node);
   }
   while (!awaited.empty()) {
     auto [owner, page] = next(calls, awaited, effort_.deadline() + kPromptAnswer);

@@ -29,6 +29,7 @@ class QueryRun {
   void prepare(Version version, const serve::QueryService::Plan& plan);
   Version hold();
   void end();
+  std::map<NodeId, RunQuery> requests(std::span<const NodeId> readers) const;
   void add_up(query::Tally& tally);
   void add_rest(NodeId owner, query::Page page, query::Tally& tally);
 
@@ -48,6 +49,7 @@ class QueryRun {
   std::shared_ptr<const serve::View> view_;
   query::Query query_;
   Tiles tiles_;
+  std::shared_ptr<const ledger::HistoryView> history_;  // Null if the query needs none.
   std::set<NodeId> engaged_;  // The nodes that keep something for this try.
 };
 

@@ -36,18 +36,23 @@ query::Memory& QuerySource::memory() {
   return memory_;
 }
 
-query::Page QuerySource::run(const RunQuery& request) {
+CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
   cells_.await_version(request.version);
   auto share = cells_.release(request.id, request.version);
   if (!share || !query::has_tiles(share->store, request.tiles)) {
     throw Error(Code::kUnavailable, "node {} does not have its cells of version {}",
                 site_.rpc.self(), request.version);
   }
+  return share;
+}
+
+query::Page QuerySource::run(const RunQuery& request) {
+  auto share = request.tiles.empty() ? nullptr : share_for(request);
   query::Effort effort = this->effort();
   running_[request.id] = &effort;
   const absl::Cleanup forget = [&] { running_.erase(request.id); };
   std::optional<query::Result> rows;
-  const auto work = [&](size_t) { rows.emplace(sum(*std::exchange(share, {}), request, effort)); };
+  const auto work = [&](size_t) { rows.emplace(sum(std::move(share), request, effort)); };
   engine::run_together(env_, 1, work, Priority::kBackground);
   effort.check();
   query::Page page = rows->page(0, request.rows);
@@ -55,11 +60,12 @@ query::Page QuerySource::run(const RunQuery& request) {
   return page;
 }
 
-query::Result QuerySource::sum(const engine::Share& share, const RunQuery& request,
+query::Result QuerySource::sum(CellSource::SharePointer share, const RunQuery& request,
                                query::Effort& effort) {
   const auto query = wire::decode<query::Query>(request.query);
   query::Tally tally(query.group_by.size(), memory(), policy_);
-  query::scan(share.store, request.tiles, query, tally, effort);
+  if (share) query::scan(std::exchange(share, {})->store, request.tiles, query, tally, effort);
+  if (!request.history.empty()) query::scan(site_.archive, request.history, query, tally, effort);
   return tally.finish(std::nullopt, effort);
 }
 

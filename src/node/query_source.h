@@ -2,13 +2,14 @@
 
 #include "node/cell_source.h"
 #include "node/expiring.h"
-#include "query/tally.h"
+#include "query/history_scan.h"
 
 namespace tidecp::node {
 
 // The messages of this file need protocol 6.
 
-// Sums an owner's cells. It keeps the rows that the reply lacks, for ReadRows.
+// Sums an owner's cells, and some of the history. It keeps the rows that the reply lacks, for
+// ReadRows.
 struct RunQuery {
   static constexpr net::MessageKind kKind = 110;
   static constexpr Lane kLane = Lane::kRead;
@@ -18,7 +19,8 @@ struct RunQuery {
   uint64_t id = 0;  // That of a HoldCells, which this ends.
   Version version = 0;
   std::vector<Range> tiles;
-  Bytes query;  // Encoded once for all owners.
+  std::vector<query::HistoryPart> history;  // The asker holds them.
+  Bytes query;                              // Encoded once for all owners.
   uint64_t rows = 0;
 };
 
@@ -58,7 +60,8 @@ class QuerySource {
 
  private:
   query::Page run(const RunQuery& request);
-  query::Result sum(const engine::Share& share, const RunQuery& request, query::Effort& effort);
+  CellSource::SharePointer share_for(const RunQuery& request);
+  query::Result sum(CellSource::SharePointer share, const RunQuery& request, query::Effort& effort);
   query::Page read(const ReadRows& request);
   bool end(uint64_t id);
 

@@ -1,1 +1,1 @@
-tidecp_folder(query USES sealed TEST_USES sim)
+tidecp_folder(query USES history engine_attempt TEST_USES sim)

@@ -1,7 +1,10 @@
 #include "query/cores.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error.h"
 #include "base/parallel.h"
+#include "engine/attempt/tasks.h"
 
 namespace tidecp::query {
 
@@ -43,8 +46,10 @@ void Effort::await_turn() {
 }
 
 void Effort::charge(Duration used) {
-  used_ += used;
-  env_.locked([&] { cores_.charge(used); });
+  env_.locked([&] {
+    used_ += used;
+    cores_.charge(used);
+  });
 }
 
 void Effort::step(absl::FunctionRef<void()> body) {
@@ -69,6 +74,29 @@ void Effort::for_each(size_t items, absl::FunctionRef<void(size_t, int)> body) {
     });
     charge(Duration(busy / thread_count()));
   }
+}
+
+void Effort::for_each_in_tasks(size_t items, size_t tasks,
+                               absl::FunctionRef<void(size_t, int, Pause)> body) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&](size_t slot) {
+    const absl::Cleanup stop_the_others = [&] { next = items; };
+    await_turn();
+    Time start = env_.now();
+    const auto settle = [&] {
+      charge((env_.now() - start) / std::max<int>(static_cast<int>(tasks), thread_count()));
+    };
+    const auto pause = [&] {
+      if (env_.now() < start + policy_.slice) return;
+      settle();
+      await_turn();
+      start = env_.now();
+    };
+    for (size_t item = next++; item < items; item = next++)
+      body(item, static_cast<int>(slot), pause);
+    settle();
+  };
+  engine::run_together(env_, std::min(items, tasks), work, Priority::kBackground);
 }
 
 }  // namespace tidecp::query

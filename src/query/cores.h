@@ -38,11 +38,16 @@ class Effort {
   // A parallel_for in slices, between which it may rest. Items should take about a millisecond.
   void for_each(size_t items, absl::FunctionRef<void(size_t item, int slot)> body);
 
+  // For items that take long, or wait: the same in so many tasks. The body calls pause() often.
+  using Pause = absl::FunctionRef<void()>;
+  void for_each_in_tasks(size_t items, size_t tasks,
+                         absl::FunctionRef<void(size_t item, int slot, Pause)> body);
+
   // Runs a step that uses the threads by itself.
   void step(absl::FunctionRef<void()> body);
 
   // Throws kTooLarge once the query has run out of time, and kUnavailable once it is abandoned. The
-  // methods above call it.
+  // methods above call it. Unlike them, it needs the lock.
   void check() const;
   Time deadline() const { return deadline_; }
   void note_delay() { is_delayed_ = true; }  // Its size is then not to blame if time runs out.
@@ -56,7 +61,7 @@ class Effort {
   Cores& cores_;
   const Policy& policy_;
   const Time deadline_;
-  Duration used_{};
+  Duration used_{};  // The node's lock guards these three.
   Duration rested_{};
   bool is_delayed_ = false;
   std::atomic<bool> is_abandoned_ = false;

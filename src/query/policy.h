@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "base/types.h"
 
 namespace tidecp::query {
@@ -36,6 +37,11 @@ struct Policy {
   Duration slice = 25ms;
   Duration short_query = 200ms;  // Until a query has run this long, it goes before the others.
 
+  // A query that mostly waits has so many tasks on a node, or one for each thread.
+  size_t waiting_tasks = 16;
+  size_t slots() const { return std::max<size_t>(waiting_tasks, thread_count()); }
+
+  uint64_t history_part_cells = 1'000'000;  // A smaller period is not divided.
   size_t files_at_once = 128;
   size_t step_blocks = 1024;        // A thread takes so many blocks of a run at once,
   size_t step_pages = 32;           // or so many pages of a file.

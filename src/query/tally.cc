@@ -1,6 +1,5 @@
 #include "query/tally.h"
 
-#include "base/parallel.h"
 #include "base/secret_seed.h"
 #include "tensor/loops.h"
 
@@ -96,7 +95,7 @@ void Groups::clear() {
 
 Tally::Tally(size_t width, Memory& memory, const Policy& policy)
     : width_(width), memory_(memory), policy_(policy) {
-  for (int slot = 0; slot < thread_count(); ++slot) by_slot_.emplace_back(width, memory);
+  for (size_t slot = 0; slot < policy.slots(); ++slot) by_slot_.emplace_back(width, memory);
   for (size_t shard = 0; shard < kShards; ++shard) shards_.emplace_back(width, memory);
 }
 
