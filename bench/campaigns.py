@@ -20,6 +20,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[1]
 sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python" / "src")]
 from findings_accuracy import KINDS, is_about  # noqa: E402
+
 from local_cluster import await_publication, local_cluster, tidecp  # noqa: E402
 from tidecp import Client  # noqa: E402
 

@@ -42,6 +42,12 @@ struct LabelSet {
   // For a set in mode 0: whether a block may name one of its labels. Of a sorted run it reads no
   // cells.
   bool may_meet(const Run& run, size_t block) const;
+
+  // The first block from `block` to before `end` that may, or else `end`.
+  size_t next_block(const Run& run, size_t block, size_t end) const {
+    while (block < end && !may_meet(run, block)) ++block;
+    return block;
+  }
 };
 
 // A set whose labels are numbered from zero, in their order.
