@@ -1,13 +1,14 @@
 """The binary body of a batch, as docs/batches.md describes it."""
 
-import ipaddress
 import numbers
 import operator
+import socket
 import struct
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
+from itertools import repeat
 from typing import Any, Protocol
 
 import numpy as np
@@ -15,7 +16,6 @@ from numpy.typing import NDArray
 
 FLOW_MODES = ["src", "dst", "port", "hour"]
 _MAX_ENTRIES = 1_000_000
-_MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
 
 class Columns(Protocol):
@@ -137,13 +137,18 @@ def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:
 def _addresses(name: str, column: NDArray[Any]) -> NDArray[Any]:
     if column.dtype.kind in "iuf":
         return _unsigned(name, column, bits=32).astype(">u4")
-    if column.dtype.kind == "T":  # The strings of NumPy 2 have no cast to a fixed width.
-        column = column.astype(object)
-    distinct, where = np.unique(column.astype(str), return_inverse=True)
+    items = column.tolist()
+    with suppress(OSError, TypeError, ValueError):  # The usual column, all of IPv4 as text, needs no loop in Python.
+        return np.frombuffer(b"".join(map(socket.inet_pton, repeat(int(socket.AF_INET)), items)), "V4")
     try:
-        packed = [ipaddress.ip_address(text).packed for text in distinct.tolist()]
+        return np.frombuffer(b"".join(map(_as_ipv6, items)), "V16")
     except ValueError as error:
         raise ValueError(f"{name}: {error}") from None
-    width = max(map(len, packed), default=4)
-    table = np.frombuffer(b"".join((_MAPPED_PREFIX + address)[-width:] for address in packed), f"V{width}")
-    return table[where]
+
+
+def _as_ipv6(item: object) -> bytes:
+    text = item.decode() if isinstance(item, bytes) else str(item)
+    try:
+        return socket.inet_pton(socket.AF_INET6, text.partition("%")[0] if ":" in text else "::ffff:" + text)
+    except OSError:
+        raise ValueError(f"{text!r} does not appear to be an IPv4 or IPv6 address") from None
