@@ -18,9 +18,10 @@ from pathlib import Path
 
 import numpy as np
 
-ROOT = Path(__file__).resolve().parents[1]
-sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python" / "src")]
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python" / "src"))
 from local_cluster import await_publication, local_cluster, tidecp
+from promises.transport import Transport
 from tidecp import Client
 from trial import TIDECP
 
@@ -45,7 +46,7 @@ def time_reads(url: str) -> None:
 
 def time_sends(url: str) -> None:
     client, dice = Client(url), np.random.default_rng()
-    hour = max(row["hour"] for row in client.query(port=443, group_by=["hour"]))
+    hour = int(Transport().get(f"{url}/v1/versions/latest/factors/hour?format=labels").text.split()[-1])
     producer = str(uuid.uuid4())
     for seq in range(3):
         src, dst = ([str(IPv4Address(int(it) % 2**20 * 4093)) for it in dice.zipf(1.1, BATCH_ROWS)] for _ in range(2))

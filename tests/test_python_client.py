@@ -103,6 +103,8 @@ def test_a_time_late_in_the_hour_falls_into_its_bin(cluster: Cluster) -> None:
         ({"port": [65536]}, "400: entry 1: port 65536"),
         ({"port": [80, 81]}, "differ in length"),
         ({"src": ["10.0.0"]}, "src: '10.0.0'"),
+        ({"src": ["beef"]}, "src: 'beef'"),
+        ({"src": ["010.0.0.1"]}, "src: '010.0.0.1'"),
         ({"dst": [2**32]}, "dst must hold"),
         ({"port": pd.array([None], "Int64")}, "port has no value in row 0"),
         ({"count": pd.array([None], "Float64")}, "count has no value in row 0"),

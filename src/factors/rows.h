@@ -47,6 +47,7 @@ class Rows {
 
   // The first `limit` rows after the key `after`, in order of key.
   Table page(int mode, std::optional<Key> after, size_t limit) const;
+  Bytes encoded_page(int mode, std::optional<Key> after, size_t limit) const;  // It unpacks no row.
 
   // The `k` labels of largest magnitude, strongest first. Zeros are never listed.
   std::vector<Strong> top(int mode, size_t component, size_t k) const;

@@ -117,6 +117,10 @@ Table Rows::all(int mode) const {
 }
 
 Table Rows::page(int mode, std::optional<Key> after, size_t limit) const {
+  return wire::decode<Table>(encoded_page(mode, after, limit));
+}
+
+Bytes Rows::encoded_page(int mode, std::optional<Key> after, size_t limit) const {
   std::vector<std::span<const Record>> rests;
   for (const auto& layer : stacks_.at(mode)) {
     const std::vector<Record>& sorted = layer->by_key();
@@ -138,12 +142,14 @@ Table Rows::page(int mode, std::optional<Key> after, size_t limit) const {
       if (rest.size() > 16) __builtin_prefetch(rest[16].words);
     }
   }
-  Table table{std::vector<Key>(records.size()), tensor::Matrix(records.size(), width_)};
-  for (size_t i = 0; i < records.size(); ++i) {
-    table.keys[i] = records[i].key();
-    unpack_row(records[i].row(), width_, table.values.row(i).data());
+  wire::Writer writer;
+  writer.put<size_t>(width_);
+  writer.put(records.size());
+  for (const Record record : records) {
+    writer.put(record.key());
+    writer.raw(record.row(), packed_words(record.row(), width_) * sizeof(Word));
   }
-  return table;
+  return writer.take();
 }
 
 }  // namespace tidecp::factors

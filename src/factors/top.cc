@@ -2,6 +2,7 @@
 // a new version pays only for its new layer.
 
 #include <algorithm>
+#include <array>
 
 #include "base/parallel.h"
 #include "factors/rows.h"
@@ -12,8 +13,7 @@ namespace {
 
 // One pass ranks every component, to the first of these depths that will do. Its cost is mostly in
 // the selections, and so follows the depth. Deeper lists are made one component at a time.
-constexpr size_t kShallowDepth = 40;
-constexpr size_t kCommonDepth = 256;
+constexpr std::array<size_t, 3> kDepths = {40, 256, 1280};
 
 // The strongest `depth` of what it is offered, with few comparisons once it is full.
 class Selection {
@@ -94,9 +94,9 @@ std::shared_ptr<const Layer::Leaders> Layer::leaders(size_t component, size_t de
   const auto suffices = [&] {
     return leaders_[component]->complete || leaders_[component]->list.size() >= depth;
   };
-  if (leaders_.empty() || (!suffices() && leaders_[component]->list.size() < kCommonDepth)) {
+  if (leaders_.empty() || (!suffices() && leaders_[component]->list.size() < kDepths.back())) {
     std::vector<Leaders> all =
-        rank(*this, 0, width_, depth <= kShallowDepth ? kShallowDepth : kCommonDepth);
+        rank(*this, 0, width_, *std::ranges::lower_bound(kDepths, std::min(depth, kDepths.back())));
     leaders_.clear();
     for (Leaders& ranked : all)
       leaders_.push_back(std::make_shared<const Leaders>(std::move(ranked)));

@@ -88,9 +88,11 @@ void get_factor(const Services& services, Call& call) {
     return pages->visit_next(
         [&](Key key, std::span<const float> values) { text.append_row(out, key, values); });
   };
-  const auto append_paced = [append_page](Bytes& out) {
+  const auto append_paced = [append_page, last_bytes = size_t{0}](Bytes& out) mutable {
     const Pace pace;
+    out.reserve(last_bytes + last_bytes / 8);
     const bool has_more = append_page(out);
+    last_bytes = out.size();
     pace.rest();
     return has_more;
   };

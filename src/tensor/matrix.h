@@ -20,6 +20,12 @@ class Matrix {
   // All zeros in the given shape, reusing the memory if it can.
   void reset(size_t rows, size_t cols);
 
+  // Drops the rows from this one on.
+  void keep_rows(size_t rows) {
+    rows_ = rows;
+    data_.resize(rows * stride_);
+  }
+
   size_t rows() const { return rows_; }
   size_t cols() const { return cols_; }
   size_t stride() const { return stride_; }  // In floats.

@@ -29,10 +29,10 @@ ReadRows::Reply answer(const factors::Rows& rows, const ReadRows& request) {
   return found;
 }
 
-factors::Table page_of(const factors::Rows& rows, const ReadPage& request) {
-  if (!has_mode(rows, request.mode)) return {};
-  return rows.page(request.mode, request.after,
-                   std::min<size_t>(request.limit, ReadPage::kMaxRows));
+Bytes page_of(const factors::Rows& rows, const ReadPage& request) {
+  if (!has_mode(rows, request.mode)) return wire::encode(factors::Table());
+  return rows.encoded_page(request.mode, request.after,
+                           std::min<size_t>(request.limit, ReadPage::kMaxRows));
 }
 
 uint64_t rows_in_all(const factors::Rows& rows, const ReadPage& request) {
@@ -40,7 +40,7 @@ uint64_t rows_in_all(const factors::Rows& rows, const ReadPage& request) {
 }
 
 ReadPage::Reply answer(const factors::Rows& rows, const ReadPage& request) {
-  return {rows_in_all(rows, request), wire::encode(page_of(rows, request))};
+  return {rows_in_all(rows, request), page_of(rows, request)};
 }
 
 ReadRange::Reply answer(const factors::Rows& rows, const ReadRange& request) {
@@ -80,7 +80,8 @@ std::vector<Range> needed(const factors::Rows& /*rows*/, const ReadRows& request
 }
 
 std::vector<Range> needed(const factors::Rows& rows, const ReadPage& request) {
-  return needed(rows, ReadRows{{}, request.mode, page_of(rows, request).keys});
+  return needed(
+      rows, ReadRows{{}, request.mode, wire::decode<factors::Table>(page_of(rows, request)).keys});
 }
 
 std::vector<Range> needed(const factors::Rows& rows, const ReadTop& request) {

@@ -1,36 +1,61 @@
 #include "versions/paged_factor.h"
 
+#include "factors/packing.h"
+
 namespace tidecp::versions {
 namespace {
 
-constexpr size_t kRowsPerStep = 1 << 15;
+constexpr size_t kRowsPerStep = 1 << 13;  // A page then stays in the processor's cache.
 constexpr Patience kMerger{1s, kBulk.resend, kBulk.limit + 1s};
 
 // Shorter pages would end at such different keys that much of each was read twice.
 constexpr size_t kLeastRowsPerShare = 256;
 
-// The rows that are certain to come next: a page of `limit` rows may have more just after its end.
-factors::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t limit) {
-  std::vector<factors::Table> pages;
-  Key horizon{~uint64_t{0}, ~uint64_t{0}};
+// The unread rows of one share's encoded page. The first one's key has been read.
+struct Unread {
+  Key key;
+  wire::Reader reader;
+  size_t rows = 0;
   size_t width = 0;
+  bool may_go_on = false;  // The share may have more rows just after them.
+};
+
+// The rows that are certain to come next. Each is unpacked once, into its place.
+factors::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t limit) {
+  std::vector<Unread> pages;
+  size_t width = 0;
+  size_t rows = 0;
   for (const ReadPage::Reply& reply : replies) {
-    const factors::Table& page = pages.emplace_back(wire::decode<factors::Table>(reply.table));
-    if (page.keys.size() >= limit) horizon = std::min(horizon, page.keys.back());
-    width = std::max(width, page.values.cols());
+    wire::Reader reader(reply.table);
+    const size_t own_width = factors::read_width(reader);
+    const size_t count = reader.count(2);
+    if (count == 0) continue;
+    const auto first = reader.get<Key>();
+    pages.push_back({first, reader, count, own_width, count >= limit});
+    width = std::max(width, own_width);
+    rows += count;
   }
-  std::vector<std::pair<Key, std::span<const float>>> rows;
-  for (const factors::Table& page : pages) {
-    for (size_t i = 0; i < page.keys.size() && page.keys[i] <= horizon; ++i) {
-      rows.emplace_back(page.keys[i], page.values.row(i));
+  std::vector<Unread*> heap;
+  heap.reserve(pages.size());
+  for (Unread& page : pages) heap.push_back(&page);
+  std::ranges::make_heap(heap, std::greater(), &Unread::key);
+  factors::Table merged{{}, tensor::Matrix(rows, width)};
+  merged.keys.reserve(rows);
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, std::greater(), &Unread::key);
+    Unread& page = *heap.back();
+    factors::read_row(page.reader, merged.values.row(merged.keys.size()).data(), page.width);
+    merged.keys.push_back(page.key);
+    if (--page.rows > 0) {
+      page.key = page.reader.get<Key>();
+      std::ranges::push_heap(heap, std::greater(), &Unread::key);
+    } else if (page.may_go_on) {
+      break;
+    } else {
+      heap.pop_back();
     }
   }
-  std::ranges::stable_sort(rows, {}, [](const auto& row) { return row.first; });
-  factors::Table merged{std::vector<Key>(rows.size()), tensor::Matrix(rows.size(), width)};
-  for (size_t i = 0; i < rows.size(); ++i) {
-    merged.keys[i] = rows[i].first;
-    std::ranges::copy(rows[i].second, merged.values.row(i).begin());
-  }
+  merged.values.keep_rows(merged.keys.size());
   return merged;
 }
 

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 FLOW_MODES = ["src", "dst", "port", "hour"]
 _MAX_ENTRIES = 1_000_000
+_MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
 
 class Columns(Protocol):
@@ -56,7 +57,8 @@ def _column(columns: Columns, name: str) -> NDArray[Any]:
     values = columns[name]
     # Asking for the type turns times that have a zone into UTC, and not into objects.
     is_time = getattr(getattr(values, "dtype", None), "kind", None) == "M"
-    column = np.asarray(values, dtype="datetime64[s]" if is_time else None)
+    is_text = isinstance(values, list) and values and isinstance(values[0], str)  # NumPy's own strings are slow.
+    column = np.asarray(values, dtype="datetime64[s]" if is_time else object if is_text else None)
     if column.dtype.kind == "f" and isinstance(values, list | tuple):
         column = np.array(values, object)  # NumPy rounds a list that mixes small integers with those past 2^63.
     if column.ndim != 1:
@@ -149,6 +151,8 @@ def _addresses(name: str, column: NDArray[Any]) -> NDArray[Any]:
 def _as_ipv6(item: object) -> bytes:
     text = item.decode() if isinstance(item, bytes) else str(item)
     try:
-        return socket.inet_pton(socket.AF_INET6, text.partition("%")[0] if ":" in text else "::ffff:" + text)
+        if ":" in text:
+            return socket.inet_pton(socket.AF_INET6, text.partition("%")[0])
+        return _MAPPED_PREFIX + socket.inet_pton(socket.AF_INET, text)
     except OSError:
         raise ValueError(f"{text!r} does not appear to be an IPv4 or IPv6 address") from None

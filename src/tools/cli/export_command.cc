@@ -2,6 +2,7 @@
 #include <simdjson.h>
 
 #include <filesystem>
+#include <future>
 
 #include "base/error.h"
 #include "serve/npy.h"
@@ -50,6 +51,33 @@ Bytes weights_csv(const std::vector<Component>& components) {
   return text;
 }
 
+struct Download {
+  std::string mode;
+  std::string format;
+  std::string suffix;
+};
+
+// They run side by side. A node bounds the threads that exports take.
+void download_all(const std::vector<Download>& downloads, client::Cluster& cluster,
+                  const std::string& version, ExportFolder& output) {
+  const auto download = [&](const Download& it) {
+    const auto target =
+        fmt::format("/v1/versions/{}/factors/{}?format={}", version, it.mode, it.format);
+    const auto fetch = [&](client::Connection& node) {
+      client::Response response;
+      output.write(it.mode + it.suffix,
+                   [&](ExportFolder::Sink sink) { response = node.download(target, sink); });
+      return response;
+    };
+    cluster.ask(fetch, 10min, 30s);
+  };
+  std::vector<std::future<void>> running;
+  running.reserve(downloads.size());
+  for (const Download& it : downloads)
+    running.push_back(std::async(std::launch::async, download, it));
+  for (std::future<void>& it : running) it.get();
+}
+
 void run(const ExportOptions& options) {
   client::Cluster cluster = options.client.cluster();
   const flows::Schema schema = cluster.discover(/*adopt_nodes=*/false).schema;
@@ -69,28 +97,20 @@ void run(const ExportOptions& options) {
   const std::vector<Component> components = components_of(pinned.body);
 
   ExportFolder output(options.dir);
-  const auto download = [&](const std::string& mode, const char* format, const char* suffix) {
-    const auto target = fmt::format("/v1/versions/{}/factors/{}?format={}", version, mode, format);
-    const auto fetch = [&](client::Connection& node) {
-      client::Response response;
-      output.write(mode + suffix,
-                   [&](ExportFolder::Sink sink) { response = node.download(target, sink); });
-      return response;
-    };
-    cluster.ask(fetch, 10min, 30s);
-  };
+  std::vector<Download> downloads;
   output.write(ExportFolder::kDocument, pinned.body);
   if (options.format != "csv") {
     output.write("weights.npy", weights_npy(components));
     for (const std::string& mode : schema.mode_names()) {
-      download(mode, "npy", ".npy");
-      download(mode, "labels", ".labels.txt");
+      downloads.push_back({mode, "npy", ".npy"});
+      downloads.push_back({mode, "labels", ".labels.txt"});
     }
   }
   if (options.format != "npy") {
     output.write("weights.csv", weights_csv(components));
-    for (const std::string& mode : schema.mode_names()) download(mode, "csv", ".csv");
+    for (const std::string& mode : schema.mode_names()) downloads.push_back({mode, "csv", ".csv"});
   }
+  download_all(downloads, cluster, version, output);
   output.commit();
   fmt::print("Wrote version {}, with {} components, to {}\n", version, components.size(),
              options.dir.string());

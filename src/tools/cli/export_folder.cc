@@ -37,12 +37,14 @@ ExportFolder::~ExportFolder() {
 fs::path ExportFolder::partial(const std::string& name) const { return dir_ / (name + ".partial"); }
 
 void ExportFolder::write(const std::string& name, absl::FunctionRef<void(Sink)> fill) {
-  names_.insert(name);
+  {
+    const std::lock_guard lock(names_mutex_);
+    names_.insert(name);
+  }
   const std::string shown = dir_ / name;
   const os::Descriptor file(
       open(partial(name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), shown);
   fill([&](BytesView piece) { os::write_all(file.get(), piece, shown); });
-  os::checked(fsync(file.get()), "sync", shown);
 }
 
 void ExportFolder::write(const std::string& name, BytesView bytes) {
@@ -50,6 +52,11 @@ void ExportFolder::write(const std::string& name, BytesView bytes) {
 }
 
 void ExportFolder::commit() {
+  for (const std::string& name : names_) {
+    const std::string shown = dir_ / name;
+    const os::Descriptor file(open(partial(name).c_str(), O_WRONLY | O_CLOEXEC), shown);
+    os::checked(fsync(file.get()), "sync", shown);
+  }
   if (fs::exists(dir_ / kDocument)) fs::rename(dir_ / kDocument, dir_ / kOldDocument);
   os::sync_names_in(dir_);
   // With no earlier export, a file of such a name is the user's own.

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <filesystem>
+#include <mutex>
 #include <set>
 #include <string>
 
@@ -24,7 +25,7 @@ class ExportFolder {
   explicit ExportFolder(const std::filesystem::path& dir);
   ~ExportFolder();
 
-  // To write a name again starts that file afresh.
+  // To write a name again starts that file afresh. Threads may write different names at once.
   void write(const std::string& name, absl::FunctionRef<void(Sink)> fill);
   void write(const std::string& name, BytesView bytes);
 
@@ -36,6 +37,7 @@ class ExportFolder {
 
   const std::filesystem::path dir_;
   const os::Descriptor lock_;
+  std::mutex names_mutex_;
   std::set<std::string> names_;
 };
 
