@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::string_view kDraftPrefix = "history-draft-";
 constexpr size_t kDraftDigits = 16;
+constexpr uint64_t kMostUsualBytesPerCell = 5;
 
 // What one member adds to a pack.
 struct Listing {
@@ -82,6 +83,9 @@ void PackWriter::add_file(const tensor::CellStore& store, tensor::Times times, D
   std::erase_if(cells, [&](const auto& bin) { return !times.contains(bin.first); });
   if (cells.empty()) return;
   for (const auto& [time, count] : cells) draft.listing.cells[time] += count;
+  if (env_.disk().free_bytes() < policy_.spare_disk_bytes + kMostUsualBytesPerCell * total(cells)) {
+    throw Error(Code::kFull, "a disk has no room for a file of {} cells", total(cells));
+  }
   const uint64_t number = locked(env_, [&] { return env_.random(); });
   draft.names.push_back(fmt::format("{}{:0{}x}", kDraftPrefix, number, kDraftDigits));
   File& file = *draft.files.emplace_back(env_.disk().open(draft.names.back()));

@@ -36,6 +36,8 @@ struct Policy {
   // A folded stripe stays for this long, and then for as long as a reader holds it.
   Duration folded_life = 20s;
 
+  uint64_t spare_disk_bytes = uint64_t{32} << 20;  // A local file leaves these for the control log.
+
   sealed::Policy files;
 };
 

@@ -1,0 +1,244 @@
+"""Hours that leave the window are stored for --history-hours."""
+
+import json
+import random
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from promises.nemesis import Cluster, Node, eventually, kill, start
+from promises.record import Json
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import ask, latest, put, rows
+from trial import ROOT, StartCluster, run, tidecp
+
+sys.path.insert(0, str(ROOT / "python" / "src"))
+
+from tidecp import Client, Error
+
+
+def time_of(hour: int) -> int:
+    return FIRST_HOUR + 3600 * hour
+
+
+class Account:
+    """Sends batches, and keeps the cells that their acknowledgements say are stored."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.cells: Counter[tuple[str, str, int, int]] = Counter()
+        self.batches = self.version = 0
+
+    def send(self, hour: int, seed: int = 0, count: int = 200) -> Json:
+        lines = rows(count, time_of(hour), seed)
+
+        def attempt() -> Json | None:
+            reply = put(self.cluster, f"p/{self.batches}", lines)
+            return reply.json() if reply.status == 200 else None
+
+        return self.note(lines, eventually("an acknowledgement", attempt))
+
+    def note(self, lines: str, ack: Json) -> Json:
+        self.batches, self.version = self.batches + 1, ack["version"]
+        if not ack["outside_history"]:
+            cells = (line.split(",") for line in lines.splitlines())
+            self.cells.update((src, dst, int(port), int(hour)) for src, dst, port, hour, _ in cells)
+        return ack
+
+    def await_spans(self, history: int, window: int) -> None:
+        def has_them() -> bool:
+            document = latest(self.cluster, self.version)
+            return (document["history_start"], document["window_start"]) == (time_of(history), time_of(window))
+
+        eventually("the spans", has_them)
+        self.cells = Counter({cell: count for cell, count in self.cells.items() if cell[3] >= time_of(history)})
+
+    def check(self) -> None:
+        latest(self.cluster, self.version)
+        found, query = [], {"from": 0, "limit": 10_000}
+        while True:
+            reply = ask(self.cluster, "POST", "/v1/query", json.dumps(query))
+            assert reply.status == 200, reply.body
+            page = reply.json()
+            found += [((row["src"], row["dst"], row["port"], row["hour"]), row["count"]) for row in page["rows"]]
+            if not page["next"]:
+                break
+            query["after"] = page["next"]
+        assert len(found) == len(self.cells)
+        assert dict(found) == dict(self.cells)
+
+
+def restart(cluster: Cluster, nodes: list[Node], flags: dict[str, int]) -> None:
+    kill(nodes)
+    for node in nodes:
+        for flag, value in flags.items():
+            node.set_flag(flag, value)
+    start(nodes)
+    cluster.await_repair()
+
+
+def ten_hours(start_cluster: StartCluster, nodes: int = 3) -> Account:
+    """Has the hours from 2 on, and models those from 10 on."""
+    account = Account(start_cluster(nodes, "--retain-hours", 2, "--history-hours", 10, rank=2))
+    for hour in range(12):
+        account.send(hour)
+    account.await_spans(2, 10)
+    return account
+
+
+def test_late_rows_are_in_the_next_version_and_outlive_a_crash_of_all(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster)
+    for hour, outside in ((1, (200, 200)), (2, (200, 0)), (9, (200, 0)), (10, (0, 0))):
+        ack = account.send(hour)
+        assert (ack["outside_window"], ack["outside_history"]) == outside
+        account.check()
+    account.send(5, seed=1)
+    restart(account.cluster, account.cluster.nodes, {})
+    account.check()
+    assert latest(account.cluster)["nonzeros"] == 400
+
+
+def test_a_month_loads_in_any_order_while_nodes_crash(start_cluster: StartCluster) -> None:
+    account = Account(start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2))
+    hours = [*range(0, 720, 3), 719, *random.Random(1).sample(range(720), 120)]
+    with ThreadPoolExecutor(1) as pool:
+        sending = pool.submit(lambda: [account.send(hour, count=50) for hour in hours])
+        for turn, node in enumerate(account.cluster.nodes, 1):
+            eventually("more batches", lambda: sending.done() or account.batches > 90 * turn)  # noqa: B023
+            restart(account.cluster, [node], {})
+        assert not any(ack["outside_history"] for ack in sending.result())
+    account.await_spans(0, 696)
+    account.check()
+
+
+def test_every_hour_outlives_two_lost_disks_and_then_two_others(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster, nodes=5)
+    for seed, victims in enumerate((account.cluster.nodes[:2], account.cluster.nodes[2:4])):
+        account.send(4, seed)
+        kill(victims)
+        for node in victims:
+            node.wipe()
+        account.check()
+        start(victims)
+        account.cluster.await_repair()
+    account.check()
+
+
+def test_all_must_agree_to_shorten_it_and_one_can_lengthen_it(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster)
+    cluster = account.cluster
+    restart(cluster, cluster.nodes[:2], {"--history-hours": 4})
+    account.send(12)
+    account.await_spans(3, 11)
+    account.check()
+    restart(cluster, cluster.nodes[2:], {"--history-hours": 4})
+    account.await_spans(9, 11)
+    restart(cluster, cluster.nodes[:1], {"--history-hours": 13})
+    account.await_spans(0, 11)
+    assert account.send(5)["outside_history"] == 0
+    account.check()
+
+
+def test_a_longer_window_models_the_stored_hours_again(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster)
+    account.send(7, seed=1)
+    for _ in ("lengthened", "started again"):
+        restart(account.cluster, account.cluster.nodes, {"--retain-hours": 6})
+        account.await_spans(2, 6)
+        assert latest(account.cluster)["nonzeros"] == 7 * 200
+        account.check()
+    assert ask(account.cluster, "GET", f"/v1/versions/latest/rows/hour/{time_of(6)}").status == 200
+
+
+def test_a_full_disk_refuses_batches_and_drops_nothing(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster)
+    cluster = account.cluster
+    restart(cluster, cluster.nodes, {"--disk-limit-mb": 40})
+    eventually("a refusal", lambda: "is full" in cluster.describe().get("refusal", ""))
+    refused = put(cluster, "q/0", rows(200, time_of(5), seed=1))
+    assert refused.status == 429 and "disk" in refused.json()["error"]
+    account.await_spans(2, 10)
+    account.check()
+    restart(cluster, cluster.nodes, {"--disk-limit-mb": 1000})
+    account.send(5, seed=2)
+    account.check()
+
+
+def test_a_backup_has_the_history_and_its_late_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    account = ten_hours(start_cluster)
+    account.send(3, seed=1)
+    tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
+    kill(account.cluster.nodes)
+    account.cluster = start_cluster(2, "--retain-hours", 2, "--history-hours", 10, rank=3)
+    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    account.check()
+    account.send(13)
+    account.await_spans(4, 12)
+    account.check()
+
+
+def test_ingest_reports_what_is_not_stored_and_sends_no_stored_log_twice(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    account = ten_hours(start_cluster)
+    lines = rows(30, time_of(4), seed=5)
+    (tmp_path / "stored.csv").write_text(f"{HEADER}\n{lines}")
+    (tmp_path / "expired.csv").write_text(f"{HEADER}\n{rows(7, time_of(0), seed=6)}")
+    command = ("ingest", "--url", account.cluster.urls[0])
+    tidecp(*command, tmp_path / "stored.csv")
+    assert "7 sent, 7 of them outside the window that the cluster retains, 7 outside the history" in tidecp(
+        *command, tmp_path / "expired.csv"
+    )
+    account.note(lines, {"version": 0, "outside_history": 0})
+    producers = len(latest(account.cluster, account.send(11)["version"])["covers"])
+    eventually(
+        "the expired log to be forgotten",
+        lambda: len(latest(account.cluster, account.send(11)["version"])["covers"]) < producers,
+        pause=1,
+    )
+    assert "0 sent, 30 sent before" in tidecp(*command, tmp_path / "stored.csv")
+    assert len(latest(account.cluster)["covers"]) == producers - 1
+    account.check()
+
+
+def test_each_hour_keeps_its_components(start_cluster: StartCluster) -> None:
+    """In each hour sixteen hosts call a server of that hour's own."""
+    cluster = start_cluster(3, "--retain-hours", 1, "--history-hours", 4, "--values", "count", rank=2)
+    client = Client(cluster.urls)
+    for hour in (0, 1, 3, 4):
+        put(cluster, f"p/{hour}", "".join(f"10.0.0.{i},10.1.0.{hour},443,{time_of(hour)},3\n" for i in range(16)))
+        eventually("the window", lambda: bool(latest(cluster)["window_start"] == time_of(hour)))  # noqa: B023
+    late = client.send("q", 0, {"src": ["10.0.0.1"], "dst": ["10.0.0.2"], "port": [22], "ts": [time_of(2)]})
+    assert (late.outside_window, late.outside_history) == (1, 0)
+
+    for hour in (1, 3, 4):
+        strongest = client.components(time_of(hour) + 1800, top=10)[0]
+        assert strongest["weight_in_hour"] == pytest.approx(12, rel=0.01)
+        assert strongest["top"]["dst"][0] == {"label": f"10.1.0.{hour}", "value": pytest.approx(1, rel=0.01)}
+        assert [it["value"] for it in strongest["top"]["src"]] == pytest.approx([0.25] * 10, rel=0.01)
+    kept = client.components(time_of(1))
+    assert kept == client.components(datetime.fromtimestamp(time_of(1), UTC))
+    assert kept == client.components(np.datetime64(time_of(1), "s"))
+    for hour, status in ((0, 410), (2, 404), (9, 404)):
+        with pytest.raises(Error) as refusal:
+            client.components(time_of(hour))
+        assert refusal.value.status == status
+    assert ask(cluster, "GET", "/v1/hours/noon/components").status == 400
+
+    table = tidecp("components", "--url", cluster.urls[1], "--hour", time_of(1), "--hour", time_of(4))
+    assert 0 < table.index("in the history") < table.index("10.1.0.1") < table.index("in the window")
+    assert "4 hours, from " in tidecp("status", "--url", cluster.urls[0])
+    eventually("the late row's file", lambda: b"\ntidecp_history_cells 33\n" in ask(cluster, "GET", "/metrics").body)
+
+
+@pytest.mark.parametrize(
+    ("flags", "cause"), [(("--retain-hours", 8), "cannot be less than"), (("--modes", 3), "needs flows")]
+)
+def test_flags_that_contradict_it_are_refused(tmp_path: Path, flags: tuple[object, ...], cause: str) -> None:
+    outcome = run("node", "--dir", tmp_path / "node", "--history-hours", 4, *flags)
+    assert outcome.returncode == 1 and cause in outcome.stderr
