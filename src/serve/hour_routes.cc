@@ -75,7 +75,7 @@ void get_components_of_hour(const Services& services, Call& call) {
       in_window ? present_model(*view, bin, top) : services.versions.kept_model(bin);
   if (!model) {
     throw Error(Code::kNotFound, "{} has no components, since {}", hour,
-                in_window ? "it has no cells" : "it had no cells while it was in the window");
+                in_window ? "it has no cells" : "the model lacked it as it left the window");
   }
   call.reply(*view,
              json::object{{"version", info.version},

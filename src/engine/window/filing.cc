@@ -28,7 +28,7 @@ struct Excerpt {
 
 // Collective. Only the root's result means anything.
 Excerpt gather_excerpt(Team& team, const Share& share) {
-  const factors::Rows& rows = share.model.rows;
+  const factors::Rows& rows = model_to_keep(share).rows;
   const int time = share.store.modes() - 1;
   Excerpt mine{share.store.nonzeros_by_time()};
   for (const Key bin : rows.all(time).keys) mine.bin_rows[bin] = *rows.find(time, bin);
@@ -90,7 +90,8 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, b
   if (!first) return false;
 
   const Excerpt excerpt = gather_excerpt(team, share);
-  const std::vector models{team.is_root() ? keep_model(share.model.summary, excerpt) : KeptModel()};
+  const std::vector models{team.is_root() ? keep_model(model_to_keep(share).summary, excerpt)
+                                          : KeptModel()};
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.model = {};
   share.recent = share.settling = {};

@@ -5,6 +5,11 @@
 
 namespace tidecp::engine {
 
+// Rounds behind a closed gate bend the components, so this is the model from before them.
+inline const cp::Model& model_to_keep(const Share& share) {
+  return share.model.shown ? *share.model.shown : share.model;
+}
+
 // Collective. Adds to the history what it lacks of the share's cells before `end`, with the
 // components of their bins. Returns whether the ledger has that, so that the window may move there.
 bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, bool by_traffic);

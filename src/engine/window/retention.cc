@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "cluster/ledger/refusals.h"
+#include "engine/window/filing.h"
 
 namespace tidecp::engine {
 namespace {
@@ -25,6 +26,21 @@ std::optional<Key> window_ending_at(uint64_t time, uint64_t bins, uint64_t width
   return Key{0, (time / width - (bins - 1)) * width};
 }
 
+// What one worker knows of the times.
+struct Bins {
+  std::map<Key, int64_t> nonzeros;
+  int64_t wall_seconds = 0;
+  Key last_modelled;
+};
+
+Bins bins_of(const Share& share, int64_t wall_seconds) {
+  Bins bins{share.store.nonzeros_by_time(), wall_seconds};
+  for (const Key bin : model_to_keep(share).rows.all(flows::kHour).keys) {
+    bins.last_modelled = std::max(bins.last_modelled, bin);
+  }
+  return bins;
+}
+
 // The window may start no later than this. There is no such limit if the cluster keeps no history.
 std::optional<uint64_t> filed_until(const ledger::State& state) {
   if (!state.history.is_kept(state)) return std::nullopt;
@@ -42,6 +58,15 @@ void follow_history(const ledger::State& state, std::optional<Key> current, Wind
   }
   move.start.reset();
   if (*filed > current.value_or(Key()).low) move.start = Key{0, *filed};
+}
+
+// Whether this attempt is new, and faults have kept several published bins from being filed.
+bool is_starving(const Attempt& attempt, std::optional<uint64_t> file_until) {
+  const ledger::State& state = attempt.state();
+  const ledger::Published& latest = *state.latest();
+  return latest.attempt != attempt.number && !state.is_saved_ahead() &&
+         2 * state.backlog.pending_entries < latest.figures.nonzeros &&
+         file_until > filed_until(state).value_or(0) + state.seconds_in(1);
 }
 
 }  // namespace
@@ -97,10 +122,11 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
   std::vector<int64_t> clocks;
   std::map<Key, int64_t> by_time;
-  for (const auto& [part, clock] :
-       team.gather(std::pair(share.store.nonzeros_by_time(), wall_seconds))) {
-    for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
-    clocks.push_back(clock);
+  Key last_modelled;
+  for (const Bins& part : team.gather(bins_of(share, wall_seconds))) {
+    for (const auto& [time, nonzeros] : part.nonzeros) by_time[time] += nonzeros;
+    clocks.push_back(part.wall_seconds);
+    last_modelled = std::max(last_modelled, part.last_modelled);
   }
   if (!team.is_root()) return team.agree(WindowMove());
   const flows::Schema& schema = attempt.settings.schema;
@@ -112,6 +138,8 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                   .by_traffic = chosen == choose_window(by_time, check, {}, schema, clock)};
   if (chosen > share.window_start) move.start = chosen;
   attempt.env().locked([&] { follow_history(attempt.state(), share.window_start, move); });
+  move.is_modelled = last_modelled.low >= move.file_until;
+  move.is_starving = locked(attempt.env(), [&] { return is_starving(attempt, move.file_until); });
   move.drops = !by_time.empty() && by_time.begin()->first < move.start;
   return team.agree(move);
 }

@@ -38,7 +38,9 @@ struct WindowMove {
 
   // With a history, the window moves only as far as the cells are filed. This is how far it would.
   std::optional<uint64_t> file_until;
-  bool by_traffic = true;  // See ledger::BeginFiling.
+  bool by_traffic = true;    // See ledger::BeginFiling.
+  bool is_modelled = true;   // The model has rows for those bins.
+  bool is_starving = false;  // Faults have put their filing off for long.
 };
 
 // Collective.

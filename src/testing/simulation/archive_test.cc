@@ -281,6 +281,26 @@ TEST_F(Archived, FullDisksDropNoHourAndBatchesComeAgainWithRoom) {
   expect_all_stored();
 }
 
+class RepeatedFaults : public Archived, public testing::WithParamInterface<uint64_t> {};
+
+// Each fault loses the rows, and the next comes as soon as their refresh has given a version.
+TEST_P(RepeatedFaults, DoNotStarveExpiry) {
+  Plan plan = calm_plan(3);
+  plan.network.latency = 2ms;
+  begin(3, GetParam(), plan);
+  for (uint64_t hour = 0; hour < 4; ++hour) send(hour, 200);
+  await_window(1);
+  for (uint64_t hour = 4; hour < 16; ++hour) {
+    for (const NodeId node : {0, 1, 2}) cluster().stop(node, /*power_lost=*/true);
+    for (const NodeId node : {0, 1, 2}) cluster().start(node);
+    const Version version = send(hour, 200).version;
+    ASSERT_TRUE(world().run_until([&] { return state().latest_version() >= version; }, 300s, 1ms));
+    EXPECT_LE(state().latest()->figures.nonzeros, 5 * 200) << "in hour " << hour;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(HistoryHours, RepeatedFaults, testing::Values(0, 100));
+
 class Lengthened : public Archived, public testing::WithParamInterface<uint64_t> {
  protected:
   void SetUp() override {
