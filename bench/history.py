@@ -72,11 +72,11 @@ class Run:
         return seconds
 
     def ledger_bytes(self) -> int:
-        """A backup's manifest is a snapshot of the ledger."""
+        """One file of a backup is a snapshot of the ledger, which begins with its first book's name."""
         with tempfile.TemporaryDirectory() as folder:
             argv = [self.options.binary, "backup", "--url", self.cluster.urls[0], folder]
             subprocess.run(argv, check=True, capture_output=True)
-            return Path(folder, "manifest").stat().st_size
+            return next(len(it) for path in Path(folder).iterdir() if b"founding" in (it := path.read_bytes())[:64])
 
     def measure(self) -> Json:
         ends = [*range(0, self.hours, self.options.step), self.hours - 0.8]

@@ -102,9 +102,13 @@ void Archive::report_holds() {
 void Archive::free_folded() {
   const ledger::State& state = ledger_.state();
   const auto& folded = state.history.folded;
-  if (folded.empty() || env_.now() < free_at_) return;
-  const uint64_t through = std::exchange(freeable_through_, folded.back().index);
-  free_at_ = env_.now() + policy_.folded_life;
+  if (folded.empty()) return;
+  const Time now = env_.now();
+  last_folded_.emplace_back(now, folded.back().index);
+  uint64_t through = 0;
+  for (; last_folded_.front().first + policy_.folded_life < now; last_folded_.pop_front()) {
+    through = last_folded_.front().second;
+  }
   if (ledger_.consensus().leader() == self_ &&
       folded.front().index <= std::min(through, state.history.unheld_through(state))) {
     ledger_.propose(ledger::FreeFolded{through});

@@ -64,9 +64,8 @@ class Archive {
   };
   std::deque<Hold> holds_;
 
-  // The stripes that were folded up to this index may go at that time.
-  uint64_t freeable_through_ = 0;
-  Time free_at_;
+  // At each of some recent times, the index at which a stripe had last been folded.
+  std::deque<std::pair<Time, uint64_t>> last_folded_;
 
   Cache<fragments::ObjectId, Contents> contents_{env_, policy_.cache_bytes / 8};
   Cache<Place, sealed::Reader> files_{env_, policy_.cache_bytes};

@@ -34,7 +34,7 @@ struct Policy {
   Duration cache_life = 10s;
 
   // A folded stripe stays for this long, and then for as long as a reader holds it.
-  Duration folded_life = 20s;
+  Duration folded_life = 10s;
 
   uint64_t spare_disk_bytes = uint64_t{32} << 20;  // A local file leaves these for the control log.
 
