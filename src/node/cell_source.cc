@@ -24,10 +24,9 @@ CellSource::CellSource(const engine::Site& site, const engine::Worker& worker)
 }
 
 AskCells::Reply CellSource::answer(const AskCells& ask) {
-  await_version(ask.version);
   Version version = ask.version;
-  SharePointer share = release(ask.hold.value, version);
-  if (!share || !owns(*share->placement, site_.rpc.self(), ask.ranges)) {
+  SharePointer share = take(ask.hold.value, version, ask.ranges);
+  if (!share) {
     share = await_latest_share(ask.ranges);
     version = site_.ledger.state().latest_version();
   }
@@ -61,30 +60,35 @@ CellSource::SharePointer CellSource::await_latest_share(std::span<const Range> r
   return share;
 }
 
-// Ends a hold, and returns its share of that version if it has one.
-CellSource::SharePointer CellSource::release(uint64_t hold, Version version) {
-  auto held = holds_.extract(hold);
-  return held ? held.mapped()[version] : nullptr;
+CellSource::SharePointer CellSource::take(uint64_t hold, Version version,
+                                          std::span<const Range> ranges) {
+  await_version(version);
+  SharePointer share = holds_.contains(hold) ? holds_.at(hold).shares[version] : nullptr;
+  end_hold(hold);
+  if (!share && version == site_.ledger.state().latest_version()) share = worker_.published_share();
+  return share && owns(*share->placement, site_.rpc.self(), ranges) ? share : nullptr;
 }
+
+void CellSource::end_hold(uint64_t hold) { holds_.erase(hold); }
 
 Version CellSource::begin_hold(const HoldCells& request) {
   await_version(request.version);
   const Version latest = site_.ledger.state().latest_version();
-  holds_[request.hold][latest] = worker_.published_share();
-  site_.rpc.env().spawn([this, hold = request.hold] { keep_shares(hold); });
+  holds_[request.hold] = {site_.rpc.env().now() + kHoldLife, {{latest, worker_.published_share()}}};
+  if (!std::exchange(is_keeping_, true)) site_.rpc.env().spawn([this] { keep_shares(); });
   return latest;
 }
 
-void CellSource::keep_shares(uint64_t hold) {
+void CellSource::keep_shares() {
+  Env& env = site_.rpc.env();
   const ledger::State& state = site_.ledger.state();
-  const Time end = site_.rpc.env().now() + kHoldLife;
-  const auto has_news = [&] {
-    return !holds_.contains(hold) || !holds_.at(hold).contains(state.latest_version());
-  };
-  while (site_.ledger.wait_until(end, has_news) && holds_.contains(hold)) {
-    holds_.at(hold)[state.latest_version()] = worker_.published_share();
+  while (!holds_.empty()) {
+    const Version latest = state.latest_version();
+    for (auto& [id, hold] : holds_) hold.shares.try_emplace(latest, worker_.published_share());
+    site_.ledger.wait_until(env.now() + 1s, [&] { return state.latest_version() != latest; });
+    std::erase_if(holds_, [now = env.now()](const auto& it) { return it.second.end < now; });
   }
-  holds_.erase(hold);
+  is_keeping_ = false;
 }
 
 }  // namespace tidecp::node

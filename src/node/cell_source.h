@@ -21,7 +21,7 @@ struct AskCells {
   wire::Added<uint64_t> hold;  // If that hold has this version, they are of exactly this one.
 };
 
-// Makes an owner keep its cells of each version from its latest on, until an AskCells names the
+// Makes an owner keep its cells of each version from its latest on, until a request names the
 // hold or a few seconds pass. The reply is that latest version. It needs protocol 6.
 struct HoldCells {
   static constexpr net::MessageKind kKind = 75;
@@ -40,18 +40,26 @@ class CellSource {
 
   CellSource(const engine::Site& site, const engine::Worker& worker);
 
-  void await_version(Version version) const;
-  SharePointer release(uint64_t hold, Version version);
+  // Ends a hold, and returns this node's share of that version, or null if it lacks those ranges.
+  SharePointer take(uint64_t hold, Version version, std::span<const Range> ranges);
+  void end_hold(uint64_t hold);
 
  private:
+  struct Hold {
+    Time end;
+    std::map<Version, SharePointer> shares;
+  };
+
   AskCells::Reply answer(const AskCells& ask);
+  void await_version(Version version) const;
   SharePointer await_latest_share(std::span<const Range> ranges) const;
   Version begin_hold(const HoldCells& request);
-  void keep_shares(uint64_t hold);
+  void keep_shares();
 
   const engine::Site& site_;
   const engine::Worker& worker_;
-  std::map<uint64_t, std::map<Version, SharePointer>> holds_;
+  std::map<uint64_t, Hold> holds_;
+  bool is_keeping_ = false;
 };
 
 // Whether a node owns all of these positions.

@@ -36,9 +36,10 @@ query::Memory& QuerySource::memory() {
   return memory_;
 }
 
+// It waits to hear of the version, without which this node could not find the history either.
 CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
-  cells_.await_version(request.version);
-  auto share = cells_.release(request.id, request.version);
+  auto share = cells_.take(request.id, request.version, request.tiles);
+  if (request.tiles.empty()) return nullptr;
   if (!share || !query::has_tiles(share->store, request.tiles)) {
     throw Error(Code::kUnavailable, "node {} does not have its cells of version {}",
                 site_.rpc.self(), request.version);
@@ -47,7 +48,7 @@ CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
 }
 
 query::Page QuerySource::run(const RunQuery& request) {
-  auto share = request.tiles.empty() ? nullptr : share_for(request);
+  auto share = share_for(request);
   query::Effort effort = this->effort();
   running_[request.id] = &effort;
   const absl::Cleanup forget = [&] { running_.erase(request.id); };
@@ -78,7 +79,7 @@ query::Page QuerySource::read(const ReadRows& request) {
 }
 
 bool QuerySource::end(uint64_t id) {
-  cells_.release(id, 0);
+  cells_.end_hold(id);
   parts_.erase(id);
   if (running_.contains(id)) running_.at(id)->abandon();
   return true;

@@ -1,0 +1,113 @@
+// Under any faults, a query gives the cells of the one version that it names, or an error.
+
+#include <gtest/gtest.h>
+
+#include "testing/simulation/promises.h"
+#include "testing/simulation/trial.h"
+
+namespace tidecp::simulation {
+namespace {
+
+// Asks any node for all that is stored, or for one source's part, and any other for each page.
+class Analyst {
+ public:
+  void ask(Cluster& cluster);
+  void check(const History& history, Marks& marks) const;
+  size_t answered() const { return answers_.size(); }
+
+ private:
+  struct Answer {
+    std::optional<Key> source;
+    Document version;
+    CellCounts cells;
+  };
+
+  std::vector<Answer> answers_;
+};
+
+void Analyst::ask(Cluster& cluster) {
+  Answer answer;
+  if (cluster.random().chance(0.3)) answer.source = Key{0, cluster.random().below(2) * 100};
+  const auto plan = [&](const serve::View& view) {
+    answer.version = {view.info(), view.coverage()};
+    query::Query query{.times = {view.info().history_start.value_or(Key())},
+                       .group_by = {0, 1, 2, 3}};
+    if (answer.source) query.keys[0] = flows::KeyRanges({{*answer.source, *answer.source}});
+    return query;
+  };
+  std::optional<serve::Ticket> next;
+  const auto read_page = [&](node::Node& node) {
+    constexpr size_t kRows = 150;
+    const serve::Answer page =
+        next ? node.queries().resume(*next, kRows)
+             : node.queries().ask(node.versions().view({}), plan, query::Order::kLabels, 0, kRows);
+    EXPECT_EQ(page.heading.version, answer.version.version);
+    page.page.for_each([&](std::span<const Key> keys, const query::Total& total) {
+      EXPECT_EQ(total.cells, 1);
+      answer.cells[{keys.begin(), keys.end()}] += total.count.value();
+    });
+    next = page.next;
+  };
+  do {
+    if (const auto error = cluster.ask(cluster.any_of(cluster.members()), read_page)) {
+      EXPECT_TRUE(error->code() == Code::kUnavailable || error->code() == Code::kNotFound ||
+                  (next && error->code() == Code::kGone))
+          << error->what();
+      return;
+    }
+  } while (next);
+  answers_.push_back(std::move(answer));
+}
+
+void Analyst::check(const History& history, Marks& marks) const {
+  for (const Answer& answer : answers_) {
+    Document stored = answer.version;
+    stored.window_start = stored.history_start;
+    CellCounts expected = expected_cells(history, stored);
+    std::erase_if(expected,
+                  [&](const auto& it) { return answer.source && it.first[0] != answer.source; });
+    ASSERT_TRUE(answer.cells == expected)
+        << "version " << stored.version << " gave " << answer.cells.size() << " cells for "
+        << expected.size();
+    ++marks["answers"];
+    for (const auto& [cell, count] : expected) {
+      marks["cells of the history"] += cell.back() < answer.version.window_start;
+    }
+  }
+}
+
+TEST(Queries, AreExactUnderRandomFaults) {
+  const char* const wanted = std::getenv("TIDECP_SEEDS");
+  Marks marks;
+  for (uint64_t seed = 1; seed <= (wanted != nullptr ? std::stoul(wanted) : 40); ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan(seed);
+    if (seed % 2 == 0) plan.keep_history();
+    if (seed % 4 < 3) {
+      plan.options.queries = {.waiting_tasks = 2,
+                              .history_part_cells = 10,
+                              .files_at_once = 2,
+                              .step_blocks = 1,
+                              .step_pages = 1,
+                              .thread_rows = 9,
+                              .chunk_rows = 7,
+                              .rows_in_flight = 40};
+    }
+    Analyst analyst;
+    Trial trial{plan};
+    trial.cluster.world().spawn([&] {
+      for (;; trial.cluster.world().run_for(trial.cluster.random().around(1s)))
+        analyst.ask(trial.cluster);
+    });
+    EXPECT_NO_THROW(trial.play());
+    const size_t before = analyst.answered();
+    EXPECT_TRUE(trial.cluster.world().run_until([&] { return analyst.answered() > before; }, 60s));
+    analyst.check(trial.clients.history(), marks);
+  }
+  EXPECT_GT(marks["answers"], 400);
+  EXPECT_GT(marks["cells of the history"], 1000);
+  RecordProperty("answers", std::to_string(marks["answers"]));
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
