@@ -29,7 +29,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--tempt-seconds", type=float, default=3, help="how long test_histories.py tempts a wrong side")
     parser.addoption("--spec-large", action="store_true", help="also check the large sizes in test_spec.py")
     parser.addoption("--pressure-seconds", type=float, default=0, help="the length of each phase in test_pressure.py")
-    parser.addoption("--soak-scale", default="light", help="or heavy, at rank 32, or bulk, with millions of cells")
+    parser.addoption("--soak-scale", default="light", help="or heavy (rank 32), or bulk or files (millions of cells)")
     parser.addoption("--issues-at-scale", action="store_true", help="also show the known issues that take an hour")
     parser.addoption("--forget", action="store_true", help="send the two million batches of test_forgetting.py")
     parser.addoption("--relay-nodes", type=int, default=0, help="the size of the long test's cluster in test_relays.py")

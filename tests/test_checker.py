@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from promises.checker import SENSOR_CHECKS, check
+from promises.checker import ANALYST_CHECKS, SENSOR_CHECKS, check
 from promises.findings import finding_ids_last
 from promises.history import History
 from promises.model import PROMISED_RATIO, refit_version
@@ -136,7 +136,10 @@ def test_a_true_history_passes_every_check(tmp_path: Path) -> None:
     record.save(tmp_path / "record.gz")
     report = check(Record.load(tmp_path / "record.gz"), refits=1)
     assert report.violations == {}
-    assert {name for name, cases in report.cases.items() if not cases} <= {it.__name__ for it in SENSOR_CHECKS}
+    elsewhere = {"queries_are_exact", "outside_history_is_true"} | {
+        it.__name__ for it in SENSOR_CHECKS + ANALYST_CHECKS
+    }
+    assert {name for name, cases in report.cases.items() if not cases} <= elsewhere
     assert report.freshness == pytest.approx([5.1] * 3)
 
 

@@ -4,24 +4,28 @@
 """
 
 import random
+import shutil
 import signal
 import statistics
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
 
+from promises.analysts import CENSUS, query
 from promises.bulk import Bulk
 from promises.cap import MIB, resident_bytes
 from promises.hosts import PEER_PORT, Host, HostCluster, cut, cut_power, private_network, why_no_disks, why_no_hosts
-from promises.nemesis import eventually, kill, start
-from promises.record import FULL_DISKS
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import BACKUP_BEGINS, FULL_DISKS, RESTORED_AT
 from promises.recorder import Load
+from promises.transport import Transport
 from promises.workload import Workload
-from trial import TIDECP, Trial, print_logs
+from trial import TIDECP, Trial, print_logs, tidecp
 
 
 @dataclass(frozen=True)
@@ -32,7 +36,16 @@ class Scale:
     retain_hours: int
     refits: int
     nodes: int = 9
+    older_hours: int = 10  # The history keeps these beyond the window.
     factor_bytes: int = 20_000_000
+
+    @property
+    def history_hours(self) -> int:
+        return self.retain_hours + self.older_hours
+
+    @property
+    def flags(self) -> list[object]:
+        return ["--threads", 1, "--retain-hours", self.retain_hours, "--history-hours", self.history_hours]
 
 
 SCALES = {
@@ -41,6 +54,10 @@ SCALES = {
     # A bin is saved by itself, and its late rows as an overlay, once it has half a million cells for each node.
     "bulk": Scale(
         16, Bulk(1, 20_000, 4_000_000), batches_per_second=5, retain_hours=4, refits=0, nodes=5, factor_bytes=4_000_000
+    ),
+    # An hour takes ten seconds, so faults often fall into its sealing, or its move to the history.
+    "files": Scale(
+        16, Bulk(1, 15_000, 750_000), batches_per_second=5, retain_hours=5, refits=0, nodes=3, factor_bytes=4_000_000
     ),
 }
 LEVEL_SECONDS = 900  # A shorter soak says nothing about growth.
@@ -350,6 +367,76 @@ class Storm:
         keys = self.cluster.keys
         self.trial.remove(leaver, "--token-file", keys / "admin.token", "--ca-file", keys / "ca.pem")
 
+    def expect_history(self) -> None:
+        """Every stored hour is read, and the checker judges the answer."""
+        client = self.trial.client
+
+        def is_read() -> bool:
+            version = query(client, CENSUS, client.good_node)
+            return version is not None and client.read(client.good_node(), version=version)[0].status == 200
+
+        eventually("a query of every hour", is_read)
+
+    def disks_lost_in_turn(self) -> None:
+        """As soon as one minority is up again, another loses its disks."""
+        few, rest = self.sides()
+        for hosts in few, rest[: len(few)]:
+            start(host for host in few if host.pid is None)
+            self.cluster.await_repair()
+            kill(hosts)
+            for host in hosts:
+                host.wipe()
+        self.expect_progress(f"{few} wiped, and then as many others")
+        self.expect_history()
+
+    def rotten_disks(self) -> None:
+        """Bits flip under running nodes. Their disks are then changed, since nothing says when all rot is mended."""
+        few, _ = self.sides(with_leader=self.rng.random() < 0.5)
+        for _ in range(3):
+            for host in few * 10:
+                host.corrupt(self.rng)
+            self.trial.await_progress(f"  with {few} rotten")
+            self.expect_history()
+        kill(few)
+        for host in few:
+            host.wipe()
+
+    def long_outage(self) -> None:
+        """A minority stays away until an hour has left the window."""
+        few, _ = self.sides(with_leader=self.rng.random() < 0.5)
+        kill(few)
+        self.expect_progress(f"{few} killed")
+        before = self.trial.latest()["window_start"]
+        eventually("the window to move", lambda: bool(self.trial.latest()["window_start"] != before))
+        self.expect_history()
+
+    def backup_through_a_failure(self) -> None:
+        """A minority fails as a backup runs. The backup is then restored into a cluster of another size and rank."""
+        few, rest = self.sides(with_leader=self.rng.random() < 0.5)
+        folder, client = self.cluster.folder / "backup", self.trial.client
+
+        def backs_up() -> bool:
+            self.trial.recorder.note(BACKUP_BEGINS)
+            done = self.cluster.command("backup", rest[0], folder)
+            print(done.stdout, done.stderr)
+            return done.returncode == 0
+
+        with ThreadPoolExecutor() as pool:
+            backup = pool.submit(lambda: eventually("a backup", backs_up))
+            time.sleep(0.3 * self.rng.random())
+            for host in few:
+                self._break(host, self.rng.choice(("cut off", "paused", "wiped")), rest)
+            backup.result()
+        size, flags = self.rng.choice((1, 2, 3)), ["--rank", self.rng.choice((4, self.scale.rank)), *self.scale.flags]
+        with closing(Cluster(TIDECP, self.cluster.folder / "copy", size, flags, Transport())) as copy:
+            copy.up()
+            url = copy.urls[0]
+            tidecp("restore", "--url", url, folder)
+            self.trial.recorder.note(RESTORED_AT + url)
+            eventually("the copy's version", lambda: client.exchange(url, "GET", "/versions/latest").status == 200)
+            eventually("the copy's hours", lambda: query(client, CENSUS, lambda: url))
+        shutil.rmtree(copy.folder)
+
 
 NETWORK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.minority_cut_off,
@@ -369,6 +456,10 @@ NETWORK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.rolling_restart,
     Storm.replaced_machine,
     Storm.join_and_remove,
+    Storm.disks_lost_in_turn,
+    Storm.rotten_disks,
+    Storm.long_outage,
+    Storm.backup_through_a_failure,
 ]
 DISK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.blackout,
@@ -388,7 +479,7 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
     seed = pytestconfig.getoption("soak_seed")
     scale = SCALES[pytestconfig.getoption("soak_scale")]
     scale = replace(scale, nodes=pytestconfig.getoption("soak_nodes") or scale.nodes)
-    flags = ["--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours]
+    flags = ["--rank", scale.rank, *scale.flags]
     if factors := pytestconfig.getoption("soak_factors"):
         flags += ["--factors", factors]
     workload = replace(scale.workload, seed=seed)
@@ -407,7 +498,10 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
 
 
 def finish(storm: Storm, refits: int) -> None:
-    storm.trial.finish(refits, versions_may_be_lost=True, retain_hours=storm.scale.retain_hours)
+    scale = storm.scale
+    storm.trial.finish(
+        refits, versions_may_be_lost=True, retain_hours=scale.retain_hours, history_hours=scale.history_hours
+    )
 
 
 def test_the_network_fails(storm: Storm) -> None:
@@ -421,6 +515,12 @@ def test_the_power_and_disks_fail(storm: Storm) -> None:
         pytest.skip("power loss needs loop devices and mkfs.ext4")
     storm.run(Storm.blackout)
     storm.run(Storm.failed_disks)
+    finish(storm, refits=1)
+
+
+def test_the_history_outlasts_its_disks(storm: Storm) -> None:
+    for episode in (Storm.long_outage, Storm.disks_lost_in_turn, Storm.backup_through_a_failure):
+        storm.run(episode)
     finish(storm, refits=1)
 
 

@@ -94,11 +94,12 @@ def judge(
     versions_may_be_lost: bool = False,
     retain_hours: int | None = None,
     only_planned_stops: bool = False,
+    history_hours: int | None = None,
 ) -> Report:
     """Fails unless every promise held, and the last version's cells and factors were among what was checked."""
     save(cluster, record)
     assert not cluster.crashed(), f"{cluster.crashed()} crashed"
-    report = check(record, refits, 1, versions_may_be_lost, retain_hours, only_planned_stops)
+    report = check(record, refits, 1, versions_may_be_lost, retain_hours, only_planned_stops, history_hours)
     print(report)
     assert not report.violations, sorted(report.violations)
     assert report.cases["nonzeros_are_exact"] == len(report.history.versions) > 0
@@ -182,10 +183,17 @@ class Trial:
         versions_may_be_lost: bool = False,
         retain_hours: int | None = None,
         only_planned_stops: bool = False,
+        history_hours: int | None = None,
     ) -> Report:
         """The first refit is of the last version, and the others of versions from among the faults."""
         report = judge(
-            self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost, retain_hours, only_planned_stops
+            self.cluster,
+            self.recorder.finish(PATIENCE),
+            refits,
+            versions_may_be_lost,
+            retain_hours,
+            only_planned_stops,
+            history_hours,
         )
 
         def cells_add_up() -> bool:

@@ -52,7 +52,14 @@ def check(options: argparse.Namespace) -> int:
     record = Record.load(options.record)
     if options.notes:
         add_notes(record, options.notes)
-    report = checker.check(record, options.refits, options.jobs, options.versions_may_be_lost, options.retain_hours)
+    report = checker.check(
+        record,
+        options.refits,
+        options.jobs,
+        options.versions_may_be_lost,
+        options.retain_hours,
+        history_hours=options.history_hours,
+    )
     print(report)
     return 1 if report.violations or not report.history.acks else 0
 
@@ -73,7 +80,7 @@ def main() -> int:
     add("--batches-per-second", type=float, default=20)
     add("--batch-entries", type=int, default=100)
     add("--bulk", type=int, metavar="N", help="send binary batches, N entries to an hour; needs NumPy")
-    add("--no-sensors", dest="sensors", action="store_false", help="no sites, cursors or events, as before protocol 6")
+    add("--no-sensors", dest="sensors", action="store_false", help="no sites, cursors, events or queries")
     add("--future-rows", action="store_true", help="date some rows 2100, for a cluster with retention")
     add("--preload", type=int, default=0, help="batches to send first, as fast as they are taken")
     add("--polls-per-second", type=float, default=180, help="reads of the latest version, over all nodes")
@@ -88,6 +95,7 @@ def main() -> int:
     add("--jobs", type=int, default=4, help="processes that refit")
     add("--versions-may-be-lost", action="store_true", help="several nodes failed: allow 410 for unpinned rows")
     add("--retain-hours", type=int, help="what the nodes were started with")
+    add("--history-hours", type=int, help="what the nodes were started with")
     add("--notes", type=Path, help="lines of a Unix time and a fault's name: prints the worst freshness after each")
 
     options = parser.parse_args()

@@ -1,6 +1,7 @@
 """A stream large enough to seal bins and save overlays. A record keeps only each batch's recipe, and not its rows."""
 
 import functools
+import ipaddress
 import struct
 from dataclasses import dataclass
 
@@ -53,6 +54,12 @@ def rows(recipe: str) -> tuple[Numbers, Numbers]:
     keys[:2, kind < SCAN_SHARE] = (1 << 23) + now
     keys[:2] += FIRST_HOST
     return keys, rng.integers(1, 3, size)
+
+
+def first_rows(recipe: str, count: int) -> list[list[str]]:
+    """Their sources, destinations and ports, as text."""
+    chosen = rows(recipe)[0][:3, :count].T.tolist()
+    return [[str(ipaddress.IPv4Address(src)), str(ipaddress.IPv4Address(dst)), str(port)] for src, dst, port in chosen]
 
 
 def body(recipe: str) -> bytes:

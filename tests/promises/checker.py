@@ -6,7 +6,7 @@ import statistics
 from collections import Counter
 from dataclasses import dataclass
 
-from . import cursors, events, findings, model, protocol
+from . import cursors, events, findings, model, people, protocol, queries
 from .history import History
 from .record import Record
 
@@ -36,6 +36,13 @@ SENSOR_CHECKS = (
     events.events_follow_a_findings_life,
     events.scans_reach_the_events,
     events.sites_are_not_merged,
+)
+ANALYST_CHECKS = (
+    queries.queries_answer_or_fail_cleanly,
+    queries.backups_hold_what_was_acknowledged,
+    people.triage_lasts,
+    people.revoked_tokens_are_refused,
+    people.tokens_last_until_revoked,
 )
 MODEL_CHECKS = (
     model.Models.nonzeros_are_exact,
@@ -75,7 +82,11 @@ class Report:
         if self.history.has_other_producers():
             lines.append("Other producers wrote to this cluster, so the record cannot tell what its cells should be.")
         lines.append(f"batches acknowledged: {len(self.history.acks)}, versions seen: {len(self.history.versions)}")
-        for kind, statuses in (("PUT", [p.status for p in record.puts]), ("read", [r.status for r in record.reads])):
+        for kind, statuses in (
+            ("PUT", [it.status for it in record.puts]),
+            ("read", [it.status for it in record.reads]),
+            ("query", [it.status for it in record.exchanges if it.path == "/query"]),
+        ):
             lines.append(f"{kind} statuses (0 is no answer): {dict(sorted(Counter(statuses).items()))}")
         if delays := self.freshness:
             p50, p99 = (delays[math.ceil(share * len(delays)) - 1] for share in (0.5, 0.99))
@@ -103,18 +114,21 @@ def check(
     versions_may_be_lost: bool = False,
     retain_hours: int | None = None,
     only_planned_stops: bool = False,
+    history_hours: int | None = None,
 ) -> Report:
     """`versions_may_be_lost` says that several nodes failed, after which a version's rows may be gone."""
     history = History(record)
     models = model.Models(history)
     refitted = models.refit(refits, jobs)
-    verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS + SENSOR_CHECKS}
+    verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS + SENSOR_CHECKS + ANALYST_CHECKS}
     verdicts["reads_answer_or_fail_cleanly"] = list(protocol.reads_answer_or_fail_cleanly(history, only_planned_stops))
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
     verdicts["staleness_is_known"] = list(protocol.staleness_is_known(history, versions_may_be_lost))
     verdicts["finding_ids_last"] = list(findings.finding_ids_last(history, retain_hours))
     verdicts["hosts_cells_are_those_sent"] = list(findings.hosts_cells_are_those_sent(history, models))
-    verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours))
+    verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours, history_hours))
+    verdicts["outside_history_is_true"] = list(models.outside_history_is_true())
+    verdicts["queries_are_exact"] = list(queries.queries_are_exact(history, models))
     verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}
     verdicts["within_two_percent"] = list(model.within_two_percent(refitted))
     violations = {name: found for name, cases in verdicts.items() if (found := [case for case in cases if case])}

@@ -7,10 +7,25 @@ import re
 import time
 from urllib.parse import urlencode
 
-from .record import MODES, NO_ANSWER, RECIPE, BatchId, Json, Lookup, Put, Read, Record, Settings, digest, factor_part
+from .record import (
+    MODES,
+    NO_ANSWER,
+    RECIPE,
+    BatchId,
+    Exchange,
+    Json,
+    Lookup,
+    Put,
+    Read,
+    Record,
+    Settings,
+    digest,
+    factor_part,
+)
 from .transport import Reply, Transport
 
 RETRY_SECONDS = 0.1
+TRIAGE = ("status", "owner", "notes")  # A finding has these as they are now, whichever version is read.
 SITE = re.compile(r"@([^,]+)")
 
 
@@ -82,6 +97,16 @@ class Client:
         self.record.lookups.append(lookup)
         return lookup
 
+    def exchange(self, node: str, method: str, path: str, request: Json | None = None, token: str = "") -> Exchange:
+        """A named `token` takes the place of the client's own."""
+        transport = self._transport.with_headers({"Authorization": f"Bearer {token}"} if token else {})
+        body = None if request is None else json.dumps(request)
+        reply = transport.request(method, f"{node}/v1{path}", body, "application/json")
+        found, caller = _json_or_error(reply), token.partition("~")[0]
+        exchange = Exchange(node, reply.start, reply.end, reply.status, method, path, request or {}, found, caller)
+        self.record.exchanges.append(exchange)
+        return exchange
+
     def read(
         self,
         node: str,
@@ -130,6 +155,9 @@ class Client:
             seconds = math.inf if staleness["seconds"] is None else staleness["seconds"]
             found["staleness"] = min(seconds, found.get("staleness", seconds))
             found["batches_behind"] = staleness["batches_behind"]
+        for finding in body["findings"] if part == "/findings" else ():
+            for name in TRIAGE:
+                finding.pop(name, None)
         if "version" in body:
             found["version"] = body["version"]
         text = json.dumps(body, separators=(",", ":"))

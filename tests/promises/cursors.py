@@ -52,13 +52,13 @@ def cursors_move_with_their_batches(history: History) -> Verdicts:
 
 
 def forgotten_logs_store_nothing(history: History) -> Verdicts:
-    """A batch that is sent once its log has left the window is refused, or counted as outside it."""
+    """A batch that is sent once its log has left the history is refused, or counted as outside it."""
     newest = RunningMax((seen, version) for version, seen in history.first_seen.items())
     for put in history.late_puts:
         held = put.status in (200, 409, 410, 429, 503, NO_ANSWER)
         if put.status == 200 and history.has_expired(put.producer, newest.below(put.start)):
             held = put.reply["outside_window"] == put.reply["entries"] and put.previous != WRONG_CURSOR
-        yield unless(held, "its log had left the window:", put)
+        yield unless(held, "its log had left the history:", put)
 
 
 def lookups_answer_or_fail_cleanly(history: History) -> Verdicts:

@@ -14,6 +14,11 @@ def covers(document: Json, batch: BatchId) -> bool:
     return any(first <= batch[1] <= last for first, last in document["covers"].get(batch[0], ()))
 
 
+def history_start(document: Json) -> int:
+    """The oldest time that a version stores, or 0. Release 0.5.0 stores only its window."""
+    return document.get("history_start", document.get("window_start")) or 0
+
+
 def may_have_stored(put: Put) -> bool:
     is_sound = put.malformed_line is None and put.previous != WRONG_CURSOR
     return is_sound and (put.status in (200, NO_ANSWER) or put.status >= 500)
@@ -97,8 +102,12 @@ class History:
                 ranges = named.get(producer, [])
 
     def has_expired(self, producer: str, version: float) -> bool:
-        """Whether the producer has a cursor, and all its rows are older than that version's window."""
-        return self._newest_rows.get(producer, math.inf) < self.window_start(version)
+        """Whether the producer has a cursor, and all its rows are older than that version's history."""
+        return self.newest_row(producer) < self.history_start(version)
+
+    def newest_row(self, producer: str) -> float:
+        """Its time, or infinity if the producer has no cursor."""
+        return self._newest_rows.get(producer, math.inf)
 
     def may_be_forgotten(self, producer: str, moment: float) -> bool:
         return producer in self._newest_rows and self.has_expired(producer, self.first_asked_after(moment) + 1)
@@ -123,8 +132,15 @@ class History:
 
     def window_start(self, version: float) -> int:
         """That of the last version seen up to this one, or 0."""
+        return self._last_seen(version).get("window_start") or 0
+
+    def history_start(self, version: float) -> int:
+        """That of the last version seen up to this one, or 0."""
+        return history_start(self._last_seen(version))
+
+    def _last_seen(self, version: float) -> Json:
         index = bisect.bisect_right(self.versions, version)
-        return (self.documents[self.versions[index - 1]].get("window_start") or 0) if index else 0
+        return self.documents[self.versions[index - 1]] if index else {}
 
     def first_sent(self, batch: BatchId) -> float:
         return min(put.start for put in self.attempts[batch])

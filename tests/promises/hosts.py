@@ -234,10 +234,10 @@ class HostCluster(Cluster):
     def join(self, replaces: int | None = None) -> Host:
         return self._start("--join", self.running()[0].url, *(() if replaces is None else ("--replace", replaces)))
 
-    def command(self, verb: str, host: Host) -> subprocess.CompletedProcess[str]:
+    def command(self, verb: str, host: Host, *arguments: object) -> subprocess.CompletedProcess[str]:
         """Runs a command such as `tidecp init` as an operator."""
         access = ("--token-file", self.keys / "admin.token", "--ca-file", self.keys / "ca.pem")
-        argv = (self._command[0], verb, "--url", host.url, *access)
+        argv = (self._command[0], verb, "--url", host.url, *access, *arguments)
         return subprocess.run([*map(str, argv)], capture_output=True, text=True, check=False)
 
     def heal(self) -> None:

@@ -7,12 +7,13 @@ import json
 import math
 import random
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from .history import History
 from .protocol import Verdicts, unless
-from .record import MODES, BatchId, Settings, factor_part
+from .record import MODES, BatchId, Put, Settings, factor_part
 from .refit import REFITTERS, Refitter
 from .tensor import Entries, Factors, Tensor, align, parse_factor
 from .workload import YEAR_2100
@@ -106,27 +107,44 @@ class Models:
             found = self._history.documents[version].get("cell_digest")
             yield unless(found == f"{digest:016x}", f"version {version} has the digest {found}, not {digest:016x}")
 
-    def only_old_hours_expire(self, retain_hours: int | None) -> Verdicts:
-        """The other checks take each version's window from the cluster, so it must not excuse a loss."""
-        previous, width = 0, self._history.record.settings.bin_seconds
-        for version, start in self._windows().items():
-            limit = max(0, self.entries.newest_bin(version) + width - 3600 * retain_hours) if retain_hours else 0
-            yield unless(previous <= start <= limit, f"version {version} starts at {start}, not in {previous}..{limit}")
-            previous = start
+    def only_old_hours_expire(self, retain_hours: int | None, history_hours: int | None) -> Verdicts:
+        """The other checks take each version's window and history from the cluster, so they must not excuse a loss."""
+        history, width = self._history, self._history.record.settings.bin_seconds
+        previous_window = previous_oldest = 0
+        for version in self.versions:
+            end = self.entries.newest_bin(version) + width
+            window, oldest = history.window_start(version), history.history_start(version)
+            limit = max(0, end - 3600 * retain_hours) if retain_hours else 0
+            held = previous_window <= window <= limit
+            yield unless(held, f"version {version} starts at {window}, not in {previous_window}..{limit}")
+            # In an upgrade the history begins wherever the window then is.
+            has_history = history.record.settings.protocol >= 6 or previous_oldest < previous_window
+            limit = max(previous_oldest, end - 3600 * history_hours) if history_hours and has_history else window
+            held = previous_oldest <= oldest <= min(limit, window)
+            yield unless(held, f"version {version} stores from {oldest}, not from {previous_oldest}..{limit}")
+            previous_window, previous_oldest = window, oldest
 
     def outside_window_is_true(self) -> Verdicts:
         """It counts the rows from the far future, and those before the window of some version that was then out."""
-        history = self._history
-        for put in history.record.puts:
+        for put in self._history.record.puts:
             if put.status == 200 and "version" in put.reply:
-                hours = self.entries.rows(history.record.texts[put.body])[0][3]
-                first, last = put.reply["version"] - 1, history.first_asked_after(put.end)
-                following = history.versions[min(bisect.bisect_left(history.versions, last), len(history.versions) - 1)]
-                least, most = (int((hours < history.window_start(version)).sum()) for version in (first, following))
-                future, ahead = int((hours >= YEAR_2100).sum()), put.reply.get("ahead_of_clock")
-                held = ahead == future or (ahead == 0 and not history.window_start(first))
-                held = held and least <= put.reply.get("outside_window", -1) - ahead <= most
-                yield unless(held, f"{least} to {most} rows are old, and {future} from the future:", put)
+                yield self._judge_outside(put, "outside_window", self._history.window_start)
+
+    def outside_history_is_true(self) -> Verdicts:
+        for put in self._history.record.puts:
+            if "outside_history" in put.reply:
+                yield self._judge_outside(put, "outside_history", self._history.history_start)
+
+    def _judge_outside(self, put: Put, field: str, start_of: Callable[[float], int]) -> str | None:
+        history = self._history
+        hours = self.entries.rows(history.record.texts[put.body])[0][3]
+        first, last = put.reply["version"] - 1, history.first_asked_after(put.end)
+        following = history.versions[min(bisect.bisect_left(history.versions, last), len(history.versions) - 1)]
+        least, most = (int((hours < start_of(version)).sum()) for version in (first, following))
+        future, ahead = int((hours >= YEAR_2100).sum()), put.reply.get("ahead_of_clock")
+        held = ahead == future or (ahead == 0 and not history.window_start(first))
+        held = held and least <= put.reply.get(field, -1) - ahead <= most
+        return unless(held, f"{least} to {most} rows are old, and {future} from the future:", put)
 
     def _windows(self) -> dict[int, int]:
         return {version: self._history.documents[version].get("window_start") or 0 for version in self.versions}

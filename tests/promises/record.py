@@ -13,6 +13,8 @@ NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply c
 JOINED = "joined: "  # A note, which goes on with the URL of a node that has just been started.
 NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
 FULL_DISKS = "disks may be full"  # A note: from here on, a pin may be refused for want of room.
+BACKUP_BEGINS = "  a backup begins"  # A note.
+RESTORED_AT = "  restored at "  # A note, which goes on with the URL of a cluster that has loaded the last backup.
 RECIPE = "bulk\n"  # Begins a text that stands for a large batch. Its next line starts with the number of entries.
 WRONG_CURSOR = "wrong"  # No batch sets it, so one that names it as the previous must be refused.
 
@@ -79,6 +81,21 @@ class Lookup:
 
 
 @dataclass(frozen=True)
+class Exchange:
+    """One request of an analyst or an admin."""
+
+    node: str
+    start: float
+    end: float
+    status: int
+    method: str
+    path: str  # After /v1.
+    request: Json
+    reply: Json
+    caller: str = ""  # The name of its token, if that is a named one.
+
+
+@dataclass(frozen=True)
 class Fault:
     """A spell in which a node may have lost what it held in memory, or been out of reach."""
 
@@ -117,6 +134,7 @@ class Record:
     puts: list[Put] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
+    exchanges: list[Exchange] = field(default_factory=list)
     texts: dict[str, str] = field(default_factory=dict)
     notes: list[tuple[float, str]] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)  # Empty if the recorder was not told of them.
@@ -133,6 +151,7 @@ class Record:
         events += [("put", vars(put)) for put in self.puts]
         events += [("read", vars(read)) for read in self.reads]
         events += [("lookup", vars(lookup)) for lookup in self.lookups]
+        events += [("exchange", vars(exchange)) for exchange in self.exchanges]
         events += [("text", text) for text in self.texts.values()]
         with gzip.open(path, "wt", compresslevel=4) as file:
             file.writelines(json.dumps(event, separators=(",", ":")) + "\n" for event in events)
@@ -151,6 +170,8 @@ class Record:
                     record.reads.append(Read(**value))
                 elif kind == "lookup":
                     record.lookups.append(Lookup(**value))
+                elif kind == "exchange":
+                    record.exchanges.append(Exchange(**value))
                 elif kind == "fault":
                     record.faults.append(Fault(**value))
                 elif kind == "text":

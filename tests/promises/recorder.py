@@ -9,6 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from .analysts import Analysts
 from .client import RETRY_SECONDS, Client
 from .record import JOINED, MODES, BatchId, Read, Record, factor_part
 from .sensors import Sensors
@@ -27,6 +28,7 @@ class Load:
     connections: int = 32
     poll_seconds: float = 0.05  # Per node. It bounds how finely freshness is measured.
     audit_seconds: float = 1
+    query_seconds: float = 0.3
     factor_bytes: int = 40_000_000  # Kept for the checker, before compression.
     preload_batches: int = 0  # Sent as fast as they are taken, before the schedule starts.
 
@@ -59,16 +61,17 @@ class Recorder:
         self._reading += [self._readers.submit(task) for task in (self._audit, self._browse, self._browse)]
 
     def start_sensors(self) -> None:
-        """From now on the load also has sites, cursors, scans and pollers of events. It needs protocol 6."""
+        """From now on the load also has sites, cursors, scans, pollers of events and analysts. It needs protocol 6."""
 
         def now() -> int:
             return FIRST_HOUR + 3600 * self._load.workload.hour_of(self._number)
 
         sensors = Sensors(self.client, self._name, now, self._stop_sending, self._stop)
         sensors.enrol_sites()
+        analysts = Analysts(self.client, now, self._load.query_seconds, self._stop)
         self._sites = [None, *SITES]
         self._sensing = [self._readers.submit(task) for task in sensors.senders()]
-        self._reading += [self._readers.submit(task) for task in sensors.readers()]
+        self._reading += [self._readers.submit(task) for task in sensors.readers() + analysts.tasks()]
 
     def add_node(self, node: str) -> None:
         self.note(JOINED + node)

@@ -77,8 +77,8 @@ class Entries:
         self._ipv6: dict[int, int] = {}  # From each address to its number.
         self._sited: dict[int, str] = {}  # From the address of each site's host to its label.
         self._parse = functools.cache(self._parse_csv)
-        self._batches = sorted(batches, key=lambda batch: batch[0])
-        for _, body in self._batches:
+        self.batches = sorted(batches, key=lambda batch: batch[0])
+        for _, body in self.batches:
             if not body.startswith(RECIPE):
                 self._parse(body)
         self._addresses = list(self._ipv6)
@@ -89,11 +89,11 @@ class Entries:
         self._newest: dict[float, int] = {}  # The newest bin that each version added to.
         known: list[set[int]] = [set(), set(), set(), set()]
         added: dict[int, list[tuple[float, Words, int]]] = defaultdict(list)
-        for version, group in itertools.groupby(self._batches, key=lambda batch: batch[0]):
+        for version, group in itertools.groupby(self.batches, key=lambda batch: batch[0]):
             keys, counts = _joined(self.rows(body) for _, body in group)
             self._are_whole &= not np.any(counts % 1)
             self._newest[version] = keys[3].max(initial=0)
-            names = self._names(keys)
+            names = self.names(keys)
             terms = (_mix(names) | np.uint64(1)) * counts.astype(np.uint64)
             for start in np.unique(keys[3]).tolist():
                 inside = keys[3] == start
@@ -148,10 +148,10 @@ class Entries:
 
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
         start = window_start or 0
-        bodies = (body for first, body in self._batches if first <= version and self._newest[first] >= start)
+        bodies = (body for first, body in self.batches if first <= version and self._newest[first] >= start)
         keys, added = _joined(map(self.rows, bodies))
         keys, added = keys[:, keys[3] >= start], added[keys[3] >= start]
-        _, first, cell = np.unique(self._names(keys), return_index=True, return_inverse=True)
+        _, first, cell = np.unique(self.names(keys), return_index=True, return_inverse=True)
         counts = np.bincount(cell, added, len(first)).astype(float)
         values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._settings.values]
         with ThreadPoolExecutor(THREADS) as pool:
@@ -165,7 +165,7 @@ class Entries:
         counts = [float(it[4]) if len(it) > 4 else 1.0 for it in lines]
         return np.array(keys, dtype=np.int64).reshape(-1, 4).T, np.array(counts)
 
-    def _names(self, keys: Numbers) -> Words:
+    def names(self, keys: Numbers) -> Words:
         names = np.zeros(keys.shape[1], dtype=np.uint64)
         for mode, column in enumerate(keys):
             high, low = np.zeros_like(names), column.astype(np.uint64)
