@@ -48,19 +48,19 @@ bool Catalog::save(const State& state, const Checkpoint& checkpoint) {
   const auto is_stored = [&](const SealedFile& file) {
     return state.objects.contains(file.extent.object);
   };
-  const bool needs_receipts =
+  const bool needs_writers =
       !checkpoint.is_sealed() && !(checkpoint.overlay && checkpoint.overlay->empty());
   if (checkpoint.attempt != state.work.attempt || checkpoint.through < newest().through ||
-      checkpoint.through > last() || (needs_receipts && checkpoint.receipts.empty()) ||
-      !std::ranges::all_of(checkpoint.files, is_stored) ||
-      checkpoint.receipts.size() != checkpoint.writers.size() ||
+      checkpoint.through > last() || (needs_writers && checkpoint.writers.empty()) ||
+      !std::ranges::all_of(checkpoint.files, is_stored) || !checkpoint.is_written() ||
+      (!checkpoint.parts.empty() && !state.objects.contains(checkpoint.parts.front().object)) ||
       !std::ranges::all_of(checkpoint.receipts, accepted)) {
     return false;
   }
   Checkpoint vetted = checkpoint;
   for (fragments::Receipt& receipt : vetted.receipts) receipt = state.roster.vetted(receipt);
   // Just far enough to free what was dropped. Stripes that wait to be admitted are mostly newer.
-  fragments::Era era = add(std::move(vetted), state.is_degraded() && !checkpoint.writers.empty());
+  fragments::Era era = add(std::move(vetted), state.is_degraded() && !checkpoint.receipts.empty());
   if (!checkpoint.cells) {
     // The record of an earlier release must void the very receipts that it voided then.
     const auto& oldest = checkpoints.front().checkpoint.receipts;
@@ -100,6 +100,7 @@ std::vector<fragments::Receipt> Catalog::receipts() const {
 void Catalog::name_objects(ObjectNames& names) const {
   for (const Saved& saved : checkpoints) {
     for (const SealedFile& file : saved.checkpoint.files) names.insert(file.extent.object);
+    if (!saved.checkpoint.parts.empty()) names.insert(saved.checkpoint.parts.front().object);
   }
 }
 

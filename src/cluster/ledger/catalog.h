@@ -53,8 +53,13 @@ struct Checkpoint {
   uint32_t tiles_sharing_keys = 0;  // So many of a writer's tiles have one list, or each its own.
   std::vector<SealedFile> files;    // By writer, for those whose tiles had cells.
   sealed::Totals tensor;            // With files, what the cells of all times came to.
+  // In place of the receipts, where each writer's part lies in one object of them all.
+  std::vector<fragments::Extent> parts;
 
   bool is_sealed() const { return !files.empty(); }
+  bool is_written() const {
+    return writers.size() == (parts.empty() ? receipts.size() : parts.size());
+  }
 
   // The file that has the tile's cells, or null if there are none.
   const SealedFile* file_of(const Tile& tile) const;
@@ -62,6 +67,7 @@ struct Checkpoint {
   uint64_t bytes() const {
     uint64_t sum = 0;
     for (const SealedFile& file : files) sum += file.identity.bytes;
+    for (const fragments::Extent& part : parts) sum += part.bytes;
     for (const fragments::Receipt& receipt : receipts) sum += receipt.bytes;
     return sum;
   }

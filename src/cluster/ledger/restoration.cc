@@ -58,7 +58,7 @@ void keep_own_books(const State& own, State& next) {
   next.catalog.oldest_era = own.catalog.oldest_era;
   for (Saved& saved : next.catalog.checkpoints) {
     saved.damaged = false;
-    saved.degraded = own.is_degraded() && !saved.checkpoint.writers.empty();
+    saved.degraded = own.is_degraded() && !saved.checkpoint.receipts.empty();
   }
   next.catalog.stripe_bytes = next.catalog.degraded_bytes_per_node = 0;
   for (Stripe& stripe : std::exchange(next.catalog.stripes, {})) {

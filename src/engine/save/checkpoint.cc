@@ -5,6 +5,7 @@
 #include "engine/save/checkpoint_format.h"
 #include "engine/save/checkpoint_plan.h"
 #include "engine/save/checkpoint_schedule.h"
+#include "engine/save/joint_object.h"
 #include "engine/save/sealing.h"
 
 namespace tidecp::engine {
@@ -78,7 +79,34 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
   return checkpoint;
 }
 
-// Collective. Sets the writers, and on the root the receipts of those that succeeded.
+// Collective. Returns false if the members are to write an object each. Otherwise it sets the parts
+// on the root, unless the write fails.
+bool write_jointly(const Attempt& attempt, Team& team, ObjectEncoder& encoder,
+                   Checkpoint& checkpoint) {
+  const net::Topology& topology = attempt.site.rpc.topology();
+  const auto has_objects = [&] { return attempt.state().roster.protocol() >= kLevel6; };
+  if (!topology.is_wide(team.size()) || !team.agree(locked(attempt.env(), has_objects))) {
+    return false;
+  }
+  std::optional<Bytes> part =
+      encode_part(encoder, team.size() * kCheckpointPolicy.most_joint_bytes_per_node);
+  double too_large = part ? 0 : 1;
+  team.sum({&too_large, 1});
+  if (too_large > 0) return false;
+
+  std::vector<fragments::Extent> mine;
+  try {
+    mine = attempt.site.objects.write_together(team, {objects::file_of(*std::move(part))},
+                                               [&] { attempt.insist_on_current(); });
+  } catch (const Error& error) {
+    attempt.env().locked([&] { attempt.insist_on_current(); });
+    if (team.is_root()) spdlog::warn("could not write a checkpoint: {}", error.what());
+  }
+  std::ranges::copy(team.gather(mine) | std::views::join, std::back_inserter(checkpoint.parts));
+  return true;
+}
+
+// Collective. Sets the writers, and on the root the receipts or parts of those that succeeded.
 void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint) {
   Env& env = attempt.env();
   ledger::Ledger& ledger = attempt.site.ledger;
@@ -89,6 +117,7 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   const CellTotals all = CellTotals::of_team(team, share.store);
   ObjectEncoder object(checkpoint, share, team.seat(), kCheckpointPolicy.most_list_bytes,
                        team.is_root() ? std::optional(all) : std::nullopt);
+  if (write_jointly(attempt, team, object, checkpoint)) return;
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
     return unlocked(env, [&] { return object.take(segment); });
@@ -114,12 +143,13 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
 
 // Returns whether the checkpoint is in the catalog. Needs the lock.
 bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
-  const bool written = checkpoint.receipts.size() == checkpoint.writers.size();
+  const bool written = checkpoint.is_written();
   const auto recorded = [&] {
     const Checkpoint& newest = attempt.state().catalog.newest();
     const auto id = &fragments::Receipt::id;
     return written && newest.through == checkpoint.through &&
            newest.window_start == checkpoint.window_start && newest.files == checkpoint.files &&
+           newest.parts == checkpoint.parts &&
            std::ranges::equal(newest.receipts, checkpoint.receipts, {}, id, id);
   };
   try {

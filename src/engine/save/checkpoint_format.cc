@@ -60,6 +60,15 @@ std::vector<Range> join_adjacent(std::span<const Range> ranges) {
 
 size_t segments_at_once() { return std::max(8, 2 * thread_count()); }
 
+uint64_t usual_bytes(const SegmentPlace& place) {
+  const Checkpoint& checkpoint = *place.checkpoint;
+  if (!checkpoint.parts.empty()) {
+    return checkpoint.parts[place.writer].bytes * checkpoint.parts.size() / checkpoint.tiles.size();
+  }
+  const fragments::Receipt& receipt = checkpoint.receipts[place.writer];
+  return receipt.bytes / std::max<uint32_t>(receipt.segments, 1);
+}
+
 // Removes the extracts to read next. A read asks k holders however little it wants, and in a large
 // cluster k is hundreds and segments are small. So those go many at a time.
 std::span<const Extract> take_some(std::span<const Extract>& extracts) {
@@ -67,48 +76,41 @@ std::span<const Extract> take_some(std::span<const Extract>& extracts) {
   size_t count = 0;
   for (uint64_t bytes = 0;
        count < extracts.size() && (count < segments_at_once() || bytes < kEnoughBytes); ++count) {
-    const fragments::Receipt& object = *extracts[count].segment.receipt;
-    bytes += object.bytes / std::max<uint32_t>(object.segments, 1);
+    bytes += usual_bytes(extracts[count].segment);
   }
   return std::exchange(extracts, extracts.subspan(count)).first(count);
 }
 
-std::vector<fragments::SegmentRef> segments_of(std::span<const Extract> extracts) {
-  std::vector<fragments::SegmentRef> segments(extracts.size());
+std::vector<SegmentPlace> segments_of(std::span<const Extract> extracts) {
+  std::vector<SegmentPlace> segments(extracts.size());
   std::ranges::transform(extracts, segments.begin(), &Extract::segment);
   return segments;
 }
 
-using KeyLists = std::map<std::pair<fragments::ObjectId, size_t>, tensor::SharedKeys>;
+using KeyLists = std::map<SegmentPlace, tensor::SharedKeys>;
 
 // The lists that the extracts need. It reads those that are not `known`.
 KeyLists read_key_lists(std::span<const Extract> extracts, ReadSegments read, KeyLists known) {
   KeyLists lists;
-  std::vector<fragments::SegmentRef> unknown;
+  std::vector<SegmentPlace> unknown;
   for (const Extract& extract : extracts) {
     if (!extract.keys) continue;
-    const fragments::Receipt* object = extract.segment.receipt;
-    lists.insert(known.extract({object->id, *extract.keys}));
-    const bool is_listed = !unknown.empty() && unknown.back().receipt == object &&
-                           unknown.back().segment == *extract.keys;
-    if (!is_listed && !lists.contains({object->id, *extract.keys})) {
-      unknown.push_back({object, *extract.keys});
-    }
+    lists.insert(known.extract(*extract.keys));
+    const bool is_listed = !unknown.empty() && unknown.back() == extract.keys;
+    if (!is_listed && !lists.contains(*extract.keys)) unknown.push_back(*extract.keys);
   }
   if (unknown.empty()) return lists;
   const std::vector<Bytes> bytes = read(unknown);
   for (size_t i = 0; i < bytes.size(); ++i) {
-    lists.emplace(std::pair(unknown[i].receipt->id, unknown[i].segment),
-                  wire::decode<tensor::SharedKeys>(decompress(bytes[i])));
+    lists.emplace(unknown[i], wire::decode<tensor::SharedKeys>(decompress(bytes[i])));
   }
   return lists;
 }
 
 void add_parts(const Extract& extract, BytesView segment, const KeyLists& lists,
                std::vector<tensor::CellStore::Part>& parts) {
-  const tensor::SharedKeys* keys =
-      extract.keys ? &lists.at({extract.segment.receipt->id, *extract.keys}) : nullptr;
-  for (const auto& [times, cells] : split_cells(*extract.checkpoint, segment)) {
+  const tensor::SharedKeys* keys = extract.keys ? &lists.at(*extract.keys) : nullptr;
+  for (const auto& [times, cells] : split_cells(*extract.segment.checkpoint, segment)) {
     for (const Region& region : extract.wanted) {
       if (!region.times.meets(times)) continue;
       for (const Range range : region.ranges) parts.push_back({range, cells, region.times, keys});
@@ -199,11 +201,11 @@ std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
   std::vector<Extract> extracts;
   const std::vector<std::vector<Segment>> objects = lay_out(checkpoint);
   for (size_t writer = 0; writer < objects.size(); ++writer) {
-    std::optional<size_t> keys;
+    std::optional<SegmentPlace> keys;
     for (size_t i = 0; i < objects[writer].size(); ++i) {
-      if (objects[writer][i].kind == Segment::Kind::kKeys) keys = i;
+      if (objects[writer][i].kind == Segment::Kind::kKeys) keys = {&checkpoint, writer, i};
       if (objects[writer][i].kind != kind) continue;
-      Extract extract{&checkpoint, {&checkpoint.receipts[writer], i}, {}, keys};
+      Extract extract{{&checkpoint, writer, i}, {}, keys};
       for (const Region& region : wanted) {
         const auto ranges = ledger::intersection({&objects[writer][i].range, 1}, region.ranges);
         if (!ranges.empty()) extract.wanted.push_back({region.times, join_adjacent(ranges)});

@@ -57,12 +57,20 @@ class ObjectEncoder {
   std::map<size_t, Bytes> ready_;
 };
 
-// A segment to read, and what is wanted of it. It borrows the checkpoint.
+// It borrows the checkpoint.
+struct SegmentPlace {
+  const ledger::Checkpoint* checkpoint = nullptr;
+  size_t writer = 0;  // Its place among the writers.
+  size_t segment = 0;
+
+  friend auto operator<=>(const SegmentPlace&, const SegmentPlace&) = default;
+};
+
+// A segment to read, and what is wanted of it.
 struct Extract {
-  const ledger::Checkpoint* checkpoint;
-  fragments::SegmentRef segment;
+  SegmentPlace segment;
   std::vector<ledger::Region> wanted;
-  std::optional<size_t> keys;  // The segment of the same object that lists its keys.
+  std::optional<SegmentPlace> keys;  // The segment that lists its keys.
 };
 
 // The segments of that kind which have anything in `wanted`.
@@ -74,7 +82,7 @@ std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
                                   const ledger::Region& region);
 
 // Returns the bytes of each of these segments.
-using ReadSegments = absl::FunctionRef<std::vector<Bytes>(std::span<const fragments::SegmentRef>)>;
+using ReadSegments = absl::FunctionRef<std::vector<Bytes>(std::span<const SegmentPlace>)>;
 
 // Reads a few at a time, so that memory stays bounded and every thread has one to decode.
 void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::CellStore& store);

@@ -239,6 +239,8 @@ bool is_weak(const ledger::State& state, const Saved& saved) {
   const auto is_safe = [&](const fragments::Receipt& receipt) {
     return ledger::is_safe(receipt, configurations);
   };
+  const std::vector<fragments::Extent>& parts = saved.checkpoint.parts;
+  if (!parts.empty()) return state.objects.is_lost(parts.front().object);
   return saved.damaged || (saved.degraded && !state.is_degraded()) ||
          !std::ranges::all_of(saved.checkpoint.receipts, is_safe);
 }

@@ -75,6 +75,10 @@ struct CheckpointPolicy {
   double admissions_to_come = 3;  // Under a backlog these reach the disks whatever the rounds do.
 
   uint64_t stripe_overhead_bytes = 8 << 10;
+
+  // The workers of a wide cluster write one joint object, unless one of them has more than this for
+  // each node. Its own fragments are then as large as a joint object's chunks.
+  uint64_t most_joint_bytes_per_node = 32 << 10;
 };
 inline constexpr CheckpointPolicy kCheckpointPolicy;
 

@@ -102,10 +102,10 @@ class Disks {
   tensor::CellStore restored() const {
     tensor::CellStore store = Share(settings_, Atom::kFibre).store;
     store.recut(ranges());
-    const auto read = [&](std::span<const fragments::SegmentRef> segments) {
+    const auto read = [&](std::span<const SegmentPlace> segments) {
       std::vector<Bytes> bytes;
-      for (const auto [object, segment] : segments) {
-        bytes.push_back(objects_[object->id.value].at(segment));
+      for (const auto [checkpoint, writer, segment] : segments) {
+        bytes.push_back(objects_[checkpoint->receipts[writer].id.value].at(segment));
       }
       return bytes;
     };

@@ -151,6 +151,9 @@ bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
     for (const fragments::Receipt& receipt : one.checkpoint.receipts)
       saved += receipt.coded_bytes();
   }
+  ledger::ObjectNames objects;
+  catalog.name_objects(objects);
+  for (const fragments::ObjectId id : objects) saved += state.objects.receipts.at(id).coded_bytes();
   double logged = 0;
   for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();
   const double to_come = kPolicy.admissions_to_come * version_entries * logged /

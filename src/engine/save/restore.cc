@@ -2,7 +2,7 @@
 
 #include "engine/attempt/tasks.h"
 #include "engine/files/saved_files.h"
-#include "engine/save/checkpoint_format.h"
+#include "engine/save/joint_object.h"
 #include "tensor/loops.h"
 
 namespace tidecp::engine {
@@ -15,18 +15,24 @@ using ledger::Saved;
 // Reading, and parts of adopting, leave threads idle. So a few tasks fill each other's gaps.
 constexpr size_t kTasks = 4;
 
-// A ReadSegments that borrows the attempt.
+// A ReadSegments for those of one checkpoint. It borrows the attempt.
 auto reader(const Attempt& attempt) {
-  return [&attempt](std::span<const fragments::SegmentRef> segments) {
-    return locked(attempt.env(), [&] {
-      attempt.insist_on_current();
-      return attempt.site.log.read(segments);
-    });
+  return [&attempt](std::span<const SegmentPlace> segments) {
+    attempt.env().locked([&] { attempt.insist_on_current(); });
+    if (!segments.front().checkpoint->parts.empty()) {
+      return read_parts(attempt.site.objects, segments);
+    }
+    std::vector<fragments::SegmentRef> in_log;
+    for (const auto& [checkpoint, writer, segment] : segments) {
+      in_log.push_back({&checkpoint->receipts.at(writer), segment});
+    }
+    return locked(attempt.env(), [&] { return attempt.site.log.read(in_log); });
   };
 }
 
-Head read_head(const Attempt& attempt, const fragments::Receipt& object) {
-  return decode_head(reader(attempt)(std::array{fragments::SegmentRef{&object, 0}}).front());
+// Only the first writer's head says anything.
+Head read_head(const Attempt& attempt, const Checkpoint& checkpoint) {
+  return decode_head(reader(attempt)(std::array{SegmentPlace{&checkpoint}}).front());
 }
 
 // What one task restores at a time, into a store of its own.
@@ -81,7 +87,7 @@ cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,
                         std::span<const Range> ranges) {
   cp::Model model = Share(attempt.settings, attempt.atom).model;
   if (checkpoint.writers.empty()) return model;
-  Head head = read_head(attempt, checkpoint.receipts[0]);
+  Head head = read_head(attempt, checkpoint);
   if (!head.summary) throw Error(Code::kCorrupt, "a checkpoint of the model has no summary");
   model.summary = *std::move(head.summary);
   const Region wanted{.ranges = {ranges.begin(), ranges.end()}};
@@ -94,7 +100,7 @@ std::optional<CellTotals> restore_totals(const Attempt& attempt, const Checkpoin
     const auto [nonzeros, digest, energy] = checkpoint.tensor;
     return CellTotals{static_cast<int64_t>(nonzeros), digest, energy};
   }
-  return read_head(attempt, checkpoint.receipts.at(0)).tensor;
+  return read_head(attempt, checkpoint).tensor;
 }
 
 }  // namespace tidecp::engine

@@ -58,6 +58,12 @@ std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t m
         std::ranges::none_of(live, is_here)) {
       return name;
     }
+    const auto is_its = [&file = name](const auto& object) {
+      return file == fmt::format("object-{:016x}", object.second.id.value);
+    };
+    if (name.starts_with("object-") && std::ranges::none_of(state.objects.receipts, is_its)) {
+      return name;
+    }
     if (name.starts_with("control") && bytes.size() > most_control_bytes) return name;
   }
   return {};
@@ -158,6 +164,10 @@ void demand_tidiness(Cluster& cluster) {
     const ledger::State& state = cluster.newest_state();
     if (auto untidy = find_untidy_log(state, cluster.plan().options.engine); !untidy.empty()) {
       return untidy;
+    }
+    if (state.objects.receipts.size() > named_objects(state).size() &&
+        cluster.plan().options.objects.grace < kConvergenceLimit) {
+      return "an object that no book names is not freed";
     }
     const Bytes agreed = wire::encode(state);
     const size_t most_control_bytes =

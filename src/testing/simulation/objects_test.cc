@@ -240,8 +240,21 @@ TEST_F(Objects, AnObjectThatNoBookNamesLastsWhileItIsOpen) {
   EXPECT_EQ(cluster().ask(0, read).value().code(), Code::kGone);
 }
 
+TEST_F(Objects, AWideClustersSaveTakesFewFragmentsForEachNode) {
+  const NodeId nodes = 70;
+  found(calm_plan(nodes));
+  replace_disk(state().catalog.stripe(1).receipt.holders.list().back());  // That calls for a save.
+  ASSERT_TRUE(comes_true([&] { return state().catalog.saved_through > 0; }));
+  size_t fragments = 0;
+  for (const Receipt& one : state().catalog.receipts()) fragments += one.holders.size();
+  for (const auto& [id, one] : state().objects.receipts) {
+    fragments += one.holders.size() * one.segments;
+  }
+  EXPECT_LT(fragments, 10 * nodes);
+}
+
 // From 256 nodes on, the code has 16-bit words.
-TEST_F(Objects, DISABLED_AWideCodeIsRepairedAndOutlivesAMinority) {
+TEST_F(Objects, AWideCodeIsRepairedAndOutlivesAMinority) {
   Plan plan = plan_of(261);
   plan.options.engine.first_tiles_per_node = 1;
   found(plan);

@@ -49,6 +49,13 @@ Plan::Plan(uint64_t seed) : seed(seed) {
                     .least_log_bytes = one_of<uint64_t>(random, {30'000, 100'000, 1'000'000}),
                     .refresh_effort = 0.002};
   options.control.least_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
+  if (mix(seed + 7) % 3 != 0) {
+    options.objects = {.chunk_bytes = 256,
+                       .least_chunk_bytes = 8,
+                       .span_bytes = 4096,
+                       .sync_bytes = 2048,
+                       .repair_objects = 3};
+  }
   options.log.file_bytes = one_of(random, {1 << 10, 1 << 20});
 
   network.latency = one_of<Duration>(random, {100us, 300us, 2ms});

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/restoration.h"
 #include "testing/simulation/liveness.h"
 #include "testing/simulation/promises.h"
 
@@ -50,6 +51,7 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   mark_if(catalog.saved_through > 0, "a checkpoint was recorded");
   for (const ledger::Saved& saved : catalog.checkpoints) {
     const ledger::Checkpoint& checkpoint = saved.checkpoint;
+    mark_if(!checkpoint.parts.empty(), "a checkpoint was one joint object");
     mark_if(checkpoint.is_sealed(), "a bin was sealed in files");
     if (checkpoint.bytes() == 0 || checkpoint.has_model) continue;
     mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
@@ -143,6 +145,9 @@ void Trial::watch() {
   }
   require(state.catalog.is_damaged() || state.catalog.is_safe(std::array{state.roster.voters()}),
           "the log would not survive a minority of the voters");
+  for (const fragments::ObjectId object : objects_to_back_up(state)) {
+    require(state.objects.contains(object), "a book names an object that was freed");
+  }
   check_fragments(*std::next(cluster.members().begin(), ++watches_ % cluster.members().size()));
   mark_state(cluster, state);
   rot_a_copy(cluster);
@@ -154,7 +159,8 @@ void Trial::check_fragments(NodeId id) {
   node::Node* node = cluster.node(id);
   if (node == nullptr || nemesis.is_rotten(id) || !node->cluster().is_ready()) return;
   const ledger::State& state = node->ledger().state();
-  require(!state.roster.find(id)->audited || node->log().audit(state.receipts()).empty(),
+  require(!state.roster.find(id)->audited ||
+              (node->log().audit(state.receipts()).empty() && node->objects().audit().empty()),
           "node {} lacks a fragment that the ledger counts on", id);
 }
 
