@@ -20,6 +20,7 @@ struct Census::Ask {
   struct Reply {
     Answer answer;
     wire::Added<std::vector<NodeId>> wanting;
+    wire::Added<uint64_t> sealed_nonzeros;
   };
   Version version = 0;  // The asker's latest, so that the nodes' counts add up to it.
 };
@@ -30,6 +31,7 @@ struct Census::AskAll {
   struct Reply {
     std::map<NodeId, Answer> answers;
     wire::Added<std::set<NodeId>> wanting;
+    wire::Added<std::map<NodeId, uint64_t>> sealed_nonzeros;
   };
 };
 
@@ -43,13 +45,18 @@ Census::Census(const engine::Site& site, const engine::Worker& worker, const int
     fragments::NodeSet wanting = copies.creditors();
     const bool cannot_write = site_.log.fails_writes() || site_.ledger.consensus().awaits_room();
     if (!bounds.is_settled() || cannot_write) wanting.insert(site_.rpc.self());
-    return Ask::Reply{{boot, metrics()}, {wanting.list()}};
+    const serve::NodeMetrics own = metrics();
+    return Ask::Reply{{boot, own}, {wanting.list()}, {own.sealed_nonzeros.value}};
   });
   // One at a time, so that those that come during a poll get its answers.
   site.rpc.serve<AskAll>(
       [this](NodeId, AskAll) {
         poll();
-        return AskAll::Reply{answers_, {wanting_}};
+        AskAll::Reply reply{answers_, {wanting_}};
+        for (const auto& [node, answer] : answers_) {
+          reply.sealed_nonzeros.value[node] = answer.metrics.sealed_nonzeros.value;
+        }
+        return reply;
       },
       /*tasks=*/1);
 }
@@ -81,6 +88,9 @@ serve::NodeMetrics Census::metrics() const {
   metrics.round_balance_by_chance = progress.evenness.by_chance;
   if (const auto share = worker_.published_share()) {
     metrics.nonzeros = share->store.nonzeros();
+    for (const tensor::Tile& tile : share->store.tiles()) {
+      metrics.sealed_nonzeros.value += tile.sealed().nonzeros;
+    }
     metrics.tiles = share->store.tiles().size();
     metrics.cell_bytes = share->store.bytes();
     metrics.row_bytes = share->model.rows.bytes();
@@ -105,6 +115,7 @@ void Census::poll() {
   while (const auto answer = calls.next(workers_left > 0 ? patient_until : env.now() + 50ms)) {
     if (const auto& reply = answer->reply) {
       answers[answer->from] = reply->answer;
+      answers[answer->from].metrics.sealed_nonzeros = {reply->sealed_nonzeros.value};
       wanting.insert(reply->wanting.value.begin(), reply->wanting.value.end());
     }
     if (workers_left > 0 && state.is_worker(answer->from)) --workers_left;
@@ -120,6 +131,9 @@ bool Census::borrow_poll() {
   try {
     AskAll::Reply reply = site_.rpc.call(state.work.workers->back(), AskAll{}, 2s + 3ms * nodes);
     answers_ = std::move(reply.answers);
+    for (auto& [node, answer] : answers_) {
+      answer.metrics.sealed_nonzeros = {reply.sealed_nonzeros.value[node]};
+    }
     wanting_ = std::move(reply.wanting.value);
     return true;
   } catch (const Error&) {

@@ -15,6 +15,15 @@ namespace tidecp::serve {
 
 using ledger::Settings;
 
+// A figure that release 0.5.0 lacks. The encoding of NodeMetrics leaves it out, so it must travel
+// beside that.
+struct NewerFigure {
+  uint64_t value = 0;
+
+  void write(wire::Writer& /*writer*/) const {}
+  static NewerFigure read(wire::Reader& /*reader*/) { return {}; }
+};
+
 // Counters run from the node's start.
 struct NodeMetrics {
   uint64_t nonzeros = 0;
@@ -42,6 +51,7 @@ struct NodeMetrics {
   // The entries of the rounds that it was the root of, by the round's max over mean in percent.
   std::map<uint32_t, uint64_t> round_balance;
   std::map<uint32_t, uint64_t> round_balance_by_chance;
+  NewerFigure sealed_nonzeros;
 };
 
 struct NodeStatus {

@@ -15,10 +15,13 @@ using prometheus::MetricType;
 
 struct Figure {
   std::string_view name;
-  std::variant<uint64_t NodeMetrics::*, double NodeMetrics::*> member;
+  std::variant<uint64_t NodeMetrics::*, double NodeMetrics::*, NewerFigure NodeMetrics::*> member;
   MetricType type;
   std::string_view help;
 };
+
+auto value_of(auto figure) { return figure; }
+uint64_t value_of(NewerFigure figure) { return figure.value; }
 
 constexpr MetricType kGauge = MetricType::Gauge;
 constexpr MetricType kCounter = MetricType::Counter;
@@ -26,6 +29,7 @@ using M = NodeMetrics;
 
 constexpr Figure kFigures[] = {
     {"nonzeros", &M::nonzeros, kGauge, "Cells that this node computes on"},
+    {"sealed_nonzeros", &M::sealed_nonzeros, kGauge, "Cells that it reads from sealed files"},
     {"tiles", &M::tiles, kGauge, "Tiles that this node owns"},
     {"entries_applied", &M::entries_applied, kCounter, "Entries that arrived at its tiles"},
     {"rounds", &M::rounds, kCounter, "Rounds that it took part in"},
@@ -138,7 +142,7 @@ void add_metrics(json::object& node, const NodeMetrics& metrics) {
   node["peer_bytes_sent"] =
       metrics.control_bytes_sent + metrics.round_bytes_sent + metrics.bulk_bytes_sent;
   for (const Figure& figure : kFigures) {
-    std::visit([&](auto member) { node[figure.name] = metrics.*member; }, figure.member);
+    std::visit([&](auto member) { node[figure.name] = value_of(metrics.*member); }, figure.member);
   }
   node["round_balance"] = pairs_of(metrics.round_balance);
   node["round_balance_by_chance"] = pairs_of(metrics.round_balance_by_chance);
@@ -180,7 +184,7 @@ std::string Metrics::scrape(const Services& services, size_t connections) const 
   add(families, "ready", kGauge, "1 if this node can take batches", services.cluster.is_ready());
   const NodeMetrics metrics = services.cluster.metrics();
   for (const Figure& figure : kFigures) {
-    const auto read = [&](auto member) { return static_cast<double>(metrics.*member); };
+    const auto read = [&](auto member) { return static_cast<double>(value_of(metrics.*member)); };
     add(families, figure.name, figure.type, figure.help, std::visit(read, figure.member));
   }
   std::shared_ptr<const View> view;
