@@ -42,7 +42,7 @@ class Cluster:
     def start(self, ids: Iterable[int]) -> None:
         for node in set(ids) - set(self.running):
             with Path(self.nodes[node]["dir"] + ".log").open("ab") as log:
-                self.running[node] = subprocess.Popen(self.nodes[node]["argv"], stderr=log)
+                self.running[node] = subprocess.Popen([*self.nodes[node]["argv"], "--log-level", "debug"], stderr=log)
 
     def kill(self, ids: Iterable[int], number: signal.Signals = signal.SIGKILL) -> None:
         for process in [self.running.pop(node) for node in list(ids)]:
