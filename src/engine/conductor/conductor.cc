@@ -128,7 +128,7 @@ void Conductor::plan_background(const Situation& now, const Precedence& rules, S
   step.start_survey = take_survey(now);
   const SaveOccasion occasion{now.share.through, is_idle(now.share),
                               rules.is_load() ? std::optional(load_growth_) : std::nullopt,
-                              last_save_};
+                              last_save_, is_quiet(), attempt_.env().now() - saved_at_};
   step.swap_files = now.has_saved;
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
@@ -264,11 +264,14 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
 }
 
 // A feed with short pauses must not keep a large tensor saving.
-bool Conductor::is_idle(const Share& share) const {
+bool Conductor::is_quiet() const {
   const Time rested_at = std::max(last_round_at_, saved_at_) + kIdleForSaves * save_took_;
-  return attempt_.workers->size() <= kMostIdleSavers &&
-         attempt_.state().backlog.pending_entries == 0 &&
-         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at) &&
+  return attempt_.state().backlog.pending_entries == 0 &&
+         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at);
+}
+
+bool Conductor::is_idle(const Share& share) const {
+  return attempt_.workers->size() <= kMostIdleSavers && is_quiet() &&
          idle_saves_.is_paid(attempt_.env().now(), share.model.summary);
 }
 

@@ -80,6 +80,7 @@ class Conductor {
   void note_load(const Share& share);
   bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool is_log_too_long() const;
+  bool is_quiet() const;
   bool is_idle(const Share& share) const;
   SurveyStart take_survey(const Situation& situation);
 
@@ -99,7 +100,7 @@ class Conductor {
   // out.
   std::optional<ledger::StripeNumber> last_under_window_;
   std::optional<SaveOutcome> last_save_;  // Of this attempt, since files could be written.
-  Time saved_at_;
+  Time saved_at_ = last_round_at_;
   Duration save_took_{};
   Upkeep idle_saves_;
 };

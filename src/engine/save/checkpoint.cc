@@ -53,7 +53,7 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
     return wire::encode(sum);
   };
   Inventory mine = Inventory::of(share.store, periods);
-  if (scope.is_idle) mine.busy.clear();
+  if (scope.is_quiet) mine.busy.clear();
   if (scope.with_files) mine.least_room_bytes = room_for_files(attempt);
   const Bytes inventory = team.reduce(wire::encode(mine), add);
   if (!team.is_root()) return {};
@@ -228,7 +228,7 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
     if (checkpoint.overlay) break;
   }
   if (team.is_root()) report(plan);
-  return team.agree(plan.leaves_sealing ? SaveOutcome::kMoreToSeal : SaveOutcome::kComplete);
+  return team.agree(plan.outcome);
 }
 
 }  // namespace tidecp::engine

@@ -11,10 +11,16 @@ namespace tidecp::engine {
 struct SaveScope {
   bool with_model = false;
   bool with_files = false;  // It seals quiet periods.
-  bool is_idle = false;     // No batches come, so all periods are quiet.
+  bool is_quiet = false;    // No batches come, so all periods are quiet.
 };
 
-enum class SaveOutcome : uint8_t { kFailed, kFailedToSeal, kComplete, kMoreToSeal };
+enum class SaveOutcome : uint8_t {
+  kFailed,
+  kFailedToSeal,
+  kComplete,
+  kMoreToSeal,   // It is complete, but there was more to seal than one save should.
+  kAwaitsQuiet,  // It is complete, but an old period was too busy to be sealed.
+};
 
 constexpr bool is_recorded(SaveOutcome outcome) { return outcome >= SaveOutcome::kComplete; }
 

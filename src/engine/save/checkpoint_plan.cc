@@ -37,18 +37,25 @@ class Sealing {
         room_cells_(request.inventory.least_room_bytes / kCheckpointPolicy.bytes_per_sealed_cell *
                     request.workers) {}
 
-  bool is_left() const { return is_left_; }
+  SaveOutcome outcome() const {
+    if (is_left_) return SaveOutcome::kMoreToSeal;
+    return met_busy_period_ ? SaveOutcome::kAwaitsQuiet : SaveOutcome::kComplete;
+  }
 
   // A period that is sealed stays so when it gets busy again, since memory may have no room for it.
-  bool suits(tensor::Times times, bool is_sealed) const {
+  bool suits(tensor::Times times, bool is_sealed) {
     if (request_.files == nullptr || times.last == tensor::Times().last) return false;
     const Inventory& inventory = request_.inventory;
     const uint64_t cells = nonzeros_in(inventory, times);
     if (is_sealed) return cells > 0;
     const uint64_t later = nonzeros_in(inventory, {.first = ledger::key_after(times.last)});
-    return cells >= request_.files->least_cells * request_.workers &&
-           2 * sum_over(inventory.busy, times) < cells &&
-           later >= kCheckpointPolicy.least_later_share * cells;
+    if (cells < request_.files->least_cells * request_.workers ||
+        later < kCheckpointPolicy.least_later_share * cells) {
+      return false;
+    }
+    const bool is_busy = 2 * sum_over(inventory.busy, times) >= cells;
+    met_busy_period_ |= is_busy;
+    return !is_busy;
   }
 
   // Returns whether the save may seal so many more cells, and if so counts them.
@@ -64,6 +71,7 @@ class Sealing {
   const uint64_t room_cells_;
   uint64_t taken_ = 0;
   bool is_left_ = false;
+  bool met_busy_period_ = false;
 };
 
 struct Reviewed {
@@ -328,7 +336,7 @@ SavePlan plan_save(const SaveRequest& request) {
   }
   plan.push_back({.tiles = {}, .has_model = false, .overlay = overlay});
   if (!overlay.empty()) plan.back().tiles = all_tiles(request.placement, true);
-  return {std::move(plan), sealing.is_left()};
+  return {std::move(plan), sealing.outcome()};
 }
 
 }  // namespace tidecp::engine

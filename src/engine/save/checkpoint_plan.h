@@ -9,6 +9,7 @@
 
 #include "cluster/ledger/state.h"
 #include "engine/files/policy.h"
+#include "engine/save/checkpoint.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {
@@ -24,6 +25,9 @@ struct CheckpointPolicy {
 
   // A period is not sealed until the later bins have this share of its cells.
   double least_later_share = 1.0 / 64;
+
+  // Under a slow feed, a save that may have something to seal comes this soon.
+  Duration longest_wait_to_seal = 5min;
 
   // Sealing a cell costs about as much as so many overlays of it.
   uint64_t sealing_cost = 8;
@@ -137,7 +141,7 @@ struct SavePlan {
   // They must be recorded in this order. The last is the overlay, and frees the log. What one says
   // of its version, its objects and its files is left to be filled in.
   std::vector<ledger::Checkpoint> checkpoints;
-  bool leaves_sealing = false;  // There is more to seal than one save should.
+  SaveOutcome outcome = SaveOutcome::kComplete;  // If they all are.
 };
 
 SavePlan plan_save(const SaveRequest& request);

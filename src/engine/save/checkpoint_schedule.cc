@@ -50,8 +50,11 @@ bool model_is_due(const Attempt& attempt, bool idle) {
 }
 
 // An attempt may inherit old periods that are not sealed, above all from an earlier release.
-bool is_sealing_owed(const Attempt& attempt, std::optional<SaveOutcome> last_save) {
-  if (last_save) return last_save == SaveOutcome::kMoreToSeal;
+bool is_sealing_owed(const Attempt& attempt, const SaveOccasion& occasion) {
+  if (occasion.last_save == SaveOutcome::kMoreToSeal) return true;
+  // Just after a recovery every period seems busy.
+  if (!occasion.is_quiet && occasion.since_save < kPolicy.longest_wait_to_seal) return false;
+  if (occasion.last_save) return occasion.last_save == SaveOutcome::kAwaitsQuiet;
   const auto could_be_sealed = [&](const ledger::Saved& saved) {
     const ledger::Checkpoint& checkpoint = saved.checkpoint;
     return !checkpoint.is_sealed() && checkpoint.times.last != tensor::Times().last &&
@@ -84,7 +87,7 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
-  if (state.catalog.needs_repair || is_sealing_owed(attempt, occasion.last_save)) return true;
+  if (state.catalog.needs_repair || is_sealing_owed(attempt, occasion)) return true;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
   const auto has_lost_files = [&](const auto& saved) { return is_lost(state, saved.checkpoint); };
@@ -114,7 +117,7 @@ SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion) {
   return {.with_model = model_is_due(attempt, occasion.idle),
           .with_files = attempt.state().roster.protocol() >= kLevel6 &&
                         occasion.last_save != SaveOutcome::kFailedToSeal,
-          .is_idle = occasion.idle};
+          .is_quiet = occasion.is_quiet};
 }
 
 double await_checkpoint_wave(const Attempt& attempt) {
