@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <numeric>
 #include <ranges>
 
 #include "cp/outsize.h"
@@ -104,6 +105,11 @@ void reopen_books(Summary& summary) {
 bool sweep_due(const Summary& summary) {
   return unswept(summary.accounts) > summary.accounts.sweep_after ||
          uncertainty(summary) > kUncertain;
+}
+
+bool sweep_presses(const Summary& summary) {
+  return unswept(summary.accounts) > std::midpoint(1.0, kOverdue) * summary.accounts.sweep_after ||
+         uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
 }
 
 void call_for_sweep(Summary& summary) {

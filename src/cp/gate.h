@@ -58,6 +58,9 @@ void correct(Summary& summary, Reading reading);
 // Whether so much has changed since all cells were last read that the next refresh reads them, for
 // a look or for a sweep.
 bool sweep_due(const Summary& summary);
+
+// Whether that is halfway from being due to closing the gate.
+bool sweep_presses(const Summary& summary);
 void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.
 
 }  // namespace tidecp::cp

@@ -37,6 +37,7 @@ struct Progress {
   bool awaits_search =
       false;  // Its model is inherited. The figures above are then of a whole share.
   std::optional<Time> refreshing_since;
+  bool refresh_presses = false;  // The gate or the window will soon need that refresh.
 
   uint64_t entries_applied = 0;
   uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.

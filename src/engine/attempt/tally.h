@@ -10,6 +10,7 @@ struct Tally {
   partition::Load load;
   partition::Load largest_tile;
   uint64_t tiles = 0;
+  uint64_t unsealed = 0;  // The pieces in its memory.
   CellTotals cells;
   uint64_t arrived = 0;  // The entries of this step,
   Key newest_time;       // and the latest time among them.

@@ -144,6 +144,22 @@ uint64_t move_tiles(Team& team, const Placement& target, const Transport& transp
   return sent_bytes;
 }
 
+// In a rolling restart the next node drains meanwhile, as if the last had all its tiles back.
+partition::Edits plan_homecoming(const Placement& placement, const TileLoads& loads, const Aim& aim,
+                                 partition::Strategy strategy) {
+  if (aim.returning.empty()) return {};
+  const auto homes = homes_of(placement, aim.checkpoints);
+  const double mean = total_load(loads).stored / aim.hosts.size();
+  partition::Edits moves = bring_home(placement, loads, homes, {aim.returning, aim.move_cells, mean});
+  if (moves.empty()) return moves;
+  const Placement later =
+      placement.edited(bring_home(placement, loads, homes, {aim.returning, UINT64_MAX, mean}));
+  for (const auto& edit : partition::rebalance(later, loads, aim.hosts, strategy, aim.move_cells)) {
+    if (!std::ranges::binary_search(aim.hosts, later.owner_at(edit.first))) moves.push_back(edit);
+  }
+  return moves;
+}
+
 }  // namespace
 
 TileLoads tile_loads(const tensor::CellStore& store) {
@@ -210,11 +226,7 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
   }
 
   partition::Edits moves;
-  if (team.is_root() && !aim.returning.empty()) {
-    moves =
-        bring_home(*share.placement, loads, homes_of(*share.placement, aim.checkpoints),
-                   {aim.returning, aim.move_cells, total_load(loads).stored / aim.hosts.size()});
-  }
+  if (team.is_root()) moves = plan_homecoming(*share.placement, loads, aim, options.strategy);
   const bool brought_home = !moves.empty();
   if (team.is_root() && !brought_home) {
     moves =

@@ -23,6 +23,9 @@ constexpr double kStepsToEmpty = 8;
 constexpr double kStepsToShed = 16;
 constexpr Duration kShedRest = 2s;
 
+// Sealed cells are not sent, but each step binds all the labels of their files. So they take fewer.
+constexpr double kStepsForFiles = 2;
+
 double mean_stored(std::span<const Tally> tallies) {
   double mean = 0;
   for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
@@ -135,9 +138,11 @@ void RebalanceSchedule::note_tiles(std::span<const Tally> tallies) {
 uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
   const double mean = mean_stored(tallies);
   if (is_only_shedding()) return mean / kStepsToShed;
-  const bool all_filled = filled_hosts(tallies).size() == tallies.size();
-  return std::max<uint64_t>(attempt_.site.options.rebalance_cells,
-                            all_filled ? 0 : mean / kStepsToEmpty);
+  const bool all_filled = returning_.empty() && filled_hosts(tallies).size() == tallies.size();
+  double unsealed = 0;
+  for (const Tally& tally : tallies) unsealed += static_cast<double>(tally.unsealed) / tallies.size();
+  const double steps = std::lerp(kStepsForFiles, kStepsToEmpty, std::min(unsealed / std::max(mean, 1.0), 1.0));
+  return std::max<uint64_t>(attempt_.site.options.rebalance_cells, all_filled ? 0 : mean / steps);
 }
 
 bool RebalanceSchedule::any_is(ledger::Relief relief) const {

@@ -15,6 +15,7 @@ class Refreshes : public JobKind {
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
 
+  bool is_expiring() const { return expiry_ != nullptr; }
   bool is_running() const { return job_.has_value(); }
 
   // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.

@@ -16,6 +16,7 @@ void tally_store(const Share& share, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
   tally.load = total_load(loads);
   tally.tiles = loads.size();
+  tally.unsealed = share.store.unsealed();
   tally.cells = CellTotals::of(share.store);
   for (const partition::TileLoad& load : loads) {
     tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
@@ -106,6 +107,7 @@ void Rounds::note_share() {
   const size_t dead_labels = dead_labels_.count(share_);
   env_.locked([&] {
     progress_.gate_closed = shop_.gate_closed();
+    progress_.refresh_presses = refreshes_.is_expiring() || cp::sweep_presses(share_.model.summary);
     progress_.awaits_search = cp::is_inherited(share_.model.summary);
     progress_.stored_through = share_.through;
     progress_.stored_cells = share_.store.nonzeros();
