@@ -6,6 +6,7 @@
 
 #include "engine/save/checkpoint_format.h"
 #include "engine/save/stretch.h"
+#include "sealed/test_files.h"
 
 namespace tidecp::engine {
 namespace {
@@ -16,9 +17,34 @@ using partition::Placement;
 constexpr std::array<NodeId, 3> kNodes{0, 1, 2};
 constexpr size_t kWhole = 1'000'000;  // More checkpoints than any save has.
 
+// Sealed files in memory.
+class Files final : public FileSource {
+ public:
+  ledger::SealedFile write(NodeId writer, const tensor::CellStore& store, tensor::Times times) {
+    const auto file = std::make_shared<sealed::MemoryFile>();
+    const sealed::Identity identity = sealed::write_file(*file, store, times, {.page_cells = 64});
+    const auto reader = std::make_shared<const sealed::Reader>(file, identity);
+    const ledger::SealedFile name{writer, identity, {{files_.size()}}, count_labels(*reader)};
+    files_.try_emplace(identity.checksum, name, reader);
+    return name;
+  }
+
+  std::shared_ptr<const sealed::Reader> open(const ledger::SealedFile& file) override {
+    return files_.at(file.identity.checksum).second;
+  }
+  ledger::SealedFile name_of(const tensor::Extent& extent) const override {
+    return files_.at(reader_of(extent).identity().checksum).first;
+  }
+
+ private:
+  std::map<uint64_t, std::pair<ledger::SealedFile, std::shared_ptr<const sealed::Reader>>> files_;
+};
+
 // A cluster's cells in one store, with its catalog, and a map in place of the coded store.
 class Disks {
  public:
+  FilePolicy policy{.least_cells = 100};
+
   explicit Disks(uint64_t least_bytes) : least_bytes_(least_bytes) {
     state.founding.settings = settings_;
     for (const NodeId node : kNodes) state.roster.members[node].voter = true;
@@ -50,20 +76,29 @@ class Disks {
   }
 
   // As when a tile goes to another node.
-  void move(size_t tile) {
-    const Bytes cells = share.store.encode(tile);
+  void move(size_t tile, bool names_files) {
+    const Bytes cells = names_files ? share.store.encode_unsealed(tile) : share.store.encode(tile);
+    const std::vector<FilePart> parts = saved_files_.parts_of(share.store.tiles()[tile]);
     std::vector<Range> others = ranges();
     others.erase(others.begin() + static_cast<ptrdiff_t>(tile));
     share.store.recut(others);
     share.store.recut(ranges());
+    if (names_files) saved_files_.attach(parts, share.store);
     share.store.adopt(std::array{tensor::CellStore::Part{share.placement->range(tile), cells}});
   }
 
-  std::vector<Checkpoint> plan() const {
+  SavePlan whole_plan() const {
     const std::vector<Period> periods = periods_of(state);
-    return plan_save({state.catalog, periods, Inventory::of(share.store, periods), *share.placement,
-                      least_bytes_, true})
-        .checkpoints;
+    Inventory inventory = Inventory::of(share.store, periods);
+    inventory.least_room_bytes = room_bytes;
+    if (is_quiet) inventory.busy.clear();
+    return plan_save({state.catalog, periods, inventory, *share.placement, least_bytes_, true,
+                      seals ? &policy : nullptr});
+  }
+  std::vector<Checkpoint> plan() const { return whole_plan().checkpoints; }
+
+  bool swap_files() {
+    return saved_files_.swap_in(state.catalog.checkpoints, share.window(), share.store);
   }
 
   // Stops after `most` checkpoints.
@@ -77,7 +112,8 @@ class Disks {
     for (Checkpoint& checkpoint : checkpoints) {
       checkpoint.through = share.through;
       checkpoint.window_start = share.window_start;
-      if (!checkpoint.tiles.empty()) checkpoint.writers = {kNodes.begin(), kNodes.end()};
+      if (checkpoint.is_sealed()) write_files(checkpoint);
+      if (!checkpoint.tiles.empty() && !checkpoint.is_sealed()) checkpoint.writers = {kNodes.begin(), kNodes.end()};
       // Tiles are far too small here for the plan to give a writer several lists.
       if (checkpoint.tiles_sharing_keys > 0 && varies_sharing)
         checkpoint.tiles_sharing_keys = random() % 3 * 2;
@@ -109,7 +145,12 @@ class Disks {
       }
       return bytes;
     };
-    adopt_cells(locate_cells(state.catalog.checkpoints, {.ranges = ranges()}), read, store);
+    for (const ledger::Saved& saved : state.catalog.checkpoints) {
+      tensor::CellStore sealed = store.blank();
+      saved_files_.attach(saved, {share.window(), ranges()}, sealed);
+      store.join(sealed);
+    }
+    adopt_cells(locate_cells(state.catalog.checkpoints, {share.window(), ranges()}), read, store);
     for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
       for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
         tensor::Entries entries = log_[stripe];
@@ -134,6 +175,18 @@ class Disks {
   }
 
  private:
+  void write_files(Checkpoint& checkpoint) {
+    checkpoint.files.clear();
+    for (const NodeId node : kNodes) {
+      tensor::CellStore own = share.store;
+      own.recut(ranges_of(*share.placement, node));
+      checkpoint.files.push_back(files_.write(node, own, checkpoint.times));
+      state.objects.receipts[checkpoint.files.back().extent.object].holders = {0, 1, 2};
+    }
+  }
+
+  Files files_;
+  const SavedFiles saved_files_{files_, policy, 0};
   const ledger::Settings settings_{flows::Schema::tensor(4), tensor::Values::kCount, 2};
   uint64_t least_bytes_;
   std::vector<tensor::Entries> log_;
@@ -144,6 +197,9 @@ class Disks {
   Share share{settings_, Atom::kFibre};
   std::mt19937_64 random;
   bool varies_sharing = false;
+  bool seals = false;
+  bool is_quiet = true;
+  uint64_t room_bytes = 1 << 30;
   size_t most_list_bytes = SIZE_MAX;
   uint64_t written_bytes = 0;
   uint64_t peak_bytes = 0;
@@ -153,7 +209,7 @@ class Disks {
 void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
   const auto below = [&](uint64_t limit) { return disks.random() % limit; };
   std::vector<ledger::Saved>& checkpoints = disks.state.catalog.checkpoints;
-  switch (below(16)) {
+  switch (below(17)) {
     case 0:
       now += 1 + below(2);
       break;
@@ -170,7 +226,7 @@ void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
       disks.retile(1 + below(4));
       break;
     case 5:
-      disks.move(below(disks.share.placement->size()));
+      disks.move(below(disks.share.placement->size()), below(2) == 0);
       break;
     case 6:
       disks.expire(now - 3 - below(5));
@@ -187,6 +243,10 @@ void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
     case 10:
     case 11:
       disks.save();
+      if (below(2) == 0) disks.swap_files();
+      break;
+    case 12:
+      disks.swap_files();
       break;
     default:
       disks.add(now, below(2000));
@@ -201,8 +261,11 @@ TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
     Disks disks(seed % 2 == 0 ? 2'000 : 40'000);
     disks.random.seed(seed);
     disks.varies_sharing = true;
+    disks.policy.least_cells_per_label = seed % 3;
     uint64_t now = 10;
     for (int step = 0; step < 150; ++step) {
+      disks.seals = seed % 4 != 3 && step % 8 != 0;
+      disks.is_quiet = step % 3 != 0;
       take_random_step(disks, now, seed % 5 == 0);
       if (step % 3 == 0) ASSERT_TRUE(disks.is_restorable()) << "seed " << seed << ", step " << step;
     }
@@ -225,7 +288,7 @@ std::vector<fragments::ObjectId> objects_at(const Disks& disks, uint64_t time) {
   return ids;
 }
 
-TEST(CheckpointPlan, ASealedBinIsWrittenOnceAndExpiresWithNoWrite) {
+TEST(CheckpointPlan, AnOldBinIsWrittenOnceAndExpiresWithNoWrite) {
   Disks disks(10'000);
   for (uint64_t time = 1; time <= 3; ++time) disks.add(time, 60'000);
   disks.save();
@@ -246,6 +309,87 @@ TEST(CheckpointPlan, ASealedBinIsWrittenOnceAndExpiresWithNoWrite) {
   EXPECT_LT(disks.written_bytes - written, held / 100);
   EXPECT_LT(disks.state.catalog.checkpoint_bytes(), 0.85 * held);
   EXPECT_TRUE(disks.is_restorable());
+}
+
+// Bins 1 to 4, of which the last is open.
+class Sealing : public testing::Test {
+ protected:
+  Sealing() {
+    disks_.seals = true;
+    for (uint64_t time = 1; time <= 4; ++time) disks_.add(time, 60'000);
+  }
+
+  // The last time of each period that a save would seal.
+  std::vector<uint64_t> to_seal() const {
+    std::vector<uint64_t> times;
+    for (const Checkpoint& checkpoint : disks_.plan()) {
+      if (checkpoint.is_sealed()) times.push_back(checkpoint.times.last.low);
+    }
+    return times;
+  }
+
+  void save_and_swap() {
+    disks_.save();
+    disks_.swap_files();
+  }
+
+  Disks disks_{10'000};
+};
+
+using Bins = std::vector<uint64_t>;
+
+TEST_F(Sealing, AllButTheOpenBinAreSealedOnceAndLeaveMemory) {
+  EXPECT_EQ(to_seal(), (Bins{1, 2, 3}));
+  disks_.save();
+  EXPECT_TRUE(disks_.swap_files());
+  EXPECT_FALSE(disks_.swap_files());
+  EXPECT_LE(disks_.share.store.unsealed(), 60'000);
+  disks_.add(2, 500);
+  disks_.add(5, 60'000);
+  disks_.expire(2);
+  EXPECT_EQ(to_seal(), Bins{4});
+}
+
+TEST_F(Sealing, AFewRowsOfTheFutureDoNotSealTheOpenBin) {
+  disks_.add(100, 20);
+  EXPECT_EQ(to_seal(), (Bins{1, 2, 3}));
+}
+
+TEST_F(Sealing, ABusyBinWaitsUntilItIsQuiet) {
+  disks_.is_quiet = false;
+  for (int round = 0; round < 20; ++round) disks_.add(3 + round % 2, 100);
+  EXPECT_EQ(to_seal(), (Bins{1, 2}));
+  EXPECT_EQ(disks_.whole_plan().outcome, SaveOutcome::kAwaitsQuiet);
+}
+
+TEST_F(Sealing, ManyLateRowsHaveABinSealedAgain) {
+  save_and_swap();
+  disks_.add(2, 10'000);
+  EXPECT_EQ(to_seal(), Bins{2});
+}
+
+TEST_F(Sealing, WithNegativeCountsOnlyTheBinsThatChangedAreSealedAgain) {
+  save_and_swap();
+  disks_.add(2, 10, -1);
+  EXPECT_EQ(to_seal(), Bins{2});
+}
+
+TEST_F(Sealing, OldCheckpointsAreConvertedAFewAtATime) {
+  disks_.seals = false;
+  disks_.save();
+  disks_.seals = true;
+  disks_.policy.cells_in_a_save = 70'000;
+  EXPECT_EQ(to_seal(), (Bins{1, 2}));
+  EXPECT_EQ(disks_.whole_plan().outcome, SaveOutcome::kMoreToSeal);
+  save_and_swap();
+  EXPECT_EQ(to_seal(), Bins{3});
+  EXPECT_EQ(disks_.whole_plan().outcome, SaveOutcome::kComplete);
+}
+
+TEST_F(Sealing, StopsWhereTheDisksHaveNoRoom) {
+  disks_.room_bytes = 70'000 * kCheckpointPolicy.bytes_per_sealed_cell;
+  EXPECT_EQ(to_seal(), Bins{1});
+  EXPECT_EQ(disks_.whole_plan().outcome, SaveOutcome::kComplete);
 }
 
 TEST(CheckpointPlan, ARepairRewritesOnlyWhatWasWeakened) {
