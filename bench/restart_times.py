@@ -169,7 +169,9 @@ def main() -> None:
     parser.add_argument("--rest", type=float, default=20, help="seconds of that feed before each repeat")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(options.binary, Path(folder), options.nodes, options.port, 32 if options.entries else 2, options.threads)
+        cluster = Cluster(
+            options.binary, Path(folder), options.nodes, options.port, 32 if options.entries else 2, options.threads
+        )
         try:
             if options.entries:
                 measure_loaded(cluster, options)

@@ -1,5 +1,7 @@
 # Recovering only what a round needs
 
+**Arrears are gone:** [sealed files](sealing.md) replaced them. The rest of this page still holds.
+
 ## The problem
 
 A lost node cost 13.1 s of freshness at a billion nonzeros on nine machines, and the target is 5 s whatever the history. After a restart of all nodes no row

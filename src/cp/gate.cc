@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <numeric>
 #include <ranges>
 
 #include "cp/outsize.h"

@@ -229,7 +229,8 @@ leader::Report Presence::compose_report() {
       progress.gate_closed &&
       (latest == 0 || site_.ledger.learnt_at(latest) < env_.now() - kLongRefresh);
   // Each change of workers calls for a refresh, so a rolling restart cannot wait for them all.
-  if (progress.refresh_presses && progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
+  if (progress.refresh_presses &&
+      progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
     refreshing_until_ = env_.now() + kAfterRefresh;
   }
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());

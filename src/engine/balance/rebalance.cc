@@ -150,7 +150,8 @@ partition::Edits plan_homecoming(const Placement& placement, const TileLoads& lo
   if (aim.returning.empty()) return {};
   const auto homes = homes_of(placement, aim.checkpoints);
   const double mean = total_load(loads).stored / aim.hosts.size();
-  partition::Edits moves = bring_home(placement, loads, homes, {aim.returning, aim.move_cells, mean});
+  partition::Edits moves =
+      bring_home(placement, loads, homes, {aim.returning, aim.move_cells, mean});
   if (moves.empty()) return moves;
   const Placement later =
       placement.edited(bring_home(placement, loads, homes, {aim.returning, UINT64_MAX, mean}));

@@ -140,8 +140,10 @@ uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
   if (is_only_shedding()) return mean / kStepsToShed;
   const bool all_filled = returning_.empty() && filled_hosts(tallies).size() == tallies.size();
   double unsealed = 0;
-  for (const Tally& tally : tallies) unsealed += static_cast<double>(tally.unsealed) / tallies.size();
-  const double steps = std::lerp(kStepsForFiles, kStepsToEmpty, std::min(unsealed / std::max(mean, 1.0), 1.0));
+  for (const Tally& tally : tallies)
+    unsealed += static_cast<double>(tally.unsealed) / tallies.size();
+  const double steps =
+      std::lerp(kStepsForFiles, kStepsToEmpty, std::min(unsealed / std::max(mean, 1.0), 1.0));
   return std::max<uint64_t>(attempt_.site.options.rebalance_cells, all_filled ? 0 : mean / steps);
 }
 

@@ -126,9 +126,12 @@ void Conductor::plan_copy(const Situation& now, Step& step) const {
 // Most jobs must start from a share that is the latest version.
 void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
-  const SaveOccasion occasion{now.share.through, is_idle(now.share),
+  const SaveOccasion occasion{now.share.through,
+                              is_idle(now.share),
                               rules.is_load() ? std::optional(load_growth_) : std::nullopt,
-                              last_save_, is_quiet(), attempt_.env().now() - saved_at_};
+                              last_save_,
+                              is_quiet(),
+                              attempt_.env().now() - saved_at_};
   step.swap_files = now.has_saved;
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);

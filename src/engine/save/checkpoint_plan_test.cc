@@ -113,7 +113,8 @@ class Disks {
       checkpoint.through = share.through;
       checkpoint.window_start = share.window_start;
       if (checkpoint.is_sealed()) write_files(checkpoint);
-      if (!checkpoint.tiles.empty() && !checkpoint.is_sealed()) checkpoint.writers = {kNodes.begin(), kNodes.end()};
+      if (!checkpoint.tiles.empty() && !checkpoint.is_sealed())
+        checkpoint.writers = {kNodes.begin(), kNodes.end()};
       // Tiles are far too small here for the plan to give a writer several lists.
       if (checkpoint.tiles_sharing_keys > 0 && varies_sharing)
         checkpoint.tiles_sharing_keys = random() % 3 * 2;

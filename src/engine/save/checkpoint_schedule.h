@@ -13,8 +13,8 @@ struct SaveOccasion {
   bool idle = false;
   std::optional<double> load_growth;     // In a load, foreseen_growth().
   std::optional<SaveOutcome> last_save;  // Of this attempt.
-  bool is_quiet = false;  // No batch has come for a while, which `idle` implies.
-  Duration since_save{};  // Or since the attempt began.
+  bool is_quiet = false;                 // No batch has come for a while, which `idle` implies.
+  Duration since_save{};                 // Or since the attempt began.
 };
 
 // How long the log of a stream may grow.
