@@ -8,7 +8,7 @@ import pytest
 from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.transport import Reply
-from trial import StartCluster, StartTrial, generated_batches, publish
+from trial import StartCluster, StartTrial, generated_batches, publish, run, tidecp
 
 
 def read(cluster: Cluster, path: str) -> Reply:
@@ -80,3 +80,34 @@ def test_a_replay_reads_only_what_the_lost_node_got(
 
     eventually("a replay of deliveries", has_shown_it)
     trial.finish(refits=0)
+
+
+def test_a_zone_takes_no_rows_with_it(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    """Neighbours share a zone here, so the usual ring would lose both copies, and have to decode the fragments."""
+    cluster = start_cluster(6, "--zones", 2, "--log-level", "debug", rank=4)
+    eventually("a warning", lambda: "zone zone-0 has 3 of the 6 nodes" in tidecp("status", "--url", cluster.urls[0]))
+    kill(cluster.nodes)
+    for node, zone in zip(cluster.nodes, "aabbcc", strict=True):
+        node.set_flag("--zone", zone)
+    start(cluster.nodes)
+    eventually("the new zones", lambda: [it["zone"] for it in cluster.describe()["nodes"]] == list("aabbcc"))
+    cluster.await_repair()
+    trial = start_trial(cluster)
+    assert "Zones" not in tidecp("status", "--url", cluster.urls[0])
+
+    def fails_without_decoding() -> bool:
+        """New zones count from an attempt that the leader begins once no refresh runs."""
+        decoded = logs(cluster).count("from their fragments")
+        kill(cluster.nodes[2:4])
+        trial.await_progress("without a zone")
+        start(cluster.nodes[2:4])
+        cluster.await_repair()
+        trial.await_progress("with the zone")
+        return logs(cluster).count("from their fragments") == decoded
+
+    eventually("the backups to serve a lost zone's rows", fails_without_decoding)
+    trial.finish(refits=0)
+
+
+def test_a_malformed_zone_is_refused() -> None:
+    assert "a zone's name has up to 63" in run("node", "--dir", "unused", "--zone", "a b").stderr

@@ -96,9 +96,13 @@ void Worker::work_forever() {
                     *state.founding.settings,
                     state.founding.atom,
                     state.work.workers,
-                    state.work.heirs()};
+                    state.work.heirs(),
+ state.work.backups};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
+    if (const std::optional<NodeId> backup = attempt.backup()) {
+      site_.rpc.router().detours().find(std::array{net::Detours::Way{*backup, Lane::kRound}});
+    }
     try {
       attempt.row_code = agree_on_row_code(attempt, *team);
       work(attempt, *team);

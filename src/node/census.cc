@@ -4,6 +4,7 @@
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/refusals.h"
 #include "cluster/ledger/releases.h"
+#include "cluster/ledger/zones.h"
 
 namespace tidecp::node {
 namespace {
@@ -189,12 +190,14 @@ serve::ClusterStatus Census::cluster() {
                               .lineage = site_.ledger.consensus().lineage()};
   const fragments::NodeSet exposed =
       leader::left_with_last_copies(state) | state.objects.wanting(state.roster.voters());
+  status.zone_warning = ledger::zone_warning(state.roster);
   const uint32_t due_release = leader::due_release(state);
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
     if (node.address.empty())
       node.url.clear();  // A move left it behind, so that is the original's.
     node.state = state_of(id, member, exposed.contains(id), due_release);
+    node.zone = member.zone;
     node.up = node.state == "up";
     if (const auto answer = answers_.find(id); answer != answers_.end()) {
       node.metrics = answer->second.metrics;

@@ -46,6 +46,12 @@ bool Presence::has_arrived() const {
   return site_.ledger.consensus().caught_up() && self != nullptr && self->boot == boot_;
 }
 
+// Release 0.5.0 knows no zones.
+bool Presence::has_told_zone() const {
+  const ledger::Roster& roster = site_.ledger.state().roster;
+  return roster.protocol() < kLevel6 || roster.find(options_.self)->zone == options_.zone;
+}
+
 bool Presence::is_sidelined() const {
   return prober_.loss() >= health::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
 }
@@ -126,6 +132,9 @@ void Presence::register_once() {
     ledger.propose(ledger::Boot{options_.self, boot_, options_.url, options_.protocol});
   }
   if (has_arrived() && state.roster.can_be_raised(state)) ledger.propose(ledger::Raise{});
+  if (has_arrived() && !has_told_zone()) {
+    ledger.propose(ledger::Locate{options_.self, boot_, options_.zone});
+  }
   ledger.record_birth();
   if (has_arrived()) audit_objects();
   if (has_arrived()) audit_disk();

@@ -31,7 +31,8 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"modes", json::value_from(settings.schema.mode_names())},
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},
-                        {"refusal", status.refusing}};
+                        {"refusal", status.refusing},
+{"zone_warning", status.zone_warning}};
   add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   json::array& ids = document["ids"].emplace_array();
   for (const ClusterId id : status.lineage) ids.emplace_back(cluster_name(id));
@@ -45,7 +46,8 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
     json::object entry{{"id", node.id},
                        {"url", node.url},
                        {"address", node.address},
-                       {"up", node.up},
+                       {"zone", node.zone},
+{"up", node.up},
                        {"state", node.state}};
     add_metrics(entry, node.metrics);
     nodes.push_back(std::move(entry));

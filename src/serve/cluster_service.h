@@ -61,6 +61,7 @@ struct NodeStatus {
   bool up = false;
   std::string state;  // "up", "down", "joining", "repairing", "slow", "stopping" or "leaving".
   NodeMetrics metrics;
+  std::string zone;
 };
 
 // What the cluster stores, as one node knows it.
@@ -80,6 +81,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   uint32_t protocol = 0;  // The newest that every member speaks.
   Lineage lineage;
+  std::string zone_warning;
 };
 
 inline std::string cluster_name(ClusterId id) { return fmt::format("{:016x}", id); }

@@ -1,5 +1,7 @@
 #include "versions/coded_rows.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "fragments/code.h"
@@ -227,6 +229,7 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
       needed = chains.emplace_back(*std::move(answer->reply)).shape.k;
     }
   }
+  spdlog::debug("rebuilding the rows of node {} from their fragments", owner);
   return unlocked(env_, [&] { return decode_chains(std::move(chains)); });
 }
 

@@ -105,6 +105,7 @@ struct MergeTop {
   Holding share;
   TopQuery query;
   std::vector<NodeId> workers;
+  wire::Added<std::vector<NodeId>> backups;
 };
 
 // Merges those of one group of them. It has tasks of its own, because a MergeTop waits for it.
@@ -118,6 +119,7 @@ struct MergeGroupTop {
   TopQuery query;
   std::vector<NodeId> workers;
   uint32_t group = 0;
+  wire::Added<std::vector<NodeId>> backups;
 };
 
 // Merges the first ReadPage replies of all workers.
@@ -129,6 +131,7 @@ struct MergePage {
   Holding share;
   uint32_t mode = 0;
   std::vector<NodeId> workers;
+  wire::Added<std::vector<NodeId>> backups;
 };
 
 }  // namespace tidecp::versions

@@ -77,8 +77,8 @@ Page read_page(Asker& asker, const Location& location, uint32_t mode, std::optio
 FirstPages::FirstPages(net::Rpc& rpc, Asker& asker)
     : asker_(asker),
       flights_(rpc.env(), [](const ReadPage::Reply& reply) { return reply.table.size(); }) {
-  rpc.serve<MergePage>([this](NodeId, MergePage request) {
-    const auto location = Location::named(request.share, std::move(request.workers));
+  rpc.serve<MergePage>([this](NodeId, const MergePage& request) {
+    const auto location = Location::named(request);
     return *flights_.get({location.version, location.attempt, request.mode}, [&] {
       const Page page = read_page(asker_, location, request.mode, std::nullopt);
       return ReadPage::Reply{page.rows_in_all,
@@ -91,7 +91,7 @@ Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
   const std::optional<NodeId> merger = location.merger();
   if (!merger || length == Length::kLong) return read_page(asker_, location, mode, std::nullopt);
   const MergePage request{location.share_of(asker_.stand_in(location, *merger)), mode,
-                          *location.workers};
+                          *location.workers, {location.listed_backups()}};
   try {
     const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
     return {reply.rows_in_all,

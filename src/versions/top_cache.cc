@@ -82,12 +82,12 @@ std::span<const NodeId> group_of(const Location& location, size_t group) {
 
 TopCache::TopCache(net::Rpc& rpc, Asker& asker) : asker_(asker), flights_(rpc.env(), bytes_of) {
   rpc.serve<MergeTop>(
-      [this](NodeId, MergeTop request) {
-        return serve(Location::named(request.share, std::move(request.workers)), request.query);
+      [this](NodeId, const MergeTop& request) {
+        return serve(Location::named(request), request.query);
       },
       /*tasks=*/16);
-  rpc.serve<MergeGroupTop>([this](NodeId, MergeGroupTop request) {
-    const auto location = Location::named(request.share, std::move(request.workers));
+  rpc.serve<MergeGroupTop>([this](NodeId, const MergeGroupTop& request) {
+    const auto location = Location::named(request);
     const auto group = group_of(location, request.group);
     const Tops tops =
         flights_.get({location.version, location.attempt, request.query, request.group},
@@ -116,7 +116,7 @@ TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
 
 std::vector<Top> TopCache::ask_merger(const Location& location, TopQuery query) {
   const MergeTop request{location.share_of(asker_.stand_in(location, *location.merger())), query,
-                         *location.workers};
+                         *location.workers, {location.listed_backups()}};
   try {
     const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
     return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
@@ -143,7 +143,7 @@ std::vector<Top> TopCache::merge_groups(const Location& location, TopQuery query
       const auto members = group_of(location, group);
       const NodeId merger = asker_.stand_in(location, members[members.size() / 2]);
       requests.push_back(
-          {location.share_of(merger), part, *location.workers, static_cast<uint32_t>(group)});
+          {location.share_of(merger), part, *location.workers, static_cast<uint32_t>(group), {location.listed_backups()}});
     }
     return asker_.ask(location, requests, kGroup);
   });

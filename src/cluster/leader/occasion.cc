@@ -2,6 +2,7 @@
 
 #include "cluster/leader/capacity.h"
 #include "cluster/leader/upgrade.h"
+#include "cluster/ledger/zones.h"
 
 namespace tidecp::leader {
 namespace {
@@ -25,8 +26,11 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   if (roll.has_stuck_worker()) return Cause::kStuck;
   if (must_dismiss_standbys(roll)) return Cause::kEviction;
 
-  Cause cause =
-      must_take_tiles_back(choice.workers, state, roll.reports) ? Cause::kPlanned : Cause::kNone;
+  const bool has_new_zones =
+      *state.work.backups != ledger::backups_across_zones(state.roster, *state.work.heirs());
+  Cause cause = has_new_zones || must_take_tiles_back(choice.workers, state, roll.reports)
+                    ? Cause::kPlanned
+                    : Cause::kNone;
   for (const auto& [node, member] : state.roster.members) {
     const bool wanted = std::ranges::binary_search(choice.workers, node);
     if (wanted == state.is_worker(node) || !roll.is_available(node)) continue;

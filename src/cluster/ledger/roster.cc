@@ -48,6 +48,13 @@ bool Roster::can_be_raised(const State& state) const {
          std::ranges::count(std::views::values(members), kLevel6 - 1, &Member::protocol) == 0;
 }
 
+void Roster::apply(const Entry& /*entry*/, const Locate& locate) {
+  const auto member = members.find(locate.node);
+  if (member != members.end() && member->second.boot == locate.boot) {
+    member->second.zone = locate.zone;
+  }
+}
+
 const Member* Roster::find(NodeId node) const {
   const auto member = members.find(node);
   return member == members.end() ? nullptr : &member->second;

@@ -41,6 +41,13 @@ struct Relieve {
 // It has no effect while a member last ran release 0.5.0, which could not read it.
 struct Raise {};
 
+// A node says which others may fail with it. That counts from the next attempt on.
+struct Locate {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::string zone;
+};
+
 struct Member {
   std::string address;
   bool voter = false;
@@ -51,6 +58,7 @@ struct Member {
   bool repairing = false;  // It lost fragments, and no checkpoint has replaced them yet.
   bool leaving = false;
   uint32_t protocol = 0;  // The newest that its latest boot speaks, or 0 if that is not known.
+  std::string zone;  // Empty if it names none.
 };
 
 // The book of who belongs to the cluster.
@@ -65,6 +73,7 @@ struct Roster {
   void apply(const Entry& entry, const Leave& leave);
   void apply(const Entry& entry, const Relieve& relieve);
   void apply(const Entry& entry, const Raise& raise);
+  void apply(const Entry& entry, const Locate& locate);
 
   const Member* find(NodeId node) const;
   fragments::NodeSet voters() const;

@@ -54,9 +54,10 @@ struct Published {
     if (history_start == Key()) return std::nullopt;
     return history_start ? history_start : figures.window_start;
   }
+  Shared<std::vector<NodeId>> backups;  // Of the workers. See versions::Location.
 
   versions::Location location() const {
-    return {version, attempt, placement.pointer(), workers.pointer()};
+    return {version, attempt, placement.pointer(), workers.pointer(), backups.pointer()};
   }
 };
 

@@ -108,6 +108,7 @@ void VersionBook::publish(const Entry& entry, const Publication& publication) {
                                   : Shared(before.placement->edited(publication.edits)),
                  .workers = state.work.heirs(),
                  .figures = publication.figures};
+  next.backups = state.work.backups;
   trace_components(before, next);
   if (state.history.span && next.figures.window_start) {
     next.history_start = Key{0, state.history.span->start};

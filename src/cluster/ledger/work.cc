@@ -1,6 +1,7 @@
 #include "cluster/ledger/work.h"
 
 #include "cluster/ledger/state.h"
+#include "cluster/ledger/zones.h"
 
 namespace tidecp::ledger {
 
@@ -26,6 +27,7 @@ bool Work::begin(const Entry& entry, const SparingAttempt& next) {
   if (entry.state.latest() != nullptr && !roster.is_of_first_releases()) {
     spare(entry.state, next.spared);
   }
+  backups = Shared(backups_across_zones(roster, *heirs()));
   return true;
 }
 

@@ -50,6 +50,7 @@ struct Work {
   fragments::NodeSet once_spared;
 
   Sizing sizing;
+  Shared<std::vector<NodeId>> backups;  // Of the heirs. See backups_across_zones().
 
   void apply(const Entry& entry, const Sizing& measured);
 

@@ -41,6 +41,7 @@ struct Attempt {
   Atom atom;
   Shared<std::vector<NodeId>> workers;
   Shared<std::vector<NodeId>> heirs;  // See ledger::State::heirs().
+  Shared<std::vector<NodeId>> backups;
   versions::RowCode row_code;
 
   Env& env() const { return site.rpc.env(); }
@@ -63,7 +64,7 @@ struct Attempt {
   // The node that holds the second copy of this one's rows.
   std::optional<NodeId> backup() const {
     if (is_spared()) return std::nullopt;
-    return versions::Location{.workers = heirs.pointer()}.backup_of(self());
+    return versions::Location{.workers = heirs.pointer(), .backups = backups.pointer()}.backup_of(self());
   }
 
   // The rest need the lock.

@@ -15,6 +15,7 @@ class Scenario : public testing::Test {
     plan.nodes = nodes;
     plan.options = {.settings = {.rank = 2},
                     .engine = {.first_tiles_per_node = 2, .refresh_effort = 0.002}};
+    plan.zones = 0;
     plan.network = {};
     plan.drive = {};
     plan.compute = 200us;

@@ -19,13 +19,15 @@ struct MembersOptions {
 
 void list(const MembersOptions& options) {
   const json::value document = options.client.cluster().get_json("/v1/cluster");
-  std::vector<TableRow> rows = {{"ID", "URL", "PEER ADDRESS", "STATE"}};
+  std::vector<TableRow> rows = {{"ID", "URL", "PEER ADDRESS", "ZONE", "STATE"}};
   for (const json::value& node : document.at("nodes").as_array()) {
     const bool leads = node.at("url") == document.at("leader");
+    const json::value* zone = node.as_object().if_contains("zone");  // Release 0.5.0 has none.
     rows.push_back({plain(node.at("id")), plain(node.at("url")), plain(node.at("address")),
+ zone == nullptr || zone->as_string().empty() ? "-" : plain(*zone),
                     plain(node.at("state")) + (leads ? ", leader" : "")});
   }
-  print_table(rows, 4);
+  print_table(rows, 5);
 }
 
 void add(const MembersOptions& options) {

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <jemalloc/jemalloc.h>
 #include <semaphore.h>
 #include <spdlog/spdlog.h>
@@ -26,6 +27,7 @@ struct Flags {
   std::filesystem::path dir;
   std::string host = "127.0.0.1";
   std::string advertise;
+  std::string zone;
   uint16_t port = 7000;
   uint16_t peer_port = 0;
   std::vector<std::string> peers;
@@ -218,6 +220,7 @@ void await_sigterm() {
   options.control.address = address;
   options.control.moved = flags.moved;
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
+  options.zone = flags.zone;
   options.control.url = options.url;
   if (flags.started_by_up) {
     options.control.founders_have_their_ids = true;
@@ -257,6 +260,13 @@ void await_sigterm() {
   }
 }
 
+std::string objection_to_zone(const std::string& zone) {
+  constexpr size_t kLongest = 63;
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
+  if (zone.size() <= kLongest && std::ranges::all_of(zone, is_allowed)) return "";
+  return fmt::format("a zone's name has up to {} letters, digits, '-', '_' and '.'", kLongest);
+}
+
 }  // namespace
 
 void add_node_command(CLI::App& app) {
@@ -266,6 +276,8 @@ void add_node_command(CLI::App& app) {
   command->add_option("--host", flags->host, "The address to listen on")->capture_default_str();
   command->add_option("--port", flags->port, "For clients")->capture_default_str();
   command->add_option("--peer-port", flags->peer_port, "For other nodes [--port + 1]");
+  command->add_option("--zone", flags->zone, "A name for the nodes that may fail with this one")
+      ->check(objection_to_zone);
   command->add_option("--advertise", flags->advertise,
                       "The name that others reach it by [--host, or the host name]");
   auto* peers = command

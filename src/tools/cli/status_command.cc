@@ -101,6 +101,9 @@ void print_summary(const json::value& cluster, const json::value& version) {
     const double balance = static_cast<double>(most) * up / total;
     rows.push_back({"Balance", fmt::format("the fullest node holds {:.2f}x the mean", balance)});
   }
+  if (const json::value* warning = cluster.as_object().if_contains("zone_warning")) {
+    if (!warning->as_string().empty()) rows.push_back({"Zones", plain(*warning)});
+  }
   if (const json::value* certificate = cluster.as_object().if_contains("certificate")) {
     const std::string warning = plain(certificate->at("warning"));
     const std::string end = os::date_of(certificate->at("expires").to_number<int64_t>());

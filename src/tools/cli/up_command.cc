@@ -25,6 +25,7 @@ namespace json = boost::json;
 
 struct Flags {
   int nodes = 3;
+  int zones = 0;
   fs::path dir;
   int port = 7000;
   NodeFlags node;
@@ -161,6 +162,9 @@ Child describe_node(const Flags& flags, int node, bool moved) {
                std::to_string(flags.port + node), "--peer-port",
                std::to_string(flags.port + flags.nodes + node), "--peers",
                fmt::to_string(fmt::join(peers, ",")), "--started-by-up"}};
+  if (flags.zones > 0) {
+    child.argv.insert(child.argv.end(), {"--zone", fmt::format("zone-{}", node % flags.zones)});
+  }
   if (moved) child.argv.emplace_back("--moved");
   std::ranges::copy(flags.node.arguments(flags.nodes), std::back_inserter(child.argv));
   return child;
@@ -287,6 +291,8 @@ void add_up_command(CLI::App& app) {
   command->add_option("--nodes", flags->nodes, "How many node processes")
       ->check(CLI::Range(1, static_cast<int>(kMaxNodes)))
       ->capture_default_str();
+  command->add_option("--zones", flags->zones, "Deal the nodes out to so many zones")
+      ->check(CLI::PositiveNumber);
   command->add_option("--dir", flags->dir, "Where they keep their data. An earlier run's resumes")
       ->required();
   command->add_option("--port", flags->port, "The first of two loopback ports for each node")
