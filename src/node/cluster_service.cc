@@ -12,6 +12,12 @@ struct AskVerify {
   uint64_t seed = 0;
 };
 
+struct AskProgress {
+  static constexpr net::MessageKind kKind = 101;
+  static constexpr Lane kLane = Lane::kRead;
+  using Reply = serve::VerificationProgress;
+};
+
 }  // namespace
 
 ClusterService::ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness,
@@ -24,6 +30,11 @@ ClusterService::ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness&
       membership_(membership),
       reads_(reads),
       census_(census) {
+  rpc_.serve<AskProgress>([&worker](NodeId, AskProgress) -> serve::VerificationProgress {
+    const auto& request = worker.progress().verifying;
+    if (!request) return {};
+    return {true, request->version, request->progress.steps_done, request->progress.steps};
+  });
   rpc_.serve<AskVerify>([&worker](NodeId, const AskVerify& ask) {
     const engine::Verifying done = worker.verify(ask.seed);
     const cp::Verification& fits = *done.result;
@@ -87,6 +98,18 @@ serve::Verification ClusterService::verify(uint64_t seed) {
       return ledger_.state().work.attempt != attempt || rpc_.is_unreachable(root) ||
              env_.now() - led_at > leader::silence_limit(ledger_.state().roster.members.size());
     });
+  });
+}
+
+serve::VerificationProgress ClusterService::verification_progress() {
+  return locked(env_, [&] {
+    readiness_.await_arrival();
+    const ledger::State& state = ledger_.state();
+    if (state.roster.protocol() < kLevel6) {
+      throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
+    }
+    if (state.work.workers->empty()) return serve::VerificationProgress();
+    return rpc_.call(state.work.workers->front(), AskProgress(), Readiness::kPatience);
   });
 }
 

@@ -23,6 +23,7 @@ class ClusterService final : public serve::ClusterService {
   bool is_ready() override;
   Lineage lineage() override;
   serve::Verification verify(uint64_t seed) override;
+  serve::VerificationProgress verification_progress() override;
   void found() override;
   std::optional<consensus::Shortfall> resume(bool only_copies) override;
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;

@@ -21,6 +21,7 @@ class FakeCluster final : public ClusterService {
   Lineage lineage() override { return {1}; }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
+  VerificationProgress verification_progress() override { return {}; }
   Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
 
   void found() override { throw Error(Code::kConflict, "the cluster exists already"); }

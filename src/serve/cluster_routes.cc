@@ -108,6 +108,14 @@ void verify(const Services& services, Call& call) {
                           {"seeded_fit", result.seeded_fit}});
 }
 
+void get_verification(const Services& services, Call& call) {
+  const VerificationProgress progress = services.cluster.verification_progress();
+  call.reply(json::object{{"running", progress.running},
+                          {"version", progress.version},
+                          {"steps_done", progress.steps_done},
+                          {"steps", progress.steps}});
+}
+
 void get_readiness(const Services& services, Call& call) {
   if (!services.cluster.is_ready())
     throw Error(Code::kUnavailable, "this node cannot take batches now");
@@ -130,6 +138,8 @@ Routes cluster_routes(const Services& services, std::optional<int64_t> certifica
        std::bind_front(remove_node, services)},
       {"POST", "/v1/verify", taking({{"seed"}}), Audience::kAdmin,
        std::bind_front(verify, services)},
+      {"GET", "/v1/verify", no_arguments(), Audience::kAnyToken,
+       std::bind_front(get_verification, services), Work::kStatus},
       {"GET", "/readyz", no_arguments(), Audience::kAnyone,
        std::bind_front(get_readiness, services), Work::kStatus},
       {"GET", "/healthz", no_arguments(), Audience::kAnyone,

@@ -95,6 +95,13 @@ struct Verification {
   double seeded_fit = 0;
 };
 
+struct VerificationProgress {
+  bool running = false;
+  Version version = 0;  // These are 0 until the workers have begun.
+  int steps_done = 0;
+  int steps = 0;
+};
+
 // Describes the cluster, and changes its members.
 class ClusterService {
  public:
@@ -113,6 +120,7 @@ class ClusterService {
 
   // Refits the latest version's cells in the background. May take as long as many refreshes.
   virtual Verification verify(uint64_t seed) = 0;
+  virtual VerificationProgress verification_progress() = 0;
 
   // Makes a cluster of the empty founders. Throws kConflict if there is one already.
   virtual void found() = 0;

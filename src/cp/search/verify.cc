@@ -12,12 +12,21 @@ namespace {
 constexpr double kTolerance = 1e-5;
 
 Verification refit(Context context, const Model& model, const tensor::Cells& all,
-                   VerifyEffort effort, uint64_t seed) {
+                   VerifyEffort effort, uint64_t seed, NoteProgress note) {
   const int rank = context.settings.rank;
+  const int contests = effort.contests * std::max(rank / 32, 1);
+  const int refits = 1 + effort.random_starts * static_cast<int>(std::size(kOrders)) + (contests > 0 ? 1 : 0);
+  VerifyProgress progress{.steps = refits + contests};
+  note(progress);
+  const auto count_step = [&] {
+    ++progress.steps_done;
+    note(progress);
+  };
   Als als(context, all);
   const auto converged_fit = [&](Factors factors, Order order = Order::kTimeFirst) {
     als.converge(factors, effort.most_sweeps, kTolerance, order);
     als.measure_if_close(factors, als.fit(factors));
+    count_step();
     return context.team.agree(als.fit(factors));
   };
 
@@ -34,7 +43,10 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
   }
   if (effort.contests > 0) {
     Search search(als, als.zeros(rank), seed);
-    for (int left = effort.contests * std::max(rank / 32, 1); left > 0; --left) search.contest();
+    for (int left = contests; left > 0; --left) {
+      search.contest();
+      count_step();
+    }
     result.seeded = converged_fit(std::move(search.incumbent()));
   }
   return result;
@@ -57,17 +69,17 @@ double exact_fit(Context context, const Model& model, const tensor::Cells& all) 
 }
 
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
-                    VerifyEffort effort, uint64_t seed) {
-  if (is_magnified(model.summary)) return verify(context, shrunk(model), shrunk(all), effort, seed);
+                    VerifyEffort effort, uint64_t seed, NoteProgress note) {
+  if (is_magnified(model.summary)) return verify(context, shrunk(model), shrunk(all), effort, seed, note);
   double pieces = all.pieces();
   context.team.sum({&pieces, 1});
   Verification result;
   if (should_gather(context, pieces, all)) {
     on_root(context, model, all, [&](Context solo, const Model& whole, const auto& cells) {
-      result = refit(solo, whole, cells, effort, seed);
+      result = refit(solo, whole, cells, effort, seed, note);
     });
   } else {
-    result = refit(context, model, all, effort, seed);
+    result = refit(context, model, all, effort, seed, note);
   }
   return context.team.agree(result);
 }

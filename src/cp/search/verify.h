@@ -29,7 +29,15 @@ inline constexpr double kPromisedRatio = 0.98;
 // The model's fit, from one pass over the cells.
 double exact_fit(Context context, const Model& model, const tensor::Cells& all);
 
+// A step is one refit, or one contest of the seeded one.
+struct VerifyProgress {
+  int steps_done = 0;
+  int steps = 0;
+};
+using NoteProgress = absl::FunctionRef<void(VerifyProgress)>;
+
+// It calls `note` at the start and after each step, on the root at least.
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
-                    VerifyEffort effort, uint64_t seed);
+                    VerifyEffort effort, uint64_t seed, NoteProgress note = [](VerifyProgress) {});
 
 }  // namespace tidecp::cp

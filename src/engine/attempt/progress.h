@@ -13,6 +13,7 @@ struct Verifying {
   uint64_t seed = 0;
   Version version = 0;  // Set once it has started.
   double reported_fit = 0;
+  cp::VerifyProgress progress;
   std::optional<cp::Verification> result;
 };
 

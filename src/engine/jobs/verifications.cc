@@ -16,16 +16,22 @@ void Verifications::describe(Situation& now) {
 
 bool Verifications::before_round(const Step& step) {
   if (!step.start_verify) return false;
+  std::shared_ptr<Verifying> request;
   shop_.env().locked([&] {
     if (!shop_.team.is_root() || !shop_.progress.verifying) return;
-    shop_.progress.verifying->version = step.version - 1;
-    shop_.progress.verifying->reported_fit = cp::fit(shop_.share.model.summary);
+    request = shop_.progress.verifying;
+    request->version = step.version - 1;
+    request->reported_fit = cp::fit(shop_.share.model.summary);
   });
-  shop_.start(job_,
-              [share = shop_.share, seed = *step.start_verify](const Attempt& attempt, Team& team) {
-                return cp::verify(attempt.context(team, *share.placement), share.model,
-                                  share.store.cells(), {}, seed);
-              });
+  auto verify = [share = shop_.share, seed = *step.start_verify, request](const Attempt& attempt,
+                                                                          Team& team) {
+    const auto note = [&](cp::VerifyProgress progress) {
+      if (request) attempt.env().locked([&] { request->progress = progress; });
+    };
+    return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(), {},
+                      seed, note);
+  };
+  shop_.start(job_, std::move(verify));
   return false;
 }
 

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "base/error.h"
 #include "cp/search/verify.h"
 #include "tools/cli/client_options.h"
@@ -14,11 +16,36 @@ struct VerifyOptions {
   bool json = false;
 };
 
-void run(const VerifyOptions& options) {
+// It is empty if the cluster cannot tell, which must not end the verification.
+std::string describe_progress(client::Cluster& cluster) {
+  try {
+    const boost::json::value progress = cluster.get_json("/v1/verify", 1s);
+    if (progress.at("steps") == 0) return "";
+    return fmt::format("Refitting version {}: {} of {} steps are done", plain(progress.at("version")),
+                       plain(progress.at("steps_done")), plain(progress.at("steps")));
+  } catch (const Error&) {
+    return "";
+  }
+}
+
+client::Response verify_and_show_progress(const VerifyOptions& options) {
   client::Cluster cluster = options.client.cluster();
+  client::Cluster watched = options.client.cluster();
   const std::string target = fmt::format("/v1/verify?seed={}", options.seed);
-  const client::Response response =
-      cluster.ask([&](client::Connection& node) { return node.post(target); }, 24h);
+  auto response = std::async(std::launch::async, [&] {
+    return cluster.ask([&](client::Connection& node) { return node.post(target); }, 24h);
+  });
+  for (std::string shown; response.wait_for(500ms) == std::future_status::timeout;) {
+    const std::string progress = describe_progress(watched);
+    if (!progress.empty() && std::exchange(shown, progress) != progress) {
+      fmt::print(stderr, "{}\n", progress);
+    }
+  }
+  return response.get();
+}
+
+void run(const VerifyOptions& options) {
+  const client::Response response = verify_and_show_progress(options);
   const boost::json::value result = response.json();
   const auto fit = [&](std::string_view name) { return result.at(name).to_number<double>(); };
   const double live = fit("exact_fit");
