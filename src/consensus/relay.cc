@@ -13,6 +13,7 @@ constexpr Duration kDescentGap = 200ms;
 constexpr Duration kAgreedFor = 1s;
 constexpr Duration kUsualWait = 5s;
 constexpr size_t kMostCopies = 8;
+constexpr size_t kMostCopiesInWideStep = 32;
 constexpr size_t kMostCopiedBytes = 64 << 10;
 
 // Goes ahead of requests to a peer that may know the cluster only by an earlier id.
@@ -74,9 +75,14 @@ void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
   (rpc_.on_routed<Stamped<Messages>>(
        [this](NodeId from, const net::Path& back, Stamped<Messages> stamped) {
          if (!admit(from, stamped.cluster, stamped.inner)) return;
-         // A copied reply must not ask for copies, or two peers would keep each other copying.
-         if (!kIsReply<Messages> && back.carrier && back.manner == net::Manner::kRelayed)
-           came_round_at_[from] = rpc_.env().now();
+         Contact& contact = contacts_[from];
+         if (back.carrier && back.manner == net::Manner::kRelayed) {
+           contact.carrier = back.carrier;
+           // A copied reply must not ask for copies, or two peers would keep each other copying.
+           if (!kIsReply<Messages>) contact.asked_round_at = rpc_.env().now();
+         } else if (kIsReply<Messages>) {
+           contact.unanswered_since.reset();
+         }
          if (std::is_same_v<Messages, Append>) {
            std::tie(appender_, back_, leaders_cluster_) = std::tuple(from, back, stamped.cluster);
          }
@@ -102,25 +108,45 @@ void Relay::transmit(std::span<const NodeId> to, const net::Path& path, Any mess
   path.carrier ? router.send(to, path, packed) : router.send(to[0], path, std::move(packed));
 }
 
-// In a wide cluster the copies would take more connections than the election itself.
+// In a wide cluster, copies for all would take more connections than the election itself. And an
+// ordinary election of hundreds may take long.
 template <class Any>
 bool Relay::needs_copies(const Raft& raft, NodeId to) const {
   const Time now = rpc_.env().now();
-  if (to == rpc_.self() || rpc_.topology().is_wide(raft.log().members().size())) return false;
-  if (kIsReply<Any>) return came_round_at_[to] + kUsualWait > now;
-  return waiting_since_ && now > *waiting_since_ + kUsualWait;
+  const Contact& contact = contacts_[to];
+  if (to == rpc_.self()) return false;
+  if (kIsReply<Any>) return contact.asked_round_at + kUsualWait > now;
+  if (!waiting_since_ || now <= *waiting_since_ + kUsualWait) return false;
+  const size_t nodes = raft.log().members().size();
+  return !rpc_.topology().is_wide(nodes) || contact.carrier ||
+         now > contact.unanswered_since.value_or(now) + Timing(nodes).timeout / 2;
+}
+
+// A wide cluster shares out a few among all that need them, by chance if they do not go round.
+size_t Relay::copies_for_each(const Raft& raft, std::span<const Envelope> envelopes) {
+  if (!rpc_.topology().is_wide(raft.log().members().size())) return kMostCopies;
+  const size_t needy = std::ranges::count_if(envelopes, [&](const Envelope& one) {
+    return std::visit([&]<class Any>(const Any&) { return needs_copies<Any>(raft, one.to); },
+                      one.message);
+  });
+  if (needy == 0) return 0;
+  return std::min(kMostCopies, (kMostCopiesInWideStep + rpc_.env().random() % needy) / needy);
 }
 
 // They go through other members, drawn anew each time if there are too many. They take any lane,
 // since a lost packet holds up only its own connection, and the other lanes are idle without a
 // leader.
 template <class Any>
-void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
+void Relay::send_copies(const Members& members, NodeId to, const Any& message, size_t count) {
   if (Any::kLane != Lane::kControl || wire::encode(message).size() > kMostCopiedBytes) return;
   size_t first = std::ranges::upper_bound(members, to, {}, &Member::id) - members.begin();
-  if (members.size() > kMostCopies + 1) first = rpc_.env().random() % members.size();
-  for (size_t i = 0; i < std::min(members.size(), kMostCopies); ++i) {
-    const NodeId carrier = members[(first + i) % members.size()].id;
+  if (members.size() > count + 1) first = rpc_.env().random() % members.size();
+  std::set<NodeId> carriers;
+  if (contacts_[to].carrier) carriers.insert(*contacts_[to].carrier);
+  for (size_t i = 0; i < std::min(members.size(), count); ++i) {
+    carriers.insert(members[(first + i) % members.size()].id);
+  }
+  for (const NodeId carrier : carriers) {
     const auto lane = static_cast<Lane>(rpc_.env().random() % kLanes);
     if (carrier != to && carrier != rpc_.self()) transmit({&to, 1}, {lane, carrier}, message);
   }
@@ -128,6 +154,9 @@ void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
 
 void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
   const bool waits = !raft.caught_up() || (raft.leading() && !raft.leading()->established());
+  if (waiting_since_ && !waits) {
+    for (Contact& contact : contacts_) contact = {contact.asked_round_at};
+  }
   waiting_since_ = waits ? std::optional(waiting_since_.value_or(rpc_.env().now())) : std::nullopt;
   const auto is_append = [](const Envelope& one) {
     return std::holds_alternative<Append>(one.message);
@@ -138,6 +167,7 @@ void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
       std::ranges::any_of(envelopes, is_append)) {
     relays = choose_relays(*raft.leading(), members);
   }
+  const size_t copies = copies_for_each(raft, envelopes);
   std::map<NodeId, std::vector<Spread>> by_relay;
   for (auto& [to, message] : envelopes) {
     if (!std::visit([]<class Any>(const Any&) { return kIsReply<Any>; }, message)) show_descent(to);
@@ -151,7 +181,10 @@ void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
     }
     const auto send_one = [&, to = to]<class Any>(Any& chosen) {
       const bool copied = needs_copies<Any>(raft, to);
-      if (copied) send_copies(members, to, chosen);
+      if (copied) send_copies(members, to, chosen, copies);
+      if (waits && !kIsReply<Any> && !contacts_[to].unanswered_since) {
+        contacts_[to].unanswered_since = rpc_.env().now();
+      }
       const bool retraces = !copied && std::is_same_v<Any, Ack> && to == appender_;
       transmit({&to, 1}, retraces ? back_ : net::Path{Any::kLane}, std::move(chosen));
     };

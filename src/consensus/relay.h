@@ -13,7 +13,8 @@ namespace tidecp::consensus {
 // addressed directly for a while, so no relay can keep it from the leader.
 //
 // After a power loss every voter is needed, also one with bad links. So if that wait drags on,
-// requests go through several other members as well, and so do their answers.
+// requests go through several other members as well, and so do their answers. In a wide cluster only
+// those for the peers that do not answer directly do, and each tries the carrier that last worked.
 //
 // It also keeps histories apart. Each message bears the newest cluster id in its sender's log, and
 // a node takes requests only under its own committed id or one that descends from it by a resume.
@@ -37,6 +38,13 @@ class Relay {
   void send(Raft& raft, std::vector<Envelope> envelopes);
 
  private:
+  // How a peer's messages have come.
+  struct Contact {
+    Time asked_round_at = Time::min();    // Its last request by a carrier.
+    std::optional<Time> unanswered_since;  // The first request since it last answered directly.
+    std::optional<NodeId> carrier;        // Of the last message that had one.
+  };
+
   template <class... Messages>
   void listen(std::type_identity<std::variant<Messages...>>);
   template <class Any>
@@ -46,7 +54,8 @@ class Relay {
   template <class Any>
   bool needs_copies(const Raft& raft, NodeId to) const;
   template <class Any>
-  void send_copies(const Members& members, NodeId to, const Any& message);
+  void send_copies(const Members& members, NodeId to, const Any& message, size_t count);
+  size_t copies_for_each(const Raft& raft, std::span<const Envelope> envelopes);
   void show_descent(NodeId to);
   std::vector<std::optional<NodeId>> choose_relays(const Leader& leader, const Members& members);
 
@@ -61,7 +70,7 @@ class Relay {
   std::vector<Time> direct_until_ = std::vector<Time>(kMaxNodes);  // On the leader, by follower.
 
   std::optional<Time> waiting_since_;  // For a quorum that makes this node sound.
-  std::vector<Time> came_round_at_ = std::vector<Time>(kMaxNodes, Time::min());  // By peer.
+  std::vector<Contact> contacts_ = std::vector<Contact>(kMaxNodes);  // By peer.
 
   // Acks go back the way that this leader's last Append came.
   NodeId appender_ = 0;

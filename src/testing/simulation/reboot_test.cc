@@ -137,8 +137,7 @@ TEST_F(Reboots, CutLinksOnlyDelayAClusterWhicheverNodesAreStillHeard) {
   reboot_with_cut_links(13, 1);
 }
 
-// A known issue: journal/bugs/K18.md.
-TEST_F(Reboots, DISABLED_CutLinksOnlyDelayAWideCluster) { reboot_with_cut_links(65); }
+TEST_F(Reboots, CutLinksOnlyDelayAWideCluster) { reboot_with_cut_links(65); }
 
 TEST_F(Reboots, TheOperatorResumesWithoutNodesThatLoseHalfTheirPackets) {
   found(9);
