@@ -20,6 +20,7 @@ struct Knock {
 }  // namespace
 
 std::optional<NodeId> Detours::helper_for(NodeId to) const {
+  if (const auto bypass = bypasses_.find(to); bypass != bypasses_.end()) return bypass->second;
   const auto peer = peers_.find(to);
   if (peer == peers_.end() || !peer->second.helper || env_.now() >= helped_until_) return {};
   return peer->second.helper;
@@ -27,7 +28,7 @@ std::optional<NodeId> Detours::helper_for(NodeId to) const {
 
 std::optional<NodeId> Detours::use_helper_for(NodeId to) {
   const std::optional<NodeId> helper = helper_for(to);
-  if (helper && !std::exchange(peers_.at(to).used, true)) {
+  if (helper && !bypasses_.contains(to) && !std::exchange(peers_.at(to).used, true)) {
     spdlog::info("reaching node {} by way of node {}", to, *helper);
   }
   return helper;
@@ -76,7 +77,7 @@ void Detours::find(std::span<const Way> ways) {
     if (resets_ != resets) return true;
     std::erase_if(silent, [this](const Way& way) {
       const Peer& peer = peers_.try_emplace(way.first, Peer{way.second}).first->second;
-      return peer.found || peer.given_up;
+      return peer.found || peer.given_up || bypasses_.contains(way.first);
     });
     return silent.empty();
   };

@@ -25,6 +25,10 @@ class Detours {
   std::optional<NodeId> helper_for(NodeId to) const;
   std::optional<NodeId> use_helper_for(NodeId to);
 
+  // By peer, the helpers round links that lose packets. They outlast a reset. A change reorders
+  // messages, which at worst ends the attempt, as a lossy link soon would.
+  void bypass(absl::btree_map<NodeId, NodeId> helpers) { bypasses_ = std::move(helpers); }
+
   // A lane on which the peer has answered directly. A helper passes knocks on only over such
   // connections, so that a search adds no dials.
   std::optional<Lane> open_lane(NodeId to) const;
@@ -66,6 +70,7 @@ class Detours {
   const Send send_;
   const std::unique_ptr<Signal> changed_;
   absl::btree_map<NodeId, Peer> peers_;
+  absl::btree_map<NodeId, NodeId> bypasses_;
   std::optional<Duration> patience_;
   uint64_t resets_ = 0;
   Time helped_until_ = kNever;

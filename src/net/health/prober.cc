@@ -1,5 +1,7 @@
 #include "net/health/prober.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
@@ -20,6 +22,11 @@ constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
 constexpr int kRoundsAfterStall = 3;
 
 constexpr size_t kSampledPeers = 8;
+
+// No further link is followed beyond so many. In a sparse cluster each may take a new connection.
+constexpr size_t kMostLinks = 64;
+constexpr size_t kMostSparseLinks = 24;
+constexpr int kRoundsToTrustHelper = 2;
 
 // A link may pass small packets and no full ones. So the probes of a jammed link fill a packet,
 // even a jumbo frame.
@@ -82,7 +89,7 @@ Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
       link->second.round_trips.add(rpc_.env().now() - Time(*probe.sent_at.value));
     link->second.unanswered_aside.reset();
     link->second.peers_outlook = probe.outlook;
-    if (!link->second.watched) links_.erase(link);
+    if (!link->second.watched && link->second.followed_for == 0) links_.erase(link);
   });
   rpc.on<ProbeAside>([this](NodeId from, const ProbeAside& probe) {
     if (!probe.is_echo) return rpc_.send(from, ProbeAside{.is_echo = true});
@@ -202,6 +209,7 @@ void Prober::probe_forever() {
     company_ = ask_company_();
     choose_links();
     measure_loss();
+    bypass_lossy_links();
     for (auto& [peer, link] : links_) {
       const Bytes padding(link.jammed ? kPaddingBytes : 0, '\0');
       if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
@@ -210,6 +218,9 @@ void Prober::probe_forever() {
       if (link.unanswered_aside) ++*link.unanswered_aside;
       if (link.catching_up > 0) --link.catching_up;
       ++link.unanswered;
+      if (link.bypass) {  // Only this one still takes the link itself.
+        rpc_.router().send(peer, {Probe::kLane, {}, net::Manner::kKnocking}, net::pack(Probe{}));
+      }
       rpc_.send(peer, Probe{.is_echo = false,
                             .sent_at = {rpc_.env().now().time_since_epoch()},
                             .padding = {padding}});
@@ -222,7 +233,11 @@ void Prober::probe_forever() {
 
 void Prober::update_outlook() {
   outlook_ = {.mean_loss = outlook_.mean_loss};
-  if (!is_fully_probed()) return;
+  if (!is_fully_probed()) {
+    outlook_.troubled =
+        peers_where([](NodeId, const Link& link) { return link.lossy.any() || link.unanswered > 1; });
+    return;
+  }
   outlook_.troubled =
       peers_where([this](NodeId, const Link& link) { return is_lossy(link) || is_silent(link); });
   outlook_.disputed = disputed().size();
@@ -255,7 +270,10 @@ void Prober::choose_links() {
   for (const NodeId peer : rpc_.router().detours().missing()) links_[peer].missed = true;
   for (const NodeId peer : company_.doubted) links_.try_emplace(peer);
   for (const NodeId peer : rpc_.take_doubted()) links_.try_emplace(peer);
-  for (auto& [peer, link] : links_) link.watched = false;
+  for (auto& [peer, link] : links_) {
+    link.watched = false;
+    if (link.followed_for > 0) --link.followed_for;
+  }
   const std::vector<NodeId> watched =
       is_fully_probed() ? company_.members : sample_of(rpc_.self(), company_.voters);
   for (const NodeId peer : watched) links_[peer].watched = true;
@@ -270,16 +288,63 @@ int Prober::lossy_rounds(const Link& link) const {
   return (link.lossy >> (is_fully_probed() ? 0 : link.unanswered)).count();
 }
 
+void Prober::follow(NodeId peer) {
+  const bool is_sparse = rpc_.topology().is_sparse(company_.members.size());
+  const bool has_room = links_.size() < (is_sparse ? kMostSparseLinks : kMostLinks);
+  if (peer != rpc_.self() && (has_room || links_.contains(peer))) {
+    links_[peer].followed_for = 2 * kProbeWindow;
+  }
+}
+
+bool Prober::can_help(NodeId helper, const Link& lossy) const {
+  const auto link = links_.find(helper);
+  return link != links_.end() && link->second.measured > kRoundsToTrustHelper &&
+         link->second.unanswered <= 1 && link->second.lossy.none() &&
+         !has(lossy.peers_outlook.troubled, helper);
+}
+
+// A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are the
+// nodes that the peer samples, since both of their links are then measured.
+void Prober::bypass_lossy_links() {
+  absl::btree_map<NodeId, NodeId> bypasses;
+  for (auto& [peer, link] : links_) {
+    const bool is_lossy = link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss;
+    if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
+      link.bypass.reset();
+      continue;
+    }
+    std::vector<NodeId> helpers = sample_of(peer, company_.voters);
+    for (const NodeId helper : helpers) follow(helper);
+    std::ranges::copy(sample_of(rpc_.self(), company_.voters), std::back_inserter(helpers));
+    std::erase_if(helpers, [&](NodeId helper) { return helper == peer || !can_help(helper, link); });
+    if (std::ranges::count(helpers, link.bypass) == 0) {
+      link.bypass = helpers.empty() ? std::nullopt : std::optional(helpers.front());
+      if (!link.bypass) continue;
+      spdlog::info("going round the lossy link to node {} by way of node {}", peer, *link.bypass);
+    }
+    bypasses[peer] = *link.bypass;
+  }
+  rpc_.router().detours().bypass(std::move(bypasses));
+}
+
 void Prober::measure_loss() {
   std::vector<const Link*> telling;
-  for (auto& [peer, link] : links_) {
-    if (!link.watched || !has(company_.voters, peer)) continue;
+  for (const NodeId peer : company_.voters) {
     const auto [sent, resent, jammed] = rpc_.env().network().take_transmissions(peer);
+    const bool has_resent = resent * kTolerableResendOdds > sent;
+    if (has_resent && !is_fully_probed() && !is_unreachable(peer) &&
+        rpc_.last_heard(peer) + company_.silence > rpc_.env().now()) {
+      follow(peer);
+    }
+    const auto found = links_.find(peer);
+    if (found == links_.end() || (!found->second.watched && found->second.followed_for == 0)) continue;
+    Link& link = found->second;
+    link.measured = std::min(link.measured + 1, kRoundsToTrustHelper + 1);
     link.jammed |= jammed;
     // TCP resends at ever longer gaps, so a link stays lossy until it answers.
-    const bool lossy =
-        resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
+    const bool lossy = has_resent || (link.lossy[0] && link.unanswered > 0);
     (link.lossy <<= 1)[0] = lossy;
+    if (!link.watched) continue;
     // Dead machines may be any part of a sample, and say nothing of this node.
     is_fully_probed() || !is_silent(link) ? telling.push_back(&link) : void(link.lossy.reset());
   }

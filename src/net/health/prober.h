@@ -21,7 +21,7 @@ struct Company {
 };
 
 // Finds this node's cut and lossy links. It probes every other node, or in a wide cluster a few and
-// those in doubt. Use it under the lock. It lives as long as the node.
+// those in doubt. There it also has the router go round the lossy ones. Use it under the lock. It lives as long as the node.
 class Prober {
  public:
   // What a node tells its peers about its links.
@@ -84,6 +84,9 @@ class Prober {
     bool watched = false;  // Probed even while it answers.
     bool missed = false;   // See net::Detours::missing().
     bool accused = false;
+    int followed_for = 0;  // Rounds for which it is probed beside the sample, to measure its loss.
+    int measured = 0;      // Rounds in which that was done.
+    std::optional<NodeId> bypass;  // The helper by which all else goes round it.
     bool jammed = false;  // A packet would not get through, and no probe has since.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
@@ -107,6 +110,9 @@ class Prober {
   void choose_links();
   int lossy_rounds(const Link& link) const;
   void measure_loss();
+  void follow(NodeId peer);
+  bool can_help(NodeId helper, const Link& lossy) const;
+  void bypass_lossy_links();
   void update_outlook();
   void vouch();
   void rest();

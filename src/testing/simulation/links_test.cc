@@ -171,8 +171,7 @@ TEST_P(Links, ALossyLeaderOfAWideClusterThatLacksLinksGivesWay) {
   for (const NodeId node : cluster().members()) cluster().start(node);
 }
 
-// A known issue: journal/bugs/K26.md.
-TEST_P(Links, DISABLED_AWideClusterFindsLossyLinksThatItDoesNotSample) {
+TEST_P(Links, AWideClusterFindsLossyLinksThatItDoesNotSample) {
   found_under_load(36, {.most_watched = 16});
   const std::vector<NodeId> few = pick(12);
   for (const NodeId one : few | std::views::take(6)) {
