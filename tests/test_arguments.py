@@ -12,7 +12,7 @@ OF_A_VERSION += ["components", "components/1", "components/1/cells", "cells?src=
 REQUESTS = [
     *(("GET", f"/v1/versions/latest/{path}") for path in OF_A_VERSION),
     *(("GET", f"/v1/{path}") for path in ("versions/latest", "producers", "producers/p", "cluster", "known-good")),
-    *(("GET", f"/v1/{path}") for path in ("findings", "findings/1", "events", "hosts/10.0.0.1/cells")),
+    *(("GET", f"/v1/{path}") for path in ("findings", "findings/1", "events", "hosts/10.0.0.1/cells", "verify")),
     *(("GET", path) for path in ("/", "/console/main.js", "/healthz", "/readyz", "/metrics")),
     *(("POST", f"/v1/{path}") for path in ("versions/latest/pin", "cluster/init", "cluster/resume", "verify")),
     ("GET", f"/v1/hours/{FIRST_HOUR}/components"),

@@ -1,7 +1,9 @@
 """The promise of fit, against NumPy refits. Set TIDECP_FIT_SEED to try other streams."""
 
+import itertools
 import json
 import os
+import re
 
 import numpy as np
 import pytest
@@ -9,9 +11,10 @@ import pytest
 from promises.client import Client
 from promises.history import History
 from promises.model import Models
+from promises.nemesis import eventually
 from promises.refit import REFITTERS, Refitter
 from promises.workload import FIRST_HOUR, HEADER, Workload
-from trial import StartCluster, generated_batches, judge, publish, tidecp
+from trial import StartCluster, generated_batches, judge, publish, run, tidecp
 
 SEED = int(os.environ.get("TIDECP_FIT_SEED", "1"))
 
@@ -43,6 +46,22 @@ def test_generated_scenarios(start_cluster: StartCluster, kind: tuple[str, str],
     client = Client(cluster.urls, cluster.transport)
     stream(client, generated_batches(40_000, 1000, "--scenario", scenario, "--seed", SEED), stops=3)
     judge(cluster, client.record, refits=3)
+
+
+def test_verify_shows_its_progress(start_cluster: StartCluster) -> None:
+    """The tensor grows until a verification lasts long enough to be seen."""
+    cluster = start_cluster(2)
+    client = Client(cluster.urls, cluster.transport)
+    turns = itertools.count(1)
+
+    def shows_progress() -> bool:
+        turn = next(turns)
+        publish(client, f"p{turn}", generated_batches(20_000 * turn, 10_000, "--seed", turn))
+        done = run("verify", "--url", cluster.urls[1], "--json")
+        return bool(re.search(rf"version {json.loads(done.stdout)['version']}: [1-9]\d* of 25 steps", done.stderr))
+
+    eventually("a line of progress", shows_progress)
+    assert not cluster.transport.get(f"{cluster.urls[1]}/v1/verify").json()["running"]
 
 
 def test_verify_agrees_with_numpy(start_cluster: StartCluster, kind: tuple[str, str]) -> None:
