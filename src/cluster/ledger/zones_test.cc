@@ -19,7 +19,7 @@ TEST(Zones, EachWorkerBacksUpOneOfAnotherZone) {
     const Roster roster = roster_of(zones);
     const std::vector<NodeId> workers = roster.voters().list();
     const std::vector<NodeId> backups = backups_across_zones(roster, workers);
-    ASSERT_TRUE(std::ranges::is_permutation(backups, workers)) << zones;
+    ASSERT_EQ(fragments::NodeSet(backups).list(), workers) << zones;
     for (size_t i = 0; i < workers.size(); ++i) {
       EXPECT_NE(roster.find(workers[i])->zone, roster.find(backups[i])->zone) << zones;
     }

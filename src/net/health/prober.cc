@@ -235,7 +235,7 @@ void Prober::update_outlook() {
   outlook_ = {.mean_loss = outlook_.mean_loss};
   if (!is_fully_probed()) {
     outlook_.troubled =
-        peers_where([](NodeId, const Link& link) { return link.lossy.any() || link.unanswered > 1; });
+        peers_where([this](NodeId peer, const Link& link) { return link.lossy.any() || link.unanswered > 1 || is_detoured(peer); });
     return;
   }
   outlook_.troubled =
@@ -296,10 +296,15 @@ void Prober::follow(NodeId peer) {
   }
 }
 
+bool Prober::is_detoured(NodeId peer) const {
+  return rpc_.router().detours().helper_for(peer).has_value();
+}
+
 bool Prober::can_help(NodeId helper, const Link& lossy) const {
   const auto link = links_.find(helper);
   return link != links_.end() && link->second.measured > kRoundsToTrustHelper &&
          link->second.unanswered <= 1 && link->second.lossy.none() &&
+ !is_detoured(helper) &&
          !has(lossy.peers_outlook.troubled, helper);
 }
 
@@ -308,7 +313,7 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
 void Prober::bypass_lossy_links() {
   absl::btree_map<NodeId, NodeId> bypasses;
   for (auto& [peer, link] : links_) {
-    const bool is_lossy = link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss;
+    const bool is_lossy = link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss && !is_detoured(peer);
     if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
       link.bypass.reset();
       continue;

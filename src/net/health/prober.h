@@ -111,6 +111,7 @@ class Prober {
   int lossy_rounds(const Link& link) const;
   void measure_loss();
   void follow(NodeId peer);
+  bool is_detoured(NodeId peer) const;
   bool can_help(NodeId helper, const Link& lossy) const;
   void bypass_lossy_links();
   void update_outlook();
