@@ -319,7 +319,7 @@ TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
 }
 
 TEST(Consensus, ResumesAtAllNodesAtOnceResumeItOnce) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
     Cluster cluster(seed, 5);
     ASSERT_TRUE(cluster.propose(0, "first"));
     cluster.world().run_for(1s);
