@@ -37,6 +37,9 @@
 #ifndef RESUMES
 #define RESUMES 0
 #endif
+#ifndef RESTORES
+#define RESTORES 0
+#endif
 
 #define MACHINES (SEATS + SPARE)
 
@@ -72,6 +75,8 @@ typedef Machine {
   byte booted;          /* Unless it is sound: how many entries had been appended at its start. */
   byte excused;         /* The seats that an operator's `resume` lets it do without, or 0. */
   bool resuming;
+  byte own_commit;      /* The newest entry that this leader has committed itself, or 0. */
+  bool restored;        /* This leader was restored with its memory. */
   /* The seats that have voted for this candidate, or have stored this leader's last entry. */
   byte backers;
   byte sound_backers;
@@ -92,15 +97,16 @@ byte forgetful;
 byte may_give_up;
 bool lost_at_resume;
 
-byte campaigns, faults, changes, resumes, terms_led;
+byte campaigns, faults, changes, resumes, restores, terms_led;
 byte m, other, choice; /* The arguments of a step. They are zero between steps. */
 hidden byte i, base, wider, lost, unaware, current, heard, quorate, allowed;
 
 #define LOG(m) entry[machine[m].last]
 #define INDEX(e) SIZE(entry[e].path & ~1)
 #define IS_COMMITTED(e) HAS(entry[committed].path, e)
-/* A term has one leader, so its entries are numbered in the order of its log. */
-#define AT_LEAST(a, b) (entry[a].term > entry[b].term || (entry[a].term == entry[b].term && a >= b))
+/* Machines know an entry only by its term and index, which a restored leader may use twice. */
+#define AT_LEAST(a, b) \
+  (entry[a].term > entry[b].term || (entry[a].term == entry[b].term && INDEX(a) >= INDEX(b)))
 
 inline pick(variable, low, high) {
   variable = low;
@@ -226,7 +232,22 @@ inline forget_backers(who) {
 #endif
 }
 
+/*
+ * A leader that gives up drops the tail of its log, which no commit has counted. It may do so only
+ * once it has committed an entry: before that, it cannot tell what earlier leaders committed.
+ */
+inline drop_tail(who) {
+#if defined(NO_COMMIT_BEFORE_DROP)
+  machine[who].last = (machine[who].role == LEADER -> machine[who].own_commit : machine[who].last);
+#elif !defined(NO_TAIL_DROP)
+  machine[who].last = (machine[who].own_commit > 0 -> machine[who].own_commit : machine[who].last);
+#endif
+  machine[who].own_commit = 0;
+  machine[who].restored = false
+}
+
 inline follow(who, new_term) {
+  drop_tail(who);
   machine[who].term = new_term;
   machine[who].role = FOLLOWER;
   machine[who].excused = 0;
@@ -268,6 +289,7 @@ inline store_last_of(backer, who) {
       machine[who].excused = 0;
       machine[who].resuming = false;
       committed = machine[who].last;
+      machine[who].own_commit = committed;
       forget_backers(who)
     :: else
     fi
@@ -371,6 +393,8 @@ inline change_voters() {
   (machine[m].role == CANDIDATE || (machine[m].role == LEADER && !IS_COMMITTED(machine[m].last)))
 
 inline start_again(who) {
+  machine[who].role = FOLLOWER; /* A leader that stops keeps its tail. */
+  machine[who].own_commit = 0;
   follow(who, machine[who].term);
   machine[who].booted = (HAS(sound, who) -> 0 : appended);
 #ifndef NO_ONE_INSTANT
@@ -408,6 +432,34 @@ inline roll_back(shows) {
     start_again(m)
   :: else
   fi
+}
+
+/*
+ * A leader goes back, with its memory and so its witness, to when it had just committed `choice`.
+ * In general that can lose an entry, as docs/guarantees.md says. This is the case that must not:
+ * every other machine holds all that was committed, so the first answer shows the leader what has
+ * happened. Until then it may append other entries under the ids of those that it has forgotten.
+ */
+inline restore_leader() {
+  allowed = HAS(entry[machine[m].own_commit].path, choice) && entry[choice].term == machine[m].term;
+  for (i : 0 .. MACHINES - 1) {
+    allowed = allowed && HAS(LOG(i).path, committed)
+  }
+  if
+  :: allowed ->
+    printf("%d is restored to entry %d with its memory\n", m, choice);
+    restores++;
+    machine[m].last = choice;
+    machine[m].own_commit = choice;
+    machine[m].restored = true;
+    forget_backers(m)
+  :: else
+  fi
+}
+
+inline step_down() {
+  printf("%d steps down\n", m);
+  follow(m, machine[m].term)
 }
 
 /* The witness keeps the state. */
@@ -473,6 +525,7 @@ init {
             :: else ->
               if
               :: machine[m].role == CANDIDATE -> ask_for_vote()
+              :: machine[m].restored -> step_down()
               :: else -> replicate()
               fi
             fi
@@ -489,6 +542,11 @@ init {
           :: MAY_RESEAT_FIRST -> d_step { append(m, LOG(m).voters, 0) }
 #endif
           fi
+        :: machine[m].role == LEADER && machine[m].last != machine[m].own_commit ->
+          d_step { step_down() }
+        :: machine[m].role == LEADER && restores < RESTORES ->
+          pick(choice, 1, appended);
+          d_step { restore_leader() }
         :: faults < FAULTS ->
           if
           :: HAS(running, m) -> d_step { restart() }
