@@ -175,8 +175,8 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
   if (granted && !own) postpone_election();
-  // Rivals with mandates would otherwise depose each other for ever. A mandate that comes just after
-  // the vote rests too, or it would depose the winner, whose log is by then the best.
+  // Rivals with mandates would otherwise depose each other for ever. A mandate that comes just
+  // after the vote rests too, or it would depose the winner, whose log is by then the best.
   if (granted && !own && fresh) mandate_rests_until_ = election_at_;
   replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.voice()});
 }

@@ -13,8 +13,9 @@ namespace tidecp::consensus {
 // addressed directly for a while, so no relay can keep it from the leader.
 //
 // After a power loss every voter is needed, also one with bad links. So if that wait drags on,
-// requests go through several other members as well, and so do their answers. In a wide cluster only
-// those for the peers that do not answer directly do, and each tries the carrier that last worked.
+// requests go through several other members as well, and so do their answers. In a wide cluster
+// only those for the peers that do not answer directly do, and each tries the carrier that last
+// worked.
 //
 // It also keeps histories apart. Each message bears the newest cluster id in its sender's log, and
 // a node takes requests only under its own committed id or one that descends from it by a resume.
@@ -40,9 +41,9 @@ class Relay {
  private:
   // How a peer's messages have come.
   struct Contact {
-    Time asked_round_at = Time::min();    // Its last request by a carrier.
+    Time asked_round_at = Time::min();     // Its last request by a carrier.
     std::optional<Time> unanswered_since;  // The first request since it last answered directly.
-    std::optional<NodeId> carrier;        // Of the last message that had one.
+    std::optional<NodeId> carrier;         // Of the last message that had one.
   };
 
   template <class... Messages>

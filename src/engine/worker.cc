@@ -97,7 +97,7 @@ void Worker::work_forever() {
                     state.founding.atom,
                     state.work.workers,
                     state.work.heirs(),
- state.work.backups};
+                    state.work.backups};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     if (const std::optional<NodeId> backup = attempt.backup()) {

@@ -24,7 +24,7 @@ struct Usage {
 
 struct Options {
   NodeId self = 0;
-  std::string url;                       // Where clients reach it.
+  std::string url;  // Where clients reach it.
   std::string zone;
   uint32_t protocol = kProtocol.newest;  // The simulation gives some nodes a later one.
 

@@ -32,7 +32,7 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},
                         {"refusal", status.refusing},
-{"zone_warning", status.zone_warning}};
+                        {"zone_warning", status.zone_warning}};
   add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   json::array& ids = document["ids"].emplace_array();
   for (const ClusterId id : status.lineage) ids.emplace_back(cluster_name(id));
@@ -43,12 +43,8 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
   json::array nodes;
   for (const NodeStatus& node : status.nodes) {
     if (node.id == status.leader) document["leader"] = node.url;
-    json::object entry{{"id", node.id},
-                       {"url", node.url},
-                       {"address", node.address},
-                       {"zone", node.zone},
-{"up", node.up},
-                       {"state", node.state}};
+    json::object entry{{"id", node.id},     {"url", node.url}, {"address", node.address},
+                       {"zone", node.zone}, {"up", node.up},   {"state", node.state}};
     add_metrics(entry, node.metrics);
     nodes.push_back(std::move(entry));
   }

@@ -90,8 +90,10 @@ FirstPages::FirstPages(net::Rpc& rpc, Asker& asker)
 Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
   const std::optional<NodeId> merger = location.merger();
   if (!merger || length == Length::kLong) return read_page(asker_, location, mode, std::nullopt);
-  const MergePage request{location.share_of(asker_.stand_in(location, *merger)), mode,
-                          *location.workers, {location.listed_backups()}};
+  const MergePage request{location.share_of(asker_.stand_in(location, *merger)),
+                          mode,
+                          *location.workers,
+                          {location.listed_backups()}};
   try {
     const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
     return {reply.rows_in_all,

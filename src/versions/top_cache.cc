@@ -115,8 +115,10 @@ TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
 }
 
 std::vector<Top> TopCache::ask_merger(const Location& location, TopQuery query) {
-  const MergeTop request{location.share_of(asker_.stand_in(location, *location.merger())), query,
-                         *location.workers, {location.listed_backups()}};
+  const MergeTop request{location.share_of(asker_.stand_in(location, *location.merger())),
+                         query,
+                         *location.workers,
+                         {location.listed_backups()}};
   try {
     const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
     return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
@@ -142,8 +144,11 @@ std::vector<Top> TopCache::merge_groups(const Location& location, TopQuery query
     for (const size_t group : groups) {
       const auto members = group_of(location, group);
       const NodeId merger = asker_.stand_in(location, members[members.size() / 2]);
-      requests.push_back(
-          {location.share_of(merger), part, *location.workers, static_cast<uint32_t>(group), {location.listed_backups()}});
+      requests.push_back({location.share_of(merger),
+                          part,
+                          *location.workers,
+                          static_cast<uint32_t>(group),
+                          {location.listed_backups()}});
     }
     return asker_.ask(location, requests, kGroup);
   });

@@ -92,7 +92,8 @@ Duration Supervisor::silence(NodeId node) const {
   }
   if (heard_at == Time()) return silence;
   const Duration quiet = reports_.contains(node) ? std::min(silence, unheard) : unheard;
-  if (quiet > kRefusalPatience && env_.network().has_refused(node, std::min(quiet, silence + kRefusalPatience))) {
+  if (quiet > kRefusalPatience &&
+      env_.network().has_refused(node, std::min(quiet, silence + kRefusalPatience))) {
     return Duration::max();
   }
   // The log counts from the election, but the last leader's silence began before that. So did that

@@ -58,7 +58,7 @@ struct Member {
   bool repairing = false;  // It lost fragments, and no checkpoint has replaced them yet.
   bool leaving = false;
   uint32_t protocol = 0;  // The newest that its latest boot speaks, or 0 if that is not known.
-  std::string zone;  // Empty if it names none.
+  std::string zone;       // Empty if it names none.
 };
 
 // The book of who belongs to the cluster.

@@ -9,7 +9,8 @@ namespace {
 Roster roster_of(std::string_view zones) {
   Roster roster;
   for (NodeId i = 0; i < zones.size(); ++i) {
-    roster.members[2 * i] = {.voter = true, .zone = zones[i] == ' ' ? "" : std::string(1, zones[i])};
+    roster.members[2 * i] = {.voter = true,
+                             .zone = zones[i] == ' ' ? "" : std::string(1, zones[i])};
   }
   return roster;
 }

@@ -15,7 +15,8 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
                    VerifyEffort effort, uint64_t seed, NoteProgress note) {
   const int rank = context.settings.rank;
   const int contests = effort.contests * std::max(rank / 32, 1);
-  const int refits = 1 + effort.random_starts * static_cast<int>(std::size(kOrders)) + (contests > 0 ? 1 : 0);
+  const int refits =
+      1 + effort.random_starts * static_cast<int>(std::size(kOrders)) + (contests > 0 ? 1 : 0);
   VerifyProgress progress{.steps = refits + contests};
   note(progress);
   const auto count_step = [&] {
@@ -70,7 +71,8 @@ double exact_fit(Context context, const Model& model, const tensor::Cells& all) 
 
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
                     VerifyEffort effort, uint64_t seed, NoteProgress note) {
-  if (is_magnified(model.summary)) return verify(context, shrunk(model), shrunk(all), effort, seed, note);
+  if (is_magnified(model.summary))
+    return verify(context, shrunk(model), shrunk(all), effort, seed, note);
   double pieces = all.pieces();
   context.team.sum({&pieces, 1});
   Verification result;

@@ -37,7 +37,8 @@ struct VerifyProgress {
 using NoteProgress = absl::FunctionRef<void(VerifyProgress)>;
 
 // It calls `note` at the start and after each step, on the root at least.
-Verification verify(Context context, const Model& model, const tensor::Cells& all,
-                    VerifyEffort effort, uint64_t seed, NoteProgress note = [](VerifyProgress) {});
+Verification verify(
+    Context context, const Model& model, const tensor::Cells& all, VerifyEffort effort,
+    uint64_t seed, NoteProgress note = [](VerifyProgress) {});
 
 }  // namespace tidecp::cp

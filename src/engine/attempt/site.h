@@ -64,7 +64,8 @@ struct Attempt {
   // The node that holds the second copy of this one's rows.
   std::optional<NodeId> backup() const {
     if (is_spared()) return std::nullopt;
-    return versions::Location{.workers = heirs.pointer(), .backups = backups.pointer()}.backup_of(self());
+    return versions::Location{.workers = heirs.pointer(), .backups = backups.pointer()}.backup_of(
+        self());
   }
 
   // The rest need the lock.

@@ -234,8 +234,9 @@ void Prober::probe_forever() {
 void Prober::update_outlook() {
   outlook_ = {.mean_loss = outlook_.mean_loss};
   if (!is_fully_probed()) {
-    outlook_.troubled =
-        peers_where([this](NodeId peer, const Link& link) { return link.lossy.any() || link.unanswered > 1 || is_detoured(peer); });
+    outlook_.troubled = peers_where([this](NodeId peer, const Link& link) {
+      return link.lossy.any() || link.unanswered > 1 || is_detoured(peer);
+    });
     return;
   }
   outlook_.troubled =
@@ -303,17 +304,17 @@ bool Prober::is_detoured(NodeId peer) const {
 bool Prober::can_help(NodeId helper, const Link& lossy) const {
   const auto link = links_.find(helper);
   return link != links_.end() && link->second.measured > kRoundsToTrustHelper &&
-         link->second.unanswered <= 1 && link->second.lossy.none() &&
- !is_detoured(helper) &&
+         link->second.unanswered <= 1 && link->second.lossy.none() && !is_detoured(helper) &&
          !has(lossy.peers_outlook.troubled, helper);
 }
 
-// A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are the
-// nodes that the peer samples, since both of their links are then measured.
+// A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are
+// the nodes that the peer samples, since both of their links are then measured.
 void Prober::bypass_lossy_links() {
   absl::btree_map<NodeId, NodeId> bypasses;
   for (auto& [peer, link] : links_) {
-    const bool is_lossy = link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss && !is_detoured(peer);
+    const bool is_lossy =
+        link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss && !is_detoured(peer);
     if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
       link.bypass.reset();
       continue;
@@ -321,7 +322,8 @@ void Prober::bypass_lossy_links() {
     std::vector<NodeId> helpers = sample_of(peer, company_.voters);
     for (const NodeId helper : helpers) follow(helper);
     std::ranges::copy(sample_of(rpc_.self(), company_.voters), std::back_inserter(helpers));
-    std::erase_if(helpers, [&](NodeId helper) { return helper == peer || !can_help(helper, link); });
+    std::erase_if(helpers,
+                  [&](NodeId helper) { return helper == peer || !can_help(helper, link); });
     if (std::ranges::count(helpers, link.bypass) == 0) {
       link.bypass = helpers.empty() ? std::nullopt : std::optional(helpers.front());
       if (!link.bypass) continue;
@@ -342,7 +344,8 @@ void Prober::measure_loss() {
       follow(peer);
     }
     const auto found = links_.find(peer);
-    if (found == links_.end() || (!found->second.watched && found->second.followed_for == 0)) continue;
+    if (found == links_.end() || (!found->second.watched && found->second.followed_for == 0))
+      continue;
     Link& link = found->second;
     link.measured = std::min(link.measured + 1, kRoundsToTrustHelper + 1);
     link.jammed |= jammed;

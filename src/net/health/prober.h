@@ -21,7 +21,8 @@ struct Company {
 };
 
 // Finds this node's cut and lossy links. It probes every other node, or in a wide cluster a few and
-// those in doubt. There it also has the router go round the lossy ones. Use it under the lock. It lives as long as the node.
+// those in doubt. There it also has the router go round the lossy ones. Use it under the lock. It
+// lives as long as the node.
 class Prober {
  public:
   // What a node tells its peers about its links.
@@ -87,7 +88,7 @@ class Prober {
     int followed_for = 0;  // Rounds for which it is probed beside the sample, to measure its loss.
     int measured = 0;      // Rounds in which that was done.
     std::optional<NodeId> bypass;  // The helper by which all else goes round it.
-    bool jammed = false;  // A packet would not get through, and no probe has since.
+    bool jammed = false;           // A packet would not get through, and no probe has since.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     int catching_up = 0;                  // Rounds for which it is still reported as stalled.

@@ -48,7 +48,8 @@ void Cluster::start(NodeId id) {
   machine(id).start([this, id](Env& env) {
     node::Options options = plan_.options;
     options.self = id;
-    if (plan_.zones > 0) options.zone = std::to_string(mix(id + starts_[id] / 4 * kMaxNodes) % plan_.zones);
+    if (plan_.zones > 0)
+      options.zone = std::to_string(mix(id + starts_[id] / 4 * kMaxNodes) % plan_.zones);
     options.control.founders = id < plan_.nodes ? founders_ : decltype(founders_)();
     auto node = std::make_shared<node::Node>(env, std::move(options));
     nodes_[id] = node.get();

@@ -14,7 +14,7 @@ struct Plan {
 
   uint64_t seed;
   NodeId nodes;
-  size_t zones = 0;  // A node draws its own anew every few starts.
+  size_t zones = 0;       // A node draws its own anew every few starts.
   node::Options options;  // Tiny limits, so that checkpoints, splits and refusals come soon.
   sim::Fabric::Conditions network;
   sim::Drive::Conditions drive;

@@ -24,7 +24,7 @@ void list(const MembersOptions& options) {
     const bool leads = node.at("url") == document.at("leader");
     const json::value* zone = node.as_object().if_contains("zone");  // Release 0.5.0 has none.
     rows.push_back({plain(node.at("id")), plain(node.at("url")), plain(node.at("address")),
- zone == nullptr || zone->as_string().empty() ? "-" : plain(*zone),
+                    zone == nullptr || zone->as_string().empty() ? "-" : plain(*zone),
                     plain(node.at("state")) + (leads ? ", leader" : "")});
   }
   print_table(rows, 5);

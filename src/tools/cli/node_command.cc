@@ -262,7 +262,9 @@ void await_sigterm() {
 
 std::string objection_to_zone(const std::string& zone) {
   constexpr size_t kLongest = 63;
-  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
+  const auto is_allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+  };
   if (zone.size() <= kLongest && std::ranges::all_of(zone, is_allowed)) return "";
   return fmt::format("a zone's name has up to {} letters, digits, '-', '_' and '.'", kLongest);
 }

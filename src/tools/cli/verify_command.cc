@@ -21,8 +21,9 @@ std::string describe_progress(client::Cluster& cluster) {
   try {
     const boost::json::value progress = cluster.get_json("/v1/verify", 1s);
     if (progress.at("steps") == 0) return "";
-    return fmt::format("Refitting version {}: {} of {} steps are done", plain(progress.at("version")),
-                       plain(progress.at("steps_done")), plain(progress.at("steps")));
+    return fmt::format("Refitting version {}: {} of {} steps are done",
+                       plain(progress.at("version")), plain(progress.at("steps_done")),
+                       plain(progress.at("steps")));
   } catch (const Error&) {
     return "";
   }
