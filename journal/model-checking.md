@@ -112,3 +112,9 @@ These are the largest. Each took at most 9 minutes of one core, on a busy machin
 | 5 | | 2 | 2 | 2 | 26 million |
 
 A fault is a restart, a reboot, or a start from an old or empty disk. Cuts, pauses and delays are unlimited.
+
+## A leader's tail
+
+A leader that gives up drops the entries after its last commit, in case it was restored with its memory. The model now does so too, compares entries by term and index as the code does, and has such a restore as a fault.
+A restore with memory can lose entries in general, so the model allows it only where every other machine holds all that was committed. Without the drop, the restored leader is elected again with another entry under a committed one's id.
+A drop before the leader's first commit loses an entry with no fault at all. The small sizes pass. The large ones were not run again.

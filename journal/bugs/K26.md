@@ -2,7 +2,7 @@
 
 **Found by:** a model testing wide clusters
 
-**Open.** Above 64 nodes each node samples its links, so loss on the others is found only when they go silent. With 30%
+**How it showed:** Above 64 nodes each node samples its links, so loss on the others was found only when they went silent. With 30%
 loss between two groups of six nodes in 36, the worst wait for a version in four simulated episodes was 13, 72, 19 and
 115 s, where the test allows 15.
 
@@ -12,4 +12,16 @@ passed. Its logs show lossy links still in use after several attempts, so they a
 would take the end of a partition for loss. On a real network congestion resends packets too, and the simulation
 cannot show what that would do, so a fix that still failed was not worth that risk.
 
-**Test:** `Links.DISABLED_AWideClusterFindsLossyLinksThatItDoesNotSample`.
+**Fix:** The prober follows any link on which its node has had to resend, and after two lossy rounds has the router go round it (`net/health/prober.cc`). Three things differ from the try above:
+
+- The way changes at once, and not at the next attempt. That may reorder messages, which at worst ends the attempt, as the lossy link soon would.
+- The helper is one whose links to both ends are measured. It comes from the peer's sample, the node probes it too, and the peer's echo lists its own troubled links.
+- A wrong guess bars nobody, and costs only the bytes of a second hop. So little evidence is enough. Resends count only once the link has answered again, so a partition is not taken for loss.
+
+Eight episodes then waited 7.6, 7.8, 3.1, 6.4, 9.6, 10.3, 10.6 and 11.7 s at worst.
+
+**A mistake on the way:** A helper that was itself reached by a detour looked sound, and a cut link that answered by one looked lossy. Nodes that reached only the leader then took seven attempts to settle. Neither counts now.
+
+**Not tested:** real congestion, and real processes at that size.
+
+**Test:** `Links.AWideClusterFindsLossyLinksThatItDoesNotSample`.
