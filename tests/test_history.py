@@ -182,6 +182,17 @@ def test_a_backup_has_the_history_and_its_late_rows(start_cluster: StartCluster,
     account.check()
 
 
+def test_a_cluster_with_no_retention_answers_for_a_restored_history(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    account = ten_hours(start_cluster)
+    tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
+    account.cluster = start_cluster(1, rank=2)
+    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    eventually("all hours to be stored", lambda: latest(account.cluster)["history_start"] is None)
+    account.check()
+
+
 def test_ingest_reports_what_is_not_stored_and_sends_no_stored_log_twice(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -75,7 +75,7 @@ CellFilter::CellFilter(const Body& body, const Schema& schema)
 
 tensor::Times CellFilter::times_at(const VersionInfo& info) const {
   const Key window = info.window_start.value_or(Key());
-  const Key oldest = info.history_start.value_or(window);
+  const Key oldest = info.history_start.value_or(Key());
   const Key usual = end_ && *end_ <= window ? oldest : window;
   tensor::Times times{.first = std::max(first_.value_or(usual), oldest)};
   if (!end_) return times;
