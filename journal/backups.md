@@ -34,10 +34,6 @@ Only the third was built. Triage came along with no code. The history needed ten
 
 `backup_test.cc` makes backups through a whole random trial, kills some, and restores the last into a cluster of another seed while its nodes and the command are killed. It compares every cell, the history's too, before and after a restart.
 
-## Measured
-
-MEASURED
-
 ## Not done
 
 Nothing checks beforehand that the target has the memory for the window. One object moves as one stream, with four objects at a time.

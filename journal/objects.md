@@ -42,10 +42,6 @@ and one of 4.6 GB to 156,000 (both computed). The cost is that few nodes code a 
 
 Stripes, and a narrow cluster's open period, overlay and model. They are replaced within minutes anyway, and below protocol 6 they must stay as 0.5.0 reads them.
 
-## Measured
-
-MEASURED
-
 ## Tested, and mistakes
 
 `objects_test.cc` cuts the power of the target, a coder and the steward at four points of a refill and of a recoding. It also covers rot on every node at once, cut and foreign files, four joins and four removals, full disks, and 261 nodes with 130 down.
