@@ -177,7 +177,8 @@ def test_the_audit_log_tells_who_changed_or_queried_what(secured: Secured) -> No
         (2, "/v1/hosts/10.0.0.1/cells", False),
         (0, "/v1/tokens/ann", True),
     }
-    assert {target for _, target, _ in of("admin.token")} >= {"/v1/tokens/ann?role=admin", "/v1/tokens/bo?role=read"}
+    granted = {target.split("&sha256=")[0] for _, target, _ in of("admin.token")}
+    assert granted >= {"/v1/tokens/ann?role=admin", "/v1/tokens/bo?role=read"}
 
     def in_pages() -> list[Json] | None:
         pages = [secured.ask(ann, "GET", "/v1/audit?limit=2").json()]
