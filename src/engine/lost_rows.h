@@ -13,7 +13,8 @@ struct ModelRemains {
   bool has_survivors = false;       // Whether any member has kept its share.
 };
 
-// Collective. Completes the model of `share`, whose placement is already the new one.
+// Collective. Completes the model of `share`, whose placement is already the new one. It does not
+// touch the cells.
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
                    const ModelRemains& remains, Share& share);
 

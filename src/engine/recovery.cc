@@ -143,25 +143,25 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   const Time started_at = attempt.env().now();
-  restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+  const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
+                             survived ? std::optional(Remembered{share.model.summary}) : remembered,
+                             plan.survivors.size() > 0};
+  const auto restore = [&](size_t task) {
+    if (task == 0) return recover_model(attempt, team, *latest, remains, share);
+    restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+  };
+  run_together(attempt.env(), 2, restore, Priority::kNormal);
   const Time restored_at = attempt.env().now();
   for (const Stretch& stretch : stretches_to_replay(saved, share.through)) {
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);
   }
-  const Time replayed_at = attempt.env().now();
-  recover_model(attempt, team, *latest,
-                {saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                 survived ? std::optional(Remembered{share.model.summary}) : remembered,
-                 plan.survivors.size() > 0},
-                share);
   if (ahead) share.model = cp::distrust(share.model);
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
   share.lacks_files = any_lacks_files(attempt, team, share);
   if (team.is_root() && !lost.empty()) {
-    spdlog::info(
-        "rebuilt them: {:.1f} s for checkpoints, {:.1f} s for the log and {:.1f} s for rows",
-        to_seconds(restored_at - started_at), to_seconds(replayed_at - restored_at),
-        to_seconds(attempt.env().now() - replayed_at));
+    spdlog::info("rebuilt them: {:.1f} s for checkpoints and rows, and {:.1f} s for the log",
+                 to_seconds(restored_at - started_at),
+                 to_seconds(attempt.env().now() - restored_at));
   }
   return share;
 }

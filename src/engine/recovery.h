@@ -12,9 +12,9 @@ namespace tidecp::engine {
 //
 // Survivors keep their tiles. The tiles of all others are spread over the team and rebuilt from the
 // checkpoints and the log. Their sealed cells stay in files, which are copied later.
-// Their rows come from either node that held them. If both have lost them, and that version's model
-// was not saved, the model is only a warm start, and the gate stays closed until a refresh has
-// solved it again.
+// Their rows come from either node that held them, or from their fragments. If those are lost too,
+// and that version's model was not saved, the model is only a warm start, and the gate stays closed
+// until a refresh has solved it again.
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept, const std::optional<Remembered>& remembered);
 
