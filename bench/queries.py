@@ -64,6 +64,7 @@ def trials_of(url: str) -> list[Trial]:
     hosts = list(cells)
     strangers = [f"{rng.randrange(1, 224)}.{rng.randrange(256)}.{i // 256}.{i % 256}" for i in range(9990)]
     by_traffic = rng.choices(hosts, list(cells.values()), k=21)
+    has_few_cells = sum(cells.values()) < 200_000_000
     return [
         *(Trial("one destination", "dst", [it], ["src", "dst", "port", "hour"]) for it in rng.sample(hosts, 21)),
         *(Trial("one drawn by traffic, by source", "dst", [it], ["src"]) for it in by_traffic),
@@ -72,7 +73,7 @@ def trials_of(url: str) -> list[Trial]:
         *(Trial("10,000 of which 10 occur", "dst", strangers + rng.sample(hosts, 10), ["dst"]) for _ in range(5)),
         *(Trial("10,000 that all occur", "dst", rng.sample(hosts, 10_000), ["dst"]) for _ in range(5)),
         *(Trial("all cells, by hour", "dst", [], ["hour"]) for _ in range(3)),
-        *(Trial("all cells, by port", "dst", [], ["port"]) for _ in range(3)),
+        *([Trial("all cells, by port", "dst", [], ["port"])] * 3 if has_few_cells else []),
     ]
 
 

@@ -63,6 +63,11 @@ leader::Memory MemoryWatch::look() {
   return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
 }
 
+void MemoryWatch::note_work() {
+  const Time now = site_.rpc.env().now();
+  if (now > std::exchange(worked_.second, now) + intake::kPolicy.thrifty_delay) look();
+}
+
 bool MemoryWatch::takes_smaller_batches() const {
   return !headroom_.is_full() && !intake_.lacks_room_for_a_small_batch();
 }

@@ -30,6 +30,9 @@ class MemoryWatch {
   bool awaits_refresh() const { return headroom_.awaits_refresh(); }
   bool lacks_room_to_refresh() const { return headroom_.lacks_room_to_refresh(); }
 
+  // Makes the node count as busy, so that the allocator keeps freed pages for a while.
+  void note_work();
+
  private:
   intake::MemorySample sample() const;
   uint64_t stored_entries() const;

@@ -88,7 +88,7 @@ class Node {
   BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes};
   VersionService versions_{env_, ledger_, readiness_, reads_, archive_};
   FindingService findings_{env_, ledger_, readiness_};
-  QueryService queries_{reads_, options_};
+  QueryService queries_{reads_, memory_, options_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
   SiteService sites_{env_, ledger_, readiness_};
   AccessService access_{rpc_, ledger_, readiness_};

@@ -18,12 +18,12 @@ tensor::Entries cells_of(query::Result rows) {
 
 }  // namespace
 
-QueryService::QueryService(Reads& reads, const Options& options)
+QueryService::QueryService(Reads& reads, MemoryWatch& memory, const Options& options)
     : reads_(reads),
       rpc_(reads.site().rpc),
       env_(rpc_.env()),
       state_(reads.site().ledger.state()),
-      source_(reads.site(), reads.cell_source(), options.queries, options.memory_limit_bytes) {
+      source_(reads.site(), reads.cell_source(), memory, options) {
   rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) { return read(request); });
 }
 

@@ -17,10 +17,10 @@ struct ReadPage {
 };
 
 // The node's side of the query routes. The node that is asked makes the whole result, and keeps it
-// while it is being paged through. Its methods take the node's lock. It borrows `reads`.
+// while it is being paged through. Its methods take the node's lock. It borrows all but the options.
 class QueryService final : public serve::QueryService {
  public:
-  QueryService(Reads& reads, const Options& options);
+  QueryService(Reads& reads, MemoryWatch& memory, const Options& options);
 
   serve::Answer ask(std::shared_ptr<const serve::View> least, const Plan& plan, query::Order order,
                     uint64_t question, size_t limit) override;

@@ -14,13 +14,12 @@ constexpr size_t kMostRunning = 64;
 
 }  // namespace
 
-QuerySource::QuerySource(const engine::Site& site, CellSource& cells, const query::Policy& policy,
-                         uint64_t memory_limit)
+QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch, const Options& options)
     : site_(site),
       env_(site.rpc.env()),
       cells_(cells),
-      memory_limit_(memory_limit),
-      policy_(memory_limit == 0 ? policy : policy.within(memory_limit)) {
+      watch_(watch), memory_limit_(options.memory_limit_bytes),
+      policy_(memory_limit_ == 0 ? options.queries : options.queries.within(memory_limit_)) {
   site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) { return run(it); }, kMostRunning);
   site.rpc.serve<ReadRows>([this](NodeId, const ReadRows& it) { return read(it); });
   site.rpc.serve<EndQuery>([this](NodeId, const EndQuery& it) { return end(it.id); });
@@ -49,6 +48,7 @@ CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
 
 query::Page QuerySource::run(const RunQuery& request) {
   auto share = share_for(request);
+  watch_.note_work();
   query::Effort effort = this->effort();
   running_[request.id] = &effort;
   const absl::Cleanup forget = [&] { running_.erase(request.id); };

@@ -2,6 +2,7 @@
 
 #include "node/cell_source.h"
 #include "node/expiring.h"
+#include "node/memory_watch.h"
 #include "query/history_scan.h"
 
 namespace tidecp::node {
@@ -46,11 +47,10 @@ struct EndQuery {
 };
 
 // This node's part of every node's queries, and the memory and cores that all of them share. Use it
-// under the node's lock. It lives as long as the node, and borrows the site and the cells.
+// under the node's lock. It lives as long as the node, and borrows all but the options.
 class QuerySource {
  public:
-  QuerySource(const engine::Site& site, CellSource& cells, const query::Policy& policy,
-              uint64_t memory_limit);
+  QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch, const Options& options);
 
   const query::Policy& policy() const { return policy_; }
 
@@ -68,6 +68,7 @@ class QuerySource {
   const engine::Site& site_;
   Env& env_;
   CellSource& cells_;
+  MemoryWatch& watch_;
   const uint64_t memory_limit_;
   const query::Policy policy_;
   query::Memory memory_{policy_.memory_bytes};

@@ -39,20 +39,42 @@ class Collector {
  public:
   Collector(const Sink& sink, int slot) : sink_(sink), slot_(slot) {}
 
-  // key_of(mode, index) gives a label's key.
-  void add(const tensor::Block& block, size_t i, double before, double after, auto key_of) {
-    bool is_new = std::exchange(is_first_, false);
-    for (const uint8_t mode : sink_.needed) {
-      if (std::exchange(indexes_[mode], block.index[mode][i] + 1) == block.index[mode][i] + 1)
-        continue;
-      cell_[mode] = key_of(mode, block.index[mode][i]);
-      is_new = true;
+  // key_of(mode, index) gives a label's key, and count(i, total) adds a cell to a total.
+  void add(const tensor::Block& block, const tensor::Marks& cells, auto key_of, auto count) {
+    if (cells != tensor::Marks::first(block.size) || !has_one_row(block)) {
+      return cells.for_each([&](size_t i) {
+        if (Total* total = total_of(block, i, key_of)) count(i, *total);
+      });
     }
-    if (is_new) total_ = sink_.total_of(cell_, slot_);
-    if (total_ != nullptr) total_->change(before, after);
+    std::array<Total, 4> lanes;  // An addition need not wait for the one before.
+    for (size_t i = 0; i < block.size; ++i) count(i, lanes[i % lanes.size()]);
+    if (Total* total = total_of(block, 0, key_of)) {
+      for (const Total& lane : lanes) total->add(lane);
+    }
   }
 
  private:
+  bool has_one_row(const tensor::Block& block) const {
+    tensor::Index differences = 0;
+    for (const uint8_t mode : sink_.needed) {
+      const auto& indexes = block.index[mode];
+      for (size_t i = 0; i < block.size; ++i) differences |= indexes[i] ^ indexes[0];
+    }
+    return differences == 0;
+  }
+
+  Total* total_of(const tensor::Block& block, size_t i, auto key_of) {
+    bool is_new = std::exchange(is_first_, false);
+    for (const uint8_t mode : sink_.needed) {
+      const tensor::Index index = block.index[mode][i];
+      if (std::exchange(indexes_[mode], index + 1) == index + 1) continue;
+      cell_[mode] = key_of(mode, index);
+      is_new = true;
+    }
+    if (is_new) total_ = sink_.total_of(cell_, slot_);
+    return total_;
+  }
+
   const Sink& sink_;
   const int slot_;
   bool is_first_ = true;

@@ -51,7 +51,7 @@ void FileScan::read(std::span<const uint32_t> pages, int slot) const {
       const tensor::Marks passed = selection_->choose(page, number, sink_.needed, keys, block);
       if (passed.empty()) continue;
       page.decode_counts(number, counts);
-      passed.for_each([&](size_t i) { collector.add(block, i, 0, counts[i], key_of); });
+      collector.add(block, passed, key_of, [&](size_t i, Total& it) { it.change(0, counts[i]); });
     }
     return true;
   });

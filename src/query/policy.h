@@ -15,6 +15,7 @@ struct Policy {
     policy.memory_bytes = std::min(memory_bytes, memory_limit / 10);
     policy.most_rows = std::min(most_rows, policy.memory_bytes / 256);
     policy.most_decomposed_cells = std::min(most_decomposed_cells, policy.most_rows);
+    policy.thread_rows = std::min(thread_rows, policy.most_rows / slots());
     return policy;
   }
 
@@ -45,7 +46,7 @@ struct Policy {
   size_t files_at_once = 128;
   size_t step_blocks = 1024;        // A thread takes so many blocks of a run at once,
   size_t step_pages = 32;           // or so many pages of a file.
-  size_t thread_rows = 16'384;      // It sums so many rows before it adds them to the result.
+  size_t thread_rows = 1 << 17;      // It sums so many rows before it adds them to the result.
   size_t chunk_rows = 2048;         // Rows are encoded together,
   size_t rows_in_flight = 1 << 20;  // and a node asks its peers for so many at once.
 };

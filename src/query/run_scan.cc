@@ -70,9 +70,9 @@ void RunScan::read(const Step& step, int slot) const {
     const Marks passed = tensor::choose(conditions_, sink_.needed, block, [&](int mode) {
       run.decode(number, mode, block.index[mode]);
     });
+    if (passed.empty()) continue;
     run.decode_counts(number, passed, pieces);
-    passed.for_each(
-        [&](size_t i) { collector.add(block, i, pieces[i].before, pieces[i].after, key_of); });
+    collector.add(block, passed, key_of, [&](size_t i, Total& total) { total.change(pieces[i].before, pieces[i].after); });
   }
 }
 

@@ -35,7 +35,7 @@ void sort(std::vector<Entry>& entries, size_t width, Effort& effort) {
     return std::lexicographical_compare(a.keys, a.keys + width, b.keys, b.keys + width);
   };
   const auto at = [&](size_t place) { return entries.begin() + std::min(place, entries.size()); };
-  size_t piece = effort.policy().thread_rows;
+  size_t piece = 8 * effort.policy().chunk_rows;
   effort.for_each(divide_up(entries.size(), piece), [&](size_t i, int /*slot*/) {
     std::sort(at(i * piece), at((i + 1) * piece), precedes);
   });

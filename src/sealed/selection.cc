@@ -17,6 +17,8 @@ Selection::Selection(const Reader& reader, std::span<const Range> ranges, const 
   for (const Range range : ranges) {
     if (ranges_.empty() || ranges_.back().last + 1 != range.first) ranges_.push_back(range);
     ranges_.back().last = range.last;
+  }
+  for (const Range range : ranges_) {
     for (const uint32_t page : reader.pages_meeting(range)) {
       if (pages_.empty() || pages_.back() < page) pages_.push_back(page);
     }
@@ -37,8 +39,15 @@ std::vector<uint32_t> Selection::numbers_in(int mode, const KeyRanges& wanted) c
     if (ranges.empty()) continue;
     const bool takes_all = ranges[0].contains(least) && ranges[0].contains(greatest);
     const std::vector<Key> keys = takes_all ? std::vector<Key>() : reader_.read_keys(mode, part);
-    for (size_t i = 0; i < std::min(kPartKeys, labels.labels - part * kPartKeys); ++i) {
-      if (takes_all || KeyRanges::contain(ranges, keys[i])) numbers.push_back(part * kPartKeys + i);
+    for (size_t i = 0; takes_all && i < std::min(kPartKeys, labels.labels - part * kPartKeys); ++i) {
+      numbers.push_back(part * kPartKeys + i);
+    }
+    // Keys ascend except where a tier ends, so the range to compare with seldom has to go back.
+    auto range = ranges.begin();
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (i > 0 && keys[i] < keys[i - 1]) range = ranges.begin();
+      while (range != ranges.end() && range->last < keys[i]) ++range;
+      if (range != ranges.end() && range->first <= keys[i]) numbers.push_back(part * kPartKeys + i);
     }
   }
   return numbers;
@@ -50,14 +59,21 @@ void Selection::require(int mode, const KeyRanges& wanted) {
   if (numbers.size() == labels) return;
   conditions_.emplace_back(mode, tensor::LabelSet::of(labels, numbers), labels);
 
-  // The commonest labels come first, so a long list soon names every page, and the rest go unread.
+  // So many labels would name nearly every page, and their lists cost as much to read as the pages.
+  // The commonest come first, so fewer also soon name most pages, and the other lists go unread.
+  constexpr size_t kLabelsPerPage = 4;
+  constexpr size_t kFewPagesOneIn = 8;
+  if (mode > 0 && numbers.size() > kLabelsPerPage * reader_.page_count()) return;
   std::vector<uint8_t> is_unlisted(reader_.page_count());
   for (const uint32_t page : pages_) is_unlisted[page] = 1;
   size_t unlisted = pages_.size();
+  bool is_whole = true;
   reader_.read_index(mode, numbers, [&](uint32_t /*number*/, std::span<const uint32_t> pages) {
     for (const uint32_t page : pages) unlisted -= std::exchange(is_unlisted[page], 0);
-    return unlisted > 0;
+    is_whole = unlisted * kFewPagesOneIn > pages_.size();
+    return is_whole;
   });
+  if (!is_whole) return;
   std::erase_if(pages_, [&](uint32_t page) { return is_unlisted[page] != 0; });
 }
 
