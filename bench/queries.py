@@ -29,6 +29,7 @@ from promises.nemesis import Cluster
 from promises.transport import Transport
 from trial import TIDECP
 
+SAMPLED_HOUR = ("--from", "2026-01-01T01:00Z", "--to", "2026-01-01T02:00Z")  # The hosts are drawn from it.
 LOAD = """
 CREATE TEMP TABLE flows AS SELECT hash(src) src, hash(dst) dst, port, ts - ts % 3600 AS hour, count FROM read_csv(
   '/dev/stdin', header = true, auto_detect = false,
@@ -57,14 +58,14 @@ class Outcome:
 
 def trials_of(url: str) -> list[Trial]:
     def cells_by(mode: str) -> dict[str, int]:
-        text = tidecp("query", "--url", url, "--group-by", mode, "--port", "1-1023", "--csv")
+        text = tidecp("query", "--url", url, "--group-by", mode, *SAMPLED_HOUR, "--csv")
         return {row[mode]: int(row["cells"]) for row in csv.DictReader(io.StringIO(text))}
 
     rng, cells, sources = random.Random(1), cells_by("dst"), list(cells_by("src"))
     hosts = list(cells)
     strangers = [f"{rng.randrange(1, 224)}.{rng.randrange(256)}.{i // 256}.{i % 256}" for i in range(9990)]
     by_traffic = rng.choices(hosts, list(cells.values()), k=21)
-    has_few_cells = sum(cells.values()) < 200_000_000
+    has_few_cells = sum(cells.values()) < 10_000_000
     return [
         *(Trial("one destination", "dst", [it], ["src", "dst", "port", "hour"]) for it in rng.sample(hosts, 21)),
         *(Trial("one drawn by traffic, by source", "dst", [it], ["src"]) for it in by_traffic),
@@ -99,7 +100,7 @@ def ask_tidecp(node: http.client.HTTPConnection, pid: int, trial: Trial) -> Outc
         return reply.read()
 
     start, cpu = time.monotonic(), cpu_seconds(pid)
-    first = post({trial.mode: trial.hosts or None, "group_by": trial.group_by})
+    first = post({trial.mode: trial.hosts or None, "from": 0, "group_by": trial.group_by})
     seconds, cpu = time.monotonic() - start, cpu_seconds(pid) - cpu
     pages = [json.loads(first)]
     while pages[-1]["next"]:
@@ -141,9 +142,10 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duckdb", help="the path of its command")
+    parser.add_argument("flags", nargs="*", help="for the node, such as --retain-hours 2 --history-hours 720")
     options = parser.parse_args()
     generate = [str(TIDECP), "generate", "--entries", options.entries, "--hours", options.hours, "--seed", options.seed]
-    flags = ("--rank", 1, "--threads", options.threads)
+    flags = ("--rank", 1, "--threads", options.threads, *options.flags)
     with (
         tempfile.TemporaryDirectory() as folder,
         closing(Cluster(TIDECP, Path(folder), 1, flags, Transport())) as cluster,

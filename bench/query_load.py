@@ -20,9 +20,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python" / "src")]
-from tidecp import Client, Error  # noqa: E402
-
 from local_cluster import local_cluster  # noqa: E402
+from tidecp import Client, Error  # noqa: E402
 from trial import TIDECP  # noqa: E402
 
 ANALYSTS = 400
@@ -38,7 +37,8 @@ def cells_by_host(client: Client) -> dict[str, int]:
     while True:
         time.sleep(1)
         try:
-            if len(rows := client.query(port=443, group_by=["dst"]).rows) >= 10_000:
+            is_loaded = client.get("/v1/versions/latest")["nonzeros"] > 1_000_000
+            if is_loaded and len(rows := client.query(port=443, group_by=["dst"]).rows) >= 10_000:
                 return {row["dst"]: row["cells"] for row in rows}
         except Error as error:
             if error.status != 404:
@@ -60,7 +60,9 @@ def ask_during(bench: subprocess.Popen[bytes], client: Client) -> str:
             time.sleep(max(start + len(singles) * 60 / ANALYSTS - time.monotonic(), 0))
     times = [it.result() for it in singles]
     of_lists = ", ".join(f"{it.result():.2f}" for it in lists)
-    return f"; {len(times)} queries, median {statistics.median(times):.3f} s, worst {max(times):.2f} s; lists {of_lists} s"
+    return (
+        f"; {len(times)} queries, median {statistics.median(times):.3f} s, worst {max(times):.2f} s; lists {of_lists} s"
+    )
 
 
 def main() -> None:
@@ -75,11 +77,13 @@ def main() -> None:
             tempfile.NamedTemporaryFile("r") as file,
             local_cluster(options.nodes, "--threads", options.threads, "--retain-hours", 8) as url,
         ):
-            with subprocess.Popen([TIDECP, "bench", "--url", url, *options.flags, "--json", file.name]) as bench:
+            command = [TIDECP, "bench", "--url", url, *options.flags, "--json", file.name]
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL) as bench:
                 asked = ask_during(bench, Client(url)) if has_queries else ""
             assert bench.returncode == 0
             figures = json.load(file)
-        print(f"{'with' if has_queries else 'without':8}{json.dumps(figures)}{asked}", flush=True)
+        p99, cores = figures["load"]["freshness"]["p99"], figures["server"]["cores_busy"]
+        print(f"{'with' if has_queries else 'without':8}p99 {p99:.2f} s, {cores:.2f} cores{asked}", flush=True)
 
 
 if __name__ == "__main__":

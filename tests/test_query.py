@@ -268,8 +268,9 @@ def test_too_many_rows_are_refused(start_cluster: StartCluster) -> None:
 
     nonzeros = latest(cluster, max(eventually("room", partial(send, seq)) for seq in range(20)))["nonzeros"]
     for reply in (post(cluster, {"limit": 5}), post(cluster, {"src": ["10.0.0.0/8"]})):
-        assert (reply.status, "more than 163840 rows" in reply.json()["error"]) == (413, True), reply.json()
-    assert sum(row["cells"] for row in pages(cluster, {"group_by": ["port"]})[1]) == nonzeros
+        assert (reply.status, "more than 104857 rows" in reply.json()["error"]) == (413, True), reply.json()
+    halves = [pages(cluster, {"port": [it], "limit": 10_000})[1] for it in ("0-127", "128-255")]
+    assert sum(map(len, halves)) == nonzeros
 
 
 def test_a_generic_tensor_is_summed_without_rounding(start_cluster: StartCluster) -> None:

@@ -17,7 +17,7 @@ export function queryLink(text, fields) {
 
 // The field with which a query reads the history too.
 export function allStored(version) {
-  return version.history_start ? { from: version.history_start } : {};
+  return { from: version.history_start ?? 0 };
 }
 
 export function spanOf({ from, to }, cluster) {

@@ -35,7 +35,7 @@ struct Solo {
 
 // A search holds a few copies of the factors, which its scouts widen.
 size_t bytes_needed(const tensor::Cells& cells, int rank) {
-  return cells.label_count() * 12 * (rank + 32) + cells.pieces() * 32;
+  return cells.label_count() * 14 * (rank + 32) + cells.pieces() * 32;
 }
 
 void scale(std::span<double> values, double divisor) {

@@ -1,5 +1,7 @@
 #include "node/query_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "engine/attempt/tasks.h"
 
 namespace tidecp::node {
@@ -27,14 +29,18 @@ QueryService::QueryService(Reads& reads, MemoryWatch& memory, const Options& opt
   rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) { return read(request); });
 }
 
+void QueryService::insist_on_level() const {
+  if (state_.roster.protocol() < kLevel6) {
+    throw Error(Code::kUnavailable, "queries begin once every node has been upgraded");
+  }
+}
+
 // Call it without the lock.
 QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
                                        const Plan& plan, query::Order order,
                                        query::Effort& effort) {
   return locked(env_, [&] {
-    if (state_.roster.protocol() < kLevel6) {
-      throw Error(Code::kUnavailable, "queries begin once every node has been upgraded");
-    }
+    insist_on_level();
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
       try {
         return QueryRun(reads_, source_, effort).run(least, plan, order);
@@ -52,6 +58,10 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
   const auto work = [&](size_t) {
     query::Effort effort = source_.effort();
     QueryRun::Outcome outcome = gather(least, plan, order, effort);
+    if (outcome.rows.size() > policy().small_result_rows &&
+        source_.memory().used() > policy().memory_bytes / 2) {
+      throw Error(Code::kBusy, "this node has no room to keep another large result yet");
+    }
     const Version version = outcome.view->info().version;
     Kept kept{.view = outcome.view,
               .heading = {version, question, outcome.query.group_by, outcome.query.times},
@@ -69,6 +79,10 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
 
 serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> least,
                                              const Plan& plan, const decompose::Request& request) {
+  const absl::Cleanup uncount = [this] { --decompositions_; };
+  if (++decompositions_ > policy().most_decompositions) {
+    throw Error(Code::kBusy, "this node is busy with other decompositions");
+  }
   serve::Decomposition result;
   const auto work = [&](size_t) {
     query::Effort effort = source_.effort();
@@ -110,6 +124,7 @@ serve::Answer QueryService::read(const ReadPage& request) {
 
 serve::Answer QueryService::resume(const serve::Ticket& ticket, size_t limit) {
   return locked(env_, [&] {
+    insist_on_level();
     if (ticket.node == rpc_.self()) return read({ticket, limit});
     const Time asked_at = env_.now();
     const auto is_gone = [&] {

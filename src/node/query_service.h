@@ -17,7 +17,8 @@ struct ReadPage {
 };
 
 // The node's side of the query routes. The node that is asked makes the whole result, and keeps it
-// while it is being paged through. Its methods take the node's lock. It borrows all but the options.
+// while it is being paged through. Its methods take the node's lock. It borrows all but the
+// options.
 class QueryService final : public serve::QueryService {
  public:
   QueryService(Reads& reads, MemoryWatch& memory, const Options& options);
@@ -41,6 +42,7 @@ class QueryService final : public serve::QueryService {
   QueryRun::Outcome gather(const std::shared_ptr<const serve::View>& least, const Plan& plan,
                            query::Order order, query::Effort& effort);
   serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const;
+  void insist_on_level() const;
   serve::Answer read(const ReadPage& request);
 
   Reads& reads_;
@@ -48,6 +50,7 @@ class QueryService final : public serve::QueryService {
   Env& env_;
   const ledger::State& state_;
   QuerySource source_;
+  std::atomic<int> decompositions_ = 0;
   Expiring<Kept> kept_{env_, source_.policy().result_life};
 };
 

@@ -14,11 +14,13 @@ constexpr size_t kMostRunning = 64;
 
 }  // namespace
 
-QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch, const Options& options)
+QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch,
+                         const Options& options)
     : site_(site),
       env_(site.rpc.env()),
       cells_(cells),
-      watch_(watch), memory_limit_(options.memory_limit_bytes),
+      watch_(watch),
+      memory_limit_(options.memory_limit_bytes),
       policy_(memory_limit_ == 0 ? options.queries : options.queries.within(memory_limit_)) {
   site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) { return run(it); }, kMostRunning);
   site.rpc.serve<ReadRows>([this](NodeId, const ReadRows& it) { return read(it); });

@@ -50,7 +50,8 @@ struct EndQuery {
 // under the node's lock. It lives as long as the node, and borrows all but the options.
 class QuerySource {
  public:
-  QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch, const Options& options);
+  QuerySource(const engine::Site& site, CellSource& cells, MemoryWatch& watch,
+              const Options& options);
 
   const query::Policy& policy() const { return policy_; }
 

@@ -7,8 +7,33 @@
 #include "engine/attempt/tasks.h"
 
 namespace tidecp::query {
+namespace {
 
 using std::chrono::duration_cast;
+
+// Adds the calling thread's processor time to a sum, at each lap and at its end.
+class Meter {
+ public:
+  explicit Meter(std::atomic<Duration::rep>& sum) : sum_(sum) {}
+  ~Meter() { lap(); }
+
+  void lap() {
+    const Duration before = std::exchange(last_, read());
+    sum_ += (last_ - before).count();
+  }
+
+ private:
+  static Duration read() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  }
+
+  std::atomic<Duration::rep>& sum_;
+  Duration last_ = read();
+};
+
+}  // namespace
 
 void Cores::charge(Duration used) {
   const Time now = env_.now();
@@ -27,7 +52,11 @@ void Effort::check() const {
   if (is_abandoned_) throw Error(Code::kUnavailable, "the query was given up");
   if (env_.now() < deadline_) return;
   if (is_delayed_) throw Error(Code::kUnavailable, "a failed node has used up this query's time");
-  if (rested_ > policy_.longest / 2) throw Error(Code::kBusy, "a node is busy with other queries");
+  if (Duration(computed_) < policy_.longest / 4) {
+    throw Error(Code::kBusy,
+                "a node was too busy to finish this in {:g} s: try again, or narrow it",
+                to_seconds(policy_.longest));
+  }
   throw Error(Code::kTooLarge, "this would take more than {:g} s: narrow it, or split it by time",
               to_seconds(policy_.longest));
 }
@@ -38,9 +67,7 @@ void Effort::await_turn() {
       check();
       const Duration rest = cores_.rest_for(used_ < policy_.short_query);
       if (rest == Duration()) return;
-      const Duration nap = std::clamp(rest, policy_.slice, 10 * policy_.slice);
-      env_.sleep(nap);
-      rested_ += nap;
+      env_.sleep(std::clamp(rest, policy_.slice, 10 * policy_.slice));
     }
   });
 }
@@ -55,6 +82,7 @@ void Effort::charge(Duration used) {
 void Effort::step(absl::FunctionRef<void()> body) {
   await_turn();
   const Time start = env_.now();
+  const Meter meter(computed_);
   body();
   charge(env_.now() - start);
 }
@@ -67,6 +95,7 @@ void Effort::for_each(size_t items, absl::FunctionRef<void(size_t, int)> body) {
     std::atomic<Duration::rep> busy = 0;
     parallel_for_locking(std::min<size_t>(thread_count(), items - next), [&](size_t, int slot) {
       const Time start = env_.now();
+      const Meter meter(computed_);
       for (size_t item = next++; item < items; item = env_.now() < end ? next++ : items) {
         body(item, slot);
       }
@@ -83,12 +112,14 @@ void Effort::for_each_in_tasks(size_t items, size_t tasks,
     const absl::Cleanup stop_the_others = [&] { next = items; };
     await_turn();
     Time start = env_.now();
+    Meter meter(computed_);
     const auto settle = [&] {
       charge((env_.now() - start) / std::max<int>(static_cast<int>(tasks), thread_count()));
     };
     const auto pause = [&] {
       if (env_.now() < start + policy_.slice) return;
       settle();
+      meter.lap();
       await_turn();
       start = env_.now();
     };

@@ -46,8 +46,8 @@ class Effort {
   // Runs a step that uses the threads by itself.
   void step(absl::FunctionRef<void()> body);
 
-  // Throws kTooLarge once the query has run out of time, and kUnavailable once it is abandoned. The
-  // methods above call it. Unlike them, it needs the lock.
+  // Throws kTooLarge or kBusy once the query has run out of time, and kUnavailable once it is
+  // abandoned. The methods above call it. Unlike them, it needs the lock.
   void check() const;
   Time deadline() const { return deadline_; }
   void note_delay() { is_delayed_ = true; }  // Its size is then not to blame if time runs out.
@@ -61,9 +61,10 @@ class Effort {
   Cores& cores_;
   const Policy& policy_;
   const Time deadline_;
-  Duration used_{};  // The node's lock guards these three.
-  Duration rested_{};
+  Duration used_{};  // The node's lock guards these two.
   bool is_delayed_ = false;
+  std::atomic<Duration::rep> computed_ =
+      0;  // Processor time, which a busy machine does not inflate.
   std::atomic<bool> is_abandoned_ = false;
 };
 

@@ -13,9 +13,9 @@ struct Policy {
   Policy within(uint64_t memory_limit) const {
     Policy policy = *this;
     policy.memory_bytes = std::min(memory_bytes, memory_limit / 10);
-    policy.most_rows = std::min(most_rows, policy.memory_bytes / 256);
+    policy.most_rows = std::min(most_rows, policy.memory_bytes / 400);
     policy.most_decomposed_cells = std::min(most_decomposed_cells, policy.most_rows);
-    policy.thread_rows = std::min(thread_rows, policy.most_rows / slots());
+    policy.thread_rows = std::min(thread_rows, policy.most_rows / (2 * slots()));
     return policy;
   }
 
@@ -26,8 +26,12 @@ struct Policy {
   Duration patience = 15s;                    // For the cells to have owners that answer.
   Duration result_life = 60s;                 // After a page of it was last read.
 
-  // Of one decomposition. Every owner is sent the findings' ranges of keys.
+  // A larger result is kept for paging only while half of the memory stays free.
+  uint64_t small_result_rows = 100'000;
+
+  // Of decompositions. Every owner is sent the findings' ranges of keys.
   uint64_t most_decomposed_cells = 2'000'000;
+  int most_decompositions = 8;  // At once, so that they leave threads for queries.
   size_t most_findings = 10'000;
   size_t most_finding_ranges = 500'000;
 
@@ -46,9 +50,9 @@ struct Policy {
   size_t files_at_once = 128;
   size_t step_blocks = 1024;        // A thread takes so many blocks of a run at once,
   size_t step_pages = 32;           // or so many pages of a file.
-  size_t thread_rows = 1 << 17;      // It sums so many rows before it adds them to the result.
+  size_t thread_rows = 1 << 17;     // It sums so many rows before it adds them to the result.
   size_t chunk_rows = 2048;         // Rows are encoded together,
-  size_t rows_in_flight = 1 << 20;  // and a node asks its peers for so many at once.
+  size_t rows_in_flight = 1 << 18;  // and a node asks its peers for so many at once.
 };
 
 }  // namespace tidecp::query

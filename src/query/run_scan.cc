@@ -72,7 +72,8 @@ void RunScan::read(const Step& step, int slot) const {
     });
     if (passed.empty()) continue;
     run.decode_counts(number, passed, pieces);
-    collector.add(block, passed, key_of, [&](size_t i, Total& total) { total.change(pieces[i].before, pieces[i].after); });
+    collector.add(block, passed, key_of,
+                  [&](size_t i, Total& total) { total.change(pieces[i].before, pieces[i].after); });
   }
 }
 

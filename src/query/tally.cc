@@ -132,6 +132,7 @@ Result Tally::finish(std::optional<Order> order, Effort& effort) {
     if (own.rows().size() > 0) used.push_back(&own);
   }
   effort.for_each(used.size(), [&](size_t i, int /*slot*/) { hand_in(*used[i]); });
+  by_slot_.clear();
 
   Memory::Lease lease(memory_);
   lease.resize(rows_ * sizeof(Entry) * 3 / 2);

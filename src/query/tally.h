@@ -50,7 +50,7 @@ class Tally {
 
   void add(const Page& page, Effort& effort);
 
-  // The rows that have cells, in that order or else in any.
+  // The rows that have cells, in that order or else in any. It ends the tally.
   Result finish(std::optional<Order> order, Effort& effort);
 
  private:

@@ -39,7 +39,8 @@ std::vector<uint32_t> Selection::numbers_in(int mode, const KeyRanges& wanted) c
     if (ranges.empty()) continue;
     const bool takes_all = ranges[0].contains(least) && ranges[0].contains(greatest);
     const std::vector<Key> keys = takes_all ? std::vector<Key>() : reader_.read_keys(mode, part);
-    for (size_t i = 0; takes_all && i < std::min(kPartKeys, labels.labels - part * kPartKeys); ++i) {
+    for (size_t i = 0; takes_all && i < std::min(kPartKeys, labels.labels - part * kPartKeys);
+         ++i) {
       numbers.push_back(part * kPartKeys + i);
     }
     // Keys ascend except where a tier ends, so the range to compare with seldom has to go back.

@@ -1,9 +1,7 @@
 // Under any faults, a query gives the cells of the one version that it names, or an error.
 
-#include <gtest/gtest.h>
-
 #include "testing/simulation/promises.h"
-#include "testing/simulation/trial.h"
+#include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
 namespace {
@@ -107,6 +105,33 @@ TEST(Queries, AreExactUnderRandomFaults) {
   EXPECT_GT(marks["answers"], 400);
   EXPECT_GT(marks["cells of the history"], 1000);
   RecordProperty("answers", std::to_string(marks["answers"]));
+}
+
+using QueryPages = Scenario;
+
+TEST_F(QueryPages, EachNextLastsAMinuteFromItsOwnPage) {
+  found(3);
+  const auto plan = [](const serve::View&) { return query::Query{.group_by = {0, 1, 2, 3}}; };
+  clients().flood(10);
+  world().run_for(20s);
+  std::vector<serve::Ticket> tickets;
+  ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) {
+    tickets.push_back(node.queries().ask(node.versions().view({}), plan, {}, 0, 1).next.value());
+  }));
+  const auto resume = [&](size_t page) -> std::optional<Code> {
+    const auto error = cluster().ask(1, [&](node::Node& node) {
+      tickets.push_back(node.queries().resume(tickets.at(page), 1).next.value());
+    });
+    return error ? std::optional(error->code()) : std::nullopt;
+  };
+  world().run_for(58s);
+  EXPECT_EQ(resume(0), std::nullopt);
+  world().run_for(4s);
+  EXPECT_EQ(resume(0), Code::kGone);
+  world().run_for(54s);
+  EXPECT_EQ(resume(1), std::nullopt);
+  world().run_for(62s);
+  EXPECT_EQ(resume(2), Code::kGone);
 }
 
 }  // namespace
