@@ -53,6 +53,14 @@ TEST(MergePlan, JoinsSmallHours) {
   EXPECT_LT(block.writes_per_cell(), 5);
 }
 
+TEST(MergePlan, JoinsTheSmallFilesOfManyWorkers) {
+  const auto is_rewritten = [](uint32_t files) {
+    return !choose_merge({{.cells = 40'000'000, .files = files}}, 0, {}).empty();
+  };
+  EXPECT_TRUE(is_rewritten(100));
+  EXPECT_FALSE(is_rewritten(6));
+}
+
 TEST(MergePlan, RewritesNoLargeHourForATrickleOfLateRows) {
   Block block;
   CellsByTime trickle;

@@ -101,6 +101,7 @@ void PackWriter::code(const std::vector<KeptModel>& models, tensor::Times times,
     const Contents contents = list_contents(listings, encoded_models);
     const Bytes encoded = contents.encode();
     pack.cells = total(contents.cells);
+    pack.files = contents.files.size();
     pack.contents_bytes = encoded.size();
     pack.contents_checksum = checksum(encoded);
     pack.extent.bytes = encoded.size() + encoded_models.size();

@@ -13,6 +13,7 @@ struct Pack {
   Serial serial = 0;
   tensor::Times times;  // Only its cells of these times count.
   uint64_t cells = 0;   // In its files, whether they count or not.
+  uint32_t files = 0;
   fragments::Extent extent;
   uint64_t contents_bytes = 0;
   uint64_t contents_checksum = 0;  // It vouches for every byte of the pack.

@@ -174,7 +174,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
       (cp::sweep_due(summary) || !summary.accounts.trusted() || refreshes_.is_owed(summary));
   if (rules.may_check_window(is_due) ||
       (will_be_full && rules.may_expire_in_full_refresh(lacks_stripes(now.share)))) {
-    step.window_check = window_.take_check();
+    step.window_check = window_.take_check(rules.is_closed());
   }
   if (step.window_check) rules.start_refresh();  // The check may start one.
   step.in_full = refreshes_.is_owed(summary);

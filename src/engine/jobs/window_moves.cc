@@ -28,9 +28,10 @@ bool WindowMoves::before_round(const Step& step) {
 // Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
 bool WindowMoves::move(const WindowCheck& check, Version version) {
   WindowMove move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
+  if (move.has_unfiled_cells) shop_.env().locked([&] { shop_.conductor.note_unfiled_cells(); });
   if (move.file_until) start_filing(move);
-  // The version waits for a full refresh anyway. It is worth a filing more if that one expires.
-  if (move.is_starving && shop_.team.agree(shop_.gate_closed())) {
+  // A filing is short beside the full refresh that the version waits for, and saves a second one.
+  if (move.file_until && check.opens_gate) {
     shop_.env().locked(
         [&] { shop_.attempt.wait_until(kNever, [&] { return !filing_ || filing_->done(); }); });
     move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
@@ -45,12 +46,9 @@ bool WindowMoves::move(const WindowCheck& check, Version version) {
   return !move.drops;
 }
 
-// The model is kept with the bins, so those that a load has brought wait for its refresh.
 // Another worker's last filing may not have ended yet, but has done all that the root's needed.
 void WindowMoves::start_filing(const WindowMove& move) {
-  shop_.env().locked([&] { shop_.conductor.note_unfiled_cells(); });
-  const bool awaits_model = shop_.gate_closed() && !move.is_modelled && !move.is_starving;
-  if (!shop_.team.agree(!filing_ && !awaits_model && shop_.env().now() >= next_filing_)) return;
+  if (!shop_.team.agree(!filing_ && shop_.env().now() >= next_filing_)) return;
   shop_.start(filing_, [share = shop_.share, move](const Attempt& attempt, Team& team) mutable {
     return file_cells(attempt, team, std::move(share), *move.file_until, move.by_traffic);
   });

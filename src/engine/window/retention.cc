@@ -61,7 +61,7 @@ void follow_history(const ledger::State& state, std::optional<Key> current, Wind
 }
 
 // Whether this attempt is new, and faults have kept several published bins from being filed.
-bool is_starving(const Attempt& attempt, std::optional<uint64_t> file_until) {
+bool is_starving(const Attempt& attempt, uint64_t file_until) {
   const ledger::State& state = attempt.state();
   const ledger::Published& latest = *state.latest();
   return latest.attempt != attempt.number && !state.is_saved_ahead() &&
@@ -137,9 +137,15 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   WindowMove move{.far_future = find_far_future(by_time, end, std::ranges::max(clocks)),
                   .by_traffic = chosen == choose_window(by_time, check, {}, schema, clock)};
   if (chosen > share.window_start) move.start = chosen;
-  attempt.env().locked([&] { follow_history(attempt.state(), share.window_start, move); });
-  move.is_modelled = last_modelled.low >= move.file_until;
-  move.is_starving = locked(attempt.env(), [&] { return is_starving(attempt, move.file_until); });
+  attempt.env().locked([&] {
+    follow_history(attempt.state(), share.window_start, move);
+    move.has_unfiled_cells = move.file_until.has_value();
+    // The model is kept with the bins, so those that a load has brought wait for its refresh.
+    if (cp::need(share.model.summary) == cp::Need::kRefreshNow && last_modelled.low < move.file_until &&
+        !is_starving(attempt, *move.file_until)) {
+      move.file_until.reset();
+    }
+  });
   move.drops = !by_time.empty() && by_time.begin()->first < move.start;
   return team.agree(move);
 }
@@ -180,7 +186,7 @@ bool WindowSchedule::watch_room(Time now) {
   return refused_for_ >= kRefusedUntilFull;
 }
 
-std::optional<WindowCheck> WindowSchedule::take_check() {
+std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
   const bool full = watch_room(now);
@@ -193,7 +199,7 @@ std::optional<WindowCheck> WindowSchedule::take_check() {
   // Expiry takes a full refresh.
   if (state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
 
-  WindowCheck check{.bins = state.retention.bins, .full = full};
+  WindowCheck check{.bins = state.retention.bins, .full = full, .opens_gate = is_gate_closed};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());
   if (!check.full) {
     overdue_at_.reset();

@@ -11,6 +11,7 @@ struct WindowCheck {
   uint64_t bins = 0;
   bool full = false;     // Batches are refused, so little traffic can reach the later bins.
   bool overdue = false;  // That has lasted for another bin's time.
+  bool opens_gate = false;  // The next version needs a full refresh, whether or not it expires.
 };
 
 // The first time label of a window that ends at the newest bin with real traffic.
@@ -36,11 +37,10 @@ struct WindowMove {
   bool drops = false;        // Cells lie before it.
   std::optional<Key> far_future;
 
-  // With a history, the window moves only as far as the cells are filed. This is how far it would.
+  // With a history, the window moves only as far as the cells are filed. It is time to file those before this.
   std::optional<uint64_t> file_until;
   bool by_traffic = true;    // See ledger::BeginFiling.
-  bool is_modelled = true;   // The model has rows for those bins.
-  bool is_starving = false;  // Faults have put their filing off for long.
+  bool has_unfiled_cells = false;  // Some must be filed, now or later.
 };
 
 // Collective.
@@ -68,7 +68,7 @@ class WindowSchedule {
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
   // If it returns a check, plan_window() must be called with it.
-  std::optional<WindowCheck> take_check();
+  std::optional<WindowCheck> take_check(bool is_gate_closed);
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 

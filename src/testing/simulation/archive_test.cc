@@ -1,5 +1,7 @@
 // The history of cells: its length, its late rows, and faults in each step of expiry.
 
+#include <spdlog/spdlog.h>
+
 #include "testing/simulation/promises.h"
 #include "testing/simulation/scenario_test.h"
 
@@ -103,13 +105,16 @@ class Archived : public Scenario {
     plan.options.retain_seconds = retain_hours * kHour;
     plan.options.history_seconds = history_hours * kHour;
     trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
+    world().spawn([this] {
+      for (;; world().run_for(500ms)) note_starts();
+    });
     await(
         [&] { return state().retention.bins != 0 && state().work.workers->size() == plan.nodes; });
   }
   void TearDown() override { trial_.reset(); }
 
-  void await(absl::FunctionRef<bool()> condition) {
-    require(world().run_until(condition, 300s, 10ms), "the cluster never got that far");
+  void await(absl::FunctionRef<bool()> condition, std::source_location where = std::source_location::current()) {
+    require(world().run_until(condition, 300s, 10ms), "waited in vain in line {}", where.line());
   }
   void await_window(uint64_t hour) {
     await([&] { return window_of(state()) == time_of(hour).low; });
@@ -128,8 +133,11 @@ class Archived : public Scenario {
     }
     serve::Acknowledgement ack;
     const auto put = [&](node::Node& node) { ack = node.batches().put("p", seq, entries); };
-    while (cluster().ask(seq % 2, put)) world().run_for(10ms);
-    for (const auto& [cell, count] : counts) stored_[cell] += ack.outside_history == 0 ? count : 0;
+    while (const auto error = cluster().ask(seq % 2, put)) {
+      spdlog::trace("put {}: {}", seq, error->what());
+      world().run_for(10ms);
+    }
+    if (ack.outside_history == 0) batches_.emplace(ack.version, counts);
     return ack;
   }
 
@@ -140,16 +148,30 @@ class Archived : public Scenario {
     for (const NodeId node : nodes) cluster().start(node);
   }
 
-  void note_expiry_before(uint64_t hour) {
+  void await_history(uint64_t hour) {
     await(
         [&] { return state().has_window() && state().latest()->stored_start() == time_of(hour); });
-    std::erase_if(stored_, [&](const auto& cell) { return cell.first.back() < time_of(hour); });
+  }
+
+  // A batch's rows are gone once any version since has started after them.
+  CellCounts stored_in(Version version) {
+    note_starts();
+    CellCounts stored;
+    for (const auto& [first, counts] : std::ranges::subrange(batches_.begin(), batches_.upper_bound(version))) {
+      const std::ranges::subrange since(starts_.lower_bound(first), starts_.upper_bound(version));
+      if (counts.begin()->first.back() < std::ranges::max(since | std::views::values)) continue;
+      for (const auto& [cell, count] : counts) stored[cell] += count;
+    }
+    return stored;
+  }
+
+  void note_starts() {
+    for (const auto& [number, it] : state().versions.retained) starts_[number] = it.published->stored_start();
   }
 
   // Compares the latest version's window and history with the account, reading after that delay.
   void expect_all_stored(Duration delay = 0s) {
     await([&] { return state().backlog.pending_entries == 0; });
-    const CellCounts stored = stored_;
     ledger::Published version;
     tensor::Entries found(flows::kFlowModes);
     const auto read = [&](node::Node& node) {
@@ -166,8 +188,8 @@ class Archived : public Scenario {
     const auto error = cluster().ask(1, read);
     ASSERT_FALSE(error) << error->what();
     std::array<tensor::Entries, 2> expected;  // In the history, and in the window.
-    for (const auto& [cell, count] : stored) {
-      if (count != 0) expected[cell.back() >= version.figures.window_start].append(cell, count);
+    for (const auto& [cell, count] : stored_in(version.version)) {
+      expected[cell.back() >= version.figures.window_start].append(cell, count);
     }
     EXPECT_EQ(found.size(), expected[0].size());
     EXPECT_EQ(found.digest(), expected[0].digest());
@@ -192,7 +214,8 @@ class Archived : public Scenario {
     await([&] { return feeding == 0; });
   }
 
-  CellCounts stored_;
+  std::multimap<Version, CellCounts> batches_;
+  std::map<Version, std::optional<Key>> starts_;
   uint64_t sent_ = 0;
 };
 
@@ -204,7 +227,7 @@ TEST_F(Archived, AMonthInOneGoPassesThroughAWindowOfADay) {
   }
   await([&] { return sending == 0; });
   await_window(720);
-  note_expiry_before(24);
+  await_history(24);
   expect_all_stored();
   await([&] { return state().history.parts.late.empty() && state().objects.receipts.size() < 60; });
   expect_all_stored();
@@ -213,7 +236,7 @@ TEST_F(Archived, AMonthInOneGoPassesThroughAWindowOfADay) {
 TEST_F(Archived, AnAcknowledgementTellsTheWindowFromTheHistory) {
   begin(2, 5);
   send(10);
-  note_expiry_before(6);
+  await_history(6);
   for (uint64_t hour = 5; hour <= 9; ++hour) {
     const serve::Acknowledgement ack = send(hour);
     EXPECT_EQ(ack.outside_window, hour < 9 ? 20 : 0);
@@ -231,7 +254,7 @@ TEST_F(Archived, AHeldViewOutlastsFoldsMergesAndExpiry) {
     for (const uint64_t hour : {1, 2, 20}) world().run_for(40s), send(hour);
   });
   expect_all_stored(10min);
-  note_expiry_before(17);
+  await_history(17);
   await([&] { return state().history.folded.empty() && state().history.holds.empty(); });
 }
 
@@ -244,7 +267,7 @@ TEST_F(Archived, ShorteningTakesEveryMembersWord) {
   EXPECT_EQ(send(0).outside_history, 0);
   expect_all_stored();
   restart({2}, 2, 0);
-  note_expiry_before(8);
+  await_history(8);
   await([&] { return !state().history.span; });
   expect_all_stored();
 }
@@ -277,7 +300,7 @@ TEST_F(Archived, FullDisksDropNoHourAndBatchesComeAgainWithRoom) {
   for (const NodeId node : {0, 1, 2}) drive(node).conditions().capacity_bytes = capacity;
   await([&] { return state().backlog.refusing.empty(); });
   send(12);
-  note_expiry_before(3);
+  await_history(3);
   expect_all_stored();
 }
 
@@ -308,10 +331,11 @@ class Lengthened : public Archived, public testing::WithParamInterface<uint64_t>
     plan.seed = GetParam();
     plan.drive.sync_latency = 30ms;  // So that batches are admitted during each step.
     plan.options.history.least_blocks = 1;
+    if (GetParam() >= 4) plan.options.engine.files = tiny_files();
     begin(2, 6, plan);
     for (uint64_t hour = 0; hour < 20; ++hour) send(hour), world().run_for(3s);
     await_window(18);
-    note_expiry_before(14);
+    await_history(14);
   }
 
   // In odd seeds the root crashes at some point of the change.
@@ -350,6 +374,33 @@ TEST_P(Lengthened, AWindowMayOutgrowTheOldHistory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Lengthened, testing::Range<uint64_t>(0, 8));
+
+class ChangingFlags : public Archived, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ChangingFlags, NeverLosesOrRepeatsARow) {
+  Plan plan = calm_plan(3);
+  plan.seed = GetParam();
+  plan.keep_history();
+  plan.drive.sync_latency = 20ms;
+  if (GetParam() % 2 == 0) plan.options.engine.files = tiny_files();
+  begin(2, 6, plan);
+  sim::Random& random = cluster().random();
+  for (uint64_t hour = 12; hour < 24; hour += random.below(3)) {
+    const uint64_t retain = random.below(7);
+    const uint64_t history = retain == 0 || random.chance(0.2) ? 0 : retain + random.below(6);
+    feed_during(hour - 12, hour, random.between(1s, 4s), [&] {
+      for (const NodeId node : {0, 1, 2}) {
+        if (random.chance(0.9)) restart({node}, retain, history);
+        world().run_for(random.between(0s, 1s));
+      }
+    });
+    if (random.chance(0.5)) expect_all_stored();
+  }
+  world().run_for(30s);
+  expect_all_stored();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ChangingFlags, testing::Range<uint64_t>(0, 48));
 
 }  // namespace
 }  // namespace tidecp::simulation
