@@ -113,8 +113,12 @@ bool HistoryBook::is_kept(const State& state) const {
 }
 
 uint64_t HistoryBook::wanted_start(const State& state) const {
-  const uint64_t seconds = state.seconds_in(state.retention.stored_bins());
-  return !span || seconds == 0 ? 0 : span->traffic_end - std::min(seconds, span->traffic_end);
+  return span ? start_of(state.seconds_in(state.retention.stored_bins())) : 0;
+}
+
+// Where the newest so many seconds start. None stand for all.
+uint64_t HistoryBook::start_of(uint64_t seconds) const {
+  return seconds == 0 ? 0 : span->traffic_end - std::min(seconds, span->traffic_end);
 }
 
 bool HistoryBook::takes(tensor::Times times) const {
@@ -184,6 +188,9 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
   const uint64_t start = std::min(wanted_start(state), window);
   if (start > span->start) cut_at = entry.index;
   cut_to(entry, start, std::max(span->end, window));
+  // Retention may have been shortened again before the workers took the cells back.
+  if (widened_start) widened_start = std::max(*widened_start, start_of(state.window_seconds()));
+  if (widened_start >= window) widened_start.reset();
   const bool is_wanted = keeps_more(state.retention.stored_bins(), state.retention.bins);
   if (span->start == span->end && !filing && !is_wanted) span.reset();
 }
@@ -198,7 +205,7 @@ void HistoryBook::note_longer_retention(const Entry& entry) {
   const uint64_t seconds = state.window_seconds();
   if (seconds == 0 || !state.has_window()) return;
   const uint64_t first =
-      first_that_fits(state, span->traffic_end - std::min(seconds, span->traffic_end));
+      first_that_fits(state, start_of(seconds));
   if (first < state.latest()->figures.window_start->low) widened_start = first;
 }
 
@@ -268,7 +275,7 @@ void HistoryBook::cut_to(const Entry& entry, uint64_t start, uint64_t end) {
 }
 
 Flaw HistoryBook::flaw(const State& state) const {
-  if (!span) return parts.empty() && !filing ? "" : "the history's parts have a span";
+  if (!span) return parts.empty() && !filing && !widened_start ? "" : "the history's parts have a span";
   if (span->start > span->end) return "the history starts before it ends";
   if (filing && filing->begun.end <= span->end) return "a filing lengthens the history";
   const Published* latest = state.latest();

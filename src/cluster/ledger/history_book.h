@@ -123,6 +123,7 @@ struct HistoryBook {
  private:
   void add(std::span<const Pack> packs);
   void cut_to(const Entry& entry, uint64_t start, uint64_t end);
+  uint64_t start_of(uint64_t seconds) const;
   uint64_t first_that_fits(const State& state, uint64_t wanted) const;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "cluster/ledger/refusals.h"
+#include "cp/gate.h"
 #include "engine/window/filing.h"
 
 namespace tidecp::engine {

@@ -380,7 +380,7 @@ class ChangingFlags : public Archived, public testing::WithParamInterface<uint64
 TEST_P(ChangingFlags, NeverLosesOrRepeatsARow) {
   Plan plan = calm_plan(3);
   plan.seed = GetParam();
-  plan.keep_history();
+  plan.options.history = {.least_blocks = 1, .merge_after = 2s};
   plan.drive.sync_latency = 20ms;
   if (GetParam() % 2 == 0) plan.options.engine.files = tiny_files();
   begin(2, 6, plan);

@@ -1,0 +1,88 @@
+#include <gtest/gtest.h>
+
+#include "cluster/ledger/lone_ledger.h"
+
+namespace tidecp::ledger {
+namespace {
+
+constexpr uint64_t kHour = 3600;
+
+// It stores the hours from 92 on, and models 100 and 101.
+class HistoryBookTest : public testing::Test, public LoneLedger {
+ protected:
+  HistoryBookTest() {
+    apply(Retain{2, 10});
+    send();
+    publish(100 * kHour);
+  }
+
+  void send() { offer({{{"p", seq_++}}}); }  // The stripe may have rows of any time.
+  BeginFiling begin_filing(uint64_t hour, bool by_traffic = true) {
+    const BeginFiling begin{state.work.attempt, state.published_through(), hour * kHour, by_traffic};
+    apply(begin);
+    return begin;
+  }
+  uint64_t first_stored() const { return state.latest()->stored_start()->low / kHour; }
+
+  const HistoryBook& book_ = state.history;
+  uint64_t seq_ = 0;
+};
+
+TEST_F(HistoryBookTest, AVersionHasOnlyItsOwnLateStripes) {
+  send();
+  EXPECT_TRUE(book_.view_of(*state.latest())->empty());
+  const Published before = *state.latest();
+  publish(100 * kHour);
+  ASSERT_EQ(book_.view_of(*state.latest())->late.size(), 1);
+  apply(Repack{{book_.parts.late[0].serial}});
+  EXPECT_FALSE(book_.view_of(before));
+}
+
+TEST_F(HistoryBookTest, RowsThatAFilingMissesCountOnlyIfItEnds) {
+  send();
+  const BeginFiling abandoned = begin_filing(101);
+  apply(Attempt{{0}});
+  apply(EndFiling{abandoned});
+  EXPECT_EQ(book_.span->end, 100 * kHour);
+  const BeginFiling begun = begin_filing(101);
+  send();
+  for (int copy = 0; copy < 2; ++copy) apply(EndFiling{begun});
+  EXPECT_EQ(book_.parts.within({.first = {0, 100 * kHour}}).late.size(), 2);
+}
+
+TEST_F(HistoryBookTest, OnlyTrafficMovesItsStart) {
+  apply(EndFiling{begin_filing(101, /*by_traffic=*/false)});
+  publish(101 * kHour);
+  EXPECT_EQ(first_stored(), 92);
+  apply(EndFiling{begin_filing(102)});
+  publish(102 * kHour);
+  EXPECT_EQ(first_stored(), 94);
+}
+
+TEST_F(HistoryBookTest, ABatchGoesByTheStartThatItWasAdmittedUnder) {
+  apply(Retain{2, 20});
+  const Version first = publish(100 * kHour);
+  EXPECT_EQ(state.dropped_before(first), 92 * kHour);
+  EXPECT_EQ(state.dropped_before(first + 1), 82 * kHour);
+}
+
+TEST_F(HistoryBookTest, AWindowThatIsShortenedAgainIsNotWidened) {
+  apply(Retain{6, 10});
+  EXPECT_EQ(book_.widened_start, 96 * kHour);
+  apply(Retain{2});
+  publish(100 * kHour);
+  EXPECT_EQ(book_.widened_start, std::nullopt);
+}
+
+TEST_F(HistoryBookTest, AWindowTakesBackOnlyTheHoursThatFitInMemory) {
+  for (uint64_t hour = 92; hour < 100; ++hour) {
+    const Key bin{0, hour * kHour};
+    state.history.parts.packs.push_back({.times = {bin, bin}, .cells = 10'000'000});
+  }
+  apply(Sizing{.least_room_bytes = 2'000'000'000, .its_share_bytes = 250'000'000});
+  apply(Retain{10, 10});
+  EXPECT_EQ(book_.widened_start, 97 * kHour);
+}
+
+}  // namespace
+}  // namespace tidecp::ledger
