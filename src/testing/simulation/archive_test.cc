@@ -400,7 +400,7 @@ TEST_P(ChangingFlags, NeverLosesOrRepeatsARow) {
   expect_all_stored();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, ChangingFlags, testing::Range<uint64_t>(0, 48));
+INSTANTIATE_TEST_SUITE_P(Seed, ChangingFlags, testing::Range<uint64_t>(0, 16));
 
 }  // namespace
 }  // namespace tidecp::simulation

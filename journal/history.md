@@ -1,0 +1,68 @@
+# A history that only the ledger knows
+
+## The problem
+
+`window_start` meant modelled, stored and accepted at once, in 25 files. Analysts want a day in the model and a month on disk. The month must take late rows, give every version
+an exact answer, and cost next to nothing in memory, in the ledger or in a failover.
+
+## Where late rows live
+
+The three losers were thought through, and not built.
+
+| Option | Why not |
+|---|---|
+| A second store in each worker's share, as the plan in [sealed-files.md](sealed-files.md) implied | Moves, saves, recoveries and rollbacks would each need a second case, and a backfill would lengthen every failover |
+| Each round writes its late rows as an object before it publishes | One stray row would add a coded write and two control records to freshness, and make an object for each round |
+| Build the whole history from the log, apart from the workers | Each entry would be applied twice, and the window's hours stored twice |
+| **The ledger keeps the stripe** | Chosen |
+
+A stripe that is admitted is already as durable as a batch. Its offer now says which times it spans. If those meet the history's, the book keeps it as a *late stripe*, and a version's history is
+the packs plus the late stripes up to its own. So `window_start` still means "in the share" in all of the engine, and those files did not change. *Stored* is the version's
+`history_start`, and *accepted* is the book's span as the stripe is admitted. The cost is that one late row makes a fold, and any query meanwhile, decode the whole stripe. It is folded after 5 s.
+
+## Moving the window
+
+1. `BeginFiling` names a snapshot's last stripe. The book collects the later stripes that meet those bins.
+2. The workers write the bins as packs, and read them back. `EndFiling` adds both, and moves the span's end.
+3. The refresh that expires may now move the window there.
+
+Between 2 and 3 a bin is in both, and a version shows it only in its window. A crash before 2 forgets the filing, and one after it does not repeat it. The history's start follows real
+traffic only. A full cluster's window moves by the clock, and tying the history to that would have dropped hours early.
+
+A longer window takes its hours back through the step that used to open it. A node with no flags does not: one forgotten flag would load a month into memory.
+
+## Keeping it flat
+
+I first planned a list of receipts in an object. That would have hidden them from repair. Since an object can hold all workers' files, an hour is one line in the book and one receipt, however many nodes there are.
+Small hours are merged within a block of up to 24 bins, and thin files are joined.
+
+## Expiry starved
+
+A tensor of 23M cells grew to 36M under repeated faults. Full refreshes come at 16% of growth, so several must have finished without expiring anything. The window was checked only behind
+an open gate, and the next fault came before that second refresh ended. My first test killed one node at each version and did not show it: the new attempt's gate was open, so expiry went first.
+With faults that lose the rows, a window of 600 cells held 3,000 after twelve bins. Now a full refresh that is due anyway expires too, and it holds at most 800.
+
+With a history that was not enough, twice over. Filing waited for an open gate, to keep good components, and then it lost its race with the refresh. So that refresh now waits for the filing, and
+published bins that are overdue go without their components. It holds at most 1,000.
+
+## What the tests found
+
+- A check that came just after `EndFiling`, while the job had not yet returned, could start no filing and was not repeated. The last hour of a load stayed in the window.
+- A window that was lengthened, and shortened again before it widened, left its target in the book. The next lengthening used it, and late batches got 503 for good. One of 120 seeds of random changes of flags showed it.
+
+## A month, on paper
+
+2.7 trillion cells at 4.1 to 4.6 bytes are 11 to 12.4 TB. Rebuilding one disk reads all of that once, spread over the survivors, and writes one node's part. The times assume that the new disk takes 100 MB/s, with the repair's rests.
+
+| Nodes | k | Bytes a cell, coded | Disk for each node | Repair of one disk |
+|---|---|---|---|---|
+| 9 | 5 | 7.4 | 2.2 TB | 6.2 hours |
+| 33 | 17 | 8.3 | 0.68 TB | 1.9 hours |
+| 1,000 | 455 | 10.1 | 27 GB | 5 minutes |
+
+The ledger has 720 packs of about 75 bytes, and as many receipts of 45 bytes and a bit for each node: 90 kB on nine nodes, and 180 kB on 1,000.
+
+## Not done
+
+A bin is encoded again when it leaves the window, though it may already be a sealed file. Naming that object would save some 300 ns a cell. But most real hours get a few late rows after they are sealed,
+so each would need a second pack of changes, which every query would add in for a month. Reusing only the clean hours is the next step, and was not tried.
