@@ -5,6 +5,11 @@
 
 #include "base/error.h"
 
+// This header makes the same hash use the widest vectors that the processor has.
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>
+#endif
+
 namespace tidecp {
 
 uint64_t checksum(BytesView bytes, uint64_t seed) {

@@ -3,12 +3,14 @@
 #include <numeric>
 
 #include "tensor/entries.h"
+#include "tensor/loops.h"
 
 namespace tidecp::sealed {
 namespace {
 
 // What is read at once should still be in the processor's cache when it is decoded.
 constexpr size_t kMostReadBytes = size_t{128} << 10;
+constexpr size_t kPagesAtOnce = 32;
 
 template <class Item>
 size_t bytes_of(const std::vector<Item>& items) {
@@ -26,19 +28,20 @@ std::optional<Error> failure_of(absl::FunctionRef<void()> read) {
   }
 }
 
-// Calls visit(first, end) for each series of the pages that one read should fetch, for as long as
-// it returns true.
-void for_each_read(const Directory& directory, std::span<const uint32_t> numbers, size_t most_bytes,
-                   absl::FunctionRef<bool(size_t, size_t)> visit) {
-  const auto part = [&](size_t i) -> const Part& { return directory.pages[numbers[i]].part; };
-  for (size_t first = 0, end = 0; first < numbers.size(); first = end) {
-    for (end = first + 1; end < numbers.size(); ++end) {
-      if (part(end).offset != part(end - 1).end() ||
-          part(end).end() - part(first).offset > most_bytes)
-        break;
+// Neighbouring pages are fetched by one read. Whatever follows them in the file serves as slack,
+// which saves a copy.
+std::vector<ByteRange> reads_of(const Directory& directory, std::span<const uint32_t> numbers) {
+  std::vector<ByteRange> reads;
+  uint64_t end = 0;
+  for (const uint32_t number : numbers) {
+    const Part& part = directory.pages[number].part;
+    if (reads.empty() || part.offset != end || part.end() - reads.back().offset > kMostReadBytes) {
+      reads.push_back({part.offset, tensor::kPackingSlack});
     }
-    if (!visit(first, end)) return;
+    reads.back().size += part.bytes;
+    end = part.end();
   }
+  return reads;
 }
 
 }  // namespace
@@ -69,27 +72,30 @@ std::vector<uint32_t> Reader::pages_meeting(Range range) const {
 
 void Reader::read_checked(std::span<const uint32_t> numbers,
                           absl::FunctionRef<bool(size_t, BytesView)> visitor) const {
-  const auto part = [&](size_t i) -> const Part& { return directory_.pages[numbers[i]].part; };
-  for_each_read(directory_, numbers, kMostReadBytes, [&](size_t first, size_t end) {
-    // Whatever follows in the file serves as slack, which saves a copy.
-    const size_t wanted = part(end - 1).end() - part(first).offset + tensor::kPackingSlack;
-    Bytes bytes;
-    const auto failure = failure_of([&] { bytes = file_->read(part(first).offset, wanted); });
-    const size_t found = bytes.size();
-    bytes.resize(wanted);
-    BytesView rest(bytes.data(), found);
-    for (size_t i = first; i < end; ++i) {
-      BytesView own = rest.substr(0, part(i).bytes);
-      rest.remove_prefix(own.size());
-      Bytes other;
-      if (const auto cause = failure ? failure : failure_of([&] { part(i).expect(own, "page"); })) {
-        other = reread(part(i), "page", *cause) + Bytes(tensor::kPackingSlack, '\0');
-        own = {other.data(), part(i).bytes};
+  for (size_t first = 0; first < numbers.size(); first += kPagesAtOnce) {
+    const std::span some = tensor::slice(numbers, first, kPagesAtOnce);
+    const std::vector<ByteRange> reads = reads_of(directory_, some);
+    if (first == 0 && reads.size() > 1) read_ahead(some);
+    read_ahead(tensor::slice(numbers, first + some.size(), kPagesAtOnce));
+    std::vector<Bytes> found(reads.size());
+    const auto failure = failure_of([&] { found = file_->read_many(reads); });
+    size_t at = 0;
+    for (const uint32_t number : some) {
+      const Part& part = directory_.pages[number].part;
+      at += at + 1 < reads.size() && reads[at + 1].offset <= part.offset;
+      const Bytes& bytes = found[at];
+      const size_t start = std::min<size_t>(part.offset - reads[at].offset, bytes.size());
+      BytesView own = BytesView(bytes).substr(start, part.bytes);
+      const auto cause = failure ? failure : failure_of([&] { part.expect(own, "page"); });
+      Bytes padded;
+      if (cause || start + part.bytes + tensor::kPackingSlack > bytes.size()) {
+        padded = (cause ? reread(part, "page", *cause) : Bytes(own)) +
+                 Bytes(tensor::kPackingSlack, '\0');
+        own = {padded.data(), part.bytes};
       }
-      if (!visitor(numbers[i], own)) return false;
+      if (!visitor(number, own)) return;
     }
-    return true;
-  });
+  }
 }
 
 void Reader::read_pages(std::span<const uint32_t> numbers,
@@ -115,11 +121,8 @@ void Reader::read_blocks(std::span<const uint32_t> numbers, BlocksVisitor visito
 }
 
 void Reader::read_ahead(std::span<const uint32_t> numbers) const {
-  for_each_read(directory_, numbers, ~size_t{0}, [&](size_t first, size_t end) {
-    const uint64_t offset = directory_.pages[numbers[first]].part.offset;
-    file_->read_ahead(offset, directory_.pages[numbers[end - 1]].part.end() - offset);
-    return true;
-  });
+  for (const ByteRange& read : reads_of(directory_, numbers))
+    file_->read_ahead(read.offset, read.size);
 }
 
 Bytes Reader::read(const Part& part, std::string_view what) const {

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "tensor/dictionary.h"
+#include "tensor/table.h"
 
 namespace tidecp::tensor {
 
@@ -13,6 +14,9 @@ Binding::Binding(std::shared_ptr<const CellFile> file, Stamp stamp, std::vector<
       stamp_(stamp),
       labels_(std::move(labels)),
       indexes_(std::move(indexes)) {
+  for (size_t mode = 0; mode < indexes_.size(); ++mode) {
+    has_absent_[mode] = std::ranges::count(indexes_[mode], Dictionary::kAbsent) > 0;
+  }
   for (size_t page = 0; page < file_->page_count(); ++page) {
     nonzeros_ += file_->page_totals(page).nonzeros;
   }
@@ -50,8 +54,7 @@ void Binding::translate(int mode, std::span<uint32_t> numbers) const {
   if (indexes_[mode].size() == 1 || (mode == 0 && numbers.front() == numbers.back())) {
     return void(std::ranges::fill(numbers, Index{indexes[numbers.front()]}));
   }
-#pragma clang loop vectorize(disable) unroll_count(8)
-  for (uint32_t& number : numbers) number = indexes[number];
+  tensor::translate(indexes, numbers);
 }
 
 std::shared_ptr<const Binding::Named> Binding::named_by(Totals cells,

@@ -29,6 +29,7 @@ class Binding {
   uint64_t nonzeros() const { return nonzeros_; }  // Of the whole file.
   const std::vector<Labels>& labels() const { return labels_; }
   std::span<const Index> indexes(int mode) const { return indexes_[mode]; }
+  bool has_absent(int mode) const { return has_absent_[mode]; }
   size_t bytes() const;  // Of memory.
 
   // The keys of the last mode, in no order, less those that have no index.
@@ -47,6 +48,7 @@ class Binding {
   const std::vector<Labels> labels_;
   const Indexes indexes_;
   uint64_t nonzeros_ = 0;
+  std::array<bool, kMaxModes> has_absent_{};
 
   mutable std::mutex mutex_;  // Guards the two below. It is not held during a read.
   mutable Totals naming_;

@@ -4,6 +4,7 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/digest.h"
+#include "tensor/file_sieve.h"
 #include "tensor/label_set.h"
 #include "tensor/large_pieces.h"
 #include "tensor/merge.h"
@@ -25,15 +26,14 @@ Runs map_runs(const Cells& cells, absl::FunctionRef<RunPointer(const Run&)> make
 }
 
 // Calls pick(run, out) for all pieces, and returns what that gave to out.add(), which must keep the
-// order of a sorted run. Given `sources`, it may leave out the pieces of others.
+// order of a sorted run.
 template <class Pick>
-Runs pick_pieces(const Cells& cells, Pick pick, const LabelSet* sources = nullptr) {
-  const PageFinder finder(cells.extents(), cells.labels(0), sources);
+Runs pick_pieces(const Cells& cells, Pick pick) {
   std::vector<Runs> by_extent(cells.extents().size());
   parallel_for(by_extent.size(), [&](size_t i, int /*slot*/) {
     const Extent& extent = *cells.extents()[i];
     RunSorter sorter(kind_of(cells));
-    extent.read(finder.pages_of(extent), [&](const Run& page) { pick(page, sorter); });
+    extent.read(extent.pages(), [&](const Run& page) { pick(page, sorter); });
     by_extent[i] = sorter.finish();
   });
   by_extent.push_back(map_runs(cells, [&](const Run& run) {
@@ -44,6 +44,42 @@ Runs pick_pieces(const Cells& cells, Pick pick, const LabelSet* sources = nullpt
   Runs picked;
   for (Runs& some : by_extent) std::ranges::move(some, std::back_inserter(picked));
   return picked;
+}
+
+// Gives out.add() the marked pieces of a run's block, with the indexes that `block` has.
+void add_marked(const Run& run, size_t number, const Block& block, const Marks& marks, auto& out) {
+  Run::Pieces pieces;
+  run.decode_counts(number, marks, pieces);
+  marks.for_each(
+      [&](size_t i) { out.add({cell_at(block, i), pieces[i].before, pieces[i].after}); });
+}
+
+// Cells::among() for the extents.
+Runs sealed_among(const Cells& cells, const Subsets& kept) {
+  constexpr size_t kStretchesAtOnce = 32;
+  if (cells.extents().empty()) return {};
+  Wanted wanted;
+  for (int mode = 0; mode < cells.modes(); ++mode) {
+    if (kept[mode] != nullptr) wanted[mode] = kept[mode]->labels();
+  }
+  Runs runs;
+  FileSieve::for_each(cells, wanted, [&](const FileSieve& sieve) {
+    const FileSieve::Rows rows = sieve.rows(kept);
+    std::vector<Runs> parts(divide_up(sieve.stretches().size(), kStretchesAtOnce));
+    parallel_for(parts.size(), [&](size_t i, int /*slot*/) {
+      RunSorter sorter(kind_of(cells));
+      Block block{};
+      for (const Stretch& stretch :
+           slice(sieve.stretches(), i * kStretchesAtOnce, kStretchesAtOnce)) {
+        stretch.for_each_block([&](const Run& run, size_t number) {
+          add_marked(run, number, block, sieve.sift(run, number, rows, block), sorter);
+        });
+      }
+      parts[i] = sorter.finish();
+    });
+    for (Runs& part : parts) std::ranges::move(part, std::back_inserter(runs));
+  });
+  return runs;
 }
 
 Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
@@ -233,7 +269,6 @@ Cells Cells::among(const Subsets& kept) const {
   }
   const auto restrict = [&](const Run& run, auto& builder) {
     Block block{};
-    Run::Pieces pieces;
     for (size_t b = 0; b < run.blocks(); ++b) {
       if (kept[0] != nullptr && !kept[0]->may_meet(run, b)) continue;
       run.read_ahead(b);
@@ -243,16 +278,12 @@ Cells Cells::among(const Subsets& kept) const {
         run.decode(b, mode, block.index[mode]);
         if (kept[mode] != nullptr) marks &= renumber_column(block, mode, *kept[mode]);
       }
-      run.decode_counts(b, marks, pieces);
-      marks.for_each([&](size_t i) {
-        Piece& piece = pieces[i];
-        for (int mode = 0; mode < kMaxModes; ++mode) piece.cell[mode] = block.index[mode][i];
-        builder.add(piece);
-      });
+      add_marked(run, b, block, marks, builder);
     }
   };
-  const LabelSet* sources = kept[0] != nullptr ? &kept[0]->labels() : nullptr;
-  return {values_, std::move(left), pick_pieces(*this, restrict, sources)};
+  Runs runs = sealed_among(*this, kept);
+  std::ranges::move(pick_pieces(unsealed(), restrict), std::back_inserter(runs));
+  return {values_, std::move(left), std::move(runs)};
 }
 
 Cells Cells::naming_all() const {

@@ -3,8 +3,8 @@
 
 #include <numeric>
 
+#include "tensor/file_sieve.h"
 #include "tensor/kernels.h"
-#include "tensor/stretch.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -50,29 +50,43 @@ double exact_inner(const Cells& cells, Factors factors) {
 }
 
 Eigen::VectorXd sums_on_nonzeros(const Cells& cells, Factors factors) {
-  std::vector<LabelSet> used;
-  for (const Matrix& factor : factors) used.push_back(LabelSet::nonzero(factor));
-  const auto is_used = [&](const Tuple& cell) {
-    for (size_t mode = 0; mode < used.size(); ++mode) {
-      if (factors.subsets[mode] == nullptr && !used[mode].contains(cell[mode])) return false;
-    }
-    return true;
-  };
-  const std::vector<Stretch> stretches = stretches_of(cells);
+  const Wanted used = labels_with_rows(operands_of(cells, factors), cells.modes());
   const Eigen::ArrayXd zeros = Eigen::ArrayXd::Zero(factors[0].cols());
-  return sum_of(cells.pieces(), stretches.size(), zeros, [&](size_t i) {
-    Eigen::ArrayXd products = zeros;
-    Eigen::ArrayXd sums = zeros;
-    Run::Pieces pieces;
-    stretches[i].for_each_block([&](const Run& run, size_t block) {
-      for (const Piece& piece : run.decode(block, pieces)) {
-        const int added = int{piece.after != 0} - int{piece.before != 0};
-        if (added != 0 && is_used(piece.cell) && modelled(factors, piece.cell, products) != 0)
-          sums += added * products;
-      }
+  // sift(run, number, block) returns the cells that are used, and decodes their indexes.
+  const auto sum = [&](std::span<const Stretch> stretches, auto sift) {
+    return sum_of(count_pieces(stretches), stretches.size(), zeros, [&](size_t s) {
+      Eigen::ArrayXd products = zeros;
+      Eigen::ArrayXd sums = zeros;
+      Block block{};
+      Run::Pieces pieces;
+      stretches[s].for_each_block([&](const Run& run, size_t number) {
+        const Marks marks = sift(run, number, block);
+        run.decode_counts(number, marks, pieces);
+        marks.for_each([&](size_t i) {
+          const int added = int{pieces[i].after != 0} - int{pieces[i].before != 0};
+          if (added != 0 && modelled(factors, cell_at(block, i), products) != 0)
+            sums += added * products;
+        });
+      });
+      return sums;
     });
-    return sums;
+  };
+  Eigen::ArrayXd sums =
+      sum(stretches_of(cells.unsealed_runs()), [&](const Run& run, size_t number, Block& block) {
+        if (used[0]->next_block(run, number, number + 1) != number) return Marks();
+        run.decode_indexes(number, block);
+        Marks marks = Marks::first(block.size);
+        for (int mode = 0; mode < cells.modes() && !marks.empty(); ++mode)
+          marks &= cells_in(block, mode, used[mode]->words.data());
+        return marks;
+      });
+  FileSieve::for_each(cells, used, [&](const FileSieve& sieve) {
+    const FileSieve::Rows indexes = sieve.rows({});
+    sums += sum(sieve.stretches(), [&](const Run& run, size_t number, Block& block) {
+      return sieve.sift(run, number, indexes, block);
+    });
   });
+  return sums;
 }
 
 Eigen::MatrixXd exact_gram(const Matrix& a) {

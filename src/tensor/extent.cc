@@ -81,7 +81,7 @@ ExtentPointer Extent::rebound(BindingPointer binding) const {
   const std::shared_ptr<Extent> same(
       new Extent(std::move(binding), range_, times_, has_all_times_));
   same->totals_ = totals_;
-  same->read_edges();
+  same->edges_ = edges_;
   const std::scoped_lock lock(mutex_);
   same->nonzeros_by_time_ = nonzeros_by_time_;
   return same;
@@ -90,7 +90,7 @@ ExtentPointer Extent::rebound(BindingPointer binding) const {
 void Extent::read_edges() {
   std::vector<uint32_t> cut = pages();
   std::erase_if(cut, [&](uint32_t page) { return covers(range_, file()->page_range(page)); });
-  read_pages(cut, [&](size_t number, const Run& page) { edges_[number] = trimmed(number, page); });
+  read_pages(cut, [&](size_t number, const Run& page) { edges_[number] = trimmed(page); });
 }
 
 Run::Kind Extent::kind() const {
@@ -133,11 +133,16 @@ void Extent::read_pages(std::span<const uint32_t> pages,
                         absl::FunctionRef<void(size_t, const Run&)> visitor) const {
   const Run::Kind of_pages = kind();
   file()->read_blocks(pages, [&](size_t number, BytesView blocks) {
-    visitor(number, Run(of_pages, blocks, file()->page_totals(number), *binding_));
+    visitor(number,
+            Run(of_pages, blocks, file()->page_totals(number), binding_->indexes(0).size()));
   });
 }
 
 void Extent::read(std::span<const uint32_t> pages, RunVisitor visitor) const {
+  read_numbered(pages, [&](const Run& numbered) { visitor(Run(numbered, *binding_)); });
+}
+
+void Extent::read_numbered(std::span<const uint32_t> pages, RunVisitor visitor) const {
   std::vector<uint32_t> inner;
   for (const uint32_t page : pages) {
     const auto edge = edges_.find(page);
@@ -149,51 +154,57 @@ void Extent::read(std::span<const uint32_t> pages, RunVisitor visitor) const {
   }
   read_pages(inner, [&](size_t number, const Run& page) {
     if (has_all_times_) return visitor(page);
-    if (const RunPointer some = trimmed(number, page)) visitor(*some);
+    if (const RunPointer some = trimmed(page)) visitor(*some);
   });
 }
 
 // The source decides unless the range cuts its slice, so most blocks are left after one column.
-void Extent::append_cells(size_t number, const Run& page, Range range, Table& table) const {
-  if (has_all_times_ && covers(range, file()->page_range(number))) {
-    return page.append_blocks(0, page.blocks(), table);
-  }
+// The file's other cells may have labels with no index.
+Marks Extent::cells_within(const Run& page, size_t block, Range range) const {
+  const Run indexed(page, *binding_);
   const std::vector<Labels>& labels = binding_->labels();
-  std::array<Index, kBlockCells> sources;
   Run::Pieces pieces;
-  for (size_t block = 0; block < page.blocks(); ++block) {
-    page.decode(block, 0, sources);
-    Marks kept;
-    bool has_pieces = false;
-    const auto is_inside = [&](size_t i, bool is_whole) {
-      if (is_whole && has_all_times_) return true;
-      if (!std::exchange(has_pieces, true)) page.decode(block, pieces);
-      const Tuple& cell = pieces[i].cell;
-      return std::ranges::count(cell, Dictionary::kAbsent) == 0 &&
-             times_.contains(labels.back()[cell[table.modes - 1]]) &&
-             (is_whole || range.contains(position_of(cell, labels, file()->summary().atom)));
-    };
-    for_each_streak(slice(sources, 0, page.block_size(block)), [&](size_t first, size_t end) {
-      if (sources[first] == Dictionary::kAbsent) return;
-      const Range slice = slice_of(labels[0][sources[first]]);
-      for (size_t i = first; i < end && meet(slice, range); ++i) {
-        kept.words[i / 64] |= uint64_t{is_inside(i, covers(range, slice))} << i % 64;
-      }
-    });
-    page.append_marked(block, kept, table);
-  }
+  bool has_pieces = false;
+  const auto is_inside = [&](size_t i, bool is_whole) {
+    if (is_whole && has_all_times_) return true;
+    if (!std::exchange(has_pieces, true)) indexed.decode(block, pieces);
+    const Tuple& cell = pieces[i].cell;
+    return std::ranges::count(cell, Dictionary::kAbsent) == 0 &&
+           times_.contains(labels.back()[cell[labels.size() - 1]]) &&
+           (is_whole || range.contains(position_of(cell, labels, file()->summary().atom)));
+  };
+  std::array<Index, kBlockCells> sources;
+  indexed.decode(block, 0, sources);
+  Marks kept;
+  for_each_streak(slice(sources, 0, page.block_size(block)), [&](size_t first, size_t end) {
+    if (sources[first] == Dictionary::kAbsent) return;
+    const Range slice = slice_of(labels[0][sources[first]]);
+    for (size_t i = first; i < end && meet(slice, range); ++i) {
+      kept.words[i / 64] |= uint64_t{is_inside(i, covers(range, slice))} << i % 64;
+    }
+  });
+  return kept;
 }
 
-RunPointer Extent::trimmed(size_t number, const Run& page) const {
+RunPointer Extent::trimmed(const Run& page) const {
   Table table(kind().modes);
-  append_cells(number, page, range_, table);
-  return sort_into_run(kind(), table);
+  for (size_t block = 0; block < page.blocks(); ++block) {
+    page.append_marked(block, cells_within(page, block, range_), table);
+  }
+  return build_run(kind(), table);
 }
 
 Runs Extent::load(Range within) const {
+  const Range range = overlap(within, range_);
   RunSorter sorter(kind());
   read_pages(pages(within), [&](size_t number, const Run& page) {
-    append_cells(number, page, overlap(within, range_), sorter.table());
+    const Run indexed(page, *binding_);
+    if (has_all_times_ && covers(range, file()->page_range(number))) {
+      return indexed.append_blocks(0, page.blocks(), sorter.table());
+    }
+    for (size_t block = 0; block < page.blocks(); ++block) {
+      indexed.append_marked(block, cells_within(page, block, range), sorter.table());
+    }
   });
   return sorter.finish();
 }
@@ -219,7 +230,7 @@ void Extent::look_up(std::span<const uint32_t> rows, Table& table) const {
   read_pages(numbers, [&](size_t number, const Run& page) {
     of_page.clear();
     for (; next != wanted.end() && next->first == number; ++next) of_page.push_back(next->second);
-    look_up_in(page, of_page, table);
+    look_up_in(Run(page, *binding_), of_page, table);
   });
 }
 

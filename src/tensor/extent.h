@@ -53,6 +53,10 @@ class Extent {
   using RunVisitor = absl::FunctionRef<void(const Run&)>;
   void read(std::span<const uint32_t> pages, RunVisitor visitor) const;
 
+  // The same with the file's numbers in place of indexes, which is three times as fast. The runs
+  // are sorted.
+  void read_numbered(std::span<const uint32_t> pages, RunVisitor visitor) const;
+
   // The cells in a range, as sorted runs in memory that share no cell.
   Runs load(Range within = {}) const;
 
@@ -63,15 +67,15 @@ class Extent {
   Extent(BindingPointer binding, Range range, Times times, bool has_all_times)
       : binding_(std::move(binding)), range_(range), times_(times), has_all_times_(has_all_times) {}
 
-  // Calls visitor(number, page) with whole pages, whose other cells may lack an index.
+  // Calls visitor(number, page) with whole pages, in the file's numbers.
   void read_pages(std::span<const uint32_t> pages,
                   absl::FunctionRef<void(size_t, const Run&)> visitor) const;
 
-  // Appends those cells of a page that lie in this extent's times and in `range`.
-  void append_cells(size_t number, const Run& page, Range range, Table& table) const;
+  // Those cells of such a page's block that lie in this extent's times and in `range`.
+  Marks cells_within(const Run& page, size_t block, Range range) const;
 
   // This extent's cells of a page. Null if there are none.
-  RunPointer trimmed(size_t number, const Run& page) const;
+  RunPointer trimmed(const Run& page) const;
   void read_edges();
 
   const BindingPointer binding_;

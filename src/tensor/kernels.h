@@ -43,8 +43,12 @@ class Sweep {
 
  private:
   struct Pairs;
+  struct Files;
+
+  void of_runs(const Cells& cells, Factors factors, int mode, Matrix& out);
 
   std::unique_ptr<Pairs> pairs_;
+  std::unique_ptr<Files> files_;
 };
 
 // The labels of `mode` at which the sum over the cells of |value| times the other modes' sizes may

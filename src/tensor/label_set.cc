@@ -1,5 +1,7 @@
 #include "tensor/label_set.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include "tensor/block_kernels.h"
 #include "tensor/loops.h"
 
@@ -77,6 +79,18 @@ std::vector<LabelSet> LabelSet::split(size_t most) const {
   return parts;
 }
 
+std::vector<LabelSet> LabelSet::split_by_position(size_t most, const Labels& keys) const {
+  if (size() <= most) return {*this};
+  std::vector<uint64_t> sources;  // Each is its slice's position plus its index.
+  for (const Index index : indexes()) sources.push_back(row_position(0, keys[index]) | index);
+  thread_local const hwy::Sorter sorter;
+  sorter(sources.data(), sources.size(), hwy::SortAscending());
+  std::vector parts(divide_up(sources.size(), most), LabelSet(32 * words.size()));
+  for (size_t i = 0; i < sources.size(); ++i)
+    parts[i * parts.size() / sources.size()].insert(static_cast<Index>(sources[i]));
+  return parts;
+}
+
 Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
   words_.reserve(labels_.words.size() + kSpareWords);
   for (const uint32_t bits : labels_.words) {
@@ -88,29 +102,22 @@ Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
 }
 
 bool Subset::may_meet(const Run& run, size_t block) const {
-  if (!run.is_sorted()) return labels_.may_meet(run, block);
   const auto [first, last] = run.span_of(block);
   return before(first) < before(last + 1);
 }
 
-bool LabelSet::may_meet(const Run& run, size_t block) const {
-  if (!run.is_sorted()) {
-    Block sources;
-    sources.size = run.block_size(block);
-    run.decode(block, 0, sources.index[0]);
-    const Index first = sources.index[0][0];
-    return contains(first) || (first != sources.index[0][sources.size - 1] &&
-                               !cells_in(sources, 0, words.data()).empty());
+size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {
+  for (; block < end; ++block) {
+    const auto [first, last] = run.span_of(block);
+    if (last - first > kMostSpan) return block;
+    for (Index word = first / 32; word <= last / 32; ++word) {
+      uint32_t bits = words[word];
+      if (word == first / 32) bits &= ~0U << first % 32;
+      if (word == last / 32) bits &= ~0U >> (31 - last % 32);
+      if (bits != 0) return block;
+    }
   }
-  const auto [first, last] = run.span_of(block);
-  if (last - first > kMostSpan) return true;
-  for (Index word = first / 32; word <= last / 32; ++word) {
-    uint32_t bits = words[word];
-    if (word == first / 32) bits &= ~0U << first % 32;
-    if (word == last / 32) bits &= ~0U >> (31 - last % 32);
-    if (bits != 0) return true;
-  }
-  return false;
+  return end;
 }
 
 }  // namespace tidecp::tensor

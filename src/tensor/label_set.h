@@ -35,19 +35,16 @@ struct LabelSet {
   // There is at least one.
   std::vector<LabelSet> split(size_t most) const;
 
+  // The same for sources with these keys, in the order of their positions, which is that of files.
+  std::vector<LabelSet> split_by_position(size_t most, const Labels& keys) const;
+
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
   void erase(Index index) { words[index / 32] &= ~(1U << index % 32); }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
 
-  // For a set in mode 0: whether a block may name one of its labels. Of a sorted run it reads no
-  // cells.
-  bool may_meet(const Run& run, size_t block) const;
-
-  // The first block from `block` to before `end` that may, or else `end`.
-  size_t next_block(const Run& run, size_t block, size_t end) const {
-    while (block < end && !may_meet(run, block)) ++block;
-    return block;
-  }
+  // For a set in mode 0, by which runs are sorted: the first block from `block` to before `end`
+  // that may name one of its labels, or else `end`. It reads no cells.
+  size_t next_block(const Run& run, size_t block, size_t end) const;
 };
 
 // A set whose labels are numbered from zero, in their order.
@@ -77,7 +74,7 @@ class Subset {
   // Bounds on the labels: the first, and one past the last.
   std::pair<size_t, size_t> span() const { return {first_, end_}; }
 
-  // As LabelSet::may_meet.
+  // For a set in mode 0: whether a block may name one of its labels. It reads no cells.
   bool may_meet(const Run& run, size_t block) const;
 
   const Word* words() const { return words_.data(); }

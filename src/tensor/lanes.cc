@@ -1,7 +1,7 @@
 // The cells are dealt to *lanes*. Each lane has its own copy of the first rows, which are the
-// hottest, since labels are numbered as they first appear. Every later row has one owner. Lanes
-// read their cells in waves and post those for later rows, and the owners add them a few waves
-// behind.
+// hottest, since labels are numbered as they first appear, or in a file by frequency. Every later
+// row has one owner. Lanes read their cells in waves and post those for later rows, and the owners
+// add them a few waves behind.
 
 #include "tensor/lanes.h"
 
@@ -28,10 +28,10 @@ using Wave = std::vector<std::vector<Stretch>>;  // By lane.
 
 // Deals stretches, each to the lightest lane, and starts a new wave once all hold `pieces`.
 // Neighbours are alike in how many cold rows they name, so they must go to different lanes.
-std::vector<Wave> deal(const Cells& cells, Reading reading, size_t lanes, size_t pieces) {
+std::vector<Wave> deal(std::span<const Stretch> stretches, size_t lanes, size_t pieces) {
   std::vector<Wave> waves;
   std::vector<size_t> held(lanes, pieces);
-  for (const Stretch& stretch : stretches_of(cells, reading.sources)) {
+  for (const Stretch& stretch : stretches) {
     if (std::ranges::min(held) >= pieces) {
       waves.emplace_back(lanes);
       held.assign(lanes, 0);
@@ -72,20 +72,18 @@ void add_copies(const Matrix& copies, size_t lanes, Matrix& out) {
   });
 }
 
-void add_to_whole_copies(const Cells& cells, Reading reading, size_t lanes, const Operands& factors,
-                         int mode, Matrix& copies) {
-  const std::vector<Wave> waves = deal(cells, reading, lanes, ~size_t{0});
-  if (waves.empty()) return;
-  const Wave& wave = waves.front();
+void add_to_whole_copies(std::span<const Stretch> stretches, BlockSource read, size_t lanes,
+                         const Operands& factors, int mode, Matrix& copies) {
+  const Wave wave = deal(stretches, lanes, ~size_t{0}).front();
   parallel_for(lanes, [&](size_t lane, int /*slot*/) {
     Adder adder(factors, mode, copies.row(lane * copies.rows() / lanes).data());
-    reading.read(wave[lane], [&](const Block& block) { adder.add(block); });
+    read(wave[lane], [&](const Block& block) { adder.add(block); });
     adder.finish();
   });
 }
 
-void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operands& factors,
-                 int mode, Matrix& copies, Matrix& out) {
+void add_or_post(std::span<const Stretch> stretches, BlockSource read, size_t lanes,
+                 const Operands& factors, int mode, Matrix& copies, Matrix& out) {
   const size_t own_rows = copies.rows() / lanes;
   const size_t tasks = 2 * lanes;  // The lanes, and then as many owners.
   std::vector<Adder> adders;
@@ -93,14 +91,14 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
   for (size_t i = 0; i < tasks; ++i)
     adders.emplace_back(factors, mode, i < lanes ? copies.row(i * own_rows).data() : out.data());
 
-  const std::vector<Wave> waves = deal(cells, reading, lanes, kWavePiecesPerLane);
+  const std::vector<Wave> waves = deal(stretches, lanes, kWavePiecesPerLane);
   std::vector<Post> posts;
   while (posts.size() < std::min(2 * kLagWaves, waves.size()))
     posts.emplace_back(lanes, mode, kWavePiecesPerLane + Stretch::kMostBlocks * kBlockCells);
   const auto send = [&](size_t wave, size_t lane) {
     Post& post = posts[wave % posts.size()];
     post.forget(lane);
-    reading.read(waves[wave][lane], [&](Block& block) {
+    read(waves[wave][lane], [&](Block& block) {
       if (const Marks later = cells_from(block, mode, own_rows); !later.empty()) {
         post.send(lane, block, later);
         trim_block(block, factors.modes, mode, 0, own_rows);
@@ -121,17 +119,17 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
 
 }  // namespace
 
-void add_in_lanes(const Cells& cells, Reading reading, size_t threads, const Operands& factors,
-                  int mode, Matrix& out) {
-  const size_t rows_each =
-      std::min(kCopiedFloats / out.stride(), cells.pieces() / kPiecesPerCopiedRow / threads);
+void add_in_lanes(std::span<const Stretch> stretches, BlockSource read, size_t threads,
+                  const Operands& factors, int mode, Matrix& out) {
+  const size_t rows_each = std::min(kCopiedFloats / out.stride(),
+                                    count_pieces(stretches) / kPiecesPerCopiedRow / threads);
   const size_t lanes =
       threads * std::clamp<size_t>(rows_each / out.rows() / 4, 1, kMostLanesPerThread);
   Matrix copies(lanes * std::min(out.rows(), rows_each), out.cols());
   if (out.rows() <= rows_each) {
-    add_to_whole_copies(cells, reading, lanes, factors, mode, copies);
+    add_to_whole_copies(stretches, read, lanes, factors, mode, copies);
   } else {
-    add_or_post(cells, reading, lanes, factors, mode, copies, out);
+    add_or_post(stretches, read, lanes, factors, mode, copies, out);
   }
   add_copies(copies, lanes, out);
 }

@@ -6,7 +6,7 @@
 namespace tidecp::tensor {
 
 // scatter() on several threads, for any mode.
-void add_in_lanes(const Cells& cells, Reading reading, size_t threads, const Operands& factors,
-                  int mode, Matrix& out);
+void add_in_lanes(std::span<const Stretch> stretches, BlockSource read, size_t threads,
+                  const Operands& factors, int mode, Matrix& out);
 
 }  // namespace tidecp::tensor

@@ -3,10 +3,13 @@
 #include <map>
 #include <numeric>
 
+#include "tensor/file_mttkrp.h"
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
+#include "tensor/merge.h"
 #include "tensor/scatter.h"
 #include "tensor/sieve.h"
+#include "tensor/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -46,7 +49,7 @@ std::vector<Index> commonest(const Cells& cells, int mode, size_t count) {
   }
   std::map<Index, size_t> seen;
   const size_t step = std::max<size_t>(cells.pieces() / kSamplesEach / count, 1);
-  for_each_sampled(cells, step, [&](const Run& run, size_t i) { ++seen[run.at(i).cell[mode]]; });
+  for (const Piece& piece : sample_evenly(cells.runs(), step)) ++seen[piece.cell[mode]];
   for (const auto& [index, times] : seen) {
     if (times > 1) indexes.push_back(index);
   }
@@ -61,24 +64,24 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const Operands operands = operands_of(cells, factors, mode);
   reshape(cells, factors, mode, out);
   if (out.cols() == 0) return;
-  const Sieve sieve(cells, operands, cells.modes(), mode);
+  add_sealed_mttkrp(cells, operands, mode, out);
+  const Cells unsealed = cells.unsealed();
+  const Sieve sieve(unsealed, operands, cells.modes(), mode);
   const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
     keep_cells(sieve.sift(block), operands, block);
   };
-  scatter(cells, {choose, edit, sieve.sources()}, operands, mode, out);
+  scatter(unsealed, {choose, edit}, operands, mode, out);
 }
 
 // Call the last two modes port and time. A few ports have most cells, and for those one pass sums
 // the other modes' products by (port, time). Either MTTKRP then follows from the sums. The cells of
 // the other ports are marked, with a bit for each piece, so that only they are worked on twice.
-// Files have too many cells for that, so theirs are sifted again.
 struct Sweep::Pairs {
   std::vector<Index> ports;  // The common ones.
   size_t times;
   Matrix sums;  // By port and then time. All other ports come last as one, already multiplied.
   absl::flat_hash_map<const Run*, Buffer<Marks>> others;  // By block.
-  std::optional<Sieve> sieve;
 
   std::span<const float> at(size_t port, size_t time) const {
     return sums.row(port * times + time);
@@ -96,7 +99,7 @@ void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   const int time = cells.modes() - 1;
   const int port = time - 1;
   Operands operands = operands_of(cells, factors, time);
-  sieve.emplace(cells, operands, port, time);
+  const Sieve sieve(cells, operands, port, time);
   const Index first_other = ports.size() * times;
   std::vector<Index> shifts(cells.labels(port).size(), first_other);
   Matrix other_ports = factors[port];
@@ -107,17 +110,17 @@ void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   operands.rows[port] = other_ports.data();
 
   sums.reset(first_other + times, other_ports.cols());
-  for (const RunPointer& run : cells.unsealed_runs()) others[run.get()].assign(run->blocks(), {});
-  const auto choose = [&](const Run& run, size_t number) { return sieve->choose(run, number); };
+  for (const RunPointer& run : cells.runs()) others[run.get()].assign(run->blocks(), {});
+  const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
   const auto edit = [&](const Run& run, size_t number, Block& block) {
-    Marks passed = sieve->sift(block);
+    Marks passed = sieve.sift(block);
     pair_indexes(block, port, shifts.data());
     const Marks rare = cells_from(block, time, first_other);
     keep_cells(passed, operands, block);
     passed &= rare;
-    if (const auto marks = others.find(&run); marks != others.end()) marks->second[number] = passed;
+    others.at(&run)[number] = passed;
   };
-  scatter(cells, {choose, edit, sieve->sources()}, operands, time, sums);
+  scatter(cells, {choose, edit}, operands, time, sums);
 }
 
 void Sweep::Pairs::add_by_time(const Matrix& port_factor, Matrix& out) const {
@@ -134,22 +137,8 @@ void Sweep::Pairs::add_by_port(const Cells& cells, const Operands& operands,
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
     renumber_block(block, operands.subsets);
   };
-  const int port = operands.modes - 2;
-  LabelSet rare = LabelSet::all(cells.labels(port).size());
-  for (const Index common : ports) rare.erase(common);
-  const auto choose_again = [&](const Run& run, size_t number) {
-    if (sieve->choose(run, number).empty()) return Marks();
-    Block block;
-    block.size = run.block_size(number);
-    run.decode(number, port, block.index[port]);
-    return cells_in(block, port, rare.words.data());
-  };
-  const auto sift_again = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
-    keep_cells(sieve->sift(block), operands, block);
-  };
-  if (ports.size() < cells.labels(port).size()) {
-    scatter(cells.unsealed(), {choose, edit}, operands, port, out);
-    scatter(cells.sealed(), {choose_again, sift_again, sieve->sources()}, operands, port, out);
+  if (ports.size() < cells.labels(operands.modes - 2).size()) {
+    scatter(cells, {choose, edit}, operands, operands.modes - 2, out);
   }
   for (size_t i = 0; i < ports.size(); ++i) {
     const auto rows = [&](size_t time) { return std::pair(at(i, time), time_factor.row(time)); };
@@ -157,10 +146,80 @@ void Sweep::Pairs::add_by_port(const Cells& cells, const Operands& operands,
   }
 }
 
+// For a file of one time, one pass sums the other modes' products by port. Either MTTKRP then
+// follows from those sums. Other files are read twice, and so are those whose sums find no room.
+struct Sweep::Files {
+  struct Sums {
+    Index time;
+    std::vector<Index> ports;  // Those whose row is not all zeros.
+    Matrix rows;
+  };
+
+  std::vector<Sums> kept;
+  size_t kept_bytes = 0;
+  Extents others;
+
+  void add_by_time(const Cells& cells, Factors factors, Matrix& out);
+  void add_by_port(const Cells& cells, Factors factors, Matrix& out) const;
+};
+
+void Sweep::Files::add_by_time(const Cells& cells, Factors factors, Matrix& out) {
+  const int time = cells.modes() - 1;
+  const int port = time - 1;
+  Operands operands = operands_of(cells, factors, time);
+  Matrix ones(operands.sizes[time], out.cols());
+  for (size_t i = 0; i < ones.rows(); ++i) std::ranges::fill(ones.row(i), 1.0F);
+  operands.rows[time] = ones.data();
+  Matrix by_port(0, out.cols());  // All zeros between files.
+  FileSieve::for_each(cells, labels_with_rows(operands, port), [&](const FileSieve& sieve) {
+    const std::span<const Index> times = sieve.extents()[0]->binding().indexes(time);
+    if (times.size() > 1 || kept_bytes > kStorePolicy.most_copied_bytes ||
+        operands.sizes[port] * kStorePolicy.cells_for_copied_row >
+            count_pieces(sieve.stretches())) {
+      std::ranges::copy(sieve.extents(), std::back_inserter(others));
+      return add_mttkrp(sieve, operands, time, out);
+    }
+    if (by_port.rows() == 0) by_port.reset(operands.sizes[port], out.cols());
+    add_mttkrp(sieve, operands, port, by_port);
+    Sums& sums = kept.emplace_back(Sums{times[0], LabelSet::nonzero(by_port).indexes()});
+    sums.rows.reset(sums.ports.size(), out.cols());
+    kept_bytes += sums.ports.size() * out.stride() * sizeof(float);
+    for (size_t i = 0; i < sums.ports.size(); ++i)
+      std::ranges::swap_ranges(by_port.row(sums.ports[i]), sums.rows.row(i));
+    const auto rows = [&](size_t i) {
+      return std::pair(sums.rows.row(i), factors[port].row(sums.ports[i]));
+    };
+    contract(rows, sums.ports.size(), out.row(sums.time));
+  });
+}
+
+void Sweep::Files::add_by_port(const Cells& cells, Factors factors, Matrix& out) const {
+  const int port = cells.modes() - 2;
+  for (const Sums& sums : kept) {
+    const std::span<const float> of_time = factors.back().row(sums.time);
+    for (size_t i = 0; i < sums.ports.size(); ++i) {
+      for (size_t r = 0; r < out.cols(); ++r) out(sums.ports[i], r) += sums.rows(i, r) * of_time[r];
+    }
+  }
+  add_sealed_mttkrp({cells.values(), cells.labels(), {}, others}, operands_of(cells, factors, port),
+                    port, out);
+}
+
 Sweep::Sweep() = default;
 Sweep::~Sweep() = default;
 
 void Sweep::mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
+  of_runs(cells.unsealed(), factors, mode, out);
+  const std::unique_ptr<Files> files = std::move(files_);
+  if (cells.extents().empty() || out.cols() == 0) return;
+  if (files && mode == cells.modes() - 2) return files->add_by_port(cells, factors, out);
+  if (mode < cells.modes() - 1)
+    return add_sealed_mttkrp(cells, operands_of(cells, factors, mode), mode, out);
+  files_ = std::make_unique<Files>();
+  files_->add_by_time(cells, factors, out);
+}
+
+void Sweep::of_runs(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const int time = cells.modes() - 1;
   const int port = time - 1;
   if (const std::unique_ptr<Pairs> pairs = std::move(pairs_); pairs && mode == port) {

@@ -12,6 +12,12 @@ namespace tidecp::tensor {
 // A cell's index in each mode. Modes that the tensor lacks hold zero.
 using Tuple = std::array<Index, kMaxModes>;
 
+inline Tuple cell_at(const Block& block, size_t i) {
+  Tuple cell;
+  for (int mode = 0; mode < kMaxModes; ++mode) cell[mode] = block.index[mode][i];
+  return cell;
+}
+
 // No index is this large.
 inline constexpr Tuple kAfterAllCells{~Index{0}};
 

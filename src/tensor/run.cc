@@ -63,7 +63,7 @@ Run::Run(RunPointer original, std::shared_ptr<const std::vector<Renumbering>> mo
   });
 }
 
-Run::Run(Kind kind, BytesView blocks, Totals totals, const Binding& binding)
+Run::Run(Kind kind, BytesView blocks, Totals totals, size_t sources)
     : kind_(kind),
       size_(totals.nonzeros),
       nonzeros_(static_cast<int64_t>(totals.nonzeros)),
@@ -71,18 +71,28 @@ Run::Run(Kind kind, BytesView blocks, Totals totals, const Binding& binding)
       memory_(std::in_place, divide_up(size_, kBlockCells) * sizeof(Start), /*lives_long=*/false),
       starts_(reinterpret_cast<Start*>(memory_->data()), divide_up(size_, kBlockCells)),
       packed_(reinterpret_cast<const uint8_t*>(blocks.data()), blocks.size() + kPackingSlack),
-      binding_(&binding),
       page_digest_(totals.digest) {
+  // A column's coding has its least number, and bounds the others.
   for (size_t block = 0, offset = 0; block < starts_.size(); ++block) {
-    starts_[block] = {0, offset, false};
-    const uint8_t* const codings = &packed_[offset];
-    for (int column = 0; column <= kind_.modes; ++column) {
-      Coding coding;
-      std::memcpy(&coding, codings + column * sizeof coding, sizeof coding);
+    std::array<Coding, kMaxModes + 1> codings;
+    std::memcpy(codings.data(), &packed_[offset], sizeof codings);
+    starts_[block] = {std::min<uint64_t>(codings[0].base, sources - 1) << 32, offset, false};
+    last_cell_[0] = std::min<uint64_t>(codings[0].most(), sources - 1);
+    for (const Coding coding : slice(codings, 0, kind_.modes + 1)) {
       offset += sizeof coding + coding.bytes(block_size(block));
     }
   }
 }
+
+Run::Run(const Run& numbered, const Binding& binding)
+    : kind_(numbered.kind_),
+      size_(numbered.size_),
+      nonzeros_(numbered.nonzeros_),
+      energy_(numbered.energy_),
+      starts_(numbered.starts_),
+      packed_(numbered.packed_),
+      binding_(&binding),
+      page_digest_(numbered.salt()) {}
 
 void Run::unpack_indexes(const Columns& columns, int mode, Index* out) const {
   columns.index[mode].numbers(out);
@@ -152,12 +162,12 @@ void Run::decode_indexes(size_t block, Block& out) const {
     unpack_indexes(column, mode, out.index[mode].data());
 }
 
-void Run::decode(size_t block, Block& out) const {
+void Run::decode_modes(size_t block, int first, int end, Block& out) const {
   const Columns column = columns(block);
   out.size = block_size(block);
-  for (int mode = 0; mode < kind_.modes; ++mode)
-    unpack_indexes(column, mode, out.index[mode].data());
-  set_values(column.before, column.after, ValueTable::of(kind_.values), out);
+  for (int mode = first; mode < end; ++mode) unpack_indexes(column, mode, out.index[mode].data());
+  if (end == kind_.modes)
+    set_values(column.before, column.after, ValueTable::of(kind_.values), out);
 }
 
 void Run::decode(size_t block, const Marks& marks, Block& out) const {

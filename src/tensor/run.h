@@ -52,14 +52,17 @@ class Run {
   Run(std::shared_ptr<const Run> original, std::shared_ptr<const std::vector<Renumbering>> modes);
   bool is_renumbered() const { return original_ != nullptr; }
 
-  // A view of a file's page, which borrows the blocks and the binding. It gives the binding's
-  // indexes, and is not sorted by those, though the cells of a source are adjacent. So it has no
-  // first_cell(), last_cell(), span_of(), overlaps() or block_of().
-  Run(Kind kind, BytesView blocks, Totals totals, const Binding& binding);
+  // A view of a file's page, which borrows the blocks. Its numbers in mode 0 are below `sources`.
+  // It has no first_cell(), last_cell(), overlaps() or block_of().
+  Run(Kind kind, BytesView blocks, Totals totals, size_t sources);
+
+  // A view that gives a binding's indexes for the numbers of a run, and borrows both. It is not
+  // sorted by those, though the cells of a source are adjacent. So it lacks span_of() too.
+  Run(const Run& numbered, const Binding& binding);
   bool is_sorted() const { return binding_ == nullptr; }
 
   // A number that tells this run from most others.
-  uint64_t salt() const { return is_sorted() ? head(first_cell_) : page_digest_; }
+  uint64_t salt() const { return head(first_cell_) + page_digest_; }
 
   Kind kind() const { return kind_; }
   size_t size() const { return size_; }
@@ -70,7 +73,7 @@ class Run {
   int64_t nonzeros() const { return nonzeros_; }
   double energy() const { return energy_; }
   size_t bytes() const {
-    return sizeof *this + memory_->size() + (original_ ? original_->bytes() : 0);
+    return sizeof *this + (memory_ ? memory_->size() : 0) + (original_ ? original_->bytes() : 0);
   }
 
   const Tuple& first_cell() const { return first_cell_; }
@@ -92,8 +95,10 @@ class Run {
   // reads every piece.
   const std::map<Index, int64_t>& nonzeros_by_time() const;
 
-  void decode(size_t block, Block& out) const;
+  void decode(size_t block, Block& out) const { decode_modes(block, 0, kind_.modes, out); }
   void decode(size_t block, const Marks& marks, Block& out) const;  // Only those marked.
+  // Only the modes from `first` to before `end`, and the values too if those are the last modes.
+  void decode_modes(size_t block, int first, int end, Block& out) const;
   void decode_indexes(size_t block, Block& out) const;
   void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
   std::span<Piece> decode(size_t block, Pieces& out) const;

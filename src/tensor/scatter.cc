@@ -49,7 +49,7 @@ void add_range(const Cells& cells, const Subset* subset, Index from, Index end, 
       stretches.push_back({run.get(), run->block_of({from}), run->block_of({end}) + 1});
   }
   if (subset != nullptr) std::tie(from, end) = std::pair(subset->before(from), subset->before(end));
-  reading.read(stretches, [&](Block& block) {
+  reading(stretches, [&](Block& block) {
     if (block.index[0][0] < from || block.index[0][block.size - 1] >= end)
       trim_block(block, cells.modes(), 0, from, end);
     adder.add(block);
@@ -57,12 +57,11 @@ void add_range(const Cells& cells, const Subset* subset, Index from, Index end, 
   adder.finish();
 }
 
-// Adds the terms of one file's stretches to the rows of mode 0.
-void add_file(std::span<Stretch> stretches, Reading reading, const Operands& factors, Matrix& out) {
-  std::ranges::stable_sort(stretches, {}, &Stretch::first);
-  const size_t least = stretches.size() / (kRangesPerThread * thread_count()) + 1;
-  std::vector<size_t> bounds{0};
+// The first stretch of each group that shares no source with another, and then the end.
+std::vector<size_t> group_bounds(std::span<const Stretch> stretches, size_t threads) {
+  const size_t least = stretches.size() / (kRangesPerThread * threads) + 1;
   const CellFile& file = *stretches[0].extent->file();
+  std::vector<size_t> bounds{0};
   Position reached = 0;  // By the stretches before the one at hand.
   for (size_t i = 0; i < stretches.size(); ++i) {
     const Position slice = file.page_range(stretches[i].first).first & kSliceMask;
@@ -70,41 +69,40 @@ void add_file(std::span<Stretch> stretches, Reading reading, const Operands& fac
     reached = std::max(reached, file.page_range(stretches[i].last - 1).last);
   }
   bounds.push_back(stretches.size());
-  parallel_for(bounds.size() - 1, [&](size_t i, int /*slot*/) {
-    Adder adder(factors, 0, out.data());
-    reading.read(slice(stretches, bounds[i], bounds[i + 1] - bounds[i]),
-                 [&](const Block& block) { adder.add(block); });
-    adder.finish();
-  });
+  return bounds;
 }
 
-void add_files(const Cells& sealed, Reading reading, const Operands& factors, Matrix& out) {
-  std::vector<Stretch> stretches = stretches_of(sealed, reading.sources);
-  for (auto first = stretches.begin(), end = first; first != stretches.end(); first = end) {
-    end = std::find_if(first, stretches.end(), [&](const Stretch& it) {
-      return &it.extent->binding() != &first->extent->binding();
-    });
-    add_file({first, end}, reading, factors, out);
-  }
+size_t threads_for(size_t pieces) {
+  return std::clamp<size_t>(pieces / kLeastThreadPieces, 1, thread_count());
+}
+
+void add_all(std::span<const Stretch> stretches, BlockSource read, const Operands& factors,
+             int mode, Matrix& out) {
+  Adder adder(factors, mode, out.data());
+  read(stretches, [&](const Block& block) { adder.add(block); });
+  adder.finish();
 }
 
 }  // namespace
 
+void scatter(std::span<const Stretch> stretches, BlockSource read, const Operands& factors,
+             int mode, Matrix& out) {
+  const size_t threads = std::min(threads_for(count_pieces(stretches)), stretches.size());
+  if (threads <= 1) return add_all(stretches, read, factors, mode, out);
+  if (mode != 0) return add_in_lanes(stretches, read, threads, factors, mode, out);
+  const std::vector<size_t> bounds = group_bounds(stretches, threads);
+  parallel_for(bounds.size() - 1, [&](size_t i, int /*slot*/) {
+    add_all(slice(stretches, bounds[i], bounds[i + 1] - bounds[i]), read, factors, mode, out);
+  });
+}
+
 void scatter(const Cells& cells, Reading reading, const Operands& factors, int mode, Matrix& out) {
-  const size_t threads = std::clamp<size_t>(cells.pieces() / kLeastThreadPieces, 1, thread_count());
-  if (threads == 1) {
-    Adder adder(factors, mode, out.data());
-    reading.read(stretches_of(cells, reading.sources),
-                 [&](const Block& block) { adder.add(block); });
-    return adder.finish();
-  }
-  if (mode == 0 && !cells.extents().empty()) {
-    add_files(cells.sealed(), reading, factors, out);
-    return scatter(cells.unsealed(), reading, factors, mode, out);
-  }
+  const size_t threads = threads_for(cells.pieces());
+  if (threads == 1) return add_all(stretches_of(cells.runs()), reading, factors, mode, out);
   const auto bounds =
       mode == 0 ? range_bounds(cells, factors.subsets[0], threads) : std::vector<Index>();
-  if (bounds.empty()) return add_in_lanes(cells, reading, threads, factors, mode, out);
+  if (bounds.empty())
+    return add_in_lanes(stretches_of(cells.runs()), reading, threads, factors, mode, out);
   parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {
     Adder adder(factors, mode, out.data());
     add_range(cells, factors.subsets[0], bounds[range], bounds[range + 1], reading, adder);

@@ -1,6 +1,7 @@
 #include "tensor/sieve.h"
 
-#include "tensor/stretch.h"
+#include "tensor/loops.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -58,12 +59,7 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
 
 bool Sieve::is_worth_reading(const Run& run, size_t block) const {
   if (subsets_[0] != nullptr) return subsets_[0]->may_meet(run, block);
-  return sources_.words.empty() || sources_.may_meet(run, block);
-}
-
-const LabelSet* Sieve::sources() const {
-  if (subsets_[0] != nullptr) return &subsets_[0]->labels();
-  return sources_.words.empty() ? nullptr : &sources_;
+  return sources_.words.empty() || sources_.next_block(run, block, block + 1) == block;
 }
 
 Marks Sieve::sift(Block& block) const {
@@ -75,9 +71,14 @@ Marks Sieve::sift(Block& block) const {
 // Evenly spaced pieces, less those of the blocks that go unread.
 std::vector<Piece> Sieve::sample(const Cells& cells) const {
   std::vector<Piece> pieces;
-  for_each_sampled(cells, cells.pieces() / kSampledCells, [&](const Run& run, size_t i) {
-    if (is_worth_reading(run, i / kBlockCells)) pieces.push_back(run.at(i));
-  });
+  const size_t step = cells.pieces() / kSampledCells;
+  size_t i = step / 2;
+  for (const RunPointer& run : cells.runs()) {
+    for (; i < run->size(); i += step) {
+      if (is_worth_reading(*run, i / kBlockCells)) pieces.push_back(run->at(i));
+    }
+    i -= run->size();
+  }
   return pieces;
 }
 

@@ -20,9 +20,6 @@ class Sieve {
     return Marks::first(is_worth_reading(run, block) ? run.block_size(block) : 0);
   }
 
-  // The only sources that can pass, or null if any may.
-  const LabelSet* sources() const;
-
   // Gives the block the indexes of the factors' rows, and returns the cells that pass.
   Marks sift(Block& block) const;
 

@@ -37,6 +37,11 @@ struct StorePolicy {
 
   // Threads make the segments of a large base side by side.
   size_t segment_pieces = size_t{1} << 19;
+
+  // A pass over a file copies the rows of a mode if it reads this many cells for each, and if they
+  // take no more than this. See journal/sealed-files.md.
+  size_t cells_for_copied_row = 16;
+  size_t most_copied_bytes = size_t{128} << 20;
 };
 
 inline constexpr StorePolicy kStorePolicy;

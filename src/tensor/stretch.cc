@@ -19,8 +19,15 @@ size_t Stretch::pieces() const {
 void Stretch::read(absl::FunctionRef<void(const Run&, size_t, size_t)> visitor) const {
   if (run != nullptr) return visitor(*run, first, last);
   std::vector<uint32_t> pages(last - first);
+  // A full stretch is most likely part of a scan. What follows should be on its way from the disk.
+  constexpr size_t kPagesAhead = 256;
+  if (pages.size() == kMostPages && last + kPagesAhead <= extent->file()->page_count()) {
+    std::iota(pages.begin(), pages.end(), first + kPagesAhead);
+    extent->file()->read_ahead(pages);
+  }
   std::iota(pages.begin(), pages.end(), first);
-  extent->read(pages, [&](const Run& page) { visitor(page, 0, page.blocks()); });
+  const auto visit = [&](const Run& page) { visitor(page, 0, page.blocks()); };
+  is_numbered ? extent->read_numbered(pages, visit) : extent->read(pages, visit);
 }
 
 PageFinder::PageFinder(const Extents& extents, const Labels& keys, const LabelSet* sources) {
@@ -58,37 +65,32 @@ std::vector<Stretch> stretches_of(std::span<const RunPointer> runs) {
   return stretches;
 }
 
-std::vector<Stretch> stretches_of(const Cells& cells, const LabelSet* sources) {
-  std::vector<Stretch> stretches = stretches_of(cells.unsealed_runs());
-  const PageFinder finder(cells.extents(), cells.labels(0), sources);
-  for (const Extents& of_file : by_binding(cells.extents())) {
-    for (const ExtentPointer& extent : of_file) {
-      Stretch* open = nullptr;
-      for (const uint32_t page : finder.pages_of(*extent)) {
-        if (open == nullptr || open->last != page || page - open->first == Stretch::kMostPages) {
-          open = &stretches.emplace_back(Stretch{nullptr, page, page, extent.get()});
-        }
-        ++open->last;
+std::vector<Stretch> stretches_of(const Extents& extents, const PageFinder& finder) {
+  std::vector<Stretch> stretches;
+  for (const ExtentPointer& extent : extents) {
+    Stretch* open = nullptr;
+    for (const uint32_t page : finder.pages_of(*extent)) {
+      if (open == nullptr || open->last != page || page - open->first == Stretch::kMostPages) {
+        open = &stretches.emplace_back(Stretch{nullptr, page, page, extent.get()});
       }
+      ++open->last;
     }
   }
   return stretches;
 }
 
-void for_each_sampled(const Cells& cells, size_t step,
-                      absl::FunctionRef<void(const Run&, size_t)> visitor) {
-  size_t i = step / 2;
-  const auto take = [&](const Run& run) {
-    for (; i < run.size(); i += step) visitor(run, i);
-    i -= run.size();
-  };
-  for (const RunPointer& run : cells.unsealed_runs()) take(*run);
-  for (const ExtentPointer& extent : cells.extents()) {
-    for (const uint32_t page : extent->pages()) {
-      const size_t size = extent->file()->page_totals(page).nonzeros;
-      i < size ? extent->read({&page, 1}, take) : void(i -= size);
-    }
+std::vector<Stretch> stretches_of(const Cells& cells) {
+  std::vector<Stretch> stretches = stretches_of(cells.unsealed_runs());
+  for (const Extents& of_file : by_binding(cells.extents())) {
+    std::ranges::copy(stretches_of(of_file), std::back_inserter(stretches));
   }
+  return stretches;
+}
+
+size_t count_pieces(std::span<const Stretch> stretches) {
+  size_t pieces = 0;
+  for (const Stretch& stretch : stretches) pieces += stretch.pieces();
+  return pieces;
 }
 
 }  // namespace tidecp::tensor

@@ -16,6 +16,7 @@ struct Stretch {
   size_t first;
   size_t last;  // Not included.
   const Extent* extent = nullptr;
+  bool is_numbered = false;  // It is read by Extent::read_numbered().
 
   size_t pieces() const;  // At most.
 
@@ -34,6 +35,8 @@ struct Stretch {
 // Tells which pages may name some sources, by their positions. Any thread may use it.
 class PageFinder {
  public:
+  PageFinder() = default;
+
   // `keys` are the extents' labels in mode 0. Null stands for all sources.
   PageFinder(const Extents& extents, const Labels& keys, const LabelSet* sources);
 
@@ -44,13 +47,9 @@ class PageFinder {
 };
 
 std::vector<Stretch> stretches_of(std::span<const RunPointer> runs);
+std::vector<Stretch> stretches_of(const Extents& extents, const PageFinder& finder = {});
+std::vector<Stretch> stretches_of(const Cells& cells);
 
-// The stretches of one file follow each other. Given `sources`, it may leave out pages that name
-// none of them.
-std::vector<Stretch> stretches_of(const Cells& cells, const LabelSet* sources = nullptr);
-
-// Calls visitor(run, i) for about every `step`th piece, on this thread.
-void for_each_sampled(const Cells& cells, size_t step,
-                      absl::FunctionRef<void(const Run&, size_t)> visitor);
+size_t count_pieces(std::span<const Stretch> stretches);
 
 }  // namespace tidecp::tensor

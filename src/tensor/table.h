@@ -74,6 +74,12 @@ struct Distinct {
   Buffer<uint32_t> expanded() const;
 };
 
+// Replaces each number by its item of the table. Plain loads beat a vector's gather.
+inline void translate(const uint32_t* table, std::span<uint32_t> numbers) {
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (uint32_t& number : numbers) number = table[number];
+}
+
 // Sets to[i] to from[rows[i]].
 template <class T>
 void gather(const T* from, std::span<const uint32_t> rows, T* to) {

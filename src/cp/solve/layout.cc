@@ -204,7 +204,11 @@ void Layout::local_mttkrp(const Shards& rows, int mode, const Subset* slab, Matr
 void Layout::local_slabs(const Shards& rows, int mode, const LabelSet& labels,
                          SlabVisitor visitor) const {
   Matrix sums;
-  for (LabelSet& some : labels.split(slab_rows(mode, rows.own[0].cols()))) {
+  const size_t most = slab_rows(mode, rows.own[0].cols());
+  // A slab of sources should need few blocks, and files have them in another order than runs do.
+  const bool follows_files = mode == 0 && 2 * cells_.sealed().pieces() > cells_.pieces();
+  for (LabelSet& some :
+       follows_files ? labels.split_by_position(most, cells_.labels(0)) : labels.split(most)) {
     const Subset slab(std::move(some));
     // Numbering every label as itself would only cost time.
     const Subset* subset = slab.size() == cells_.labels(mode).size() ? nullptr : &slab;

@@ -5,8 +5,12 @@
 #include "base/error.h"
 
 // Every checksum is zero in these programs, so that mutated files reach the decoders behind them.
-// NOLINTNEXTLINE(bugprone-reserved-identifier): the linker's --wrap fixes the name.
+// NOLINTBEGIN(bugprone-reserved-identifier): the linker's --wrap fixes the name.
 extern "C" uint64_t __wrap_XXH3_64bits_withSeed(const void*, size_t, uint64_t) { return 0; }
+extern "C" uint64_t __wrap_XXH3_64bits_withSeed_dispatch(const void*, size_t, uint64_t) {
+  return 0;
+}
+// NOLINTEND(bugprone-reserved-identifier)
 
 namespace tidecp::fuzz {
 
