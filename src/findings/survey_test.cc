@@ -8,6 +8,7 @@
 #include "findings/quick_survey.h"
 #include "findings/traffic_test.h"
 #include "findings/tripwire.h"
+#include "sealed/test_files.h"
 #include "tools/study/thread_team.h"
 
 namespace tidecp::findings {
@@ -297,6 +298,10 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
     }
     study::run_team(3, [&](Team& team) {
       tensor::CellStore store = traffic.store();
+      for (uint64_t hour = 0; hour < seed; hour += 2) {
+        store.seal(sealed::written(store, {{0, 3600 * hour}, {0, 3600 * (hour + seed % 2)}}, {16}),
+                   0);
+      }
       store.recut(ranges[team.seat()]);
       const Surveyed full = full_survey(team, store);
       const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});

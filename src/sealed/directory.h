@@ -13,7 +13,7 @@
 // kind that it does not know, and refuses a version that it does not know. So a new section that
 // old readers must not skip comes with a new version of the summary.
 //
-// The format is not frozen, and no node writes it yet. journal/sealed-files.md has the reasons.
+// The format is frozen, and tests/released has samples. journal/sealed-files.md has the reasons.
 
 #include <vector>
 

@@ -1,5 +1,7 @@
 #include "sealed/index.h"
 
+#include <numeric>
+
 #include "tensor/column.h"
 #include "tensor/loops.h"
 
@@ -37,30 +39,57 @@ std::vector<uint32_t> read_series(wire::Reader& reader, size_t size) {
 }  // namespace
 
 void IndexBuilder::add(uint32_t page, std::span<const uint32_t> numbers) {
-  constexpr size_t kAhead = 16;
-  for (size_t i = 0; i < numbers.size(); ++i) {
-    if (i + kAhead < numbers.size()) __builtin_prefetch(&lists_[numbers[i + kAhead]].next_page);
-    List& list = lists_[numbers[i]];
-    if (list.next_page <= page) list.skips.varint(page - std::exchange(list.next_page, page + 1));
+  fresh_.resize(numbers.size());
+  size_t count = 0;
+  for (const uint32_t number : numbers) {
+    fresh_[count] = number;
+    count += std::exchange(next_pages_[number], page + 1) <= page;
+  }
+  for (const uint32_t number : tensor::slice(fresh_, 0, count)) {
+    Bucket& bucket = buckets_[number / kBucketLabels];
+    uint32_t step = page - std::exchange(bucket.page, page);
+    for (; step >= kLongStep; step -= kLongStep) bucket.mentions.push_back({0, kLongStep});
+    bucket.mentions.push_back(
+        {static_cast<uint16_t>(number % kBucketLabels), static_cast<uint16_t>(step)});
+  }
+}
+
+void IndexBuilder::Bucket::for_each_label(
+    size_t labels, absl::FunctionRef<void(std::span<const uint32_t>)> visitor) const {
+  std::array<size_t, kBucketLabels> ends{};
+  for (const Mention mention : mentions) ends[mention.label] += mention.step != kLongStep;
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), size_t{0});
+  std::vector<uint32_t> pages(mentions.size());
+  for (uint32_t at = 0; const Mention mention : mentions) {
+    at += mention.step;
+    if (mention.step != kLongStep) pages[ends[mention.label]++] = at;
+  }
+  for (size_t label = 0, first = 0; label < labels; first = ends[label++]) {
+    visitor(tensor::slice(pages, first, ends[label] - first));
   }
 }
 
 std::vector<IndexEntry> IndexBuilder::finish(size_t part_pages,
                                              absl::FunctionRef<Part(BytesView)> store) {
   std::vector<IndexEntry> entries;
-  for (uint32_t number = 0; number < lists_.size();) {
-    std::vector<uint32_t> sizes;
-    std::vector<uint32_t> skips;
-    while (number < lists_.size() && skips.size() < part_pages) {
-      const Bytes list = lists_[number++].skips.take();
-      const size_t earlier = skips.size();
-      for (wire::Reader reader(list); !reader.rest().empty();) skips.push_back(reader.varint());
-      sizes.push_back(skips.size() - earlier);
-    }
+  std::vector<uint32_t> sizes;
+  std::vector<uint32_t> skips;
+  uint32_t listed = 0;
+  const auto list = [&](std::span<const uint32_t> pages) {
+    for (uint32_t next = 0; const uint32_t page : pages)
+      skips.push_back(page - std::exchange(next, page + 1));
+    sizes.push_back(pages.size());
+    if (++listed < next_pages_.size() && skips.size() < part_pages) return;
     wire::Writer writer;
     write_series(writer, sizes);
     write_series(writer, skips);
-    entries.push_back({store(writer.take()), number});
+    entries.push_back({store(writer.take()), listed});
+    sizes.clear();
+    skips.clear();
+  };
+  for (Bucket& bucket : buckets_) {
+    std::exchange(bucket, {})
+        .for_each_label(std::min<size_t>(kBucketLabels, next_pages_.size() - listed), list);
   }
   return entries;
 }

@@ -14,7 +14,8 @@ namespace tidecp::sealed {
 // label.
 class IndexBuilder {
  public:
-  explicit IndexBuilder(size_t labels) : lists_(labels) {}
+  explicit IndexBuilder(size_t labels)
+      : next_pages_(labels), buckets_((labels + kBucketLabels - 1) / kBucketLabels) {}
 
   // Pages come in order. A number may come more than once.
   void add(uint32_t page, std::span<const uint32_t> numbers);
@@ -23,12 +24,28 @@ class IndexBuilder {
   std::vector<IndexEntry> finish(size_t part_pages, absl::FunctionRef<Part(BytesView)> store);
 
  private:
-  struct List {
-    wire::Writer skips;
-    uint32_t next_page = 0;
+  static constexpr uint32_t kBucketLabels = 512;
+  static constexpr uint32_t kLongStep = 127;
+
+  // That a page names a label. A step of kLongStep only moves on, and names none.
+  struct Mention {
+    uint16_t label : 9;  // Within its bucket.
+    uint16_t step : 7;   // From the page of the bucket's last mention.
   };
 
-  std::vector<List> lists_;
+  // Adjacent labels share a list, since appending to one for each would miss the cache.
+  struct Bucket {
+    std::vector<Mention> mentions;
+    uint32_t page = 0;
+
+    // Calls the visitor with the pages of each of its labels in turn.
+    void for_each_label(size_t labels,
+                        absl::FunctionRef<void(std::span<const uint32_t>)> visitor) const;
+  };
+
+  std::vector<uint32_t> next_pages_;  // For each label, one past the last page that named it.
+  std::vector<Bucket> buckets_;
+  std::vector<uint32_t> fresh_;  // Room for a page's distinct numbers.
 };
 
 // One part of an index, decoded.

@@ -1,7 +1,7 @@
 #include "sealed/page.h"
 
 #include "tensor/block_kernels.h"
-#include "tensor/digest.h"
+#include "tensor/entries.h"
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
 
@@ -64,11 +64,22 @@ Bytes encode_page(const tensor::Table& table) {
   return page;
 }
 
-Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels,
-                 tensor::Values values) {
-  Totals totals{table.size(), tensor::digest_changes(tensor::names_of(table, labels),
-                                                     table.before.data(), table.after.data())};
-  const tensor::ValueTable& value = tensor::ValueTable::of(values);
+Totaller::Totaller(std::span<const tensor::Labels> labels, tensor::Values values)
+    : values_(values) {
+  for (size_t mode = 0; mode < labels.size(); ++mode) {
+    tensor::Buffer<uint64_t>& terms = terms_.emplace_back(labels[mode].size());
+    for (size_t i = 0; i < terms.size(); ++i) terms[i] = tensor::digest_term(mode, labels[mode][i]);
+  }
+}
+
+Totals Totaller::operator()(const tensor::Table& table) const {
+  std::vector<uint64_t> names(table.size());
+  for (int mode = 0; mode < table.modes; ++mode) {
+    for (size_t i = 0; i < names.size(); ++i) names[i] += terms_[mode][table.index[mode][i]];
+  }
+  Totals totals{table.size(),
+                tensor::digest_changes(names, table.before.data(), table.after.data())};
+  const tensor::ValueTable& value = tensor::ValueTable::of(values_);
   for (const double count : table.after) totals.energy += value(count) * value(count);
   return totals;
 }

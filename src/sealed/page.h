@@ -13,10 +13,21 @@ namespace tidecp::sealed {
 
 using BlockCounts = std::array<double, tensor::kBlockCells>;
 
-// These take the table's new counts. Its old ones are zeros.
+// It takes the table's new counts.
 Bytes encode_page(const tensor::Table& table);
-Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels,
-                 tensor::Values values);
+
+// Sums up pages. It hashes each label once, and not for each cell.
+class Totaller {
+ public:
+  Totaller(std::span<const tensor::Labels> labels, tensor::Values values);
+
+  // The table's old counts are zeros.
+  Totals operator()(const tensor::Table& table) const;
+
+ private:
+  std::vector<tensor::Buffer<uint64_t>> terms_;  // By mode and number, as in tensor::digest_term().
+  tensor::Values values_;
+};
 
 // The position of each row.
 std::vector<Position> positions_of(const tensor::Table& table,

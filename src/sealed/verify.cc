@@ -15,7 +15,9 @@ void require(bool holds, std::string_view flaw) {
 }
 
 // Stands for the fact that a page names a label. The index and the pages must give the same sum.
-uint64_t mention(uint32_t number, uint32_t page) { return hash({number, page}); }
+uint64_t mention(uint32_t number, uint32_t page) {
+  return mix((uint64_t{number} << 32 | page) + 1);
+}
 
 Labels verify_keys(const Reader& reader, int mode) {
   std::vector<Key> keys = reader.read_keys(mode);
@@ -60,21 +62,35 @@ void decode(const Page& page, Table& table) {
   }
 }
 
+// Only the cells of the first and the last slice need their positions.
+Range range_of(const Table& cells, std::span<const Labels> labels, Atom atom) {
+  const std::span sources(cells.index[0]);
+  const auto slice_at = [&](size_t row) { return row_position(0, labels[0][sources[row]]); };
+  Range slices{~Position{0}, 0};
+  tensor::for_each_streak(sources, [&](size_t first, size_t /*end*/) {
+    slices = {std::min(slices.first, slice_at(first)), std::max(slices.last, slice_at(first))};
+  });
+  Table ends(cells.modes);
+  tensor::for_each_streak(sources, [&](size_t first, size_t end) {
+    if (slice_at(first) == slices.first || slice_at(first) == slices.last)
+      ends.append(cells, first, end);
+  });
+  const auto [least, greatest] = std::ranges::minmax(positions_of(ends, labels, atom));
+  return {least, greatest};
+}
+
 void verify_cells(const Table& cells, const PageEntry& entry, const Summary& summary,
-                  std::span<const Labels> labels) {
-  for (size_t row = 0; row < cells.size(); ++row) {
-    require(row == 0 || tensor::precedes(cells.cell(row - 1), cells.cell(row)),
-            "has cells out of order");
-    require(cells.after[row] != 0, "has a cell with no count");
-  }
-  const auto [least, greatest] = std::ranges::minmax(positions_of(cells, labels, summary.atom));
+                  std::span<const Labels> labels, const Totaller& totals_of) {
+  require(cells.ascends(), "has cells out of order");
+  require(std::ranges::count(cells.after, 0) == 0, "has a cell with no count");
+  const auto [least, greatest] = range_of(cells, labels, summary.atom);
   require(entry.range == Range{least, greatest}, "has cells out of their page's range");
   const auto tile = std::ranges::lower_bound(summary.tiles, greatest, {}, &Range::last);
   require(tile != summary.tiles.end() && tile->first <= least, "has cells outside its tiles");
 
   // Another machine's logarithms may differ in their last digit.
   constexpr double kEnergyTolerance = 1e-9;
-  const Totals found = totals_of(cells, labels, summary.values);
+  const Totals found = totals_of(cells);
   require(found.digest == entry.totals.digest &&
               std::abs(found.energy - entry.totals.energy) <= kEnergyTolerance * found.energy,
           "has cells that differ from their page's totals");
@@ -92,15 +108,16 @@ void verify(const Reader& reader) {
     unseen.push_back(sum_of_index(reader, mode));
     next_page.emplace_back(labels.back().size());
   }
+  const Totaller totals_of(labels, reader.summary().values);
   Table cells(modes);
   reader.read_pages(reader.pages_meeting({}), [&](const Page& page) {
     decode(page, cells);
-    verify_cells(cells, page.entry(), reader.summary(), labels);
+    verify_cells(cells, page.entry(), reader.summary(), labels, totals_of);
     for (int mode = 0; mode < modes; ++mode) {
       for (const uint32_t number : cells.index[mode]) {
         const bool is_new =
             std::exchange(next_page[mode][number], page.number() + 1) <= page.number();
-        unseen[mode] -= is_new ? mention(number, page.number()) : 0;
+        unseen[mode] -= is_new * mention(number, page.number());
       }
     }
     return true;

@@ -123,10 +123,12 @@ struct Numbering {
       }
       keys[mode] = Labels(in_order);
     });
+    totals_of.emplace(keys, cells.values());
   }
 
   std::vector<Labels> keys;                 // By number.
   std::vector<std::vector<Index>> numbers;  // By the store's index.
+  std::optional<Totaller> totals_of;
 };
 
 struct EncodedPage {
@@ -240,8 +242,7 @@ void Pager::divide_slice() {
 }
 
 void Pager::add_page(Range range) {
-  pages_.push_back(
-      {encode_page(sorted_), range, totals_of(sorted_, numbering_.keys, summary_.values)});
+  pages_.push_back({encode_page(sorted_), range, (*numbering_.totals_of)(sorted_)});
   pages_.back().bytes.shrink_to_fit();
 }
 

@@ -1,8 +1,6 @@
 // The wire form of cells, and so of a tile in a checkpoint: a version, the scaling, the keys of
 // each mode, and each run block by block, in columns. In format 1 those had no patches or steps.
 
-#include <numeric>
-
 #include "tensor/cells.h"
 #include "tensor/loops.h"
 #include "tensor/renumbering.h"
@@ -67,19 +65,14 @@ void read_block(wire::Reader& reader, size_t size, Room& room, Table& table) {
 
 void check_block(const Table& table, std::span<const Labels> labels, std::optional<Tuple>& last) {
   const size_t size = table.size();
-  std::array<uint32_t, kBlockCells> rises{};  // Whether each cell follows the one before it.
   for (int mode = table.modes - 1; mode >= 0; --mode) {
     const Index* const indexes = table.index[mode].data();
     const auto known = static_cast<Index>(labels[mode].size());
     uint32_t unknown = 0;
     for (size_t i = 0; i < size; ++i) unknown |= indexes[i] >= known;
     if (unknown != 0) throw Error(Code::kCorrupt, "a cell has no key");
-    for (size_t i = 1; i < size; ++i) {
-      rises[i] = (rises[i] & (indexes[i] == indexes[i - 1])) | (indexes[i] > indexes[i - 1]);
-    }
   }
-  rises[0] = !last || precedes(*last, table.cell(0));
-  if (std::reduce(rises.begin(), rises.end()) != size)
+  if (!table.ascends() || (last && !precedes(*last, table.cell(0))))
     throw Error(Code::kCorrupt, "cells are unsorted");
   last = table.cell(table.size() - 1);
 }

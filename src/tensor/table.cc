@@ -20,6 +20,17 @@ size_t Table::lower_bound(const Tuple& cell, size_t first, size_t end) const {
   return first;
 }
 
+bool Table::ascends() const {
+  std::vector<uint32_t> rises(size());
+  for (int mode = modes - 1; mode >= 0; --mode) {
+    const Index* const indexes = index[mode].data();
+    for (size_t i = 1; i < rises.size(); ++i) {
+      rises[i] = (rises[i] & (indexes[i] == indexes[i - 1])) | (indexes[i] > indexes[i - 1]);
+    }
+  }
+  return std::reduce(rises.begin(), rises.end()) + 1 >= size();
+}
+
 void Table::erase(size_t first, size_t end) {
   const auto cut = [&](auto& column) {
     column.erase(column.begin() + first, column.begin() + end);

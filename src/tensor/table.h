@@ -27,6 +27,9 @@ struct Table {
   // The rows from `first` to before `end` ascend. Returns the first that does not precede `cell`.
   size_t lower_bound(const Tuple& cell, size_t first, size_t end) const;
 
+  // Whether each cell follows the one before it.
+  bool ascends() const;
+
   void erase(size_t first, size_t end);
   void append(const Table& from, size_t first, size_t end);
 

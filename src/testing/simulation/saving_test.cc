@@ -86,8 +86,14 @@ TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
   stream();
   ASSERT_TRUE(clients().finish(120s));
   world().run_for(10s);
+  // The heirs of a node that holds next to nothing may have nothing to copy.
+  std::map<NodeId, uint64_t> written;
+  for (const ledger::Saved& saved : state().catalog.checkpoints) {
+    for (const auto& file : saved.checkpoint.files) written[file.writer] += file.identity.bytes;
+  }
   const std::vector<NodeId> lost =
-      cluster().members().size() == 3 ? std::vector<NodeId>{2} : std::vector<NodeId>{4, 2};
+      cluster().members().size() == 3 ? std::vector{written[1] > written[2] ? NodeId{1} : NodeId{2}}
+                                      : std::vector<NodeId>{4, 2};
   for (const NodeId node : lost) {
     cluster().stop(node);
     const auto has_resumed = [&] {
