@@ -17,6 +17,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from membership import Run, get, parse_flags
 
@@ -38,18 +39,38 @@ def transfer(run: Run, command: str, url: str, folder: Path) -> str:
     return subprocess.check_output([run.options.binary, command, "--url", url, folder], text=True)
 
 
-def replace_disk(run: Run) -> str:
-    *_, node, steward = json.loads((run.folder / "cluster.json").read_text())["nodes"]
-    os.kill(node["pid"], signal.SIGKILL)
-    time.sleep(1)
-    shutil.rmtree(node["dir"])
-    process = run.stack.enter_context(subprocess.Popen(node["argv"], stderr=subprocess.DEVNULL))
-    run.stack.callback(process.kill)
+def nodes_of(run: Run) -> Any:
+    return json.loads((run.folder / "cluster.json").read_text())["nodes"]
+
+
+def await_repair(run: Run) -> str:
     while not all(it["up"] for it in get(run.url + "/v1/cluster")["nodes"]):
         time.sleep(0.2)
-    repairs = re.findall(r"repaired .* (\d+) MB of fragments, in ([\d.]+) s", Path(steward["dir"] + ".log").read_text())
+    log = Path(nodes_of(run)[-1]["dir"] + ".log").read_text()
+    repairs = re.findall(r"repaired .* (\d+) MB of fragments, in ([\d.]+) s", log)
     megabytes, seconds = (sum(float(repair[column]) for repair in repairs) for column in (0, 1))
-    return f"Rebuilt {megabytes:.0f} MB of fragments in {seconds:.1f} s"
+    return f"So far {megabytes:.0f} MB of fragments were rebuilt, in {seconds:.1f} s"
+
+
+def empty_fragments(run: Run) -> str:
+    """Causes a repair with no failover. A backup's reads find the damage sooner than the scrub would."""
+    for node in nodes_of(run)[1:3]:
+        for path in Path(node["dir"]).glob("object-" + "?" * 16):
+            path.write_bytes(b"")
+    with tempfile.TemporaryDirectory() as folder:
+        transfer(run, "backup", run.url, Path(folder))
+    return await_repair(run)
+
+
+def crash(run: Run, loses_disk: bool) -> str:
+    node = nodes_of(run)[-2 if loses_disk else -3]
+    os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(1)
+    if loses_disk:
+        shutil.rmtree(node["dir"])
+    process = run.stack.enter_context(subprocess.Popen(node["argv"], stderr=subprocess.DEVNULL))
+    run.stack.callback(process.kill)
+    return await_repair(run)
 
 
 def restore(run: Run, backup: Path) -> None:
@@ -71,7 +92,9 @@ def main() -> None:
             run.stretch("normal", None)
             for name in ("backup", "second backup"):
                 timed(run, name, lambda: transfer(run, "backup", run.url, Path(backup)))
-            timed(run, "lost disk", lambda: replace_disk(run))
+            timed(run, "repair of two nodes", lambda: empty_fragments(run))
+            timed(run, "lost disk", lambda: crash(run, loses_disk=True))
+            timed(run, "crash", lambda: crash(run, loses_disk=False))
         if not run.options.control:
             restore(run, Path(backup))
 

@@ -34,6 +34,13 @@ Only the third was built. Triage came along with no code. The history needed ten
 
 `backup_test.cc` makes backups through a whole random trial, kills some, and restores the last into a cluster of another seed while its nodes and the command are killed. It compares every cell, the history's too, before and after a restart.
 
+## Measured
+
+In the runs of [objects.md](objects.md#measured), at 24M nonzeros, a first backup of 182 MB took 1.4 and 4.3 s. That is 7.7 bytes a cell with the log and the model. One that came 20 s and a save later copied 81 MB, in 0.7 and 1.3 s.
+A restore onto five nodes took 16 and 17 s, of which 4 were the upload and the rest the first version's refresh.
+
+A restore into a cluster with no retention showed a wrong answer elsewhere: a query read an unset `history_start` as the window's start, and so left out the history.
+
 ## Not done
 
 Nothing checks beforehand that the target has the memory for the window. One object moves as one stream, with four objects at a time.

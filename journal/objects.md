@@ -42,6 +42,18 @@ and one of 4.6 GB to 156,000 (both computed). The cost is that few nodes code a 
 
 Stripes, and a narrow cluster's open period, overlay and model. They are replaced within minutes anyway, and below protocol 6 they must stay as 0.5.0 reads them.
 
+## Measured
+
+`bench/repair_and_backup.py --nodes 5 --threads 1 --entries 100000000 --preload 30000000 --rate 100000`, with 23M to 29M nonzeros. Each stretch is 20 s, and the figures are its worst freshness in seconds.
+The 32 cores were shared with other work, whose load is given. It moves the figures more than a repair does.
+
+| Load | Nothing | Backup | Second backup | Two nodes' fragments emptied | Killed, with its disk lost | Killed only |
+|---|---|---|---|---|---|---|
+| 70 to 130 | 2.4 | 3.3 | 2.0 | | 7.2 | |
+| 70 to 110 | 4.9 | 2.4 | 6.1 | 5.6 | 11.5 | 12.8 |
+
+Two nodes' 88 MB were rebuilt in 0.9 s, and one node's 44 and 49 MB in 1.1 and 1.4 s. A lost disk cost no more than the failover itself. No repair or backup was long enough to span many versions.
+
 ## Tested, and mistakes
 
 `objects_test.cc` cuts the power of the target, a coder and the steward at four points of a refill and of a recoding. It also covers rot on every node at once, cut and foreign files, four joins and four removals, full disks, and 261 nodes with 130 down.
