@@ -49,6 +49,11 @@ def await_balance(cluster: Cluster) -> None:
     eventually("even shares", is_even, patience=600, pause=1)
 
 
+def count_unsealed(cluster: Cluster) -> int:
+    """Release 0.5.0 seals nothing, so it has nothing to wait for."""
+    return sum(it["nonzeros"] - it.get("sealed_nonzeros", it["nonzeros"]) for it in cluster.describe()["nodes"])
+
+
 def choose_victims(cluster: Cluster, count: str, with_leader: bool) -> list[Node]:
     nodes = cluster.nodes
     first = nodes.index(cluster.leader()) + (0 if with_leader else 1)
@@ -76,6 +81,7 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
         next(line for line in load.stderr if " sending " in line)
         time.sleep(SECONDS_BEFORE_FAULT)
         before = component_ids(cluster, survivors[0])
+        cells = latest(cluster, survivors[0])["nonzeros"]
         failed_at = time.time()
         for node in victims:
             node.signal(signal.SIGKILL if manner == "kill" else signal.SIGSTOP)
@@ -84,7 +90,7 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     figures = json.loads(output)
     kept = before & component_ids(cluster, survivors[0])
     print(
-        f"{fault}: worst freshness {figures['load']['freshness']['worst']:.1f} s,",
+        f"{fault} at {cells / 1e6:.0f}M nonzeros: worst freshness {figures['load']['freshness']['worst']:.1f} s,",
         f"{figures['load']['refusals']} refusals, {len(kept)} of {len(before)} ids kept",
     )
     print_phases(survivors, failed_at)
@@ -119,6 +125,8 @@ def main() -> None:
         bench = [options.server, "bench", *stream, "--preload", 0, "--rate", options.rate, "--seconds", options.seconds]
         for done, fault in enumerate(options.faults):
             await_balance(cluster)
+            if done == 0:
+                eventually("the load to be sealed", lambda: count_unsealed(cluster) < 2 * int(options.hour_entries))
             fail(cluster, fault, [*bench, "--from", options.preload + done * each])
 
 

@@ -1,0 +1,80 @@
+# Recovering only what was lost
+
+## The problem
+
+`bench/failover.py` loads 90 million entries, streams 300,000 a second, and fails some nodes. On 0.5.0, with five nodes of two threads:
+
+| Seconds after the fault | Election | New attempt | Rebuilt | Worst freshness |
+|---|---|---|---|---|
+| A follower is killed | | 0.26 | 0.49 | 2.2 |
+| The leader is killed | 1.03 | 1.33 | 1.60 | 3.9 |
+| The leader goes silent | 1.25 | 2.45 | 2.69 | 5.5 |
+| Two neighbours are killed | | 0.29 | 1.89 | **28.9** |
+| The leader and its neighbour go silent | 1.00 | 3.01 | 5.42 | **33.1** |
+
+Two neighbours take both copies of some rows, and a full refresh then comes before any version. The replay is short at this size. But each worker decoded its part of the whole log,
+which may be 192 MiB, or 4 to 5 s of a core by [earlier figures](lost-tiles.md).
+
+All runs on this page are single ones, on a machine of 32 cores that others kept busy.
+
+## Rows
+
+| Option | Outcome |
+|---|---|
+| f + 1 whole copies | Rejected on paper. That is a broadcast. |
+| Solve only the lost rows again from the others | Rejected on paper. It reads all cells, so it grows with the tensor, and the lost version stays unreadable. |
+| Write each version's patches to the fragment store | Rejected on paper. Every worker would sync on every node in each round, and add a receipt to the ledger. Rows can be recomputed, so they need no disk. |
+| **Code each patch, and deal its fragments out by one exchange of the team** | Kept (`versions/coded_rows.cc`). |
+
+The coded copy matters only if the owner and its backup are both lost. So neither holds a fragment, and two of the tolerated failures are already spent. The fragments then come to
+1.0 times the patch on five nodes, 1.4 on nine, and under 2 at any size. Three or four nodes need none. A large team's exchange bundles small parts over its lattice, so no new connection is made.
+
+Near a bare majority, the rule "any f more" would give every node all rows. So the expansion is capped at 2. The rows still outlive any minority of that attempt's workers.
+
+A share is a chain of patches. A new chain begins when a patch has half of the rows, as after a refresh. Otherwise a flush begins one in the background once the patches equal the rows,
+and a round only at four times that. A job builds on rows that the rounds may replace meanwhile, so the owner says which bases are retired, once its last reference to them has gone.
+
+## The replay
+
+| Option | Outcome |
+|---|---|
+| Sort stripes by position, so that an heir reads byte ranges | Rejected on paper. A node's tiles are scattered and stripes are small, so the reads would be tiny. |
+| Send each worker's entries to its backup too | Rejected on paper. It doubles the rounds' traffic in entries, and one node then decodes all that was lost. |
+| Writers sort their stripes into buckets in the background | Rejected on paper, at an estimated 150 ns for every entry. |
+| **Writers keep on disk the parts that they sent, by receiver** | Kept (`engine/attempt/delivery_log.cc`). The parts are encoded already, but for the writer's own. |
+
+Tiles move, so a lost tile's earlier entries went to other receivers. Each round notes the ranges that changed hands, and a replay walks back through those.
+If one node wrote most of the log it would keep all others waiting, so each offers at most an even part, and the root deals the rest to those with the least.
+
+With one of five lost, a replay read 20% to 23% of the logged entries, and with two, 40%. The benchmark sends only to survivors. A lost writer's stripes are decoded whole, which adds its share of the log.
+
+## Detection and election
+
+- A follower stands at once when the leader's machine refuses connections. The election after a kill went from 1.03 to 0.37 s. Treating that as an abdication was rejected on paper, since one firewall rule could then depose a sound leader.
+- A new leader counted the silence of all but its predecessor from its own election. Where probes cover all links, it now counts from their last answer. With two silent nodes, the attempt came after 2.05 s in place of 3.01.
+- The 2 s for a silent machine stay. A false alarm costs a recovery, and busy machines pause for a second.
+
+## Zones
+
+Coded rows outlive any minority, so zones are not needed for safety. `--zone` puts each backup in another zone, and a zone's loss then decodes no rows. A node tells its zone in a record of its own, since the boot record of a rolling upgrade has no room for it.
+
+## Measured
+
+The same five faults, with the changes above and before sealed hours became files:
+
+| Seconds after the fault | Election | New attempt | Rebuilt | First version | Worst freshness |
+|---|---|---|---|---|---|
+| A follower is killed | | 0.28 | 0.45 | 0.99 | 1.6 |
+| The leader is killed | 0.37 | 0.63 | 0.83 | 1.65 | 2.7 |
+| The leader goes silent | 1.01 | 2.12 | 2.42 | 3.97 | 4.6 |
+| Two neighbours are killed | | 0.24 | 1.59 | 4.76 | 5.9 |
+| The leader and its neighbour go silent | 1.29 | 2.05 | 3.30 | 5.41 | 6.3 |
+
+The rows took 0.1 to 0.2 s of that.
+
+## What is left
+
+- **The gate.** A failure loses the recent changes that a probe reads, so the next check is a look at all cells, and that waits for the heirs' files. At this size the gate has room for under a second of the stream, so the first version waits for both.
+  That is most of the time from "rebuilt" on, and it grows with the tensor whenever the recovery outlasts the gate's room.
+- **The upgrade from 0.5.0 still refreshes the model.** That release has no message that gives the gate's books, and without them nothing bounds a refit's lead.
+- **Not measured:** what the extra exchange costs a round, above all at 1,000 nodes, where it is four more hops.
