@@ -142,6 +142,12 @@ def test_all_must_agree_to_shorten_it_and_one_can_lengthen_it(start_cluster: Sta
     account.await_spans(0, 11)
     assert account.send(5)["outside_history"] == 0
     account.check()
+    assert latest(cluster)["complete_from"] == time_of(9)
+    assert "retention was shorter" in tidecp("status", "--url", cluster.urls[0])
+    for path in ("/v1/query", "/v1/decompose"):
+        replies = [ask(cluster, "POST", path, json.dumps({"from": time_of(hour)})).json() for hour in (8, 9)]
+        assert "may be missing" in replies[0]["warning"]
+        assert "warning" not in replies[1]
 
 
 def test_a_longer_window_models_the_stored_hours_again(start_cluster: StartCluster) -> None:

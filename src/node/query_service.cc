@@ -64,7 +64,8 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
     }
     const Version version = outcome.view->info().version;
     Kept kept{.view = outcome.view,
-              .heading = {version, question, outcome.query.group_by, outcome.query.times},
+              .heading = {version, question, outcome.query.group_by, outcome.query.times,
+                          outcome.view->info().complete_from},
               .rows = std::move(outcome.rows),
               .made_at = env_.now()};
     env_.locked([&] {

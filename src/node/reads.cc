@@ -11,7 +11,7 @@ constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 constexpr Duration kStalePeerPatience = 300ms;
 
-serve::VersionInfo info_of(const ledger::Published& published) {
+serve::VersionInfo info_of(const ledger::Published& published, const ledger::State& state) {
   const ledger::Figures& figures = published.figures;
   serve::VersionInfo info{.version = published.version,
                           .retired = *published.retired,
@@ -21,7 +21,8 @@ serve::VersionInfo info_of(const ledger::Published& published) {
                           .fit = figures.fit,
                           .fit_is_exact = figures.fit_is_exact,
                           .window_start = figures.window_start,
-                          .history_start = published.stored_start()};
+                          .history_start = published.stored_start(),
+                          .complete_from = state.retention.complete_from(published)};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});
@@ -163,7 +164,8 @@ ledger::Producers Reads::producers_of(Version version) const {
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
   const Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
-    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(*published));
+    last_info_ =
+        std::make_shared<const serve::VersionInfo>(info_of(*published, site_.ledger.state()));
   }
   auto view = std::make_shared<const VersionView>(*this, published, last_info_,
                                                   site_.ledger.learnt_at(version), confirmed);

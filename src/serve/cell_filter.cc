@@ -97,11 +97,16 @@ query::Query CellFilter::at(const View& view, std::vector<uint8_t> group_by) con
   return query;
 }
 
-json::object CellFilter::describe(Version version, tensor::Times read) const {
+json::object CellFilter::describe(Version version, tensor::Times read,
+                                  std::optional<Key> complete_from) const {
   json::object fields{{"version", version}, {"from", nullptr}, {"to", nullptr}};
   if (read.first != Key()) fields["from"] = read.first.low;
   if (read.last != tensor::Times().last) fields["to"] = read.last.low + 1;
-  if (first_ && first_ != end_ && *first_ < read.first) {
+  if (read.first < complete_from && read.first <= read.last) {
+    fields["warning"] =
+        fmt::format("rows from before {} may be missing, since retention was shorter then",
+                    flows::format_timestamp(complete_from->low));
+  } else if (first_ && first_ != end_ && *first_ < read.first) {
     fields["warning"] = "nothing is stored from before " + flows::format_timestamp(read.first.low);
   }
   return fields;

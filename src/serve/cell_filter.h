@@ -17,7 +17,8 @@ class CellFilter {
   query::Query at(const View& view, std::vector<uint8_t> group_by) const;
 
   // The fields of a reply that say which times were read, with a warning if some are not stored.
-  json::object describe(Version version, tensor::Times read) const;
+  json::object describe(Version version, tensor::Times read,
+                        std::optional<Key> complete_from) const;
 
  private:
   tensor::Times times_at(const VersionInfo& info) const;

@@ -89,7 +89,7 @@ void post_decompose(const Services& services, Call& call) {
   const auto [view, times, model] =
       services.queries.decompose(services.versions.view(call.query()), plan, request);
 
-  json::object document = filter.describe(view->info().version, times);
+  json::object document = filter.describe(view->info().version, times, view->info().complete_from);
   document["nonzeros"] = model.nonzeros;
   document["fit"] = model.fit;
   if (wanted) {

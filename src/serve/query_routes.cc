@@ -90,7 +90,7 @@ void post_query(const Services& services, Call& call) {
   if (question != 0 && question != heading.question) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
   }
-  json::object document = filter.describe(heading.version, heading.times);
+  json::object document = filter.describe(heading.version, heading.times, heading.complete_from);
   json::array& names = document["group_by"].emplace_array();
   for (const uint8_t mode : heading.group_by) names.emplace_back(schema.mode_name(mode));
   document["total"] = heading.group_by.empty() ? 1 : answer.page.total;

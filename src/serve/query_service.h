@@ -22,6 +22,7 @@ struct Heading {
   uint64_t question = 0;  // A hash of the request, which tells a page of another one.
   std::vector<uint8_t> group_by;
   tensor::Times times;
+  std::optional<Key> complete_from;  // See VersionInfo.
 };
 
 struct Answer {

@@ -78,9 +78,11 @@ void reply_with_version(Call& call, const View& view, CoversCache& cache, bool w
                         {"fit", info.fit},
                         {"fit_is_exact", info.fit_is_exact},
                         {"window_start", nullptr},
-                        {"history_start", nullptr}};
+                        {"history_start", nullptr},
+                        {"complete_from", nullptr}};
   if (info.window_start) document["window_start"] = info.window_start->low;
   if (info.history_start) document["history_start"] = info.history_start->low;
+  if (info.complete_from) document["complete_from"] = info.complete_from->low;
   document["staleness"] = staleness_json(call.stamp(view));
   std::string text = to_text(document);
   if (covers) {

@@ -41,6 +41,7 @@ struct VersionInfo {
   bool fit_is_exact = false;
   std::optional<Key> window_start;   // With retention, the oldest time label that is modelled,
   std::optional<Key> history_start;  // and the oldest that is stored.
+  std::optional<Key> complete_from;  // Retention has never left out a row from this time on.
 };
 
 struct Staleness {

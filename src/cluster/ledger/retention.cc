@@ -4,6 +4,13 @@
 
 namespace tidecp::ledger {
 
+// Format 5 has no such field, so the former starts stand in for it.
+std::optional<Key> Retention::complete_from(const Published& version) const {
+  const std::optional<Key> own = std::max(version.complete_from, version.stored_start());
+  if (former_starts.empty() || former_starts.begin()->first > version.version) return own;
+  return std::max(own, std::optional(Key{0, former_starts.begin()->second}));
+}
+
 bool Retention::change(const State& state, const Retain& retain) {
   const uint64_t stored_before = stored_bins();
   const uint64_t before = std::exchange(bins, retain.bins);

@@ -38,6 +38,9 @@ struct Retention {
   // It is 0 for all.
   uint64_t stored_bins() const { return bins == 0 ? 0 : std::max(bins, history_bins); }
 
+  // That version has every row of its batches from this time on, or from the first.
+  std::optional<Key> complete_from(const Published& version) const;
+
   // Returns whether the workers may be about to drop cells that it now keeps.
   bool change(const State& state, const Retain& retain);
 

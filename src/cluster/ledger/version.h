@@ -48,6 +48,7 @@ struct Published {
   std::vector<Version> born;             // For each column.
   Shared<std::vector<Retired>> retired;  // The most recent few hundred, oldest first.
   std::optional<Key> history_start;      // Set if the times from here to its window are stored.
+  std::optional<Key> complete_from;      // The latest stored_start() of any version up to this.
 
   // The first time that is stored, unless all are.
   std::optional<Key> stored_start() const {

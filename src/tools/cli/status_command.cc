@@ -67,6 +67,12 @@ void add_retention(const json::value& cluster, const json::value& version,
        fmt::format("{}; {} cells before the window, in {}",
                    describe_span(cluster.at("history_hours"), version.at("history_start")),
                    with_commas(whole(history, "cells")), in_bytes(whole(history, "bytes")))});
+  if (const json::value& complete = version.at("complete_from");
+      complete != version.at("history_start")) {
+    rows.push_back(
+        {"Complete", fmt::format("from {}, since retention was shorter before",
+                                 flows::format_timestamp(complete.to_number<uint64_t>()))});
+  }
 }
 
 void print_summary(const json::value& cluster, const json::value& version) {
