@@ -37,7 +37,7 @@ struct Options {
   int trials = 5;
 };
 
-// A file that stays in the page cache. Those of os::Folder leave it whenever they are read.
+// Like a file of Disk::open_cached(), but it needs no Env, and counts its reads.
 class CachedFile final : public File {
  public:
   explicit CachedFile(const std::filesystem::path& path)
@@ -57,6 +57,10 @@ class CachedFile final : public File {
   void truncate(uint64_t size) override { checked(ftruncate(fd_.get(), size)); }
   void reserve(uint64_t /*size*/) override {}
   void sync() override { checked(fdatasync(fd_.get())); }
+  void uncache() override { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+  void read_ahead(uint64_t offset, size_t size) override {
+    posix_fadvise(fd_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
 
   uint64_t reads = 0;
   uint64_t read_bytes = 0;
@@ -147,7 +151,8 @@ void report_size(const Directory& directory, Identity identity, double cells) {
 }
 
 // `filed` has the same cells and labels as `in_runs`, in a file.
-void report_kernels(const tensor::Cells& in_runs, const tensor::Cells& filed, int trials) {
+void report_kernels(const tensor::Cells& in_runs, const tensor::Cells& filed, File& file,
+                    int trials) {
   const auto compare = [&](std::string_view name, auto pass) {
     const std::vector<double> least =
         least_seconds(trials, {[&] { pass(in_runs); }, [&] { pass(filed); }});
@@ -175,6 +180,12 @@ void report_kernels(const tensor::Cells& in_runs, const tensor::Cells& filed, in
       compare(fmt::format("MTTKRP of mode {}, one host in {}", mode, one_in),
               [&](const tensor::Cells& cells) { mttkrp(cells, {factors, subsets}, mode, out); });
     }
+    file.sync();
+    compare("of mode 0, with the file dropped from the page cache",
+            [&](const tensor::Cells& cells) {
+              if (&cells == &filed) file.uncache();
+              mttkrp(cells, {factors, subsets}, 0, out);
+            });
     if (one_in > 1)
       compare("among those", [&](const tensor::Cells& cells) { cells.among(subsets); });
   }
@@ -253,7 +264,7 @@ void measure(const CellStore& store, const tensor::Runs& runs, const Policy& pol
   fmt::print("  heap, bytes a cell: {:.3f}\n", (filed.bytes() - filed.blank().bytes()) / cells);
   fmt::print("  ns a cell: write {:.0f}, verify {:.0f}; ms: open {:.2f}, bind {:.1f}\n",
              1e9 * write / cells, 1e9 * check / cells, 1e3 * open, 1e3 * bind);
-  report_kernels({store.values(), store.labels(), runs}, filed.cells(), trials);
+  report_kernels({store.values(), store.labels(), runs}, filed.cells(), *file, trials);
   report_searches(*reader, *file, trials);
   std::fflush(stdout);
 }

@@ -14,6 +14,7 @@ using tensor::Subset;
 namespace {
 
 constexpr size_t kCellsForSlabByte = 2;
+constexpr size_t kMostCountedSealedCells = size_t{1} << 30;  // They bring no memory with them.
 
 void run_kernel(const tensor::Cells& cells, tensor::Factors factors, int mode, Matrix& out,
                 tensor::Sweep* sweep) {
@@ -158,8 +159,9 @@ void Layout::share(Shards& rows, int first_mode, int end_mode) const {
 }
 
 size_t Layout::slab_rows(int mode, size_t cols) const {
-  const size_t bytes =
-      mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells_.pieces() / kCellsForSlabByte);
+  const size_t sealed = cells_.sealed().pieces();
+  const size_t cells = cells_.pieces() - sealed + std::min(sealed, kMostCountedSealedCells);
+  const size_t bytes = mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells / kCellsForSlabByte);
   return bytes / (sizeof(float) * std::max(cols, Matrix::kPadding));
 }
 
