@@ -21,22 +21,22 @@ HOURS: Json = {"from": FIRST_HOUR, "group_by": ["hour"]}
 OLD, NEW = {"hour": FIRST_HOUR, "count": 3, "cells": 1}, {"hour": LATER, "count": 5, "cells": 1}
 
 
-def document(version: int, history_start: int = FIRST_HOUR) -> Json:
+def document(version: int) -> Json:
     """Version n covers the first n batches."""
     entries = Entries(enumerate(BATCHES, 1), SETTINGS)
     return {
         "version": version,
         "covers": {"p": [[0, min(version, len(BATCHES)) - 1]]},
         "window_start": LATER,
-        "history_start": history_start,
+        "history_start": FIRST_HOUR,
         "nonzeros": entries.nonzeros(version, LATER),
         "cell_digest": f"{entries.digests({version: LATER})[version]:016x}",
     }
 
 
-def read(record: Record, version: int, history_start: int = FIRST_HOUR) -> None:
+def read(record: Record, version: int, **changes: int) -> None:
     """Version n is read at 10n s."""
-    content, start = record.keep(json.dumps(document(version, history_start))), 10 * version
+    content, start = record.keep(json.dumps(document(version) | changes)), 10 * version
     record.reads.append(Read("a", start, start, 200, version=version, staleness=60, batches_behind=9, content=content))
 
 
@@ -93,9 +93,16 @@ def changed(place: int, change: Json) -> Callable[[Record], None]:
     return lambda record: record.exchanges[place].reply.update(change)
 
 
+def unwarned(record: Record) -> None:
+    read(record, 21, complete_from=LATER)
+    query(record, HOURS, OLD, NEW, version=21)
+
+
 DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
-    ("only_old_hours_expire", lambda r: read(r, 21, LATER)),
-    ("only_old_hours_expire", lambda r: read(r, 21, FIRST_HOUR - 3600)),
+    ("only_old_hours_expire", lambda r: read(r, 21, history_start=LATER)),
+    ("only_old_hours_expire", lambda r: read(r, 21, complete_from=LATER)),
+    ("queries_are_exact", unwarned),
+    ("only_old_hours_expire", lambda r: read(r, 21, history_start=FIRST_HOUR - 3600)),
     ("outside_history_is_true", lambda r: r.puts[1].reply.update(outside_history=1)),
     ("queries_are_exact", lambda r: query(r, HOURS, OLD | {"count": 2}, NEW)),
     ("queries_are_exact", lambda r: query(r, HOURS, OLD | {"cells": 2}, NEW)),

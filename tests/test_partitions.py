@@ -21,7 +21,8 @@ from promises.bulk import Bulk
 from promises.cap import MIB, resident_bytes
 from promises.hosts import PEER_PORT, Host, HostCluster, cut, cut_power, private_network, why_no_disks, why_no_hosts
 from promises.nemesis import Cluster, eventually, kill, start
-from promises.record import BACKUP_BEGINS, FULL_DISKS, RESTORED_AT
+from promises.protocol import UNPINNED_SECONDS
+from promises.record import BACKUP_BEGINS, FULL_DISKS, MODES, RESTORED_AT, factor_part
 from promises.recorder import Load
 from promises.transport import Transport
 from promises.workload import Workload
@@ -401,6 +402,30 @@ class Storm:
         for host in few:
             host.wipe()
 
+    def zone_lost(self) -> None:
+        """Joins and removals may have made a zone more than a minority, and then only a minority of it fails."""
+        hosts = self.cluster.hosts
+        zone, fault = self.rng.choice(hosts).zone, self.rng.choice(("cut off", "paused", "wiped"))
+        few = [host for host in hosts if host.zone == zone][: (len(hosts) - 1) // 2]
+        for host in few:
+            self._break(host, fault, [other for other in hosts if other not in few])
+        self.expect_progress(f"{zone} {fault}")
+        self.expect_history()
+
+    def young_version(self) -> None:
+        """A version that every node worked on outlives any minority for its first seconds, with no pin."""
+        client = self.trial.client
+        eventually("all to work", lambda: all(self.cluster.entry_of(it).get("nonzeros") for it in self.cluster.hosts))
+        self.trial.await_progress("  before the faults")
+        few, rest = self.sides(with_leader=self.rng.random() < 0.5)
+        end = time.monotonic() + UNPINNED_SECONDS
+        version = self.trial.latest()["version"]
+        kill(few)
+        while time.monotonic() < end:
+            read, _ = client.read(random.choice(rest).url, factor_part(random.choice(MODES)), version)
+            assert read.status != 410 or read.end > end, read
+            time.sleep(0.2)
+
     def long_outage(self) -> None:
         """A minority stays away until an hour has left the window."""
         few, _ = self.sides(with_leader=self.rng.random() < 0.5)
@@ -458,6 +483,8 @@ NETWORK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.join_and_remove,
     Storm.disks_lost_in_turn,
     Storm.rotten_disks,
+    Storm.zone_lost,
+    Storm.young_version,
     Storm.long_outage,
     Storm.backup_through_a_failure,
 ]
@@ -488,7 +515,7 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
         stack.enter_context(private_network())
         stack.callback(print_logs, tmp_path)
         with_disks = not why_no_disks(tmp_path)
-        cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, scale.nodes, flags, with_disks)))
+        cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, scale.nodes, flags, with_disks, zones=3)))
         cluster.up()
         trial = Trial(cluster, load)
         stack.callback(trial.stop)

@@ -141,6 +141,7 @@ class Host(Node):
         super().__init__(f"https://{address}:{PORT}", root / "data", [*self._enter, *map(str, argv)])
         self.address = address
         self.disk = disk
+        self.zone = ""
         self.log = root.with_suffix(".log")
 
     def __repr__(self) -> str:
@@ -208,13 +209,16 @@ def cut_power(hosts: list[Host]) -> None:
 class HostCluster(Cluster):
     """Lives inside `private_network`. Nodes are started as an operator would, with TLS and tokens."""
 
-    def __init__(self, binary: Path, folder: Path, size: int, flags: Iterable[object], with_disks: bool) -> None:
+    def __init__(
+        self, binary: Path, folder: Path, size: int, flags: Iterable[object], with_disks: bool, zones: int = 0
+    ) -> None:
         self.keys = folder / "keys"
         _run(binary, "keys", "--dir", self.keys, "--host", ",".join(ADDRESSES))
         token = (self.keys / "admin.token").read_text().strip()
         super().__init__(binary, folder, size, (), Transport(token, self.keys / "ca.pem", timeout=5))
         self._command = (binary, "node", "--credentials", self.keys, *flags)
         self._size = size
+        self._zones = zones
         self._with_disks = with_disks
         self._made: list[Host] = []
         self._cleanup = ExitStack()
@@ -261,6 +265,9 @@ class HostCluster(Cluster):
         if disk:
             self._cleanup.callback(disk.close)
         host = Host(address, namespace, self.folder / name, disk, (*self._command, *flags))
+        if self._zones:
+            host.zone = f"zone-{len(self._made) % self._zones}"
+            host.set_flag("--zone", host.zone)
         host.nft("table inet faults { chain arriving { type filter hook input priority 0; }; }")
         self._made.append(host)
         self.nodes.append(host)

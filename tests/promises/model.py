@@ -110,19 +110,20 @@ class Models:
     def only_old_hours_expire(self, retain_hours: int | None, history_hours: int | None) -> Verdicts:
         """The other checks take each version's window and history from the cluster, so they must not excuse a loss."""
         history, width = self._history, self._history.record.settings.bin_seconds
-        previous_window = previous_oldest = 0
+        previous_window = previous_whole = 0
         for version in self.versions:
             end = self.entries.newest_bin(version) + width
             window, oldest = history.window_start(version), history.history_start(version)
             limit = max(0, end - 3600 * retain_hours) if retain_hours else 0
             held = previous_window <= window <= limit
             yield unless(held, f"version {version} starts at {window}, not in {previous_window}..{limit}")
-            # In an upgrade the history begins wherever the window then is.
-            has_history = history.record.settings.protocol >= 6 or previous_oldest < previous_window
-            limit = max(previous_oldest, end - 3600 * history_hours) if history_hours and has_history else window
-            held = previous_oldest <= oldest <= min(limit, window)
-            yield unless(held, f"version {version} stores from {oldest}, not from {previous_oldest}..{limit}")
-            previous_window, previous_oldest = window, oldest
+            # An upgrade lengthens the history, which is then whole only from where the window was.
+            whole = max(oldest, history.documents[version].get("complete_from", 0))
+            has_history = history.record.settings.protocol >= 6 or previous_whole < previous_window
+            limit = max(previous_whole, end - 3600 * history_hours) if history_hours and has_history else window
+            held = previous_whole <= whole <= min(limit, window)
+            yield unless(held, f"version {version} is whole from {whole}, not from {previous_whole}..{limit}")
+            previous_window, previous_whole = window, whole
 
     def outside_window_is_true(self) -> Verdicts:
         """It counts the rows from the far future, and those before the window of some version that was then out."""
@@ -131,8 +132,9 @@ class Models:
                 yield self._judge_outside(put, "outside_window", self._history.window_start)
 
     def outside_history_is_true(self) -> Verdicts:
+        """It bounds the count by starts that only rise, so it judges no record of an upgrade."""
         for put in self._history.record.puts:
-            if "outside_history" in put.reply:
+            if "outside_history" in put.reply and self._history.record.settings.protocol >= 6:
                 yield self._judge_outside(put, "outside_history", self._history.history_start)
 
     def _judge_outside(self, put: Put, field: str, start_of: Callable[[float], int]) -> str | None:

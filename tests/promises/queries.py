@@ -31,6 +31,10 @@ class Hour:
     is_first: NDArray[np.bool_]  # Of its cell's entries.
 
 
+def _first_time(request: Json, document: Json) -> int:
+    return max(int(request.get("from", document.get("window_start") or 0)), history_start(document))
+
+
 class Table:
     """Answers queries by brute force, from the batches that were sent."""
 
@@ -50,7 +54,7 @@ class Table:
             self._hours[start] = Hour(np.ascontiguousarray(keys), counts, versions, is_first)
 
     def totals(self, request: Json, document: Json) -> Totals:
-        first = max(request.get("from", document.get("window_start") or 0), history_start(document))
+        first = _first_time(request, document)
         modes = [MODES.index(mode) for mode in request.get("group_by", MODES)]
         totals: Totals = {} if modes else {(): (0, 0)}
         for start, hour in self._hours.items():
@@ -82,6 +86,8 @@ class Table:
         """The pages must be the start of the true answer, in the order that was asked for, or all of it."""
         request, first = pages[0].request, pages[0]
         where = f"version {document['version']} from {first.node} at {first.start:.3f} for {request}"
+        if _first_time(request, document) < min(document.get("complete_from", 0), request.get("to", math.inf)):
+            return unless("warning" in first.reply, "no warning that these hours are not whole:", where)
         if first.path == "/decompose":
             cells = self.totals(request | {"group_by": []}, document)[()][1]
             return unless(first.reply["nonzeros"] == cells, f"{first.reply['nonzeros']} cells, not {cells}:", where)
