@@ -73,6 +73,8 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   watch.members = context.team.members();
   watch.base = {summary, model.rows};
   watch.probed = {};
+  watch.slices = miniature.slices();
+  watch.probed_slices = nullptr;
   {
     Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
                                 quick_passes(layout.modes()), mean_energy, weights, party.broad);

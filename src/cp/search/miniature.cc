@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "cp/gate.h"
@@ -13,7 +14,7 @@
 #include "cp/solve/row_ops.h"
 #include "tensor/large_pieces.h"
 #include "tensor/loops.h"
-#include "tensor/run.h"
+#include "tensor/stretch.h"
 
 namespace tidecp::cp {
 namespace {
@@ -62,6 +63,20 @@ struct Grain {
 constexpr size_t kGlimpsedForEachHeavy = 8;
 constexpr size_t kLeastGlimpsedCells = 512;  // On each member.
 
+// A slice that is light now may become heavy. So members report this many times the slices that can
+// be heavy, and the root remembers so many times.
+constexpr size_t kReported = 2;
+constexpr size_t kRemembered = 8;
+
+// The team's pieces from which the size of a miniature is foreseen, and the least on a member.
+constexpr size_t kForeseenFrom = 1024;
+constexpr size_t kLeastForeseenFrom = 32;
+
+// Slices are weighed anew unless they account for the energy to within this share, which is far
+// below that of a heavy one, and were weighed nearly as finely as is wanted now.
+constexpr double kMostUnweighed = 1e-7;
+constexpr double kMostFiner = 1.25;
+
 // A piece with so many times the mean energy is not left to the glimpse.
 constexpr double kLargePiece = 4;
 
@@ -77,7 +92,7 @@ constexpr double kNearlyHeavy = 3;
 using Heavy = std::vector<std::vector<std::pair<Key, int>>>;
 
 // For each mode but time, the energies of the heaviest slices.
-using Slices = std::vector<std::vector<std::pair<Key, double>>>;
+using Slices = std::vector<SliceEnergies::OfMode>;
 
 // Keeps their order.
 void keep_heaviest(Slices::value_type& slices, size_t most) {
@@ -107,7 +122,7 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
   const auto others = wire::decode<Slices>(later);
   for (size_t mode = 0; mode < slices.size(); ++mode) {
     slices[mode] = added(slices[mode], others.at(mode));
-    keep_heaviest(slices[mode], grain.most_heavy[mode]);
+    keep_heaviest(slices[mode], kReported * grain.most_heavy[mode]);
   }
   return wire::encode(slices);
 }
@@ -115,33 +130,21 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
 // Some cells, each with the energy that it stands for.
 using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
 
-// Some of a member's pieces, each of which stands for `step`. It takes a few from each of some
-// evenly spaced blocks, since the cost is in reaching a block. That misses a slice of a few large
-// pieces, so for `energies` those are drawn by their size from all blocks.
-struct Glimpse {
-  static constexpr size_t kGap = tensor::kBlockCells / 4;
-
-  // For a fine miniature it takes more from each block, if there are too few blocks. `mean` is the
-  // energy of a piece.
-  Glimpse(const tensor::Cells& cells, size_t wanted, bool fine, double mean, uint64_t seed);
-
-  size_t step;
-  std::vector<tensor::Piece> pieces;
-  Sampled energies;
-};
-
-Glimpse::Glimpse(const tensor::Cells& cells, size_t wanted, bool fine, double mean, uint64_t seed) {
-  const size_t apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells);
+// It takes a few pieces from each of some evenly spaced blocks, about one piece in `apart`, since the
+// cost is in reaching a block. For a `fine` miniature it takes more from each, if there are too few
+// blocks. That misses a slice of a few large pieces, so those are drawn by their size from all
+// blocks. `mean` is the energy of a piece.
+Sampled glimpse(const tensor::Cells& cells, size_t apart, bool fine, double mean, uint64_t seed) {
   const size_t gap = fine ? std::clamp<size_t>(apart, 1, kGap) : kGap;
   const size_t blocks_apart = apart / kGap + 1;
-  step = blocks_apart * gap;
+  const size_t step = blocks_apart * gap;
   const auto& value = tensor::ValueTable::of(cells.values());
   const tensor::LargePieces large{kLargePiece * mean, mean * step, seed};
   std::vector<std::vector<tensor::Piece>> even(cells.parts());
   std::vector<Sampled> by_size(cells.parts());
   parallel_for(cells.parts(), [&](size_t part, int /*slot*/) {
     tensor::Run::Pieces block;
-    size_t next = mix(part) % blocks_apart;
+    size_t next = mix(part + seed) % blocks_apart;
     cells.read_part(part, [&](const tensor::Run& run) {
       for (; next < run.blocks(); next += blocks_apart) {
         if (next + blocks_apart < run.blocks()) run.prefetch(next + blocks_apart);
@@ -158,40 +161,50 @@ Glimpse::Glimpse(const tensor::Cells& cells, size_t wanted, bool fine, double me
       }
     });
   });
-  for (const auto& some : even) pieces.insert(pieces.end(), some.begin(), some.end());
-  for (const tensor::Piece& piece : pieces) {
+  Sampled all;
+  for (const tensor::Piece& piece : even | std::views::join) {
     const double gain = gain_of(piece, value);
-    if (!large.includes(gain)) energies.emplace_back(piece.cell, gain * step);
+    if (!large.includes(gain)) all.emplace_back(piece.cell, gain * step);
   }
-  for (const Sampled& some : by_size) energies.insert(energies.end(), some.begin(), some.end());
+  for (const Sampled& some : by_size) all.insert(all.end(), some.begin(), some.end());
+  return all;
 }
 
-Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Sampled& sampled, double energy,
-                   const Grain& grain) {
+// On the root, the `known` slices plus those of the team's samples.
+Slices team_slices(Team& team, const tensor::Cells& cells, const Sampled& sampled,
+                   const Grain& grain, const SliceEnergies* known) {
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
     absl::flat_hash_map<Key, double> sums(sampled.size());
     for (const auto& [cell, share] : sampled) sums[cells.labels(mode)[cell[mode]]] += share;
     slices[mode].assign(sums.begin(), sums.end());
-    keep_heaviest(slices[mode], grain.most_heavy[mode]);
+    keep_heaviest(slices[mode], kReported * grain.most_heavy[mode]);
     std::ranges::sort(slices[mode]);
   });
 
   const Bytes merged = team.reduce(wire::encode(slices), [&](BytesView earlier, BytesView later) {
     return merge_slices(earlier, later, grain);
   });
-  Heavy heavy(slices.size());
-  if (team.is_root()) {
-    slices = wire::decode<Slices>(merged);
-    for (size_t mode = 0; mode < slices.size(); ++mode) {
-      const size_t most = grain.most_heavy[mode];
-      for (const auto& [key, slice] : slices[mode]) {
-        if (slice * most * (mode == 0 ? 1 : kNearlyHeavy) < energy) continue;
-        heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? grain.finest_sources : most)));
-      }
+  if (!team.is_root()) return Slices(slices.size());
+  slices = wire::decode<Slices>(merged);
+  for (size_t mode = 0; known != nullptr && mode < slices.size(); ++mode) {
+    slices[mode] = added(slices[mode], known->by_mode.at(mode));
+    keep_heaviest(slices[mode], kRemembered * grain.most_heavy[mode]);
+  }
+  return slices;
+}
+
+Heavy heavy_labels(const SliceEnergies& slices, const Grain& grain) {
+  const double energy = slices.energy;
+  Heavy heavy(slices.by_mode.size());
+  for (size_t mode = 0; mode < heavy.size(); ++mode) {
+    const size_t most = grain.most_heavy[mode];
+    for (const auto& [key, slice] : slices.by_mode[mode]) {
+      if (slice * most * (mode == 0 ? 1 : kNearlyHeavy) < energy) continue;
+      heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? grain.finest_sources : most)));
     }
   }
-  return team.agree(heavy);
+  return heavy;
 }
 
 }  // namespace
@@ -234,11 +247,18 @@ class Miniature::Choice {
     return (hashed >> 32) * one_in >> 32 == 0 ? one_in : 0;
   }
 
-  bool keeps(const tensor::Cells& cells, const tensor::Piece& piece) const {
-    for (size_t mode = 0; mode < heavy_.size(); ++mode) {
-      if (weight(mode, cells.labels(mode)[piece.cell[mode]]) == 0) return false;
-    }
-    return true;
+  // About how many of the pieces it keeps, by so many of them.
+  double foresee(const tensor::Cells& cells, size_t sampled) const {
+    const size_t step = cells.pieces() / sampled + 1;
+    double kept = 0;
+    tensor::for_each_sampled(cells, step, [&](const tensor::Run& run, size_t i) {
+      const tensor::Tuple cell = run.at(i).cell;
+      for (size_t mode = 0; mode < heavy_.size(); ++mode) {
+        if (weight(mode, cells.labels(mode)[cell[mode]]) == 0) return;
+      }
+      kept += step;
+    });
+    return kept;
   }
 
   tensor::Cells kept(const tensor::Cells& cells) const {
@@ -261,24 +281,33 @@ class Miniature::Choice {
 };
 
 std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& given, uint64_t seed,
-                                       Of what, double fineness) {
+                                       Of what, double fineness, Weighing before) {
   Team& team = context.team;
   // A member with no cells may not know how many modes they have.
-  tensor::Cells cells =
-      given.empty() ? tensor::Cells(context.settings.modes, given.values()) : given;
-  std::array<double, 2> totals{static_cast<double>(cells.pieces()), cells.energy()};
+  const tensor::Cells none(context.settings.modes, given.values());
+  tensor::Cells cells = given.empty() ? none : given;
+  std::array totals{static_cast<double>(cells.pieces()), cells.energy(), before.rest.energy(),
+                    before.slices ? 0.0 : 1.0};
   team.sum(totals);
-  const auto [pieces, energy] = totals;
+  const auto [pieces, energy, of_rest, lacking] = totals;
   const Grain grain(pieces, what, fineness);
   // Much of the energy of raw counts is in a few cells, so a sample of labels would misjudge it.
   if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
-  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size(),
-                        fineness > kUsualFineness, energy / pieces, seed);
-  const Choice choice(heavy_labels(team, cells, glimpse.energies, energy, grain), grain, seed);
-  const double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
-                        return choice.keeps(cells, piece);
-                      });
+  if (lacking > 0 || !before.slices || fineness > kMostFiner * before.slices->fineness ||
+      std::abs(before.slices->energy + of_rest - energy) > kMostUnweighed * energy) {
+    before = {nullptr, cells};
+  }
+  if (before.rest.empty()) before.rest = none;
+  const size_t wanted =
+      std::max(kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size(), kLeastGlimpsedCells);
+  const Sampled sampled = glimpse(before.rest, cells.pieces() / wanted, fineness > kUsualFineness,
+                                  energy / pieces, seed);
+  const auto slices = std::make_shared<const SliceEnergies>(
+      SliceEnergies{energy, before.slices ? std::min(before.slices->fineness, fineness) : fineness, team_slices(team, before.rest, sampled, grain, before.slices.get())});
+  const Choice choice(team.agree(heavy_labels(*slices, grain)), grain, seed);
+  const double kept =
+      choice.foresee(cells, std::max(kForeseenFrom / team.size(), kLeastForeseenFrom));
   std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
   team.sum(work);
   const auto [in_cells, in_rows] = work;
@@ -288,12 +317,10 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   // none of its cells is kept, since the model is wrong wherever it expects one.
   if (what == Of::kRecentChanges && cells.label_count() > cells.pieces()) cells = cells.narrowed();
   const tensor::Cells small = choice.kept(cells);
-  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(),
-                   choice);
+  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(), choice, slices);
 }
 
-Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice)
-    : layout_(context, std::move(kept)), weights_(layout_.modes()) {
+Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice, std::shared_ptr<const SliceEnergies> slices) : layout_(context, std::move(kept)), weights_(layout_.modes()), slices_(std::move(slices)) {
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     for (const Key key : layout_.keys(mode)) weights_[mode].push_back(choice.weight(mode, key));
   }

@@ -4,6 +4,7 @@
 
 #include "cp/algebra.h"
 #include "cp/solve/layout.h"
+#include "cp/watch.h"
 
 namespace tidecp::cp {
 
@@ -18,6 +19,12 @@ inline constexpr double kUsualFineness = 5000;
 double fineness_for(const PerMode& grams, double fit, double energy);
 double fineness_for(const Summary& summary);
 
+// Some cells, as the slices of those that were weighed, which may be null, and this member's others.
+struct Weighing {
+  std::shared_ptr<const SliceEnergies> slices;
+  tensor::Cells rest;
+};
+
 // A large tensor in small: the cells among its heavy labels and a random few of its light ones.
 // Sampling labels, and not cells, leaves a rank-1 pattern rank-1. With each light label weighted
 // for those left out, patterns also keep their energy. Methods are local.
@@ -26,12 +33,15 @@ class Miniature {
   // In recent changes only a pattern with a large share matters, so far fewer cells will show it.
   enum class Of : uint8_t { kAllCells, kRecentChanges };
 
-  // Nothing if it would not be much smaller than the team's cells. Collective.
+  // Nothing if it would not be much smaller than the team's cells. If what was weighed
+  // `before` adds up to those cells, only its rest is weighed now. Collective.
   static std::optional<Miniature> of(Context context, const tensor::Cells& cells, uint64_t seed,
-                                     Of what = Of::kAllCells, double fineness = kUsualFineness);
+                                     Of what = Of::kAllCells, double fineness = kUsualFineness,
+ Weighing before = {});
 
   const Layout& layout() const { return layout_; }
   const Weights& weights() const { return weights_; }
+  const std::shared_ptr<const SliceEnergies>& slices() const { return slices_; }  // Of the whole.
 
   // Finds this member's own rows among those of the whole tensor.
   void place_in(const Layout& whole);
@@ -44,10 +54,11 @@ class Miniature {
  private:
   class Choice;
 
-  Miniature(Context context, tensor::Cells kept, const Choice& choice);
+  Miniature(Context context, tensor::Cells kept, const Choice& choice, std::shared_ptr<const SliceEnergies> slices);
 
   Layout layout_;
   Weights weights_;
+  std::shared_ptr<const SliceEnergies> slices_;
   std::vector<std::vector<tensor::Index>> places_;  // Of each own row, among the whole's.
   std::vector<size_t> whole_rows_;
 };

@@ -120,7 +120,8 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   const Summary& summary = frozen.summary;
   watch.probed.append(recent);
   const tensor::Cells& changes = watch.probed;
-  const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges);
+  const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges, kUsualFineness, {watch.probed_slices, recent});
+  watch.probed_slices = miniature ? miniature->slices() : nullptr;
   std::optional<Layout> whole;
   const Layout& layout =
       miniature ? miniature->layout() : whole.emplace(context, changes.narrowed());

@@ -181,8 +181,13 @@ class Refresher {
   void shrink() {
     if (team_.agree(effort_.small())) return;
     if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
+    Weighing before;
+    if (census_.can_probe) {
+      before = {frozen_.watch->slices, frozen_.watch->probed};
+      before.rest.append(recent_);
+    }
     std::optional<Miniature> made =
-        Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_);
+        Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_, before);
     // A search can begin in the usual one and go on in all cells, but no look may rely on it.
     const bool coarse = !made && team_.agree(fineness_ > kUsualFineness);
     if (coarse) {
@@ -190,7 +195,7 @@ class Refresher {
       if (auto usual = Miniature::of(context_, all_, seed_)) made.emplace(*std::move(usual));
     }
     if (!made) return;
-    miniature_.emplace(*std::move(made));
+    slices_ = miniature_.emplace(*std::move(made)).slices();
     if (coarse || !team_.agree(summary_.accounts.trusted())) return;
     const Excess excess = estimate_excess(*miniature_, frozen_);
     const double doubt =
@@ -235,6 +240,7 @@ class Refresher {
   bool expired_ = false;                // The summary counts cells that are gone.
   std::optional<Miniature> miniature_;  // The search moves it out, and leaves this set.
   double fineness_ = kUsualFineness;    // Of that.
+  std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
   std::optional<Excess> excess_;        // If the miniature gave a good estimate.
 };
 
@@ -354,7 +360,8 @@ Refreshed Refresher::sweep(Report report) {
 
   Summary& summary = swept.model.summary;
   Watch watch{.members = team_.members(),
-              .rivals = std::move(swept.rivals),
+              .slices = slices_,
+ .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,
               .luck = swept.luck};

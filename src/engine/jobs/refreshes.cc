@@ -30,8 +30,8 @@ void Refreshes::note_changes(const tensor::Cells& changes) {
   if (job_) {
     missed_.push(changes);
     unchecked_.push(changes);
-  } else if (cp::sweep_due(share.model.summary) || !share.model.summary.accounts.trusted()) {
-    share.recent = {};  // Only a probe reads them, and the next refresh will be a full one.
+  } else if (!share.model.watch) {
+    share.recent = {};  // The next refresh will be a full one, and has no use for them.
   }
 }
 
