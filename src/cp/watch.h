@@ -19,6 +19,7 @@ struct Holes {
 struct Futile {
   double finds = 0;
   double splits = 0;
+  double unfolding = 0;  // And what a signed model has lost by trying to part its pairs.
 };
 
 // Estimates of the heaviest slices of some cells, from which a miniature chooses its labels. They

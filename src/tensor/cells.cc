@@ -325,7 +325,7 @@ Cells Cells::sample(double share, uint64_t seed, double large) const {
   const auto salt = static_cast<uint32_t>(mix(seed + 1));
   const auto below = static_cast<uint32_t>(share * 0x1p32);
   const double least = energy() != 0 ? large * std::abs(energy()) / pieces() : HUGE_VAL;
-  const LargePieces by_size{least, least / share, seed};
+  const LargePieces by_size(values_, least, least / share, seed);
   const auto draw = [&](const Run& run, auto& builder) {
     Block block{};
     for (size_t b = 0; b < run.blocks(); ++b) {

@@ -212,13 +212,19 @@ void Run::decode_counts(size_t block, const Marks& marks, Pieces& out) const {
   });
 }
 
-bool Run::may_exceed(size_t block, double value) const {
+Marks Run::may_reach(size_t block, uint32_t count) const {
   const Columns column = columns(block);
-  const auto may = [&](Coding counts) {
-    return counts.style == Style::kDoubles ||
-           ValueTable::of(kind_.values)(static_cast<double>(counts.most())) > value;
-  };
-  return may(column.after.coding) || may(column.before.coding);
+  Marks found;
+  Block numbers;  // NOLINT(cppcoreguidelines-pro-type-member-init): only one column is used.
+  numbers.size = block_size(block);
+  for (const Column* counts : {&column.after, &column.before}) {
+    if (counts->coding.style == Style::kDoubles) return Marks::first(numbers.size);
+    if (counts->coding.most() < count) continue;
+    counts->numbers(numbers.index[0].data());
+    std::ranges::transform(found.words, cells_from(numbers, 0, count).words, found.words.begin(),
+                           std::bit_or());
+  }
+  return found;
 }
 
 void Run::append_blocks(size_t first, size_t end, Table& table) const {

@@ -104,9 +104,8 @@ class Run {
   std::span<Piece> decode(size_t block, Pieces& out) const;
   void decode_counts(size_t block, const Marks& marks, Pieces& out) const;  // Only those marked.
 
-  // Whether a piece of the block may have a count, old or new, whose value is beyond this. It reads
-  // no cells.
-  bool may_exceed(size_t block, double value) const;
+  // The block's pieces whose count, old or new, may be this large or more.
+  Marks may_reach(size_t block, uint32_t count) const;
 
   // Appends the pieces of the blocks from `first` to before `end`.
   void append_blocks(size_t first, size_t end, Table& table) const;

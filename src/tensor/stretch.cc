@@ -93,4 +93,20 @@ size_t count_pieces(std::span<const Stretch> stretches) {
   return pieces;
 }
 
+void for_each_sampled(const Cells& cells, size_t step,
+                      absl::FunctionRef<void(const Run&, size_t)> visitor) {
+  size_t i = step / 2;
+  const auto take = [&](const Run& run) {
+    for (; i < run.size(); i += step) visitor(run, i);
+    i -= run.size();
+  };
+  for (const RunPointer& run : cells.unsealed_runs()) take(*run);
+  for (const ExtentPointer& extent : cells.extents()) {
+    for (const uint32_t page : extent->pages()) {
+      const size_t size = extent->file()->page_totals(page).nonzeros;
+      i < size ? extent->read({&page, 1}, take) : void(i -= size);
+    }
+  }
+}
+
 }  // namespace tidecp::tensor

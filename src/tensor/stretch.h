@@ -52,4 +52,8 @@ std::vector<Stretch> stretches_of(const Cells& cells);
 
 size_t count_pieces(std::span<const Stretch> stretches);
 
+// Calls visitor(run, i) for about every `step`th piece, on this thread.
+void for_each_sampled(const Cells& cells, size_t step,
+                      absl::FunctionRef<void(const Run&, size_t)> visitor);
+
 }  // namespace tidecp::tensor

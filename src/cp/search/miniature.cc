@@ -135,11 +135,12 @@ using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
 // blocks. That misses a slice of a few large pieces, so those are drawn by their size from all
 // blocks. `mean` is the energy of a piece.
 Sampled glimpse(const tensor::Cells& cells, size_t apart, bool fine, double mean, uint64_t seed) {
+  constexpr size_t kGap = tensor::kBlockCells / 4;
   const size_t gap = fine ? std::clamp<size_t>(apart, 1, kGap) : kGap;
   const size_t blocks_apart = apart / kGap + 1;
   const size_t step = blocks_apart * gap;
   const auto& value = tensor::ValueTable::of(cells.values());
-  const tensor::LargePieces large{kLargePiece * mean, mean * step, seed};
+  const tensor::LargePieces large(cells.values(), kLargePiece * mean, mean * step, seed);
   std::vector<std::vector<tensor::Piece>> even(cells.parts());
   std::vector<Sampled> by_size(cells.parts());
   parallel_for(cells.parts(), [&](size_t part, int /*slot*/) {

@@ -287,7 +287,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
-  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits};
+  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits, kPolicy.futile_kept * futile.unfolding};
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
   double gain = improve(als, search, effort_, luck > 0);
   if (miniature_) {

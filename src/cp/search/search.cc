@@ -312,12 +312,15 @@ Factors Search::joined_and_pruned(Shards other) {
 
 void Search::unfold() {
   Team& team = als_.layout().team();
+  // It takes several sweeps, so where those are dear it rests for a few refreshes after a loss.
+  if (team.agree(miniature_ && futile_.unfolding > kClearWin * allowance())) return;
   const std::vector<size_t> spent = agreed(spent_pairs(incumbent_.grams, allowance()));
   if (spent.empty()) return;
   Factors start = als_.factors(without(spent));
   Factors held = std::move(incumbent_);
   regrow(std::move(start));
   const double loss = judge(std::move(held), kClearWin * allowance());
+  futile_.unfolding = std::min(loss, kWellAhead * allowance());
   if (team.is_root())
     spdlog::debug("unfolding {} components lost {:.2f} of the allowance", spent.size(),
                   loss / allowance());

@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "cp/algebra.h"
 
 namespace tidecp::cp {
 namespace {
@@ -70,36 +71,80 @@ Missed located(const tensor::Block& block, size_t i, int modes) {
   return cell;
 }
 
-// Calls visit(cell, slot) inside a parallel_for.
-template <class Visit>
-void for_each_missed(const tensor::Cells& cells, tensor::Factors explained, Visit visit) {
-  tensor::predict(cells, explained, [&](const tensor::Block& block, auto predicted, int slot) {
-    for (size_t i = 0; i < block.size; ++i) {
-      const double residual = block.value[i] - predicted[i];
-      if (residual * block.value[i] <= 0) continue;
-      const double energy = residual * residual;
-      const double share = std::min(energy / block.value[i] / block.value[i], 1.0);
-      Missed cell = located(block, i, cells.modes());
-      cell.energy = energy;
-      cell.unknown = energy * share * share;
-      visit(cell, slot);
-    }
-  });
+// What is `unknown` of a cell, as in Missed.
+double unknown_of(double value, double predicted) {
+  const double residual = value - predicted;
+  if (residual * value <= 0) return 0;
+  const double share = std::min(residual * residual / (value * value), 1.0);
+  return residual * residual * share * share;
 }
 
 std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
   std::vector<std::vector<Missed>> by_slot(thread_count());
-  for_each_missed(sample, explained,
-                  [&](const Missed& cell, int slot) { by_slot[slot].push_back(cell); });
+  for (auto& part : by_slot) part.reserve(sample.pieces() / by_slot.size());
+  tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int slot) {
+    for (size_t i = 0; i < block.size; ++i) {
+      const double residual = block.value[i] - predicted[i];
+      if (residual * block.value[i] <= 0) continue;
+      Missed& cell = by_slot[slot].emplace_back(located(block, i, sample.modes()));
+      cell.energy = residual * residual;
+      cell.unknown = unknown_of(block.value[i], predicted[i]);
+    }
+  });
   std::vector<Missed> cells;
+  cells.reserve(sample.pieces());
   for (const auto& part : by_slot) cells.insert(cells.end(), part.begin(), part.end());
   return cells;
 }
 
+// Sums by fiber, in a table in which some fibers share a place. Any thread may add to it. The sums
+// are whole numbers, and so the same in any order.
+class FiberSums {
+ public:
+  using Places = std::array<uint32_t, kMaxModes>;  // Of the fibers through a cell.
+
+  FiberSums(const tensor::Cells& cells, uint64_t seed)
+      : modes_(cells.modes()),
+        sums_(std::min(std::bit_ceil(modes_ * cells.pieces()), kMostFiberSums)) {
+    for (int mode = 0; mode < modes_; ++mode) salts_[mode] = mix(seed + mode) | 1;
+  }
+
+  Places places(const tensor::Block& block, size_t i) const {
+    std::array<uint64_t, kMaxModes> terms{};
+    uint64_t all = 0;
+    for (int mode = 0; mode < modes_; ++mode)
+      all += terms[mode] = (block.index[mode][i] + uint64_t{1}) * salts_[mode];
+    Places found{};
+    for (int mode = 0; mode < modes_; ++mode) {
+      const uint64_t others = all - terms[mode];
+      found[mode] = ((others ^ others >> 32) * salts_[mode] >> 40) & (sums_.size() - 1);
+    }
+    return found;
+  }
+
+  // For a loop that has come to cell i. Each sum misses the cache, and an addition waits for it.
+  void read_ahead(const tensor::Block& block, size_t i) const {
+    constexpr size_t kAhead = 8;
+    for (size_t k = i == 0 ? 0 : i + kAhead; k < std::min(i + kAhead + 1, block.size); ++k) {
+      for (const uint32_t place : places(block, k)) __builtin_prefetch(&sums_[place]);
+    }
+  }
+
+  void add(Places places, uint32_t count) {
+    for (int mode = 0; mode < modes_; ++mode)
+      sums_[places[mode]].fetch_add(count, std::memory_order_relaxed);
+  }
+  uint32_t at(uint32_t place) const { return sums_[place].load(std::memory_order_relaxed); }
+
+ private:
+  int modes_;
+  std::vector<std::atomic<uint32_t>> sums_;
+  std::array<uint64_t, kMaxModes> salts_{};
+};
+
 // The cells on whose fibers most is missed, by their sum or, as in a small block, their product. A
 // sample cuts fibers short, until those of a light pattern look like chance, so these are summed
-// over all cells. `usual` are the missed cells of a sample. The sums are whole numbers, and so the
-// same in any order.
+// over all cells. `usual` are the missed cells of a sample.
 tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
                              const std::vector<Missed>& usual, uint64_t seed) {
   const tensor::Cells& all = layout.cells();
@@ -108,31 +153,38 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   if (!(mean > 0) || all.pieces() <= kSiftedCells) return all.sample(mean > 0 ? 1 : 0, seed);
 
   const int modes = all.modes();
-  std::vector<std::atomic<uint32_t>> sums(
-      std::min(std::bit_ceil(modes * all.pieces()), kMostFiberSums));
-  const auto fiber = [&](const Missed& cell, int mode) -> auto& {
-    return sums[mix(cell.hash - hash_in(mode, cell.index[mode]) + seed) & (sums.size() - 1)];
-  };
-  for_each_missed(all, layout.for_cells(explained, all), [&](const Missed& cell, int /*slot*/) {
-    const uint32_t count = std::min(kMostCount, kUsualCount * cell.unknown / mean + 0.5);
-    for (int mode = 0; mode < modes && count > 0; ++mode)
-      fiber(cell, mode).fetch_add(count, std::memory_order_relaxed);
+  FiberSums sums(all, seed);
+  const double per_energy = kUsualCount / mean;
+  tensor::predict(all, layout.for_cells(explained, all), [&](const auto& block, auto predicted, int) {
+    for (size_t i = 0; i < block.size; ++i) {
+      sums.read_ahead(block, i);
+      const uint32_t count =
+          std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
+      if (count > 0) sums.add(sums.places(block, i), count);
+    }
   });
   using Scores = std::array<double, 2>;
-  const auto score = [&](const Missed& cell) {
-    const double own = kUsualCount * std::max(cell.square / mean, 1.0);
+  const auto score = [&](const tensor::Block& block, size_t i) {
+    const double own = std::max(per_energy * block.value[i] * block.value[i], kUsualCount);
+    const double inverse = 1 / own;
+    const FiberSums::Places places = sums.places(block, i);
     double sum = 0;
     double product = own;
     for (int mode = 0; mode < modes; ++mode) {
-      const double missed = fiber(cell, mode).load(std::memory_order_relaxed);
-      sum += missed;
-      product *= missed / own;
+      sum += sums.at(places[mode]);
+      product *= sums.at(places[mode]) * inverse;
     }
-    const double chance = (mix(cell.hash + seed) >> 40) * 0x1p-24;  // It breaks ties.
+    const double chance = (places[0] + places[1]) % 65'536 * 0x1p-16;  // It breaks ties.
     return Scores{sum + chance, product + chance};
   };
+
   std::vector<Scores> scores(usual.size());
-  std::ranges::transform(usual, scores.begin(), score);
+  tensor::Block one{};
+  std::ranges::transform(usual, scores.begin(), [&](const Missed& cell) {
+    for (int mode = 0; mode < modes; ++mode) one.index[mode][0] = cell.index[mode];
+    one.value[0] = std::sqrt(cell.square);
+    return score(one, 0);
+  });
   const auto last =
       scores.begin() + static_cast<size_t>(kSiftedCells / all.pieces() * scores.size());
   Scores bars;
@@ -141,7 +193,8 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
     bars[kind] = (*last)[kind];
   }
   const tensor::Cells kept = all.filter([&](const tensor::Block& block, size_t i) {
-    const Scores its = score(located(block, i, modes));
+    sums.read_ahead(block, i);
+    const Scores its = score(block, i);
     return its[0] >= bars[0] || its[1] >= bars[1];
   });
   return kept.sample(std::min(3 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
@@ -191,18 +244,23 @@ Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes)
 // Finds small blocks, whose fibers may all be shorter than those of far more strays. If a block has
 // rank 1, the product of its fibers gives its energy. Its sums are exact, as errors multiply.
 Odds by_block(const std::vector<Missed>& cells, const Odds& energies, int modes) {
-  constexpr int kKeenness = 8;
   Odds blocks = energies;
+  std::vector<double*> sums(cells.size());
   for (int mode = 0; mode < modes; ++mode) {
     const auto fiber = [&](size_t i) {
       return cells[i].hash - hash_in(mode, cells[i].index[mode]);
     };
-    absl::flat_hash_map<uint64_t, double> fibers(cells.size());
-    for (size_t i = 0; i < cells.size(); ++i) fibers[fiber(i)] += energies[i];
+    absl::flat_hash_map<uint64_t, double> fibers;
+    fibers.reserve(cells.size());  // So the sums never move.
+    for (size_t i = 0; i < cells.size(); ++i) {
+      if (i + 8 < cells.size()) fibers.prefetch(fiber(i + 8));
+      sums[i] = &fibers[fiber(i)];
+      *sums[i] += energies[i];
+    }
     for (size_t i = 0; i < cells.size(); ++i)
-      blocks[i] *= std::max(fibers[fiber(i)] / cells[i].square, 1.0);
+      blocks[i] *= std::max(*sums[i] / cells[i].square, 1.0);
   }
-  for (size_t i = 0; i < cells.size(); ++i) blocks[i] = std::pow(blocks[i], kKeenness);
+  as_vector(blocks) = as_vector(blocks).array().square().square().square();  // A keen draw.
   return blocks;
 }
 
