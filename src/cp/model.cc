@@ -70,6 +70,10 @@ double unit_energy(double energy, double nonzeros) {
   return std::clamp(energy / std::max(nonzeros, 1.0), 0.0, 1.0);
 }
 
+double mean_energy(const Summary& summary) {
+  return summary.energy / std::max<double>(summary.nonzeros, 1);
+}
+
 Description describe(const Summary& summary) {
   const size_t rank = summary.ids.size();
   Description description{{}, fit(summary), summary.exact, summary.nonzeros};

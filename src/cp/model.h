@@ -91,6 +91,7 @@ struct FanWatch {
 // What rounds know of the sources' rows. See sources.h.
 struct SourceWatch {
   std::optional<double> mended_at;  // The gate's total of changed energy when they last were.
+  double young_due_at = 0;  // That total when the young ones are due again.
   double read_rows = 0;             // About how many are strong enough for analysts to read.
 };
 
@@ -158,6 +159,8 @@ struct Description {
 
 // The energy of a typical cell, or 1 if that is less: the yardstick of what is negligible.
 double unit_energy(double energy, double nonzeros);
+
+double mean_energy(const Summary& summary);  // Of a cell.
 
 Description describe(const Summary& summary);
 

@@ -32,6 +32,14 @@ struct SliceEnergies {
   std::vector<OfMode> by_mode;  // For each mode but time. Only the root has any.
 };
 
+// The newest time bins, in which nearly all changes fall. A change can add to a pattern that the
+// model leaves out only by the part that the pattern has in the change's own bin.
+struct OpenBins {
+  Key first;
+  double rival = 0;  // The energy of the best such pattern in those bins alone, at the last look.
+  double late_lead = 0;  // What the gate books for the changes to earlier bins since then.
+};
+
 // What one refresh leaves for the next. The figures that count are the root's.
 struct Watch {
   std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
@@ -42,6 +50,7 @@ struct Watch {
   // The energies of the best patterns that `base` leaves out, strongest first.
   std::vector<double> rivals;
   std::vector<Holes> holes;  // Theirs.
+  std::optional<OpenBins> open;
 
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;   // What sweeps have lately gained for each unit of that.

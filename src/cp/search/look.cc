@@ -53,41 +53,119 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
   return {totals[0], 2 * std::sqrt(totals[1]) + kRounding * hadamard(grams).sum()};
 }
 
-double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
-                       uint64_t seed, Watch& watch) {
-  const bool splits = context.team.agree(fit(model.summary) < kVeryPoorFit);
+namespace {
+
+// Scouts of the model's residual in some cells of a miniature. It borrows the layout.
+struct Scouting {
+  Scouting(const Layout& layout, const Weights& weights, const Model& model, uint64_t seed)
+      : explained(layout.read(model)) {
+    const Summary& summary = model.summary;
+    layout.share(explained);
+    const Party party(search_scouts(summary.ids.size(), layout.cells().values()));
+    const tensor::Cells sample = search_sample(layout, seed);
+    seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
+    if (layout.team().agree(fineness_for(summary) > kUsualFineness)) {
+      const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
+      seeds.insert(seeds.end(), fine.begin(), fine.end());
+    }
+    scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
+                         quick_passes(layout.modes()), mean_energy(summary), weights, party.broad);
+  }
+
+  Shards explained;
+  std::vector<Seed> seeds;
+  Scouts scouts;
+};
+
+// The last bin from which on the model has a fair share of its energy. So a bin that has only
+// begun does not count, and neither does a stray row of the future.
+Key first_open_bin(const Layout& layout, const Model& model) {
+  constexpr double kLeastShare = 1e-3;
+  const int time = layout.modes() - 1;
+  const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+  const Small normal = hadamard(grams, time);
+  const tensor::Matrix rows = layout.read(model, time);
+  std::vector<std::pair<Key, double>> bins;
+  for (size_t i = 0; i < rows.rows(); ++i) {
+    const Eigen::VectorXd row = Eigen::VectorXf::Map(rows.row(i).data(), rows.cols()).cast<double>();
+    bins.emplace_back(layout.keys(time)[i], row.dot(normal * row));
+  }
+  for (const auto& theirs : layout.team().gather(std::exchange(bins, {})))
+    bins.insert(bins.end(), theirs.begin(), theirs.end());
+  std::ranges::sort(bins, std::greater());
+  Key first;
+  double lacking = kLeastShare * hadamard(grams).sum();
+  for (size_t i = 0; i < bins.size() && lacking > 0; ++i) {
+    first = bins[i].first;
+    lacking -= bins[i].second;
+  }
+  return layout.team().agree(first);
+}
+
+// The most energy that any of the finds has in the bins from `first` on.
+double most_from(Key first, const Layout& layout, const Scouts& scouts) {
+  if (scouts.finds.empty()) return 0;
+  const std::span<const Key> bins = layout.keys(layout.modes() - 1);
+  std::vector<double> energies;
+  for (const auto& [column, energy, negative] : scouts.finds) {
+    double squares = 0;
+    for (size_t i = 0; i < bins.size(); ++i) {
+      if (bins[i] >= first) squares += std::pow(scouts.rows.own.back()(i, column), 2);
+    }
+    energies.push_back(energy * squares / scouts.grams.back()(column, column));
+  }
+  layout.team().sum(energies);
+  return std::ranges::max(energies);
+}
+
+// The usual scouts find a pattern only if it is among the best of all bins, so these get their own.
+void scout_open_bins(Context context, const Miniature& miniature, const Model& model, uint64_t seed,
+                     OpenBins open, Watch& watch) {
+  const Miniature newest = miniature.from(context, open.first);
+  Scouting scouting(newest.layout(), newest.weights(), model, mix(seed));
+  const std::vector<double> found = gauge(context, model.summary, watch, scouting.scouts);
+  if (found.empty()) return;
+  open.rival = std::max(open.rival, found[0]);
+  watch.open = open;
+}
+
+// Returns the open bins as the usual scouts saw them, unless a split may be a rival.
+std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniature,
+                                       const Model& model, uint64_t seed, Watch& watch, double& best) {
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
-  Shards explained = layout.read(model);
-  layout.share(explained);
-  const Party party(search_scouts(summary.ids.size(), layout.cells().values()));
-  const tensor::Cells sample = search_sample(layout, seed);
-  std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
-  if (context.team.agree(fineness_for(summary) > kUsualFineness)) {
-    const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
-    seeds.insert(seeds.end(), fine.begin(), fine.end());
-  }
-  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
-  watch.members = context.team.members();
-  watch.base = {summary, model.rows};
-  watch.probed = {};
-  watch.slices = miniature.slices();
-  watch.probed_slices = nullptr;
-  {
-    Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
-                                quick_passes(layout.modes()), mean_energy, weights, party.broad);
-    watch.rivals = gauge(context, summary, watch, scouts);
-    watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
+  auto [explained, seeds, scouts] = Scouting(layout, weights, model, seed);
+  watch.rivals = gauge(context, summary, watch, scouts);
+  watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights);
+  best = watch.rivals.empty() ? 0 : watch.rivals[0];
+  if (!context.team.agree(fit(summary) < kVeryPoorFit)) {
+    const Key first = first_open_bin(layout, model);
+    return OpenBins{first, most_from(first, layout, scouts)};
   }
-  const double best = watch.rivals.empty() ? 0 : watch.rivals[0];
-  if (!splits) return best;
+  scouts = {};
   for (const Split& split :
-       find_splits(layout, explained, grams, seeds, seed, mean_energy, weights)) {
+       find_splits(layout, explained, grams, seeds, seed, mean_energy(summary), weights)) {
     watch.rivals.push_back(std::max(split.gain - watch.futile.splits, split.gain / 2));
   }
   std::ranges::sort(watch.rivals, std::greater());
+  return std::nullopt;
+}
+
+}  // namespace
+
+double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
+                       uint64_t seed, Watch& watch) {
+  watch.members = context.team.members();
+  watch.base = {model.summary, model.rows};
+  watch.probed = {};
+  watch.slices = miniature.slices();
+  watch.probed_slices = nullptr;
+  watch.open.reset();
+  double best = 0;
+  if (const auto open = scout_all_bins(context, miniature, model, seed, watch, best))
+    scout_open_bins(context, miniature, model, seed, *open, watch);
   return best;
 }
 

@@ -306,9 +306,9 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
                                   energy / pieces, seed);
   const auto slices = std::make_shared<const SliceEnergies>(
       SliceEnergies{energy, before.slices ? std::min(before.slices->fineness, fineness) : fineness, team_slices(team, before.rest, sampled, grain, before.slices.get())});
-  const Choice choice(team.agree(heavy_labels(*slices, grain)), grain, seed);
+  const auto choice = std::make_shared<const Choice>(team.agree(heavy_labels(*slices, grain)), grain, seed);
   const double kept =
-      choice.foresee(cells, std::max(kForeseenFrom / team.size(), kLeastForeseenFrom));
+      choice->foresee(cells, std::max(kForeseenFrom / team.size(), kLeastForeseenFrom));
   std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
   team.sum(work);
   const auto [in_cells, in_rows] = work;
@@ -317,14 +317,27 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
   // none of its cells is kept, since the model is wrong wherever it expects one.
   if (what == Of::kRecentChanges && cells.label_count() > cells.pieces()) cells = cells.narrowed();
-  const tensor::Cells small = choice.kept(cells);
+  const tensor::Cells small = choice->kept(cells);
   return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(), choice, slices);
 }
 
-Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice, std::shared_ptr<const SliceEnergies> slices) : layout_(context, std::move(kept)), weights_(layout_.modes()), slices_(std::move(slices)) {
+Miniature::Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice, std::shared_ptr<const SliceEnergies> slices) : layout_(context, std::move(kept)), weights_(layout_.modes()), choice_(std::move(choice)), slices_(std::move(slices)) {
   for (int mode = 0; mode < layout_.modes(); ++mode) {
-    for (const Key key : layout_.keys(mode)) weights_[mode].push_back(choice.weight(mode, key));
+    for (const Key key : layout_.keys(mode)) weights_[mode].push_back(choice_->weight(mode, key));
   }
+}
+
+Miniature Miniature::from(Context context, Key first) const {
+  const tensor::Cells cells = cells_in_bins(layout_.cells(), [&](Key bin) { return bin >= first; });
+  return {context, cells.naming_all(), choice_, nullptr};
+}
+
+tensor::Cells cells_in_bins(const tensor::Cells& cells, absl::FunctionRef<bool(Key)> wanted) {
+  const int time = cells.modes() - 1;
+  const tensor::Labels& bins = cells.labels(time);
+  Core chosen;
+  chosen.set(time, tensor::LabelSet::where(bins.size(), [&](size_t i) { return wanted(bins[i]); }));
+  return cells.among(chosen.subsets());
 }
 
 void Miniature::place_in(const Layout& whole) {

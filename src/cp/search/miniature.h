@@ -25,6 +25,9 @@ struct Weighing {
   tensor::Cells rest;
 };
 
+// The cells of some time bins, with all labels of the other modes.
+tensor::Cells cells_in_bins(const tensor::Cells& cells, absl::FunctionRef<bool(Key)> wanted);
+
 // A large tensor in small: the cells among its heavy labels and a random few of its light ones.
 // Sampling labels, and not cells, leaves a rank-1 pattern rank-1. With each light label weighted
 // for those left out, patterns also keep their energy. Methods are local.
@@ -38,6 +41,9 @@ class Miniature {
   static std::optional<Miniature> of(Context context, const tensor::Cells& cells, uint64_t seed,
                                      Of what = Of::kAllCells, double fineness = kUsualFineness,
  Weighing before = {});
+
+  // The same labels, with only the time bins from `first` on. Collective.
+  Miniature from(Context context, Key first) const;
 
   const Layout& layout() const { return layout_; }
   const Weights& weights() const { return weights_; }
@@ -54,10 +60,11 @@ class Miniature {
  private:
   class Choice;
 
-  Miniature(Context context, tensor::Cells kept, const Choice& choice, std::shared_ptr<const SliceEnergies> slices);
+  Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice, std::shared_ptr<const SliceEnergies> slices);
 
   Layout layout_;
   Weights weights_;
+  std::shared_ptr<const Choice> choice_;
   std::shared_ptr<const SliceEnergies> slices_;
   std::vector<std::vector<tensor::Index>> places_;  // Of each own row, among the whole's.
   std::vector<size_t> whole_rows_;

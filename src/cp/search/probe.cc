@@ -45,6 +45,26 @@ double lead_of_unseen(std::span<const double> energies, double component) {
   return std::max(at_place(energies, 0) - component, 0.0);
 }
 
+// What the suspects add to a refit's lead, if `shared` of a rival's energy lies where they do.
+double lead_of_suspects(const Suspects& suspects, double rival, double shared,
+                        std::span<const double> weakest) {
+  double total = 0;
+  for (size_t k = 0; k < weakest.size(); ++k) {
+    // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
+    const double norm = std::sqrt(shared) + std::sqrt(at_place(suspects.energies, k));
+    total += std::max(norm * norm - shared - gap(rival, weakest[k]),
+                      lead_of_unseen(suspects.energies, weakest[k]));
+  }
+  return total;
+}
+
+void book_late(Team& team, const Summary& summary, const tensor::Cells& recent, OpenBins& open) {
+  const tensor::Cells late = cells_in_bins(recent, [&](Key bin) { return bin < open.first; });
+  std::array sums{late.turnover(), static_cast<double>(late.nonzeros())};
+  team.sum(sums);
+  open.late_lead += kLeadPerTurnover * reach(sums[0], sums[1], mean_energy(summary));
+}
+
 std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
   std::vector<Holes> all = watch.holes;
   all.insert(all.end(), suspects.holes.begin(), suspects.holes.end());
@@ -76,13 +96,12 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
   // The rivals are a sample too, so any suspect may belong to one that is as strong as the best.
   const double rival = at_place(watch.rivals, 0);
   double before_changes = 0;
-  double total = 0;
-  for (size_t k = 0; k < weakest.size(); ++k) {
-    // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
-    const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects.energies, k));
-    total += std::max(norm * norm - rival - gap(rival, weakest[k]),
-                      lead_of_unseen(suspects.energies, weakest[k]));
-    before_changes += lead_of_unseen(watch.rivals, weakest[k]);
+  for (const double component : weakest) before_changes += lead_of_unseen(watch.rivals, component);
+  double total = lead_of_suspects(suspects, rival, rival, weakest);
+  // Scouts may leave a pattern a tenth too weak, as in gap().
+  if (watch.open) {
+    total = std::min(total, lead_of_suspects(suspects, rival, 1.1 * watch.open->rival, weakest) +
+                                gain_from(watch.open->late_lead, all_holes(watch, suspects), weakest.size()));
   }
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
@@ -119,6 +138,7 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
                Watch& watch) {
   const Summary& summary = frozen.summary;
   watch.probed.append(recent);
+  if (watch.open) book_late(context.team, summary, recent, *watch.open);
   const tensor::Cells& changes = watch.probed;
   const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges, kUsualFineness, {watch.probed_slices, recent});
   watch.probed_slices = miniature ? miniature->slices() : nullptr;
@@ -134,13 +154,12 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   // One broad, thin pattern can draw most of those. The fine ones pass it by, for longer fibers.
   const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
   seeds.insert(seeds.end(), fine.begin(), fine.end());
-  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
   Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
-                              quick_passes(layout.modes()), mean_energy, weights, party.broad);
+                              quick_passes(layout.modes()), mean_energy(summary), weights, party.broad);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   return {gauge(context, summary, watch, scouts),
-          find_holes(layout, scouts, losses(grams).front(), mean_energy, weights)};
+          find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights)};
 }
 
 }  // namespace tidecp::cp

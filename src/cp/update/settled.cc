@@ -21,9 +21,6 @@ constexpr uint32_t kFewMore = 8;
 
 constexpr uint32_t kMostAbsorbed = std::numeric_limits<uint16_t>::max();
 
-// A source is young if its share of new pieces exceeds the usual one by this much.
-constexpr double kYouth = 0.15;
-
 // A set has room for this share more labels than there are, so that it is seldom copied.
 constexpr size_t kSpareOneIn = 16;
 
@@ -135,7 +132,7 @@ Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels>
   return fits ? settled : std::make_shared<const Settled>(Settled(settled.get(), labels));
 }
 
-Indexes Settled::young(size_t labels, size_t most) const {
+double Settled::late_share() const {
   double all = 1;
   double late = 0;
   for (const Pieces pieces : absorbed_) {
@@ -143,7 +140,10 @@ Indexes Settled::young(size_t labels, size_t most) const {
     all += pieces.all;
     late += pieces.late;
   }
-  const double least = late / all + kYouth;
+  return late / all;
+}
+
+Indexes Settled::young(size_t labels, size_t most, double least) const {
   Indexes sources;
   for (size_t i = labels; i-- > 0 && sources.size() < most;) {
     const Pieces pieces = i < absorbed_.size() ? absorbed_[i] : Pieces();

@@ -36,9 +36,12 @@ class Settled {
   tensor::Marks cells_in(const tensor::Block& block, int mode) const;
   bool contains(int mode, tensor::Index index) const { return sets_[mode].contains(index); }
 
-  // Of the first `labels` sources, the `most` newest that have got a far larger share of their
-  // pieces of late than is usual, or have had none counted yet. They descend.
-  Indexes young(size_t labels, size_t most) const;
+  // The share of the pieces that are *late*: in the newest time bin of the last sweep, or newer.
+  double late_share() const;
+
+  // Of the first `labels` sources, the `most` newest that have at least such a share, or have had no
+  // pieces counted yet. They descend.
+  Indexes young(size_t labels, size_t most, double least) const;
   size_t pieces_of(tensor::Index source) const {
     return source < absorbed_.size() ? absorbed_[source].all : 0;
   }
@@ -47,7 +50,7 @@ class Settled {
   // Up to the most that fit.
   struct Pieces {
     uint16_t all = 0;
-    uint16_t late = 0;  // In the newest time bin of the last sweep, or since then.
+    uint16_t late = 0;  
   };
 
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);

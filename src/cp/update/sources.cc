@@ -20,6 +20,13 @@ using tensor::Matrix;
 struct Policy {
   double least_young = kLeastRead / 10;  // A young row may be so far below what it should be.
 
+  // A source is young if its share of late pieces exceeds the usual one by this much. Its row strays
+  // the faster the more it does, so rounds take only those above the second figure. They do so
+  // whenever the late pieces have grown by the third share.
+  double youth = 0.15;
+  double youth_in_rounds = 0.4;
+  double late_growth = 0.06;
+
   // A row stays unless its error has the first share of its energy, so that a version changes few
   // rows. It lags from the second on, which is 8% of its norm.
   double tolerance = 4e-4;
@@ -49,6 +56,8 @@ struct Policy {
   double most_memory = 0.25;
 };
 constexpr Policy kPolicy;
+
+enum class Young : uint8_t { kNone, kOfRounds, kAll };
 
 // Counts over the team.
 struct Tally {
@@ -148,12 +157,15 @@ class Choice {
         labels_(all.empty() ? 0 : all.labels(0).size()),
         settled_(all.empty() ? nullptr : Settled::fitted(model.settled, all.labels())) {}
 
-  // Takes those that are at most `heaviest` times heavy.
-  void add_young(const Model& model, double heaviest) {
-    if (labels_ == 0) return;
+  double late_share() const { return settled_ ? settled_->late_share() : 0; }
+
+  void add_young(const Model& model, Young which) {
+    if (labels_ == 0 || which == Young::kNone) return;
+ const bool all = which == Young::kAll;
+ const double heaviest = all ? HUGE_VAL : kPolicy.heavy_young;
     const Summary& summary = model.summary;
     const Indexes young = settled_->young(
-        labels_, std::max(kPolicy.few_candidates, all_.pieces() / kPolicy.cells_for_a_candidate));
+        labels_, std::max(kPolicy.few_candidates, all_.pieces() / kPolicy.cells_for_a_candidate), late_share() + (all ? kPolicy.youth : kPolicy.youth_in_rounds));
     std::vector<Key> keys(young.size());
     all_.labels(0).gather(young, keys.data());
     Matrix rows;
@@ -246,13 +258,16 @@ void mend_all(Context context, Model& model, const tensor::Cells& all) {
   if (context.team.is_root()) spdlog::debug("solved all sources, since many lagged");
 }
 
-bool mend(Context context, Model& model, const tensor::Cells& all, double heaviest_young) {
+bool mend(Context context, Model& model, const tensor::Cells& all, Young young) {
   SourceWatch& watch = model.sources;
   watch.mended_at = model.summary.accounts.now.changed;
   const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.inner));
   const double apart = std::max(watch.read_rows / kPolicy.sampled_rows, kPolicy.least_apart);
   Choice choice(context, model, all);
-  choice.add_young(model, heaviest_young);
+  choice.add_young(model, young);
+  if (young != Young::kNone) {
+    watch.young_due_at = *watch.mended_at + kPolicy.late_growth * model.summary.energy * context.team.agree(choice.late_share());
+  }
   choice.add_sample(apart, seed);
   const Tally first = std::move(choice).mend(model);
   watch.read_rows = apart * first.read;
@@ -268,14 +283,14 @@ bool mend(Context context, Model& model, const tensor::Cells& all, double heavie
 }  // namespace
 
 bool mend_sources(Context context, Model& model, const tensor::Cells& all) {
-  return mend(context, model, all, HUGE_VAL);
+  return mend(context, model, all, Young::kAll);
 }
 
 void mend_sources_if_due(Context context, Model& model, const tensor::Cells& all) {
   const Accounts& accounts = model.summary.accounts;
   const double since = model.sources.mended_at.value_or(accounts.swept.changed);
   if (accounts.now.changed - since > kGrowthToMend * model.summary.energy)
-    mend(context, model, all, kPolicy.heavy_young);
+    mend(context, model, all, accounts.now.changed >= model.sources.young_due_at ? Young::kOfRounds : Young::kNone);
 }
 
 }  // namespace tidecp::cp

@@ -373,7 +373,7 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
     next.patience = next_patience(before, after);
     // The flush has undone what earlier rounds mended, and may repeat what later ones did.
     hasten_fans(next);
-    next.sources.mended_at = before.sources.mended_at;
+    next.sources = after.sources;
     left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;
     left.books.inner +=
         (next.summary.inner - live.summary.inner) - (after.summary.inner - before.summary.inner);
