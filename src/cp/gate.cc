@@ -117,17 +117,23 @@ void call_for_sweep(Summary& summary) {
       std::min(accounts.swept.changed, accounts.now.changed - 1.01 * accounts.sweep_after);
 }
 
-Need need(const Summary& summary) {
+double room_used(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - std::max(accounts.owed, 0.0), 0.0);
   // The second term is the larger only if the rounds' own steps have done harm.
   const double lead = std::max(lead_between(accounts.checked, accounts.now),
                                accounts.now.unexplained - accounts.checked.unexplained);
-  if (!accounts.trusted() || is_inherited(summary) || is_doubtful(summary) || lead > room ||
+  return lead > 0 ? lead / room : 0;
+}
+
+Need need(const Summary& summary) {
+  const Accounts& accounts = summary.accounts;
+  const double used = room_used(summary);
+  if (!accounts.trusted() || is_inherited(summary) || is_doubtful(summary) || used > 1 ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
-  return lead > kSoon * room || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
+  return used > kSoon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 
 }  // namespace tidecp::cp

@@ -15,6 +15,9 @@ enum class Need : uint8_t {
 
 Need need(const Summary& summary);
 
+// The share of the room that the changes since the last refresh take. Above 1 the gate is closed.
+double room_used(const Summary& summary);
+
 // The energy that a refit could explain beyond the model before the promise breaks, less a margin.
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);

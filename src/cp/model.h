@@ -91,8 +91,9 @@ struct FanWatch {
 // What rounds know of the sources' rows. See sources.h.
 struct SourceWatch {
   std::optional<double> mended_at;  // The gate's total of changed energy when they last were.
-  double young_due_at = 0;  // That total when the young ones are due again.
-  double read_rows = 0;             // About how many are strong enough for analysts to read.
+  double young_due_at = 0;          // That total when the young ones are due again.
+  double incurable = 0;  // The share of rows that seemed to lag, and that a pass left as they were.
+  double read_rows = 0;  // About how many are strong enough for analysts to read.
 };
 
 struct EarlyHost;

@@ -27,8 +27,8 @@ struct Futile {
 struct SliceEnergies {
   using OfMode = std::vector<std::pair<Key, double>>;  // Ascending.
 
-  double energy = 0;             // Of all those cells, on the whole team.
-  double fineness = 0;  // Of the coarsest miniature that they were weighed for.
+  double energy = 0;            // Of all those cells, on the whole team.
+  double fineness = 0;          // Of the coarsest miniature that they were weighed for.
   std::vector<OfMode> by_mode;  // For each mode but time. Only the root has any.
 };
 
@@ -45,7 +45,7 @@ struct Watch {
   std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
   Model base;                   // As of the last look or full refresh, with no watch of its own.
   tensor::Cells probed;         // This member's changes from then to the last probe.
-  std::shared_ptr<const SliceEnergies> slices;  // Of the cells as of `base`,
+  std::shared_ptr<const SliceEnergies> slices;         // Of the cells as of `base`,
   std::shared_ptr<const SliceEnergies> probed_slices;  // and of `probed`. Either may be null.
   // The energies of the best patterns that `base` leaves out, strongest first.
   std::vector<double> rivals;

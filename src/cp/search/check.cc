@@ -29,7 +29,8 @@ Model check(Context context, Model model, const tensor::Cells& all, const tensor
   if (!probed && kind == Check::kProbeOrLook &&
       team.agree(!holds_a_ride(unflattened(summary.grams, summary.ids.size())))) {
     if (const std::optional<Miniature> miniature =
-            Miniature::of(context, all, seed, Miniature::Of::kAllCells, fineness_for(summary), {watch.slices, watch.probed})) {
+            Miniature::of(context, all, seed, Miniature::Of::kAllCells, fineness_for(summary),
+                          {watch.slices, watch.probed})) {
       look_for_rivals(context, *miniature, model, seed, watch);
       clears({});
     }

@@ -87,7 +87,8 @@ Key first_open_bin(const Layout& layout, const Model& model) {
   const tensor::Matrix rows = layout.read(model, time);
   std::vector<std::pair<Key, double>> bins;
   for (size_t i = 0; i < rows.rows(); ++i) {
-    const Eigen::VectorXd row = Eigen::VectorXf::Map(rows.row(i).data(), rows.cols()).cast<double>();
+    const Eigen::VectorXd row =
+        Eigen::VectorXf::Map(rows.row(i).data(), rows.cols()).cast<double>();
     bins.emplace_back(layout.keys(time)[i], row.dot(normal * row));
   }
   for (const auto& theirs : layout.team().gather(std::exchange(bins, {})))
@@ -127,11 +128,14 @@ void scout_open_bins(Context context, const Miniature& miniature, const Model& m
   if (found.empty()) return;
   open.rival = std::max(open.rival, found[0]);
   watch.open = open;
+  if (watch.rivals.empty() || found[0] > watch.rivals[0])
+    watch.rivals.insert(watch.rivals.begin(), found[0]);
 }
 
 // Returns the open bins as the usual scouts saw them, unless a split may be a rival.
 std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniature,
-                                       const Model& model, uint64_t seed, Watch& watch, double& best) {
+                                       const Model& model, uint64_t seed, Watch& watch,
+                                       double& best) {
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
   const PerMode grams = unflattened(summary.grams, summary.ids.size());

@@ -130,9 +130,9 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
 // Some cells, each with the energy that it stands for.
 using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
 
-// It takes a few pieces from each of some evenly spaced blocks, about one piece in `apart`, since the
-// cost is in reaching a block. For a `fine` miniature it takes more from each, if there are too few
-// blocks. That misses a slice of a few large pieces, so those are drawn by their size from all
+// It takes a few pieces from each of some evenly spaced blocks, about one piece in `apart`, since
+// the cost is in reaching a block. For a `fine` miniature it takes more from each, if there are too
+// few blocks. That misses a slice of a few large pieces, so those are drawn by their size from all
 // blocks. `mean` is the energy of a piece.
 Sampled glimpse(const tensor::Cells& cells, size_t apart, bool fine, double mean, uint64_t seed) {
   constexpr size_t kGap = tensor::kBlockCells / 4;
@@ -305,8 +305,10 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   const Sampled sampled = glimpse(before.rest, cells.pieces() / wanted, fineness > kUsualFineness,
                                   energy / pieces, seed);
   const auto slices = std::make_shared<const SliceEnergies>(
-      SliceEnergies{energy, before.slices ? std::min(before.slices->fineness, fineness) : fineness, team_slices(team, before.rest, sampled, grain, before.slices.get())});
-  const auto choice = std::make_shared<const Choice>(team.agree(heavy_labels(*slices, grain)), grain, seed);
+      SliceEnergies{energy, before.slices ? std::min(before.slices->fineness, fineness) : fineness,
+                    team_slices(team, before.rest, sampled, grain, before.slices.get())});
+  const auto choice =
+      std::make_shared<const Choice>(team.agree(heavy_labels(*slices, grain)), grain, seed);
   const double kept =
       choice->foresee(cells, std::max(kForeseenFrom / team.size(), kLeastForeseenFrom));
   std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
@@ -318,10 +320,16 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   // none of its cells is kept, since the model is wrong wherever it expects one.
   if (what == Of::kRecentChanges && cells.label_count() > cells.pieces()) cells = cells.narrowed();
   const tensor::Cells small = choice->kept(cells);
-  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(), choice, slices);
+  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(),
+                   choice, slices);
 }
 
-Miniature::Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice, std::shared_ptr<const SliceEnergies> slices) : layout_(context, std::move(kept)), weights_(layout_.modes()), choice_(std::move(choice)), slices_(std::move(slices)) {
+Miniature::Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice,
+                     std::shared_ptr<const SliceEnergies> slices)
+    : layout_(context, std::move(kept)),
+      weights_(layout_.modes()),
+      choice_(std::move(choice)),
+      slices_(std::move(slices)) {
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     for (const Key key : layout_.keys(mode)) weights_[mode].push_back(choice_->weight(mode, key));
   }

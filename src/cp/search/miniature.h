@@ -19,7 +19,8 @@ inline constexpr double kUsualFineness = 5000;
 double fineness_for(const PerMode& grams, double fit, double energy);
 double fineness_for(const Summary& summary);
 
-// Some cells, as the slices of those that were weighed, which may be null, and this member's others.
+// Some cells, as the slices of those that were weighed, which may be null, and this member's
+// others.
 struct Weighing {
   std::shared_ptr<const SliceEnergies> slices;
   tensor::Cells rest;
@@ -40,7 +41,7 @@ class Miniature {
   // `before` adds up to those cells, only its rest is weighed now. Collective.
   static std::optional<Miniature> of(Context context, const tensor::Cells& cells, uint64_t seed,
                                      Of what = Of::kAllCells, double fineness = kUsualFineness,
- Weighing before = {});
+                                     Weighing before = {});
 
   // The same labels, with only the time bins from `first` on. Collective.
   Miniature from(Context context, Key first) const;
@@ -60,7 +61,8 @@ class Miniature {
  private:
   class Choice;
 
-  Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice, std::shared_ptr<const SliceEnergies> slices);
+  Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice,
+            std::shared_ptr<const SliceEnergies> slices);
 
   Layout layout_;
   Weights weights_;

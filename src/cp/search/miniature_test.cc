@@ -1,6 +1,8 @@
 #include "cp/search/miniature.h"
 
 #include "cp/fixtures_test.h"
+#include "cp/search/look.h"
+#include "cp/search/probe.h"
 #include "cp/search/search.h"
 
 namespace tidecp::cp {
@@ -262,6 +264,82 @@ TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
     EXPECT_EQ(replay.costs().looks.calls, 1);
   }
   EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
+}
+
+// Some flows of ten scanners in one hour. All of them have 1.2 times the weakest component's
+// energy.
+tensor::Entries campaign(uint64_t hour, uint64_t first_percent, uint64_t end_percent) {
+  tensor::Entries entries(4);
+  for (uint64_t cell = 0; cell < kClients * kHours * 6 / 5; ++cell) {
+    const uint64_t percent = mix(cell) % 100;
+    if (percent < first_percent || percent >= end_percent) continue;
+    entries.append({key(3'000'000 + cell % 10), key(4'000'000 + cell / 10), key(445), key(hour)},
+                   1);
+  }
+  return entries;
+}
+
+// A look has seen 85% of the campaign, and then the rest comes.
+// Returns what a probe finds owed, over the weakest component's energy.
+double owed_for_the_rest(uint64_t seen_hour, uint64_t hour_of_the_rest) {
+  Replay replay = large_tensor(1);
+  tensor::Entries more_service(4);  // At a very poor fit, looks do not tell the open bins apart.
+  for (uint64_t cell = 0; cell < 4 * kClients * kHours; ++cell) {
+    more_service.append(
+        {key(cell / 4 % kClients), key(1'000'004 + cell % 4), key(443), key(cell / 4 / kClients)},
+        1);
+  }
+  replay.round(more_service);
+  refresh_now(replay);
+  replay.round(campaign(seen_hour, 0, 85));
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
+  const Replay::Member& member = replay.members()[0];
+  Watch watch;
+  look_for_rivals(context, Miniature::of(context, member.store.cells(), 5).value(), member.model, 5,
+                  watch);
+  EXPECT_TRUE(watch.open);
+  replay.round(campaign(hour_of_the_rest, 85, 100));
+  const Suspects suspects = probe(context, member.model, member.recent.back(), 6, watch);
+  return owed(member.model.summary, watch, suspects) / (kClients * kHours);
+}
+
+TEST(OpenBins, FlowsThatCompleteARivalThereAreOwed) {
+  EXPECT_GE(owed_for_the_rest(kHours - 1, kHours - 1), 0.2);
+}
+
+TEST(OpenBins, SoAreLateFlowsThatCompleteAnOlderRival) { EXPECT_GE(owed_for_the_rest(0, 0), 0.2); }
+
+TEST(OpenBins, TheSameFlowsInAnotherHourCompleteNothing) {
+  EXPECT_LT(owed_for_the_rest(0, kHours - 1), 0.1);
+}
+
+TEST(Miniature, KeepsALabelThatBecameHeavyLittleByLittle) {
+  Replay replay = large_tensor(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  const Replay::Member& member = replay.members()[0];
+  const auto weight_after = [&](Weighing& weighing, uint64_t seed) {
+    const Miniature miniature = Miniature::of(context, member.store.cells(), seed,
+                                              Miniature::Of::kAllCells, kUsualFineness, weighing)
+                                    .value();
+    weighing = {miniature.slices()};
+    const std::span<const Key> sources = miniature.layout().keys(0);
+    const auto found = std::ranges::find(sources, key(3'000'000));
+    return found == sources.end() ? 0 : miniature.weights()[0][found - sources.begin()];
+  };
+  Weighing weighing;
+  double weight = weight_after(weighing, 0);
+  Weighing outdated = weighing;
+  for (uint64_t port = 0; port < 8; ++port) {
+    replay.round(scan(3'000'000, port, 250));
+    weighing.rest = member.recent.back();
+    weight = weight_after(weighing, port);
+  }
+  EXPECT_EQ(weight, 1);
+  EXPECT_EQ(weight_after(outdated, 9), 1);  // It lacks those changes, so all cells are weighed.
 }
 
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {

@@ -100,8 +100,9 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
   double total = lead_of_suspects(suspects, rival, rival, weakest);
   // Scouts may leave a pattern a tenth too weak, as in gap().
   if (watch.open) {
-    total = std::min(total, lead_of_suspects(suspects, rival, 1.1 * watch.open->rival, weakest) +
-                                gain_from(watch.open->late_lead, all_holes(watch, suspects), weakest.size()));
+    total = std::min(
+        total, lead_of_suspects(suspects, rival, 1.1 * watch.open->rival, weakest) +
+                   gain_from(watch.open->late_lead, all_holes(watch, suspects), weakest.size()));
   }
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
@@ -140,7 +141,8 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   watch.probed.append(recent);
   if (watch.open) book_late(context.team, summary, recent, *watch.open);
   const tensor::Cells& changes = watch.probed;
-  const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges, kUsualFineness, {watch.probed_slices, recent});
+  const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges,
+                                       kUsualFineness, {watch.probed_slices, recent});
   watch.probed_slices = miniature ? miniature->slices() : nullptr;
   std::optional<Layout> whole;
   const Layout& layout =
@@ -155,8 +157,9 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
   seeds.insert(seeds.end(), fine.begin(), fine.end());
   const Weights weights = miniature ? miniature->weights() : Weights();
-  Scouts scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
-                              quick_passes(layout.modes()), mean_energy(summary), weights, party.broad);
+  Scouts scouts =
+      send_scouts(factors::Kind::kSigned, layout, explained, seeds, quick_passes(layout.modes()),
+                  mean_energy(summary), weights, party.broad);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   return {gauge(context, summary, watch, scouts),
           find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights)};

@@ -237,11 +237,11 @@ class Refresher {
   const uint64_t seed_;
   const Census census_;
   Effort effort_;
-  bool expired_ = false;                // The summary counts cells that are gone.
-  std::optional<Miniature> miniature_;  // The search moves it out, and leaves this set.
-  double fineness_ = kUsualFineness;    // Of that.
+  bool expired_ = false;                         // The summary counts cells that are gone.
+  std::optional<Miniature> miniature_;           // The search moves it out, and leaves this set.
+  double fineness_ = kUsualFineness;             // Of that.
   std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
-  std::optional<Excess> excess_;        // If the miniature gave a good estimate.
+  std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
 
 // Gives the search the incumbent's fit, by a pass over the cells if the miniature could not.
@@ -287,7 +287,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
-  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits, kPolicy.futile_kept * futile.unfolding};
+  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits,
+                     kPolicy.futile_kept * futile.unfolding};
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
   double gain = improve(als, search, effort_, luck > 0);
   if (miniature_) {
@@ -361,7 +362,7 @@ Refreshed Refresher::sweep(Report report) {
   Summary& summary = swept.model.summary;
   Watch watch{.members = team_.members(),
               .slices = slices_,
- .rivals = std::move(swept.rivals),
+              .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,
               .luck = swept.luck};

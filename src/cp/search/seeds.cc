@@ -155,14 +155,15 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   const int modes = all.modes();
   FiberSums sums(all, seed);
   const double per_energy = kUsualCount / mean;
-  tensor::predict(all, layout.for_cells(explained, all), [&](const auto& block, auto predicted, int) {
-    for (size_t i = 0; i < block.size; ++i) {
-      sums.read_ahead(block, i);
-      const uint32_t count =
-          std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
-      if (count > 0) sums.add(sums.places(block, i), count);
-    }
-  });
+  tensor::predict(
+      all, layout.for_cells(explained, all), [&](const auto& block, auto predicted, int) {
+        for (size_t i = 0; i < block.size; ++i) {
+          sums.read_ahead(block, i);
+          const uint32_t count =
+              std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
+          if (count > 0) sums.add(sums.places(block, i), count);
+        }
+      });
   using Scores = std::array<double, 2>;
   const auto score = [&](const tensor::Block& block, size_t i) {
     const double own = std::max(per_energy * block.value[i] * block.value[i], kUsualCount);

@@ -39,8 +39,8 @@ class Settled {
   // The share of the pieces that are *late*: in the newest time bin of the last sweep, or newer.
   double late_share() const;
 
-  // Of the first `labels` sources, the `most` newest that have at least such a share, or have had no
-  // pieces counted yet. They descend.
+  // Of the first `labels` sources, the `most` newest that have at least such a share, or have had
+  // no pieces counted yet. They descend.
   Indexes young(size_t labels, size_t most, double least) const;
   size_t pieces_of(tensor::Index source) const {
     return source < absorbed_.size() ? absorbed_[source].all : 0;
@@ -50,7 +50,7 @@ class Settled {
   // Up to the most that fit.
   struct Pieces {
     uint16_t all = 0;
-    uint16_t late = 0;  
+    uint16_t late = 0;
   };
 
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);

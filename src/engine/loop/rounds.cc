@@ -78,7 +78,10 @@ void Rounds::take(const Step& step, bool is_first) {
   const size_t pieces = has_round ? absorb(step, tally) : 0;
   for (JobKind* kind : kinds_) changed |= kind->after_round(step);
   if (changed) mend_rows();
-  changed |= refreshes_.check_gate(step.check, mix(step.through));
+  if (refreshes_.check_gate(step.check, mix(step.through))) {
+    changed = true;
+    mend_rows();
+  }
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
   if (changed && !shop_.gate_closed()) stage(step.version);
@@ -158,6 +161,8 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 
 void Rounds::mend_rows() {
   if (share_.lacks_files) return;  // It needs all cells.
+  // Nobody reads rows behind a closed gate, and those of a large tensor stay due.
+  if (shop_.gate_closed() && cp::may_lag(shop_.context(), share_.model)) return;
   share_.model = cp::mend(shop_.context(), share_.model, share_.store.cells());
 }
 

@@ -37,6 +37,11 @@ constexpr Duration kFirstRest = 30s;
 // Outside a backlog, about this many may share the refresh that opens the gate.
 constexpr double kAdmissionsForARefresh = 3.5;
 
+// A probe starts before this share of the gate's room is used, counting so many times the entries
+// that came during the last one.
+constexpr double kLatestProbe = 0.8;
+constexpr double kProbesInReserve = 1.5;
+
 // The stream has stopped once it has paused for all of these, so that a feed with short pauses does
 // not keep a large tensor refreshing. The last is in seconds, for each nonzero of a worker.
 constexpr Duration kLeastPause = 2s;
@@ -60,8 +65,15 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
-                      (entries_ > 0 && need == cp::Need::kRefreshSoon);
+                      (entries_ > 0 && need == cp::Need::kRefreshSoon && !may_wait(summary));
   return (wanted && !yields_to_backlog(summary)) || is_owed(summary);
+}
+
+// A probe costs much the same whenever it comes. So where probes end before much more has arrived,
+// they start late, and are fewer.
+bool RefreshSchedule::may_wait(const cp::Summary& summary) const {
+  return !cp::sweep_due(summary) &&
+         cp::room_used(summary) * (1 + kProbesInReserve * during_probe_ / entries_) < kLatestProbe;
 }
 
 double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
@@ -171,6 +183,7 @@ void RefreshSchedule::note_finish(bool swept, bool stalled) {
     upkeep_.note_start();
     upkeep_.note_entries(started_at_, entries_);
   }
+  during_probe_ = swept ? HUGE_VAL : entries_;
   if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
   longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();

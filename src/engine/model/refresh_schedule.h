@@ -61,6 +61,7 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
+  bool may_wait(const cp::Summary& summary) const;
   double pause_seconds(const cp::Summary& summary) const;
   bool is_merely_behind() const;
   bool are_dear() const;
@@ -71,6 +72,8 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
+  double during_probe_ =
+      HUGE_VAL;  // The entries during the last refresh, unless it was a full one.
   const Time began_at_ = attempt_.env().now();
   Time last_round_at_ = began_at_;
   std::optional<Time> unswept_since_;  // The first round after the last full refresh.
