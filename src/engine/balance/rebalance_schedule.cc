@@ -10,7 +10,9 @@ namespace {
 constexpr uint64_t kMostRoundsMissed = 4;
 
 // A few entries shake the arriving loads and say nothing. So the next rebalance waits for this
-// share of the stored cells, or so many entries for each worker.
+// share of the stored cells, or so many entries for each worker. In a small tensor it is cheap, and
+// does not.
+constexpr double kFewCells = 100'000;
 constexpr double kSlightShare = 0.005;
 constexpr double kSlightEntries = 1000;
 
@@ -83,6 +85,7 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
   }
   const double change = missed_ + std::abs(total.stored - stored_);
   const bool is_slight =
+      total.stored >= kFewCells &&
       change < std::min(kSlightShare * total.stored, kSlightEntries * tallies.size());
   if (is_slight && !draining && !continuing_ && staying == aim_.hosts) return std::nullopt;
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
