@@ -38,7 +38,7 @@ def cells_by_host(client: Client) -> dict[str, int]:
         time.sleep(1)
         try:
             is_loaded = client.get("/v1/versions/latest")["nonzeros"] > 1_000_000
-            if is_loaded and len(rows := client.query(port=443, group_by=["dst"]).rows) >= 10_000:
+            if is_loaded and len(rows := client.query(group_by=["dst"]).rows) >= 10_000:
                 return {row["dst"]: row["cells"] for row in rows}
         except Error as error:
             if error.status != 404:

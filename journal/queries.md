@@ -1,0 +1,77 @@
+# Queries
+
+## The problem
+
+"Who talked to this address?" had no answer in 0.5.0. Cells could be read only by source, 64 sources a request, so the way round took 7,049 requests.
+A query must be exact for one version from any node, bounded in time and memory, and must leave the rounds their cores.
+
+## How it was measured
+
+`bench/queries.py` and `bench/query_load.py`, on a Zen 5 virtual machine whose 32 cores had a load of 20 to 230. Queries run at a low priority, so their
+elapsed times suffer more from that than DuckDB's do. **Processor time is the figure to trust.** DuckDB 1.5.1 sums the generator's own rows, and every answer agreed with it.
+
+63M cells in 24 hours, four threads each, three runs in turn on seed 102, under a load of about 110. Each figure is the range of the runs' medians, in ms.
+
+| Query | Cells found | Processor | DuckDB's | Elapsed | DuckDB's |
+|---|---|---|---|---|---|
+| One destination | 26 | 11 to 14 | 115 to 127 | 14 to 19 | 36 to 46 |
+| One drawn by traffic, by source | 31,000 | 89 to 106 | 180 to 202 | 57 to 117 | 52 to 73 |
+| The busiest, by hour | 483,000 | 108 to 123 | 192 to 210 | 85 to 94 | 59 to 66 |
+| One source | 23 | 3.1 to 4.1 | 6.2 to 7.0 | 4.6 to 9.3 | 3 to 5 |
+| 10,000, of which 10 occur | 512 | 39 to 51 | 335 to 367 | 40 to 80 | 100 to 128 |
+| 10,000 that all occur | 1.3M | 433 to 468 | 898 to 965 | 193 to 327 | 237 to 309 |
+| All cells, by hour | 63M | 197 to 241 | 175 to 214 | 95 to 126 | 48 to 69 |
+| All cells, by port | 63M | 2,136 to 2,361 | 731 to 969 | 699 to 1,201 | 204 to 306 |
+
+So twice DuckDB's speed is met, in processor time, for one destination and for lists. It is missed for the busiest destination (1.7 times) and for sums of everything.
+Our times include HTTP and the parsing of the list, and DuckDB's include neither.
+
+**The roofline.** A page that is read safely costs 0.55 ns a cell, and one column 0.3 to decode. The busiest destination is in every page, and takes 1.7 ns a cell, twice that.
+Grouping takes 34 ns a cell, since each cell's keys are fetched and hashed. Sums by a file's own label numbers should take about 3. That was not built.
+
+## Where the pages come from
+
+| Option | For | Against |
+|---|---|---|
+| Hold every owner's snapshot for a minute, and scan again for each page | No limit on rows | A hundred pages are a hundred scans. A snapshot keeps each base that is rewritten meanwhile, and 400 analysts would hold every version |
+| **Make the whole result once, and keep it on the asked node** | A page costs nothing, `total` and any order are free, and snapshots live for milliseconds | A limit on rows, and a `next` dies with its node |
+
+Only the second was built. Its cost shows when someone asks for ten rows of everything, and gets 413.
+
+Owners first hold their snapshots, and the query is then of the highest version that any of them named. A drill-down tries without a hold first, but a scan is too dear to repeat.
+Owners send their rows in pieces that the asker pulls, so its memory does not grow with the number of nodes.
+
+## Changes are counted one by one
+
+A cell may lie in a file and have changes in several runs. Merging them needs one order of labels, which files lack. But a sum is linear: each change adds its new count and takes back its old one,
+and does the same to the number of cells. So every run and page is scanned by itself. In doubles that would leave rounding behind, differently on each node. `query::Sum` therefore adds
+exactly. Whole counts pay two comparisons for that, and the others go into an expansion. The expansions' memory is not counted against the limit.
+
+## What each change gained
+
+Processor ms at 63M cells on seed 101, in single runs.
+
+| | One destination | By traffic | 10,000 that occur | All, by hour | All, by port |
+|---|---|---|---|---|---|
+| All cells in memory | 57 | 70 | 220 | 436 | 2,095 |
+| Sealed cells in files | 21 | 211 | 1,033 | 627 | 2,991 |
+| With the changes below | 8 | 97 | 450 | 237 | 2,300 |
+
+I expected files to help every query. They made those that meet most pages three to five times slower. The runs between the changes were lost to a fault in my script, so each one's share is from profiles:
+
+- **An idle node gave every freed buffer back to the kernel,** so each read of 128 kB faulted its pages in again. Faults and shootdowns were at least 15% of the time. A query now counts as work.
+- **A long list skips the index,** whose lists were 7% and ruled out no page.
+- **Keys are matched by a walk,** and no longer by a binary search each: from about 115 ms to 67 for the list.
+- **A block whose cells all share a row is summed at once.** Only sums by hour, by source or of everything gain from it.
+- **A thread keeps 131,072 rows,** up from 16,384, with which handing in the ports' rows was 7%.
+
+## Cores
+
+Queries run at the background's priority, in slices of 25 ms, so that they share its helpers with a refresh. A bucket gives them half of the threads over time, and a query's first 200 ms may
+overdraw it. A read of the history mostly waits for other nodes, so a query for few hosts has 16 tasks there.
+
+## What went wrong
+
+- **The simulation found a crash at once.** A node with an empty disk was dealt a part of the history before it knew the cluster's settings. It now waits to hear of the version.
+- **On a starved machine a small query got 413,** which no client retries. Running out of time now blames a query's size only if it has used a quarter of that time on a processor.
+- **I read a null `history_start` as "no history".** It means that all is stored, so a cluster that had dropped its retention answered from the window alone.
