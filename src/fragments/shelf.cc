@@ -193,12 +193,14 @@ std::shared_ptr<Shelf::Volume> Shelf::create_volume(Era era) {
 
 // Checkpoints are what frees the log. A small one can be as large as all that it replaces, but a
 // large tensor is saved in parts, each of which frees an older one.
+uint64_t Shelf::checkpoint_headroom() const {
+  return std::min(used_bytes_, used_bytes_ / 3 + options_.least_headroom_bytes);
+}
+
 bool Shelf::has_room(uint64_t bytes, Patience patience) {
   const uint64_t free = env_.disk().free_bytes();
-  const uint64_t for_checkpoints =
-      std::min(used_bytes_, used_bytes_ / 3 + options_.least_headroom_bytes);
   const uint64_t headroom =
-      patience == Patience::kQuick ? for_checkpoints + bytes + options_.reserve_bytes : 0;
+      patience == Patience::kQuick ? checkpoint_headroom() + bytes + options_.reserve_bytes : 0;
   return free >= bytes + headroom + options_.reserve_bytes;
 }
 
@@ -209,6 +211,11 @@ bool Shelf::has_room() {
 uint64_t Shelf::room_bytes() {
   const uint64_t free = env_.disk().free_bytes();
   return free - std::min(free, options_.reserve_bytes);
+}
+
+uint64_t Shelf::spare_bytes() {
+  const uint64_t room = room_bytes();
+  return room - std::min(room, checkpoint_headroom() + options_.reserve_bytes);
 }
 
 std::optional<Bytes> Shelf::get(FragmentId id) {

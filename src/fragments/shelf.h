@@ -54,7 +54,12 @@ class Shelf {
   // How much a checkpoint may take.
   uint64_t room_bytes();
 
+  // How much other files may take before stripes are refused.
+  uint64_t spare_bytes();
+
  private:
+  uint64_t checkpoint_headroom() const;
+
   // A file is deleted when only `volumes_` still points to it, and it has no unread part.
   struct Volume {
     std::string name;

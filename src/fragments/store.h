@@ -76,8 +76,9 @@ class Store {
 
   // Whether this node's disk would take a stripe. It may release the lock.
   bool has_room();
-  bool has_room_to_rewrite();  // See Shelf for these two.
+  bool has_room_to_rewrite();  // See Shelf for these three.
   uint64_t room_bytes();
+  uint64_t spare_bytes();
 
  private:
   struct Parts;

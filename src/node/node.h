@@ -69,7 +69,7 @@ class Node {
   history::Repacker repacker_{rpc_, ledger_, objects_, archive_};
   engine::DeliveryLog delivery_log_{env_, options_.deliveries};
   engine::FileCache files_{env_, ledger_, objects_, options_.engine.files,
-                           [this] { return log_.has_room(); }};
+                           [this] { return log_.spare_bytes(); }};
   const engine::Site site_;
   engine::Worker worker_;
 

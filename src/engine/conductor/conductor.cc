@@ -239,7 +239,11 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
 void Conductor::note_load(const Share& share) {
   const uint64_t retained = attempt_.state().retention.bins;
   std::map<Key, int64_t> bins;
-  if (retained > 0 && refreshes_.is_backlogged()) bins = share.store.nonzeros_by_time();
+  if (retained > 0 && refreshes_.is_backlogged()) {
+    // It may read a file on other threads, which take the lock if the disk lacks a page.
+    bins = unlocked(attempt_.env(), [&] { return share.store.nonzeros_by_time(); });
+    attempt_.insist_on_current();
+  }
   refreshes_.note_outgrew_window(bins.size() > retained);
   load_growth_ = foreseen_growth(bins, retained);
 }

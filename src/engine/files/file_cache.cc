@@ -65,12 +65,12 @@ std::set<std::string> FileCache::stems_in(const ledger::Catalog& catalog) {
 }
 
 FileCache::FileCache(Env& env, ledger::Ledger& ledger, objects::Store& objects, FilePolicy policy,
-                     std::function<bool()> has_room)
+                     std::function<uint64_t()> spare_bytes)
     : env_(env),
       ledger_(ledger),
       objects_(objects),
       policy_(policy),
-      has_room_(std::move(has_room)),
+      spare_bytes_(std::move(spare_bytes)),
       turn_ended_(env.make_signal()) {}
 
 void FileCache::start(std::function<std::vector<tensor::Tile>()> in_use) {
@@ -240,8 +240,12 @@ void FileCache::fetch(const Need& need, absl::FunctionRef<void()> insist) {
     env_.locked(insist);
     CachedFile::Chunks some;
     while (!left.empty() && some.size() < kChunksAtOnce) some.insert(left.extract(left.begin()));
-    if (!locked(env_, has_room_) || !need.file->fetch(some)) return;
+    if (!locked(env_, [this] { return has_room(); }) || !need.file->fetch(some)) return;
   }
+}
+
+bool FileCache::has_room() const {
+  return spare_bytes_() > policy_.spare_share * env_.disk().used_bytes();
 }
 
 // A period that is sealed again may give some worker the very file that it had, in a new object.
@@ -286,7 +290,7 @@ void FileCache::shrink_wasteful(std::span<const tensor::Tile> in_use) {
 void FileCache::remove_unneeded() {
   in_turn([this] {
     const std::vector<std::string> names = env_.disk().list();
-    const Duration life = has_room_() ? policy_.unused_life : 0s;
+    const Duration life = has_room() ? policy_.unused_life : 0s;
     const std::set<std::string> current = stems_in(ledger_.state().catalog);
     std::set<std::string> kept;
     for (const std::string& name : names) {

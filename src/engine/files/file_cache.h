@@ -27,9 +27,9 @@ class FileCache final : public FileSource {
   // The names, up to any dot, of the local copies of the catalog's files.
   static std::set<std::string> stems_in(const ledger::Catalog& catalog);
 
-  // It asks `has_room`, under the lock, before it fetches anything to the disk.
+  // `spare_bytes` says, under the lock, how much the disk can take before batches are refused.
   FileCache(Env& env, ledger::Ledger& ledger, objects::Store& objects, FilePolicy policy,
-            std::function<bool()> has_room);
+            std::function<uint64_t()> spare_bytes);
 
   // Begins to fetch what reads have missed, and to remove what nobody needs. `in_use` gives, under
   // the lock, the tiles that this node works on.
@@ -72,6 +72,7 @@ class FileCache final : public FileSource {
   void report_damage(const std::string& stem, const Error& cause);
 
   // These need the lock.
+  bool has_room() const;
   void follow_catalog();
   void fetch_missed();
   void shrink_wasteful(std::span<const tensor::Tile> in_use);
@@ -81,7 +82,7 @@ class FileCache final : public FileSource {
   ledger::Ledger& ledger_;
   objects::Store& objects_;
   const FilePolicy policy_;
-  const std::function<bool()> has_room_;
+  const std::function<uint64_t()> spare_bytes_;
 
   // The node's lock guards the rest.
   std::map<std::string, Entry> entries_;  // By the stem of the local file's name.

@@ -22,6 +22,9 @@ struct FilePolicy {
   // A local copy is fetched, and mended, in chunks of this size.
   size_t chunk_bytes = 256 << 10;
 
+  // Copies leave batches room for this share of what the disk holds. The rest is read from others.
+  double spare_share = 1.0 / 8;
+
   // What a worker has stopped using stays on its disk for this long, since its tiles may return.
   Duration unused_life = 10min;
 };

@@ -26,7 +26,7 @@ uint64_t catch_up(const Attempt& attempt, Team& team) {
 // be refused.
 uint64_t room_for_files(const Attempt& attempt) {
   return locked(attempt.env(), [&] {
-    const uint64_t room = attempt.site.log.room_bytes();
+    const uint64_t room = attempt.site.log.spare_bytes();
     const uint64_t kept = kCheckpointPolicy.room_kept_share * attempt.env().disk().used_bytes();
     return room - std::min(room, kept);
   });

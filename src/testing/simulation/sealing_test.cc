@@ -147,6 +147,21 @@ TEST_F(Sealed, AnHeirWithAFullDiskReadsTheFilesFromTheOthers) {
   cluster().start(4);
 }
 
+TEST_F(Sealed, CopiesOfTilesThatHaveLeftAreRemoved) {
+  stream_and_rest(3);
+  const auto borrowed_bytes = [this] {
+    size_t bytes = 0;
+    for (const auto& [name, copy] : copies_on(0)) bytes += name.ends_with(".part") ? copy.size() : 0;
+    return bytes;
+  };
+  cluster().terminate(2);
+  ASSERT_TRUE(world().run_until([&] { return !cluster().machine(2).up(); }, 60s));
+  const size_t borrowed = borrowed_bytes();
+  ASSERT_GT(borrowed, 0);
+  cluster().start(2);
+  EXPECT_TRUE(world().run_until([&] { return 2 * borrowed_bytes() < borrowed; }, 15min, 5s));
+}
+
 TEST_F(Sealed, ExpiredFilesLeaveEveryDisk) {
   stream(3, 1, 5);
   const ledger::ObjectNames objects = sealed_objects();
