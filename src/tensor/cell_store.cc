@@ -142,6 +142,7 @@ void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
   }
   std::ranges::copy_if(tiles_, std::back_inserter(given.tiles_), std::not_fn(is_within));
   std::ranges::sort(given.tiles_, {}, &Tile::range);
+  share_bindings(given.tiles_);
   replace_tiles(std::move(given.tiles_));
 }
 
@@ -163,6 +164,7 @@ void CellStore::join(const CellStore& other) {
             std::ranges::equal(tiles_, other.tiles_, {}, &Tile::range, &Tile::range),
         "joined stores have the same labels and tiles");
   for (size_t i = 0; i < tiles_.size(); ++i) tiles_[i].join(other.tiles_[i]);
+  share_bindings(tiles_);
 }
 
 void CellStore::keep_times(Times kept) {

@@ -164,6 +164,9 @@ class CellStore {
   // Takes on extents that have other labels, and that each lie within a tile.
   void add_extents(const Extents& foreign, const std::vector<Labels>& their_labels);
 
+  // Gives the extents of one file one binding, since each costs memory, and time in every pass.
+  static void share_bindings(std::span<Tile> tiles);
+
   void adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts);
   // Holds these tiles from now on, and sheds the dead labels if that is due.
   void replace_tiles(std::vector<Tile> tiles);

@@ -22,6 +22,17 @@ bool contain(std::span<const Range> ascending, Position position) {
   return found != ascending.end() && found->contains(position);
 }
 
+// Null if no tile uses the file. A binding has all of its file's labels, so it serves any part.
+BindingPointer binding_in(std::span<const Tile> tiles, const CellFile& file, Stamp stamp) {
+  for (const Tile& tile : tiles) {
+    for (const ExtentPointer& extent : tile.extents) {
+      if (extent->file().get() == &file && extent->stamp() == stamp)
+        return extent->binding_pointer();
+    }
+  }
+  return nullptr;
+}
+
 // Tile::seal() within some ranges, since the tile may have grown after the file was written.
 void seal_within(Tile& tile, std::span<const Range> ranges, const Extents& fresh, Times times,
                  Stamp stamp, const CellStore& store) {
@@ -74,12 +85,28 @@ void CellStore::attach(std::shared_ptr<const CellFile> file, std::span<const Ran
                          [&](Range part) { return contain(wanted, part.first); });
   }
   if (parts.empty()) return;
-  const BindingPointer binding = Binding::to_own_keys(std::move(file), stamp);
+  const BindingPointer known = binding_in(tiles_, *file, stamp);
+  const BindingPointer binding = known ? known : Binding::to_own_keys(std::move(file), stamp);
   Extents extents(parts.size());
   parallel_for(parts.size(),
                [&](size_t i, int /*slot*/) { extents[i] = Extent::of(binding, parts[i], times); });
   std::erase(extents, nullptr);
-  add_extents(extents, binding->labels());
+  if (!known) return add_extents(extents, binding->labels());
+  for (const ExtentPointer& extent : extents) {
+    tiles_[tile_at(tiles_, extent->range().first)].extents.push_back(extent);
+  }
+}
+
+void CellStore::share_bindings(std::span<Tile> tiles) {
+  std::map<std::pair<const CellFile*, Stamp>, BindingPointer> first;
+  for (Tile& tile : tiles) {
+    for (ExtentPointer& extent : tile.extents) {
+      const BindingPointer& shared =
+          first.try_emplace({extent->file().get(), extent->stamp()}, extent->binding_pointer())
+              .first->second;
+      if (shared != extent->binding_pointer()) extent = extent->rebound(shared);
+    }
+  }
 }
 
 void CellStore::seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times window) {
@@ -99,6 +126,7 @@ void CellStore::seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times wi
     seal_within(tiles[tile_at(tiles_, fresh.range.first)], ranges, fresh.extents, times, stamp,
                 *this);
   });
+  share_bindings(tiles);
   tiles_ = std::move(tiles);
 }
 

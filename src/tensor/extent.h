@@ -27,6 +27,7 @@ class Extent {
   ExtentPointer rebound(BindingPointer binding) const;
 
   const Binding& binding() const { return *binding_; }
+  const BindingPointer& binding_pointer() const { return binding_; }
   const std::shared_ptr<const CellFile>& file() const { return binding_->file(); }
   Stamp stamp() const { return binding_->stamp(); }
   Run::Kind kind() const;

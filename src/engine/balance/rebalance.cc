@@ -42,7 +42,6 @@ struct Parcel {
   Range range;
   Bytes keys;
   Bytes cells;
-  std::vector<FilePart> files;
 };
 
 // How the tiles of one step travel. Without `files`, all cells are sent.
@@ -68,15 +67,35 @@ fragments::NodeSet heirs_of_files(const Placement& target, const Transport& tran
   return heirs;
 }
 
-Parcel parcel_of(const tensor::CellStore& store, size_t tile, const SavedFiles* files) {
+// Collective. Binding a file's labels is most of the work, so all its parts go at once.
+void pass_files(Team& team, const Placement& target, const SavedFiles& files,
+                const fragments::NodeSet& heirs, const tensor::CellStore& from,
+                tensor::CellStore& to) {
+  std::vector<Bytes> outgoing(team.size());
+  for (const tensor::Tile& tile : from.tiles()) {
+    const NodeId heir = target.owner_at(tile.range.first);
+    if (!heirs.contains(heir)) continue;
+    for (const FilePart& part : files.parts_of(tile)) {
+      outgoing[team.seat_of(heir)] += wire::encode(part);
+    }
+  }
+  std::vector<FilePart> parts;
+  for (const Bytes& bytes : team.exchange(std::move(outgoing))) {
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
+      parts.push_back(reader.get<FilePart>());
+    }
+  }
+  files.attach(std::move(parts), to);
+}
+
+Parcel parcel_of(const tensor::CellStore& store, size_t tile, bool with_sealed_cells) {
   const tensor::Tile& whole = store.tiles()[tile];
-  if (files == nullptr) {
+  if (with_sealed_cells) {
     const tensor::SharedKeys keys(whole.unsealed_runs(), store.labels(), whole.extents);
     return {whole.range, wire::encode(keys), store.encode(tile, {}, {}, &keys)};
   }
   const tensor::SharedKeys keys(whole.unsealed_runs(), store.labels());
-  return {whole.range, wire::encode(keys), store.encode_unsealed(tile, &keys),
-          files->parts_of(whole)};
+  return {whole.range, wire::encode(keys), store.encode_unsealed(tile, &keys)};
 }
 
 // Returns what goes to each seat.
@@ -93,22 +112,19 @@ std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor:
   return outgoing;
 }
 
-void unpack(std::vector<Bytes> incoming, const SavedFiles* files, tensor::CellStore& store) {
+void unpack(std::vector<Bytes> incoming, tensor::CellStore& store) {
   std::vector<Parcel> parcels;
   std::deque<tensor::SharedKeys> keys;
-  std::vector<FilePart> sealed;
   for (Bytes& each : incoming) {
     const Bytes bytes = std::move(each);
     for (wire::Reader reader(bytes); !reader.rest().empty();) {
       parcels.push_back(reader.get<Parcel>());
       keys.push_back(wire::decode<tensor::SharedKeys>(parcels.back().keys));
-      std::ranges::move(parcels.back().files, std::back_inserter(sealed));
     }
   }
   std::vector<tensor::CellStore::Part> parts(parcels.size());
   for (size_t i = 0; i < parts.size(); ++i)
     parts[i] = {parcels[i].range, parcels[i].cells, {}, &keys[i]};
-  if (files != nullptr) files->attach(std::move(sealed), store);
   store.adopt(parts);
 }
 
@@ -122,7 +138,7 @@ uint64_t move_tiles(Team& team, const Placement& target, const Transport& transp
   const fragments::NodeSet named = heirs_of_files(target, transport, before, self);
   const auto parcel = [&](size_t tile) {
     const bool is_named = named.contains(target.owner_at(before.tiles()[tile].range.first));
-    return parcel_of(before, tile, is_named ? transport.files : nullptr);
+    return parcel_of(before, tile, !is_named);
   };
   std::vector<std::vector<size_t>> leaving(shipments);
   for (size_t tile = 0, count = 0; tile < store.tiles().size(); ++tile) {
@@ -131,6 +147,7 @@ uint64_t move_tiles(Team& team, const Placement& target, const Transport& transp
     }
   }
   store.recut(ranges_of(target, self));
+  if (transport.files != nullptr) pass_files(team, target, *transport.files, named, before, store);
   uint64_t sent_bytes = 0;
   std::vector<std::vector<Bytes>> by_seat(shipments);
   const std::array<Stage, 3> stages{
@@ -139,7 +156,7 @@ uint64_t move_tiles(Team& team, const Placement& target, const Transport& transp
         for (const Bytes& bytes : by_seat[i]) sent_bytes += bytes.size();
         by_seat[i] = team.exchange(std::move(by_seat[i]));
       },
-      [&](size_t i) { unpack(std::move(by_seat[i]), transport.files, store); }};
+      [&](size_t i) { unpack(std::move(by_seat[i]), store); }};
   shipments == 1 ? run_in_turn(1, stages) : pipeline(shipments, stages);
   return sent_bytes;
 }

@@ -89,7 +89,10 @@ std::optional<Bytes> CachedFile::read_locally(ByteRange range) {
   const std::vector<ByteRange> pieces = locate(range);
   if (pieces.empty()) {
     const std::lock_guard lock(mutex_);
-    add_chunks_of(range, missed_);
+    Chunks wanted;
+    add_chunks_of(range, wanted);
+    std::ranges::copy_if(wanted, std::inserter(missed_, missed_.end()),
+                         [this](uint32_t chunk) { return !chunks_[chunk].is_held; });
     return std::nullopt;
   }
   Bytes bytes = local_->read(pieces[0].offset, pieces[0].size);
@@ -145,9 +148,9 @@ CachedFile::Chunks CachedFile::lacking(Chunks chunks) const {
   return chunks;
 }
 
-CachedFile::Chunks CachedFile::take_missed() {
+CachedFile::Chunks CachedFile::missed() const {
   const std::lock_guard lock(mutex_);
-  return std::exchange(missed_, {});
+  return missed_;
 }
 
 bool CachedFile::fetch(const Chunks& chunks) {
@@ -177,6 +180,7 @@ bool CachedFile::store(uint32_t chunk, BytesView bytes) {
   }
   lock.lock();
   if (chunks_[chunk].slot == slot) chunks_[chunk].is_held = true;
+  missed_.erase(chunk);
   return true;
 }
 

@@ -45,8 +45,8 @@ class CachedFile final : public File {
   void add_chunks_of(ByteRange range, Chunks& chunks) const;
   Chunks lacking(Chunks chunks) const;
 
-  // The chunks that reads have missed since the last call.
-  Chunks take_missed();
+  // The chunks that reads have missed, and that are not fetched yet.
+  Chunks missed() const;
 
   // Copies those of the chunks that the disk lacks. Returns false if the disk would not take one,
   // and throws what the origin throws.

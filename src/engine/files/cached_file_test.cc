@@ -52,7 +52,7 @@ TEST_P(Cached, ReadsSomeRangesLocallyAndOthersFromTheOrigin) {
   const Bytes& all = origin_->bytes;
   EXPECT_EQ(file_->read_many({{{0, 10}, {110, 20}, {190, 20}}}),
             (std::vector{all.substr(0, 10), all.substr(110, 20), all.substr(190, 20)}));
-  EXPECT_EQ(file_->lacking(file_->take_missed()), (CachedFile::Chunks{0, 2}));
+  EXPECT_EQ(file_->missed(), (CachedFile::Chunks{0, 2}));
 }
 
 TEST_P(Cached, AnyDamageIsMendedByTwoPasses) {
@@ -60,7 +60,7 @@ TEST_P(Cached, AnyDamageIsMendedByTwoPasses) {
     // A read that misses one chunk does not check the next.
     for (int pass = 0; pass < 2; ++pass) {
       for (uint64_t offset = 0; offset < kBytes; offset += 70) read_checked(offset, 70);
-      file_->fetch(file_->take_missed());
+      file_->fetch(file_->missed());
     }
     reopen();
     ASSERT_EQ(read_checked(0, kBytes), 0) << trial;

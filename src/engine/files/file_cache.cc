@@ -265,7 +265,7 @@ void FileCache::follow_catalog() {
 void FileCache::fetch_missed() {
   std::vector<Need> needs;
   for (const Entry& entry : std::views::values(entries_)) {
-    if (const auto file = entry.cached.lock()) needs.push_back({file, file->take_missed()});
+    if (const auto file = entry.cached.lock()) needs.push_back({file, file->missed()});
   }
   for (const Need& need : needs) {
     if (!need.chunks.empty()) env_.unlocked([&] { fetch(need, [] {}); });

@@ -351,6 +351,16 @@ TEST_F(Sealing, AllButTheOpenBinAreSealedOnceAndLeaveMemory) {
   EXPECT_EQ(to_seal(), Bins{4});
 }
 
+TEST_F(Sealing, TilesThatMoveOneByOneShareTheBindingsOfTheirFiles) {
+  save_and_swap();
+  for (size_t tile = 0; tile < 6; ++tile) disks_.move(tile, true);
+  std::set<const tensor::Binding*> bindings;
+  for (const tensor::Tile& tile : disks_.share.store.tiles()) {
+    for (const auto& extent : tile.extents) bindings.insert(&extent->binding());
+  }
+  EXPECT_EQ(bindings.size(), 3 * kNodes.size());
+}
+
 TEST_F(Sealing, AFewRowsOfTheFutureDoNotSealTheOpenBin) {
   disks_.add(100, 20);
   EXPECT_EQ(to_seal(), (Bins{1, 2, 3}));

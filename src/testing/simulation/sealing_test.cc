@@ -20,6 +20,7 @@ class Sealed : public Scenario {
     plan.options.engine.least_log_bytes = 30'000;
     plan.options.engine.least_checkpoint_bytes = 20;
     plan.options.engine.rebalance_cells = 100;
+    plan.options.engine.strategy = strategy_;
     plan.options.engine.files = tiny_files();
     found(plan);
     clients().start();
@@ -62,6 +63,8 @@ class Sealed : public Scenario {
   uint64_t damage_reports() {
     return cluster().marks()["a local copy of sealed cells is damaged, and is fetched again:"];
   }
+
+  partition::Strategy strategy_ = partition::Strategy::kMaxMinFit;
 };
 
 TEST_F(Sealed, ARestartOfAllFetchesNoFile) {
@@ -91,15 +94,20 @@ TEST_F(Sealed, EveryLocalCopyMayHoldAnotherFile) {
 }
 
 TEST_F(Sealed, RottenCopiesAreMended) {
+  strategy_ = partition::Strategy::kNaive;  // No tile moves, so every copy is in use.
   stream_and_rest(3);
+  const sim::Drive::Image sound = copies_on(1);
   restart_all([](Bytes& copy) {
     for (size_t i = 7; i < copy.size(); i += 50) copy[i] ^= 1;
   });
   ASSERT_GT(damage_reports(), 0);
   world().run_for(30s);
-  const uint64_t reports = damage_reports();
-  restart_all([](Bytes&) {});
-  EXPECT_EQ(damage_reports(), reports);
+  size_t compared = 0;
+  for (const auto& [name, copy] : copies_on(1)) {
+    compared += sound.count(name);
+    EXPECT_TRUE(!sound.contains(name) || copy == sound.at(name)) << name;
+  }
+  EXPECT_GT(compared, 0);
 }
 
 TEST_F(Sealed, ALoneNodeSealsAgainFromItsCopyWhenTheCodedOneRots) {
@@ -147,19 +155,22 @@ TEST_F(Sealed, AnHeirWithAFullDiskReadsTheFilesFromTheOthers) {
   cluster().start(4);
 }
 
-TEST_F(Sealed, CopiesOfTilesThatHaveLeftAreRemoved) {
+TEST_F(Sealed, AnUnusedCopyStaysForAWhileAndAnUnknownOneDoesNot) {
+  strategy_ = partition::Strategy::kNaive;  // No tile moves, so node 0 needs no file of node 1.
   stream_and_rest(3);
-  const auto borrowed_bytes = [this] {
-    size_t bytes = 0;
-    for (const auto& [name, copy] : copies_on(0)) bytes += name.ends_with(".part") ? copy.size() : 0;
-    return bytes;
-  };
-  cluster().terminate(2);
-  ASSERT_TRUE(world().run_until([&] { return !cluster().machine(2).up(); }, 60s));
-  const size_t borrowed = borrowed_bytes();
-  ASSERT_GT(borrowed, 0);
-  cluster().start(2);
-  EXPECT_TRUE(world().run_until([&] { return 2 * borrowed_bytes() < borrowed; }, 15min, 5s));
+  cluster().stop(1);
+  cluster().stop(0);
+  cluster().stop(2);
+  const auto foreign = *copies_on(1).begin();
+  sim::Drive::Image files = drive(0).save();
+  files.insert({foreign, {"cells-0-1", "x"}});
+  drive(0).restore(files);
+  restart_all([](Bytes&) {});
+  world().run_for(1min);
+  EXPECT_FALSE(drive(0).has_file("cells-0-1"));
+  EXPECT_TRUE(drive(0).has_file(foreign.first));
+  world().run_for(tiny_files().unused_life);
+  EXPECT_FALSE(drive(0).has_file(foreign.first));
 }
 
 TEST_F(Sealed, ExpiredFilesLeaveEveryDisk) {
