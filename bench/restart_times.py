@@ -16,6 +16,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -70,7 +71,7 @@ class Cluster:
     def await_fresh_version(self) -> None:
         """Returns once a batch that was sent after this call is in a version."""
         self.seconds_to_acknowledge()
-        self.await_reply("/v1/versions/latest", lambda latest: latest["version"] >= self.promised_version)
+        self.await_reply("/v1/versions/latest", lambda latest: int(latest["version"]) >= self.promised_version)
 
     def await_balance(self) -> Any:
         def is_even(status: Any) -> bool:
@@ -115,6 +116,11 @@ def time_restarts(cluster: Cluster) -> None:
     cells = sum(node["nonzeros"] for node in nodes)
     disk, heap = (sum(node[name] for node in nodes) / cells for name in ("disk_bytes", "cell_bytes"))
     print(f"{cells / size / 1e6:.0f}M cells a node, each with {disk:.1f} bytes of disk and {heap:.2f} of memory")
+    by_kind: Counter[str] = Counter()
+    for path in (path for node in cluster.nodes for path in Path(node["dir"]).iterdir()):
+        with suppress(FileNotFoundError):
+            by_kind[path.name.partition("-")[0] + path.suffix] += path.stat().st_size
+    print("the disk holds", ", ".join(f"{kind} {size / cells:.1f}" for kind, size in by_kind.most_common(6)))
 
     cluster.kill(cluster.running)
     began = time.monotonic()

@@ -54,7 +54,7 @@ def await_sealing(cluster: Cluster) -> None:
 
 def contents(cluster: Cluster, after: int = 0) -> Json:
     """What a version later than `after` has. The hosts that it asks for lie in every file."""
-    eventually("a new version", lambda: settled(cluster)["version"] > after, patience=600)
+    eventually("a new version", lambda: int(settled(cluster)["version"]) > after, patience=600)
     latest = settled(cluster)
 
     rows = csv.DictReader(tidecp("generate", "--entries", ENTRIES, "--hours", 3, "--to", 10_000).splitlines())
@@ -106,7 +106,8 @@ def test_a_planned_stop_sends_no_sealed_cells(tmp_path: Path) -> None:
         kill([stopped], signal.SIGTERM)
         sent = sum(cluster.entry_of(node)["moved_bytes"] for node in others)
         stopped.start()
-        eventually("its share", lambda: (cluster.entry_of(stopped).get("nonzeros") or 0) > 0.3 * before["nonzeros"])
+        share: float = 0.3 * before["nonzeros"]
+        eventually("its share", lambda: int(cluster.entry_of(stopped).get("nonzeros") or 0) > share)
         sent = sum(cluster.entry_of(node)["moved_bytes"] for node in others) - sent
         assert sent < 2.5 * cluster.entry_of(stopped)["nonzeros"]  # A cell that is sent takes over four bytes.
         assert contents(cluster) == before
