@@ -29,12 +29,12 @@ WINDOW = 24
 class Run:
     def __init__(self, options: argparse.Namespace, cluster: Cluster) -> None:
         self.options, self.cluster = options, cluster
-        self.hours = WINDOW + max(options.bins) + 1
+        self.hours = options.hours
         self.seqs = itertools.count()
 
     def generate(self, first_hour: float, end_hour: float, *flags: object) -> subprocess.Popen[bytes]:
         size = self.options.hour_entries
-        stream = f"--entries {self.hours * size} --hours {self.hours} --batch-entries {min(size // 100, 10_000)}"
+        stream = f"--entries {self.hours * size} --hours {self.hours} --batch-entries {min(size // 10, 10_000)}"
         stream += f" --from {int(first_hour * size)} --to {int(end_hour * size)} --url {','.join(self.cluster.urls)}"
         argv = [self.options.binary, "generate", *stream.split(), *map(str, flags)]
         return subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -107,6 +107,7 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--bins", type=int, nargs="+", default=[24, 720], help="before the window")
+    parser.add_argument("--hours", type=int, default=745, help="of the stream")
     parser.add_argument("--hour-entries", type=int, default=50_000)
     parser.add_argument("--step", type=int, default=24, help="hours sent at a time")
     options = parser.parse_args()

@@ -167,7 +167,8 @@ def test_a_full_disk_refuses_batches_and_drops_nothing(start_cluster: StartClust
     restart(cluster, cluster.nodes, {"--disk-limit-mb": 40})
     eventually("a refusal", lambda: "is full" in cluster.describe().get("refusal", ""))
     refused = put(cluster, "q/0", rows(200, time_of(5), seed=1))
-    assert refused.status == 429 and "disk" in refused.json()["error"]
+    assert refused.status == 429
+    assert "disk" in refused.json()["error"]
     account.await_spans(2, 10)
     account.check()
     restart(cluster, cluster.nodes, {"--disk-limit-mb": 1000})
@@ -258,4 +259,5 @@ def test_each_hour_keeps_its_components(start_cluster: StartCluster) -> None:
 )
 def test_flags_that_contradict_it_are_refused(tmp_path: Path, flags: tuple[object, ...], cause: str) -> None:
     outcome = run("node", "--dir", tmp_path / "node", "--history-hours", 4, *flags)
-    assert outcome.returncode == 1 and cause in outcome.stderr
+    assert outcome.returncode == 1
+    assert cause in outcome.stderr

@@ -31,7 +31,7 @@ std::vector<Pack> choose_merge(std::vector<Pack> packs, ledger::Serial settled,
   // Each file has its own list of labels, which is much of a small one.
   const auto is_thin = [&](const Pack& pack) {
     return pack.serial <= settled && pack.files > 1 && pack.cells <= policy.most_merged_cells &&
-           pack.cells / pack.files < policy.file_cells / 4;
+           pack.cells / pack.files < policy.file_cells / 8;
   };
   const auto thin = std::ranges::find_if(packs, is_thin);
   return thin == packs.end() ? std::vector<Pack>() : std::vector{*thin};

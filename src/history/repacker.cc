@@ -76,7 +76,8 @@ HistoryView Repacker::stripes_to_fold() const {
     if (late.number > state_.published_through() || !is_mine(late.number / kStripesPerTask))
       continue;
     view.late.push_back(late);
-    if ((entries += late.stripe.entries) >= policy_.fold_entries) return view;
+    entries += late.stripe.entries;
+    if (entries >= policy_.fold_entries) return view;
     is_due |= late.serial <= waited || late.stripe.damaged || state_.roster.changing;
   }
   return is_due ? view : HistoryView();

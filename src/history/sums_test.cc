@@ -31,7 +31,8 @@ struct Parts {
     std::erase_if(sums, [](const auto& cell) { return cell.second == 0; });
   }
 
-  bool operator()(const ledger::HistoryView& some, const sealed::Filter& filter, Visitor visitor) const {
+  bool operator()(const ledger::HistoryView& some, const sealed::Filter& filter,
+                  Visitor visitor) const {
     const auto visit = [&](const auto& part) {
       tensor::Entries all(flows::kFlowModes);
       for (const auto& [cell, count] : counts[part.serial]) all.append(cell, count);
@@ -53,7 +54,8 @@ TEST(Sums, GiveEachNonzeroOnceHoweverFewFitInMemory) {
     Counts found;
     const auto add = [&](const tensor::Entries& cells) {
       for (size_t i = 0; i < cells.size(); ++i) {
-        const std::vector cell{cells.keys[0][i], cells.keys[1][i], cells.keys[2][i], cells.keys[3][i]};
+        const std::vector cell{cells.keys[0][i], cells.keys[1][i], cells.keys[2][i],
+                               cells.keys[3][i]};
         EXPECT_TRUE(found.emplace(cell, cells.counts[i]).second);
       }
       return true;

@@ -204,8 +204,7 @@ void HistoryBook::note_longer_retention(const Entry& entry) {
   widened_start.reset();
   const uint64_t seconds = state.window_seconds();
   if (seconds == 0 || !state.has_window()) return;
-  const uint64_t first =
-      first_that_fits(state, start_of(seconds));
+  const uint64_t first = first_that_fits(state, start_of(seconds));
   if (first < state.latest()->figures.window_start->low) widened_start = first;
 }
 
@@ -275,7 +274,8 @@ void HistoryBook::cut_to(const Entry& entry, uint64_t start, uint64_t end) {
 }
 
 Flaw HistoryBook::flaw(const State& state) const {
-  if (!span) return parts.empty() && !filing && !widened_start ? "" : "the history's parts have a span";
+  if (!span)
+    return parts.empty() && !filing && !widened_start ? "" : "the history's parts have a span";
   if (span->start > span->end) return "the history starts before it ends";
   if (filing && filing->begun.end <= span->end) return "a filing lengthens the history";
   const Published* latest = state.latest();

@@ -18,7 +18,8 @@ class HistoryBookTest : public testing::Test, public LoneLedger {
 
   void send() { offer({{{"p", seq_++}}}); }  // The stripe may have rows of any time.
   BeginFiling begin_filing(uint64_t hour, bool by_traffic = true) {
-    const BeginFiling begin{state.work.attempt, state.published_through(), hour * kHour, by_traffic};
+    const BeginFiling begin{state.work.attempt, state.published_through(), hour * kHour,
+                            by_traffic};
     apply(begin);
     return begin;
   }

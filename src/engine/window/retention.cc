@@ -142,8 +142,8 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
     follow_history(attempt.state(), share.window_start, move);
     move.has_unfiled_cells = move.file_until.has_value();
     // The model is kept with the bins, so those that a load has brought wait for its refresh.
-    if (cp::need(share.model.summary) == cp::Need::kRefreshNow && last_modelled.low < move.file_until &&
-        !is_starving(attempt, *move.file_until)) {
+    if (cp::need(share.model.summary) == cp::Need::kRefreshNow &&
+        last_modelled.low < move.file_until && !is_starving(attempt, *move.file_until)) {
       move.file_until.reset();
     }
   });

@@ -9,8 +9,8 @@ namespace tidecp::engine {
 // The workers see whether the retention window should move.
 struct WindowCheck {
   uint64_t bins = 0;
-  bool full = false;     // Batches are refused, so little traffic can reach the later bins.
-  bool overdue = false;  // That has lasted for another bin's time.
+  bool full = false;        // Batches are refused, so little traffic can reach the later bins.
+  bool overdue = false;     // That has lasted for another bin's time.
   bool opens_gate = false;  // The next version needs a full refresh, whether or not it expires.
 };
 
@@ -37,9 +37,10 @@ struct WindowMove {
   bool drops = false;        // Cells lie before it.
   std::optional<Key> far_future;
 
-  // With a history, the window moves only as far as the cells are filed. It is time to file those before this.
+  // With a history, the window moves only as far as the cells are filed. It is time to file those
+  // before this.
   std::optional<uint64_t> file_until;
-  bool by_traffic = true;    // See ledger::BeginFiling.
+  bool by_traffic = true;          // See ledger::BeginFiling.
   bool has_unfiled_cells = false;  // Some must be filed, now or later.
 };
 

@@ -113,7 +113,8 @@ class Archived : public Scenario {
   }
   void TearDown() override { trial_.reset(); }
 
-  void await(absl::FunctionRef<bool()> condition, std::source_location where = std::source_location::current()) {
+  void await(absl::FunctionRef<bool()> condition,
+             std::source_location where = std::source_location::current()) {
     require(world().run_until(condition, 300s, 10ms), "waited in vain in line {}", where.line());
   }
   void await_window(uint64_t hour) {
@@ -157,7 +158,8 @@ class Archived : public Scenario {
   CellCounts stored_in(Version version) {
     note_starts();
     CellCounts stored;
-    for (const auto& [first, counts] : std::ranges::subrange(batches_.begin(), batches_.upper_bound(version))) {
+    for (const auto& [first, counts] :
+         std::ranges::subrange(batches_.begin(), batches_.upper_bound(version))) {
       const std::ranges::subrange since(starts_.lower_bound(first), starts_.upper_bound(version));
       if (counts.begin()->first.back() < std::ranges::max(since | std::views::values)) continue;
       for (const auto& [cell, count] : counts) stored[cell] += count;
@@ -166,7 +168,8 @@ class Archived : public Scenario {
   }
 
   void note_starts() {
-    for (const auto& [number, it] : state().versions.retained) starts_[number] = it.published->stored_start();
+    for (const auto& [number, it] : state().versions.retained)
+      starts_[number] = it.published->stored_start();
   }
 
   // Compares the latest version's window and history with the account, reading after that delay.
