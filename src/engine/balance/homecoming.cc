@@ -45,7 +45,7 @@ partition::Edits bring_home(const partition::Placement& placement,
     const bool overfills = stored[*home] + so_far + cells / 2.0 > aim.mean_cells;
     if (overfills || (so_far > 0 && so_far + cells > aim.move_cells)) continue;
     so_far += cells;
-    edits.push_back({placement.range(tile).first, *home});
+    edits.push_back({placement.range(tile).first, home});
   }
   return edits;
 }
