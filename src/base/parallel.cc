@@ -68,6 +68,8 @@ struct Loop {
         body(item, slot);
       } catch (...) {
         std::call_once(failed, [this] { failure = std::current_exception(); });
+        // Each of the others might wait as long to fail, as when a file cannot be fetched.
+        done += items - std::min(next.exchange(items), items);
       }
       if (++done == items) done.notify_one();
     }

@@ -23,7 +23,8 @@ double background_cpu_seconds();
 
 // Calls body(item, slot) for every item below `items`, and returns when all are done. Calls that
 // run at the same time have different slots, all below thread_count(). Which slot gets which item
-// varies from run to run. An exception is rethrown here. A nested loop runs serially, in slot 0.
+// varies from run to run. An exception is rethrown here, and the items that no thread has taken
+// by then are left out. A nested loop runs serially, in slot 0.
 void parallel_for(size_t items, absl::FunctionRef<void(size_t item, int slot)> body);
 
 // The same, for a body that holds a lock which the foreground needs. It counts as hurried.

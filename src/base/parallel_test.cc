@@ -36,5 +36,17 @@ TEST(Parallel, OnlyTheHelpersOfAnUnhurriedBackgroundLoopAreIdle) {
   set_thread_count(1);
 }
 
+TEST(Parallel, AFailureEndsTheLoop) {
+  set_thread_count(2);
+  std::atomic<int> calls = 0;
+  const auto fail = [&](size_t /*item*/, int /*slot*/) {
+    ++calls;
+    throw std::runtime_error("no");
+  };
+  EXPECT_THROW(parallel_for(1000, fail), std::runtime_error);
+  EXPECT_LE(calls, 2);
+  set_thread_count(1);
+}
+
 }  // namespace
 }  // namespace tidecp

@@ -152,6 +152,18 @@ TEST_F(RealEnvTest, FilesOutliveTheNode) {
   EXPECT_EQ(env_->disk().free_bytes(), 94);
 }
 
+TEST_F(RealEnvTest, ACachedFileIsNeverCreatedAndOutlivesItsName) {
+  Disk& disk = env_->disk();
+  EXPECT_EQ(disk.open_cached("cells"), nullptr);
+  disk.open("cells")->write(0, "hello");
+  const auto file = disk.open_cached("cells");
+  disk.remove("cells");
+  EXPECT_EQ(disk.open_cached("cells"), nullptr);
+  EXPECT_EQ(file->read(3, 100), "lo");
+  EXPECT_EQ(file->read(1, ~size_t{0}), "ello");
+  EXPECT_EQ(file->read(9, 1), "");
+}
+
 TEST_F(RealEnvTest, TheQuotaCountsReservedRoomAndGetsItBack) {
   Disk& disk = env_->disk();
   disk.open("a")->reserve(60);
