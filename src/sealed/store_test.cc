@@ -67,6 +67,18 @@ void expect_mttkrps(const Cells& cells, const Counts& counts, uint64_t one_in) {
   EXPECT_EQ(counts_of(cells.among(subsets).entries()), among);
 }
 
+void expect_other_kernels(const Cells& cells, int mode) {
+  const Cells loaded = cells.loaded();
+  const std::vector<Matrix> factors = factors_for(cells);
+  EXPECT_EQ(sums_on_nonzeros(cells, factors), sums_on_nonzeros(loaded, factors));
+  Sizes sizes;
+  for (int k = 0; k < cells.modes(); ++k) {
+    for (size_t i = 0; i < factors[k].rows(); ++i) sizes[k].push_back(factors[k](i, 0));
+  }
+  EXPECT_EQ(reached(cells, factors, mode, sizes, 100).words,
+            reached(loaded, factors, mode, sizes, 100).words);
+}
+
 // Each cell must come once, and each source's together and in order.
 Counts walked(const CellStore& store) {
   Counts found;
@@ -193,6 +205,7 @@ class StoreOnFiles : public testing::TestWithParam<Shape> {
     expect_mttkrps(cells, counts_, std::array{1, 2, 200}[random_() % 3]);
     const double inner = exact_inner(cells.loaded(), factors_for(cells));
     EXPECT_NEAR(exact_inner(cells, factors_for(cells)), inner, 1e-9 * std::abs(inner));
+    expect_other_kernels(cells, random_() % shape_.modes);
 
     CellStore plain(shape_.modes, shape_.values, shape_.atom);
     plain.apply(entries_of(counts_, shape_.modes));
@@ -326,6 +339,33 @@ TEST_F(SealedStore, AnOverlayIsAdoptedAboveTheSameFileWithoutReadingIt) {
   EXPECT_EQ(heir.digest(), store_.digest());
 }
 
+TEST_F(SealedStore, AnOverlaySetsItsCountsAboveAnotherFile) {
+  seal();
+  CellStore heir = store_;
+  store_.apply(late_, 2);
+  store_.seal(written(store_), 2);
+  store_.apply(late_, 3);
+  heir.adopt(std::array{CellStore::Part{{}, store_.encode(0, {}, 2)}});
+  EXPECT_EQ(counts_in(heir), counts_in(store_));
+  EXPECT_EQ(heir.digest(), store_.digest());
+}
+
+TEST_F(SealedStore, SlabsOfSourcesByPositionReadEachPageAboutOnce) {
+  seal();
+  const Cells cells = store_.cells();
+  const Labels& sources = cells.labels(0);
+  size_t found = 0;
+  const auto read_slabs = [&] {
+    for (LabelSet& some : LabelSet::all(sources.size()).split_by_position(500, sources)) {
+      const Subset slab(std::move(some));
+      EXPECT_LE(slab.size(), 500);
+      found += cells.among({&slab}).pieces();
+    }
+  };
+  EXPECT_LT(share_read(read_slabs), 1);
+  EXPECT_EQ(found, counts_.size());
+}
+
 TEST_F(SealedStore, RefusesAFileThatLacksAChange) {
   store_.apply(late_, 1);
   add_counts(counts_, late_);
@@ -366,6 +406,18 @@ TEST_F(SealedStore, APassGoesOnWithAnotherCopy) {
     add_counts(counts_, late_);
     EXPECT_EQ(counts_in(store_), counts_);
   }
+}
+
+// Such files have enough cells for each port that a sweep keeps their sums.
+TEST(FilesOfOneTime, GiveASweepItsMttkrps) {
+  std::mt19937_64 random(1);
+  Entries entries = random_entries(random, 4, 100'000, 3000);
+  for (Key& port : entries.keys[2]) port.low %= 20;
+  CellStore store(4, Values::kLog1p);
+  store.apply(entries, 1);
+  for (uint64_t time = 1; time < 5; ++time)
+    store.seal(written(store, {{0, time}, {0, time}}, {256}), 1);
+  for (const uint64_t one_in : {1, 2}) expect_mttkrps(store.cells(), counts_of(entries), one_in);
 }
 
 TEST(Cancelling, AHugeSealedCountThatIsTakenBackLeavesNoRounding) {
