@@ -55,3 +55,8 @@ With files alone, a rolling restart at 94M cells a node took 48, 92 and 96 s a n
 - Each change of workers loses the changes that wait, and so calls for a full refresh. The next stop then waited for that, up to its limit of 60 s. It now waits only if the refresh moves the window, or is halfway to closing the gate.
 - A node emptied in eight steps, and each bound all labels of all files again. The steps now fall to two as the share in files rises.
 - The next node began to drain only when the last had its own tiles back. Both now go in the same steps.
+
+After those three a stop was still **twice as slow as 0.5.0's** at 16M cells a node: 29 to 39 s against 17 to 19 s, at a load of 200. We had taken binding for nearly free, from 18 ms for a local file of 46 cells a label. Two things made it dear:
+
+- A step goes in up to 16 shipments, and each bound every file anew. Those bindings also stayed, and cost every later pass. A store now has one binding for a file, and a step attaches all its parts first.
+- A reader fetched keys 512 at a time. For an heir each of those was a trip over the network, hundreds in a row for each file. It now reads a mode's keys at once.

@@ -44,6 +44,18 @@ std::vector<ByteRange> reads_of(const Directory& directory, std::span<const uint
   return reads;
 }
 
+constexpr std::string_view kKeysName = "list of keys";
+
+std::vector<Key> decode_keys(BytesView bytes, const Mode& mode, size_t part) {
+  wire::Reader reader(bytes);
+  std::vector<Key> keys = tensor::read_keys(reader);
+  if (keys.size() != std::min(kPartKeys, mode.labels - part * kPartKeys) ||
+      !reader.rest().empty()) {
+    throw Error(Code::kCorrupt, "a sealed file has a list of keys of the wrong length");
+  }
+  return keys;
+}
+
 }  // namespace
 
 Reader::Reader(std::shared_ptr<File> file, Identity expected, Reread reread)
@@ -141,20 +153,25 @@ Bytes Reader::reread(const Part& part, std::string_view what, const Error& cause
 
 std::vector<Key> Reader::read_keys(int mode, size_t part) const {
   const Mode& labels = directory_.modes[mode];
-  const Bytes bytes = read(labels.keys[part].part, "list of keys");
-  wire::Reader reader(bytes);
-  std::vector<Key> keys = tensor::read_keys(reader);
-  if (keys.size() != std::min(kPartKeys, labels.labels - part * kPartKeys) ||
-      !reader.rest().empty()) {
-    throw Error(Code::kCorrupt, "a sealed file has a list of keys of the wrong length");
-  }
-  return keys;
+  return decode_keys(read(labels.keys[part].part, kKeysName), labels, part);
 }
 
+// A mode's parts lie end to end, and a read may be a trip over the network. So one takes them all.
 std::vector<Key> Reader::read_keys(int mode) const {
+  const Mode& labels = directory_.modes[mode];
   std::vector<Key> keys;
-  for (size_t part = 0; part < directory_.modes[mode].keys.size(); ++part) {
-    const std::vector<Key> some = read_keys(mode, part);
+  if (labels.keys.empty()) return keys;
+  const uint64_t start = labels.keys.front().part.offset;
+  const uint64_t end = std::max(start, labels.keys.back().part.end());
+  Bytes all;
+  const auto failed_read = failure_of([&] { all = file_->read(start, end - start); });
+  for (size_t number = 0; number < labels.keys.size(); ++number) {
+    const Part& part = labels.keys[number].part;
+    Bytes bytes = all.substr(std::min<uint64_t>(part.offset - start, all.size()), part.bytes);
+    const auto cause =
+        failed_read ? failed_read : failure_of([&] { part.expect(bytes, kKeysName); });
+    if (cause) bytes = reread(part, kKeysName, *cause);
+    const std::vector<Key> some = decode_keys(bytes, labels, number);
     keys.insert(keys.end(), some.begin(), some.end());
   }
   return keys;
