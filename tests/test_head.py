@@ -35,5 +35,5 @@ def test_head_gives_the_headers_of_a_get_and_no_body(cluster: Cluster, path: str
 
 
 def test_head_changes_nothing(cluster: Cluster) -> None:
-    reply = ask(cluster, "HEAD", "/v1/verify")
+    reply = ask(cluster, "HEAD", "/v1/cluster/init")
     assert (reply.status, reply.headers["allow"]) == (405, "POST")
