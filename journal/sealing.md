@@ -46,6 +46,8 @@ The file is verified by reading it back from the fragments, and its digest is co
 - A reader healed every part but the directory, which it reads before it has a way to ask again. One torn copy then stopped its node for good: 13 of the first 200 seeds.
 - After a recovery every slab counts as busy for eight rounds. An idle cluster that had been upgraded from the real 0.5.0 saved once, sealed nothing, and never came back to it. A save now says that it met a busy period.
 - Sealing a period again may give a worker the very same bytes. The open copy then kept the old object alive, which on a lone node is the rotten one. This was found by reading.
+- Two mends were lost, though no cell was ever wrong. A damaged copy that was closed within a second forgot its damage. And rot in the table took one chunk of the directory away, so the read went to the origin and never checked the others.
+  We first blamed the test for that and weakened it, which was wrong. A copy now stays open until it is mended, and a bad table has all its chunks fetched again.
 - A shift in timing showed a race in the leader: it chose a replacement by the dead machine's last report.
 
 ## Planned stops

@@ -38,6 +38,7 @@ void CachedFile::set_origin(std::shared_ptr<File> origin) {
 // The table counts slots from 1, so that a hole in the file names none.
 void CachedFile::read_table() {
   const uint64_t size = local_->size();
+  if (size == 0) return;
   std::vector<uint32_t> table(chunks_.size());
   if (layout_ == Layout::kWhole) {
     std::iota(table.begin(), table.end(), 1);
@@ -48,10 +49,16 @@ void CachedFile::read_table() {
   for (uint32_t chunk = 0; chunk < table.size(); ++chunk) {
     if (table[chunk] == 0) continue;
     const uint32_t slot = table[chunk] - 1;
-    if (offset_of(slot) + range_of(chunk).size > size || !taken.insert(slot).second) continue;
+    if (offset_of(slot) + range_of(chunk).size > size || !taken.insert(slot).second) {
+      missed_.insert(chunk);
+      continue;
+    }
     chunks_[chunk] = {slot, true};
     slots_ = std::max(slots_, slot + 1);
   }
+  // A read that lacks one chunk goes to the origin whole, and would never check that one's
+  // neighbours.
+  if (!missed_.empty()) doubt({0, bytes_});
 }
 
 ByteRange CachedFile::range_of(uint32_t chunk) const {

@@ -165,8 +165,9 @@ std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& 
   const std::shared_ptr<CachedFile> cached = open_cached(file);
   if (auto reader = locked(env_, [&] { return entries_[stem].reader.lock(); })) return reader;
   const auto read_again = [this, stem, cached](const Error& cause, uint64_t offset, size_t size) {
+    Bytes bytes = cached->read_again({offset, size});
     report_damage(stem, cause);
-    return cached->read_again({offset, size});
+    return bytes;
   };
   std::shared_ptr<const sealed::Reader> reader;
   std::optional<Error> damage;
@@ -178,8 +179,8 @@ std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& 
   }
   if (damage) {
     // A copy with a bad directory is likelier torn or stale throughout than rotten just there.
-    report_damage(stem, *damage);
     cached->doubt({0, file.identity.bytes});
+    report_damage(stem, *damage);
     reader = std::make_shared<const sealed::Reader>(cached, file.identity, read_again);
   }
   return locked(env_, [&] {
@@ -191,10 +192,12 @@ std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& 
 
 void FileCache::report_damage(const std::string& stem, const Error& cause) {
   env_.locked([&] {
+    Entry& entry = entries_.at(stem);
+    entry.mending = entry.cached.lock();
+    spdlog::trace("{} is damaged: {}", stem, cause.what());
     if (env_.now() < next_report_) return;
     next_report_ = env_.now() + kBetweenReports;
     spdlog::warn("a local copy of sealed cells is damaged, and is fetched again: {}", stem);
-    spdlog::trace("{}: {}", stem, cause.what());
   });
 }
 
@@ -263,8 +266,11 @@ void FileCache::follow_catalog() {
 }
 
 void FileCache::fetch_missed() {
+  const auto is_mending = [](const Entry& entry) { return entry.mending != nullptr; };
+  const bool can_mend = std::ranges::any_of(std::views::values(entries_), is_mending) && has_room();
   std::vector<Need> needs;
-  for (const Entry& entry : std::views::values(entries_)) {
+  for (Entry& entry : std::views::values(entries_)) {
+    if (entry.mending && (entry.mending->missed().empty() || !can_mend)) entry.mending.reset();
     if (const auto file = entry.cached.lock()) needs.push_back({file, file->missed()});
   }
   for (const Need& need : needs) {

@@ -55,8 +55,9 @@ class FileCache final : public FileSource {
     std::weak_ptr<const void> user;  // A Draft, or `cached`.
     std::weak_ptr<CachedFile> cached;
     std::weak_ptr<const sealed::Reader> reader;
-    Time needed_at;               // When the tiles last needed half of its slots.
-    std::optional<Time> open_at;  // When it was last seen open, or else first seen.
+    Time needed_at;                       // When the tiles last needed half of its slots.
+    std::optional<Time> open_at;          // When it was last seen open, or else first seen.
+    std::shared_ptr<CachedFile> mending;  // Keeps a damaged copy open until it is mended.
   };
 
   struct Need {

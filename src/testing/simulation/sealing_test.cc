@@ -93,7 +93,25 @@ TEST_F(Sealed, EveryLocalCopyMayHoldAnotherFile) {
   EXPECT_GT(damage_reports(), 0);
 }
 
-TEST_F(Sealed, RottenCopiesAreMended) {
+class Rotten : public Sealed, public testing::WithParamInterface<int> {};
+
+TEST_P(Rotten, CopiesAreMended) {
+  stream(3, GetParam(), 0);
+  ASSERT_TRUE(clients().finish(120s));
+  world().run_for(30s);
+  restart_all([](Bytes& copy) {
+    for (size_t i = 7; i < copy.size(); i += 50) copy[i] ^= 1;
+  });
+  ASSERT_GT(damage_reports(), 0);
+  world().run_for(30s);
+  const uint64_t reports = damage_reports();
+  restart_all([](Bytes&) {});
+  EXPECT_EQ(damage_reports(), reports);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sealed, Rotten, testing::Values(1, 5, 11, 16));
+
+TEST_F(Sealed, RottenCopiesGetTheirOwnBytesBack) {
   strategy_ = partition::Strategy::kNaive;  // No tile moves, so every copy is in use.
   stream_and_rest(3);
   const sim::Drive::Image sound = copies_on(1);
