@@ -15,7 +15,7 @@ void Page::for_each(size_t chunk, Visit visit) const {
 Result::Result(std::vector<Bytes> chunks, size_t chunk_rows, size_t rows, Memory& memory)
     : chunks_(std::move(chunks)), chunk_rows_(chunk_rows), rows_(rows), lease_(memory) {
   size_t bytes = sizeof *this;
-  for (const Bytes& chunk : chunks_) bytes += sizeof chunk + chunk.capacity();
+  for (const Bytes& chunk : chunks_) bytes += sizeof(Bytes) + chunk.capacity();
   lease_.resize(bytes);
 }
 

@@ -152,7 +152,7 @@ void Extent::read_numbered(std::span<const uint32_t> pages, RunVisitor visitor) 
       visitor(*edge->second);
     }
   }
-  read_pages(inner, [&](size_t number, const Run& page) {
+  read_pages(inner, [&](size_t, const Run& page) {
     if (has_all_times_) return visitor(page);
     if (const RunPointer some = trimmed(page)) visitor(*some);
   });

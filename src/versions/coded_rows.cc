@@ -29,7 +29,6 @@ struct Parcel {
 struct ReadChain {
   static constexpr net::MessageKind kKind = 100;
   static constexpr Lane kLane = Lane::kBulk;
-  static constexpr bool kRelayed = true;
   struct Reply {
     fragments::Shape shape;
     uint64_t serial = 0;                       // Of the last patch.
