@@ -158,11 +158,6 @@ class Client:
         for finding in body["findings"] if part == "/findings" else ():
             for name in TRIAGE:
                 finding.pop(name, None)
-        # Where these say nothing, they go, so that release 0.5.0 gives the same document during an upgrade.
-        if body.get("complete_from") in (None, body.get("history_start")):
-            body.pop("complete_from", None)
-        if body.get("history_start") == body.get("window_start"):
-            body.pop("history_start", None)
         if "version" in body:
             found["version"] = body["version"]
         text = json.dumps(body, separators=(",", ":"))

@@ -15,7 +15,7 @@ def covers(document: Json, batch: BatchId) -> bool:
 
 
 def history_start(document: Json) -> int:
-    """The oldest time that a version stores, or 0. A record leaves it out if it is the window's start."""
+    """The oldest time that a version stores, or 0. Release 0.5.0 stores only its window."""
     return document.get("history_start", document.get("window_start")) or 0
 
 

@@ -118,7 +118,7 @@ class Models:
             held = previous_window <= window <= limit
             yield unless(held, f"version {version} starts at {window}, not in {previous_window}..{limit}")
             # An upgrade lengthens the history, which is then whole only from where the window was.
-            whole = max(oldest, history.documents[version].get("complete_from", 0))
+            whole = max(oldest, history.documents[version].get("complete_from") or 0)
             has_history = history.record.settings.protocol >= 6 or previous_whole < previous_window
             limit = max(previous_whole, end - 3600 * history_hours) if history_hours and has_history else window
             held = previous_whole <= whole <= min(limit, window)

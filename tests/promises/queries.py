@@ -86,7 +86,7 @@ class Table:
         """The pages must be the start of the true answer, in the order that was asked for, or all of it."""
         request, first = pages[0].request, pages[0]
         where = f"version {document['version']} from {first.node} at {first.start:.3f} for {request}"
-        if _first_time(request, document) < min(document.get("complete_from", 0), request.get("to", math.inf)):
+        if _first_time(request, document) < min(document.get("complete_from") or 0, request.get("to", math.inf)):
             return unless("warning" in first.reply, "no warning that these hours are not whole:", where)
         if first.path == "/decompose":
             cells = self.totals(request | {"group_by": []}, document)[()][1]
