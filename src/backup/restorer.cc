@@ -98,7 +98,9 @@ Apply::Reply Restorer::answer(const Apply& request) {
   }
   site_.ledger.wait_until(env_.now() + kPoll, is_published);
   if (const auto failure = std::exchange(failure_, {}); failure && !is_applied()) {
-    throw Error(*failure);
+    // The command would take a full disk's 503 as a reason to try again, for ever.
+    const bool may_pass = failure->code() == Code::kUnavailable || failure->code() == Code::kBusy;
+    throw Error(may_pass ? Code::kUnavailable : Code::kConflict, "{}", failure->what());
   }
   return {.is_applied = is_applied(),
           .version = is_published() ? std::optional(state_.latest_version()) : std::nullopt,

@@ -35,6 +35,21 @@ bool is_held(const Manifest& manifest, const ledger::BackupBook& book) {
          });
 }
 
+// The snapshot may be a few records past the hold, and so name something that is not held.
+BeginBackup::Reply take_snapshot(const engine::Site& site, BackupId id) {
+  BeginBackup::Reply listing = list_contents(site, id);
+  Manifest& manifest = listing.manifest;
+  Bytes snapshot = unlocked(site.rpc.env(), ledger::begin_snapshot(site.ledger.state(), 0));
+  const fragments::Extent stored = site.objects.write({objects::file_of(std::move(snapshot))})[0];
+  manifest.objects.push_back({stored.object, stored.bytes});
+  site.ledger.propose(ledger::RenewTransfer{manifest.id, false, stored.object});
+  if (!is_held(manifest, site.ledger.state().backups)) {
+    throw Error(Code::kUnavailable, "the cluster saved its cells just as the backup began");
+  }
+  spdlog::info("a backup begins at version {}", manifest.version);
+  return listing;
+}
+
 // The index at which each transfer was last renewed.
 std::map<BackupId, uint64_t> renewals(const ledger::BackupBook& book) {
   std::map<BackupId, uint64_t> all;
@@ -59,22 +74,18 @@ Error transfer_is_over() {
       to_seconds(kLease)};
 }
 
-// The snapshot may be a few records past the hold, and so name something that is not held.
+// The holds of failed tries would take the places of other backups.
 BeginBackup::Reply answer(const engine::Site& site, const BeginBackup& /*request*/) {
   const BackupId id = site.rpc.env().random() | 1;
   site.ledger.propose(ledger::BeginBackup{id});
-  BeginBackup::Reply listing = list_contents(site, id);
-  Manifest& manifest = listing.manifest;
-  Bytes snapshot = unlocked(site.rpc.env(), ledger::begin_snapshot(site.ledger.state(), 0));
-  const fragments::Extent stored = site.objects.write({objects::file_of(std::move(snapshot))})[0];
-  manifest.objects.push_back({stored.object, stored.bytes});
-  site.ledger.propose(ledger::RenewTransfer{manifest.id, false, stored.object});
-  if (!is_held(manifest, site.ledger.state().backups)) {
-    site.ledger.propose(ledger::EndTransfer{manifest.id});
-    throw Error(Code::kUnavailable, "the cluster saved its cells just as the backup began");
+  std::optional<Error> failure;
+  try {
+    return take_snapshot(site, id);
+  } catch (const Error& error) {
+    failure = error;
   }
-  spdlog::info("a backup begins at version {}", manifest.version);
-  return listing;
+  site.ledger.propose(ledger::EndTransfer{id});
+  throw Error(*failure);
 }
 
 Bytes answer(const engine::Site& site, const ReadObject& request) {

@@ -2,7 +2,7 @@
 
 #include "tools/backup/backup.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "env/os/scratch_folder.h"
 #include "testing/simulation/promises.h"
@@ -193,6 +193,34 @@ TEST_F(Transfers, ABackupKeepsWhatSavesHaveReplacedSinceItBegan) {
     world().run_for(10s);
   };
   EXPECT_GT(back_up(link, folder_).manifest.log.size(), 0);
+}
+
+TEST_F(Transfers, NameFullDisksAndSucceedOnceThereIsRoom) {
+  const auto set_capacity = [&](uint64_t bytes) {
+    for (const NodeId node : cluster().members()) drive(node).conditions().capacity_bytes = bytes;
+  };
+  const auto fails_with = [](Code code) {
+    return testing::Throws<Error>(
+        testing::AllOf(testing::Property(&Error::code, code),
+                       testing::Property(&Error::what, testing::HasSubstr("room"))));
+  };
+  found(3);
+  SimulatedLink link(cluster());
+  set_capacity(cluster().options().log.reserve_bytes);
+  EXPECT_THAT([&] { back_up(link, folder_); }, fails_with(Code::kFull));
+  EXPECT_TRUE(state().backups.holds.empty());
+  set_capacity(1 << 30);
+  back_up(link, folder_);
+
+  trial_.emplace(calm_plan(3));
+  SimulatedLink to_empty(cluster());
+  to_empty.before_request = [&](std::string_view path) {
+    if (path == backup::Apply::kPath) set_capacity(cluster().options().log.reserve_bytes);
+  };
+  EXPECT_THAT([&] { restore(to_empty, folder_); }, fails_with(Code::kConflict));
+  to_empty.before_request = [&](std::string_view) { set_capacity(1 << 30); };
+  EXPECT_GT(restore(to_empty, folder_).version, 0);
+  trial_.reset();
 }
 
 TEST_F(Transfers, ThatWereKilledEndByThemselves) {
