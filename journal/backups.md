@@ -30,13 +30,14 @@ Only the third was built. Triage came along with no code. The history needed ten
 
 - The hold first came after the snapshot was stored, with a check that nothing had been freed between. A large ledger would have lost that race to saves every time. Now the hold comes first.
 - Every request went to the audit log, so a month's history would have pushed all else out of it. Now only the first does.
+- A full disk in a restore's last step gave 503, which the command could have retried for ever. It is now final.
 - Seed 253 of 400: the command was killed while a node went on applying the backup, and the second run was told that the cluster was not empty. An upload now sees that its own backup is the one that was restored.
 
 `backup_test.cc` makes backups through a whole random trial, kills some, and restores the last into a cluster of another seed while its nodes and the command are killed. It compares every cell, the history's too, before and after a restart.
 
 ## Measured
 
-In the runs of [objects.md](objects.md#measured), at 24M nonzeros, a first backup of 182 MB took 1.4 and 4.3 s. That is 7.7 bytes a cell with the log and the model. One that came 20 s and a save later copied 81 MB, in 0.7 and 1.3 s.
+In the runs of [objects.md](objects.md#measured), at 24M nonzeros, a first backup of 182 MB took 1.4 to 4.3 s. That is 7.7 bytes a cell with the log and the model. One that came 20 s and a save later copied about 80 MB, in 0.7 to 1.4 s.
 A restore onto five nodes took 16 and 17 s, of which 4 were the upload and the rest the first version's refresh.
 
 A restore into a cluster with no retention showed a wrong answer elsewhere: a query read an unset `history_start` as the window's start, and so left out the history.

@@ -45,14 +45,15 @@ Stripes, and a narrow cluster's open period, overlay and model. They are replace
 ## Measured
 
 `bench/repair_and_backup.py --nodes 5 --threads 1 --entries 100000000 --preload 30000000 --rate 100000`, with 23M to 29M nonzeros. Each stretch is 20 s, and the figures are its worst freshness in seconds.
-The 32 cores were shared with other work, whose load is given. It moves the figures more than a repair does.
+The 32 cores were shared with other work, whose load is given. So these runs neither show nor rule out the target of 5 s.
 
 | Load | Nothing | Backup | Second backup | Two nodes' fragments emptied | Killed, with its disk lost | Killed only |
 |---|---|---|---|---|---|---|
 | 70 to 130 | 2.4 | 3.3 | 2.0 | | 7.2 | |
 | 70 to 110 | 4.9 | 2.4 | 6.1 | 5.6 | 11.5 | 12.8 |
+| About 90 | 5.3 | 7.8 | 8.6 | 5.1 | 7.4 | 11.1 |
 
-Two nodes' 88 MB were rebuilt in 0.9 s, and one node's 44 and 49 MB in 1.1 and 1.4 s. A lost disk cost no more than the failover itself. No repair or backup was long enough to span many versions.
+Two nodes' 88 MB were rebuilt in 0.9 and 1.8 s, and one node's 44 to 49 MB in 1.0 to 1.4 s. A lost disk cost no more than the failover itself. No repair or backup was long enough to span many versions.
 
 ## Tested, and mistakes
 
