@@ -72,6 +72,18 @@ The same five faults, with the changes above and before sealed hours became file
 
 The rows took 0.1 to 0.2 s of that.
 
+With sealed files and the later gate, on nodes of one thread, and with the machine's load at 50 to 105:
+
+| Seconds after the fault | Nonzeros | Log | New attempt | Rebuilt | First version | Worst freshness |
+|---|---|---|---|---|---|---|
+| Two of five are killed | 65M | 19 MB | 0.27 | 0.82 | 2.23 | 3.1 |
+| Two of five go silent, with the leader | 67M | 23 MB | 2.18 | 2.76 | 4.23 | 5.0 |
+| One of three is killed, at 100,000 entries/s | 22M | 6 MB | 0.26 | 0.78 | 2.36 | 3.9 |
+| The same | 89M | 6 MB | 0.23 | 1.00 | 2.74 | 3.0 |
+
+So four times the cells added 0.2 s. But an earlier build was failed straight after a load of 246M entries, with no wait for sealing and 157 MB of log. It took 8.6 s for checkpoints and 2.1 s for the log,
+and its worst freshness was 19.8 s. The replay still follows the lost nodes' share of the log.
+
 ## What is left
 
 - **The gate.** A failure loses the recent changes that a probe reads, so the next check is a look at all cells, and that waits for the heirs' files. At this size the gate has room for under a second of the stream, so the first version waits for both.
