@@ -61,6 +61,8 @@ Finds are [only a sample](bugs/small_scans_pass_the_probe.md), so each component
 
 Scouts stop after a sweep and a half, and left patterns of 50 cells up to a tenth too weak. So what a rival lacks is counted from 1.1 times its energy.
 
+Since 0.6.0 only the rivals' part in the newest time bins is added by its norm: see [what the gate costs](gate-cost.md#a-tighter-bound).
+
 The discount for finds that resemble a component is gone. In that run no find had earned it.
 
 ## Options

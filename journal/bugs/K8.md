@@ -83,8 +83,18 @@ The share of rows within 10% at the worst check, with 30 or 40 checks a run, and
     fit_study --scenario classic --seed 88 --entries 11000000 --hours 11 --retain-bins 8 --batch-entries 25000 \
       --preload 8000000 --lag-rounds 3 --checks 30 --random-starts 0 --most-sweeps 1 --contests 0 --measure-rows
 
-**Cost:** At 5 million cells, rounds take 1.6 us an entry on the standard stream, where they took 0.8, and 4 to 5 on the classic one, where they took 1 to 2. Refreshes take 12 to 25 at that size.
-The first sample took 0.20 us an entry at 300 million cells, half of it for heavy sources and half for passes that a bar of 7% set off. Heavy sources are now sampled less often.
+**Cost.** The first sample took 0.20 us an entry at 300 million cells, half of it for heavy sources. Sampling those less often made it worse on a busy node: 1.3 us at 100 million cells, with a pass in every second or third round.
+Nine in ten sampled sources had no strong row, and light ones counted as much as the heavy ones that stood for several. Commit dd483652 made five changes together:
+
+- Weak sources are sampled one in six, and each source counts for those that it stands for.
+- Rounds solve only the very young, and only once the open bin has grown by 6%.
+- All young sources are solved before a pass is considered.
+- What a pass does not cure raises the bar for a while.
+- Nothing is mended behind a closed gate.
+
+After that the worst check had 99.7% on standard 93, a new seed, and 99.9% on classic 79. Those two runs skipped mending behind a closed gate, as a node does. Many-campaigns 7131 had 99.5%, and 99.4% with nonnegative factors, at six checks each. [The cost of a node](../gate-cost.md) has the time.
+
+Scaling young rows by the growth of the open bin would read no cells. We did not build it, since it would spoil the right row of a new host whose flows are late.
 
 **Wrong guess:** That the victims at 1.10 had been mended twice, by a flush and by a round. Solving the fans after each flush changed nothing.
 
