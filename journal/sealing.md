@@ -62,3 +62,34 @@ After those three a stop was still **twice as slow as 0.5.0's** at 16M cells a n
 
 - A step goes in up to 16 shipments, and each bound every file anew. Those bindings also stayed, and cost every later pass. A store now has one binding for a file, and a step attaches all its parts first.
 - A reader fetched keys 512 at a time. For an heir each of those was a trip over the network, hundreds in a row for each file. It now reads a mode's keys at once.
+
+## What it comes to
+
+    bench/restart_times.py BINARY --nodes 3 --threads 1 --entries 100000000 --hours 8 --rate 20000 --rest 15 --repeats 1
+
+Single runs of wall time on a shared machine of 32 cores, so only large differences mean anything. The first two ran in turn. The third had 180M entries in 14 hours.
+The fourth had 400M in 24 hours and three threads a node, and is of the first code, before all five changes above. None of those five was timed alone.
+
+| | 0.5.0 | Now | Now | The first code |
+|---|---|---|---|---|
+| Cells a node | 24M | 24M | 42M | 94M |
+| The machine's load | 140 to 93 | 21 to 140 | 73 to 28 | 56 to 75 |
+| All are killed, until a fresh version, s | 3.3 | **14.0** | 3.1 | 3.3 |
+| Each node in turn, from SIGTERM until it is up, s | 12.8, 11.9, 11.2 | 6.5, 11.7, 11.1 | 4.9, 5.2, 5.0 | 48, 92, 96 |
+| One is killed, until a fresh version, s | 2.2 | 1.7 | 1.0 | 3.1 |
+| Disk, bytes a cell | 9.2 | 13.3 | 14.6 | 12.7 |
+| Memory for cells and labels, bytes a cell | 4.89 | 2.35 | 1.71 | 1.18 |
+
+Of the 14.6 bytes, 6.7 were coded files, 4.5 local copies, and 2.9 the log and the other checkpoints. One run at 47M cells had **18.4** just after its load, and we did not see of what.
+A rolling restart leaves borrowed chunks for ten minutes, which was not measured.
+
+**Nothing here was run at a billion.** At these sizes 0.5.0 is as quick, so the runs show only that the times no longer follow the tensor.
+
+## What is left
+
+- **A restart of all can still need a full refresh before its first version.** The cells were back 3 to 5 s after the start in every run. But in two of six the gate was then closed, and the refresh took 8 and 10 s more.
+  The likely cause is that the changes that waited, and the last refresh's watch, die with the processes. That refresh does follow the tensor, and at a billion would probably pass 30 s.
+- The open bin is still saved whole several times, as a checkpoint, before it is sealed once.
+- What sealing costs a bulk load was not measured alone.
+- Whoever borrows a stopping node's tiles copies their pages before the hand-over. Leaving that until a pass needs them would gain little, since each change of workers calls for such a pass.
+- Nothing scrubs the local copies. Rot in one is found when it is read.
