@@ -1,12 +1,12 @@
 # A file for sealed cells
 
-`src/sealed` has the format, its writer and its reader. **No node uses it, and it is not frozen.** The second half of this page is the plan for
-wiring it in. That half is a proposal, and none of it was built.
+`src/sealed` has the format, its writer and its reader, and `src/tensor` keeps cells in such files. The first half of this page chose the format, before any node used it.
+[The second](#files-under-a-store) is about the store and its passes. [Sealing](sealing.md), [objects](objects.md), [the history](history.md) and [backups](backups.md) build on them.
 
 ## The problem
 
-Sealed cells live only in memory, as `Run`s whose label numbers belong to one node. So a cell takes 5.2 bytes of heap, a save packs it again, a restart
-sorts it again, and nobody can ask who called an address. One immutable file should serve kernels, saves, history, queries and backups.
+Sealed cells lived only in memory, as `Run`s whose label numbers belong to one node. So a cell took 5.2 bytes of heap, a save packed it again, a restart
+sorted it again, and nobody could ask who called an address. One immutable file should serve kernels, saves, history, queries and backups.
 
 | Target | Measured on the file alone | |
 |---|---|---|
@@ -140,73 +140,95 @@ Searches, scans, totals and MTTKRPs are compared with a map, for 3 to 5 modes, e
 is refused with a cause or changes no answer, and no search gives a wrong cell first. The same holds for a stale file, a power loss before a sync, and rot. Six bugs that were planted one at a time each failed a test.
 The fuzz target `sealed_file` ran for seven minutes under the sanitizers, with checksums linked out, and found nothing in over 3 million inputs.
 
-**Before it is frozen:** run it through the simulation's faults in whole clusters, keep a sample in `tests/released`, and list it in `docs/formats.md`. Pages hold `tensor::Coding` as it lies in memory, and
-parts use `write_keys` and `write_column`, so the sample must pin those too. A site's number means something only with the ledger's `Sites`, which a backup must therefore carry.
+The format was frozen after the simulation had run it in whole clusters. Pages hold `tensor::Coding` as it lies in memory, and parts use `write_keys` and `write_column`, so the samples in
+`tests/released` pin those too. A site's number means something only with the ledger's `Sites`.
 
-## The plan for wiring it in
+## Files under a store
 
-### What stands in the way
+A tile is the sum of its *extents*, each a range of positions and times of one file, and of its slabs, which hold only what is in memory. A piece in a slab goes from the file's count to the new one,
+so linear kernels just add the two.
 
-1. **`os::Folder` drops a file from the page cache at every read of 4 KiB or more,** and at every sync. Each pass would go to the device. The benchmark uses a plain descriptor for that reason.
-   `Disk` needs a way to open a file that stays cached, and that does not create one that is missing.
-2. **A simulated read yields its fiber.** Kernels run in `parallel_for`, and may now throw `kCorrupt` or `kIo`. Every caller of a kernel must survive that.
-3. **Passes take `Run`s, and rely on one order of labels.** A file is sorted only within a page, and by its own numbers. So `Merger` cannot join two files, or a file and a young run.
-4. **History cannot afford a local copy.** With one it takes 11.0 bytes on five nodes, and 11.5 on nine. The window can: 13.2 to 14.8 at 1,000 nodes, before the log.
+The plan was to put a file inside a slab, in place of its base. I dropped that before building it. Each tile groups small bins into slabs in its own way, while a file's times are the same for all tiles,
+so every division and join of slabs would have had to cut files. Beside each other, the slabs' code needed one change: it no longer takes a cell's oldest count to be zero.
 
-### Agree on these first
+| Step | What it does | What it reads |
+|---|---|---|
+| `seal` | Drops the runs up to the file's stamp, and looks up the old counts of the later ones again, since a merge may have joined changes from both sides. Each tile's digest must stay the same | The keys, and the pages of the later changes |
+| `attach` | Binds all of the file's labels. Binding only those in use would read the range, over the network | The keys, and the pages that a range's end cuts |
+| A late row | Is looked for in the runs first. A tile's others are sorted by page, and 32 pages are asked for at once | Each such page once for each tile, slab and round |
+| A split | Makes two extents, which keep their halves of the cut page in memory | That page |
+| An overlay or a move | Carries the old counts, and the checksums of the files that they came from. A store with other files there looks them up | Nothing |
+| Shedding labels | Rewrites the bindings | Nothing, unless the exact labels of part of a file are wanted |
+| A survey, and the writer | Walk all files and runs by position, and sort some 4,000 cells at a time | Every page |
+| A raw count that is taken back | Loads the extent if the rest would be lost in rounding | That extent |
 
-- **`ledger::SealedFile`** is an `Identity`, the times, the stripe `through` which it is current, the ranges in which it is still current, and a `Receipt`. It takes the place of a whole period's `Checkpoint`.
-  Overlays, the open period and the model are saved as today. The file is written from a published version, verified, coded, and only then recorded. A crash before the record leaves only garbage.
-- **`tensor::Base`** is an interface that a `Slab` may hold in place of its tight runs: totals, blocks of a range with their binding, and the counts of given cells. `sealed` implements it, so `tensor` imports nothing new.
-- **A local file is named by its identity.** It is only a cache, so it needs no sync. One that fails a check is deleted and fetched again, and the pass starts over.
-- Three times replace `window_start`: the first that is modelled, the first that is stored, and the first that is accepted.
+Every read is checked. A page that fails is asked for once more, from the coded copy, so the pass goes on. If that fails too, the pass throws and the store is unchanged. `parallel_for` used to run all its items after a
+failure, each of which might wait for the network, and now stops.
 
-### Five pieces
+## What a pass costs
 
-| Piece | Changes | Goes | Done when |
-|---|---|---|---|
-| 1. Store and kernels | `Slab`, `Tile`, `CellStore`, `Cells`, `scatter`, `lanes`, `Sieve`, `Sweep`, `Lookup`, `miniature`; `Disk` | `Run`'s renumbered form, for sealed cells | The tests of `tensor` and `cp` pass with every quiet slab in a file |
-| 2. Sealing, moves and restart | `engine/save`, `Arrears`, `hand_over`, `recovery`, `Catalog` | `ObjectEncoder`'s whole periods, and the lending of sealed cells in a planned stop | A restart opens its files, and replays only the tail |
-| 3. Coded objects and repair | `fragments::Store`, `Shelf`, `Reader`; a `File` that reads from fragments | Repair by saving from memory (`is_weak`, `Period::rewrite`) | Five nodes lose two disks, and then two others |
-| 4. History and retention | `intake::Window`, `engine/window`, `ledger/retention`, `Catalog`; surveys | | Hours leave the model and stay on disk, and take late rows |
-| 5. Queries and backups | `CellSource`, `serve`, `tools` | `CellStore::find`'s pass over all cells | Both work on a running cluster |
+`sealed_bench`, on the standard hour, in ns a cell of one thread. The machine's load was 30 to 100, so each run has its own figure for runs. *Sifted* means that one source and one destination in four have rows.
 
-Each can start on the interfaces above, with files in memory (`sealed/test_files.h`). Only piece 2 writes the new record, and only once the roster is at the new level.
+| | MTTKRP: runs | File | Sifted: runs | File |
+|---|---|---|---|---|
+| Translate each cell (9a1d71e0) | 5.9-6.8 | 10.3-11.3 | 1.3-1.8 | 4.1-5.4 |
+| **Sift in the file's numbers, and copy the wanted rows (e839034f)** | 5.8-6.6 | 6.2-7.7 | 1.3-1.9 | 2.2-3.0 |
+| The same, in a later run | 5.5-6.4 | 6.9-8.4 | 1.3-1.8 | 2.9-3.8 |
+| That run, for mode 0, with the file dropped from the page cache | 5.9 | 10.2 | 1.7 | 5.8 |
 
-**1. Store and kernels.**
-- A pass goes file by file. All threads share one copy of that file's rows, take ranges of its pages, and use today's lanes. `sealed::Mttkrp` is the form for one thread.
-- Most sweeps of a refresh work on the core. There, copy only the core's rows, and make its `Subset` in the file's numbers. That should shrink both the copy and the gap of 1.2, so time it first.
-- **Late rows** stay young runs above the file, with their old counts, which linear kernels just add. An old count comes from `search` with a range of one position, since a fibre lies in one page. Sort a round's late entries by position, and read
-  each page once. A page costs about 9 µs, so 1% of late entries cost up to 90 ns an entry; `search` is not yet made for such a batch. When the young runs reach an eighth of the file, write it anew.
-- A label is live while a binding names it, so shedding labels reads no sealed cell, and only rewrites the bindings.
-- A period with few cells for each label is twice as fast as `Run`s, and takes about as much heap. Load such a file with `apply`, and keep the file only as its saved form.
+I began with translation because it let every pass keep its code, and I guessed that passes over all cells were a tenth of a node's time. That was wrong. In a real node `Binding::translate` alone was 12.5% of the profile, and the work
+for each core halved. So the MTTKRP, `reached`, `among` and `sums_on_nonzeros` now go file by file through a `FileSieve`, and translation fell to 2.4%. Samples, glimpses and surveys still translate.
 
-**2. Sealing, moves and restart.**
-- The save job seals a period that has gone quiet, from its snapshot. Between rounds, each slab then swaps the runs up to that stamp for the file. A snapshot keeps its files open, so a rollback needs nothing new.
-- The writer reads a `CellStore`. To write a file anew it needs the old one as a `Base`, and it should take its tiles on several threads.
-- **A split** changes only ranges. `totals_in` gives each side's totals, and `Tile::cuts` can use the directory.
-- **A move** sends the young runs and the rows as today, so it keeps its cache. For each sealed period the old owner writes a small file of the range, which the heir verifies against the committed file's totals. That file is local only, and the coded
-  object stays as it is. After many moves a node has many small files of a period, at up to 1.1 bytes of heap a cell, so it joins them in the background.
-- **An heir of a dead node** reads the range's pages and the keys from the fragments. `Arrears` stays for that, and the directory replaces the `Manifest` of sealed periods.
-- **A restart** opens the files that the catalog names, binds them, and replays the log: by extrapolation, about 1.5 s of one core for 3 billion cells, and then the tail. It verifies them later, in the background.
-- Folders of 0.5.0 are adopted as today. Their periods are quiet, so ordinary sealing converts them.
+The second row has four more changes, none of which I timed by itself:
 
-**3. Coded objects and repair.**
-- An object is a file's bytes, in segments of a fixed size. The code is systematic, so a page can be fetched as a byte range from the one or two nodes that hold it, and its own checksum proves it. Decode a segment only if that fails.
-- Repair reads k fragments of a segment, and writes the one that is lost. It needs no cells, and so covers history. Deal the segments to all nodes by hash, and pace them by `Targets::await_wave`. A new record adds the holder to the receipt.
-- A change of membership changes k and the width, so it codes each object again, from bytes to bytes. The identity stays.
-- At 1,000 nodes a node's hour is about 17 MB, and a fragment of it 38 kB. Several nodes' files then go into one object, each at its offset.
+- A mode's rows are copied only if the pass reads 16 cells for each, and if they fit 128 MiB. Otherwise the cells that pass the sieve are translated. Beside that a pass holds 4 bytes for each wanted label of one file.
+- For a file of one time, a sweep sums by port once, and gets the MTTKRPs of both time and port from that. Runs mark a bit for each piece, which would be 375 MB at 3 billion cells.
+- A refresh takes sources in slabs. Slabs by index would each read every page, so over files they go by position.
+- The checksum uses xxHash's dispatch. It was 1.0% of a node's profile before, and 0.3% after.
 
-**4. History and retention.**
-- An hour that leaves the window loses its bindings and its local file. Its `SealedFile` stays.
-- Late rows for such an hour go to a small further file, whose counts a query adds to the first's. Join the two when it grows. They must be sealed before the log that holds them is freed.
-- 720 hours of 1,000 nodes' files do not fit the ledger. Put the list of each closed hour in a coded object, and keep one receipt an hour. Keep that hour's components in it too. `Shelf::index_` needs the same treatment.
-- Open history's files on demand. Their directories are 0.02 bytes a cell, which is 2 GB for a node's 30 days.
-- **Surveys** want a source's fibres across all hours. Take a short range of positions, scan it in each file, translate by `Binding::indexes`, and sort it with the young runs, as `Merger` does with its thousands of pieces.
-  `for_each_fibre` then keeps its callers. That pays the 3 ns of translation, and a source alone costs 0.3 ms a file.
+A file still loses most where a run skips blocks unread, since a page is copied and checked whole. A cold pass took 47% and 80% more processor time than a warm one. I did not measure how long it waited, or a whole node with a cold cache.
 
-**5. Queries and backups.**
-- A query holds a version's `Share`, as `HoldCells` does. It runs `search` on each file, a range of pages at a time within its share of the cores, and adds the young runs' changes. The pages that the index lists bound its cost beforehand, so that it can be refused;
-  `Selection` has that list, and should be made public. A page's range is a cursor for `next`.
-- A backup holds a version, writes its open periods and young runs as further files, and copies each identity that the folder lacks. Its manifest has the identities, the ledger and the totals. It is written last, and renamed into place.
-- A restore verifies every file before it changes anything. Files depend on neither the rank nor the nodes, so it codes them as they are, and each worker takes its ranges as an heir does.
+## In a node
+
+    tidecp bench --nodes 1 --window 150M --retain-hours 12 --threads 3 --rate 400k --readers 20
+
+Each row is one run, at a load of 30 to 110, and each passed its audit with no refusal. The first four ran under `perf` and the heap profiler. Memory is resident, without the page cache.
+
+| | 1,000 entries/s a core | p99, s | Bytes a nonzero: cells and labels | Rows | All memory | Preload, s |
+|---|---|---|---|---|---|---|
+| In memory, before sealing was wired in | 225 | 1.2 | 4.2 | 0.9 | 12.0 | 55 |
+| In memory, with the kernels of e839034f | 259 | 1.3 | 4.2 | 1.1 | 11.5 | 81 |
+| Files, each cell translated | 105 | 6.3 | 0.8 | 1.0 | 12.5 | 128 |
+| Files, with the kernels of e839034f | 249 | 2.5 | 0.8 | 0.7 | 9.0 | 169 |
+| df8c1831, with sealing turned off | 205 | 1.2 | 4.2 | 1.2 | 13.2 | 103 |
+| **df8c1831** | 192 | 1.6 | 0.8 | 1.0 | 7.1 | 55 |
+
+Another run of the last row took 159 s to preload, and my time limit ended it. Preloads vary so much that I cannot tell what sealing costs them.
+
+The target of 1.5 bytes is missed: cells, labels and rows take 1.5 to 1.8, with the open hour. **Most of the heap is neither.** In the largest profile of the third row, of 1,530 MB, a flush held 430 MB, runs in memory 320,
+a refresh 290, and the packed rows of several versions 270. Those overlap a little. They are the next thing to bound.
+
+Three billion nonzeros under 8 GiB were not tried. A run of 600 million failed in its preload, at 245 million published and 3.1 GB: a batch was not taken for two minutes, and was last refused for lack of memory for batches.
+The machine's load was about 250, which is the likely cause, but I did not show that.
+
+## The writer
+
+| ns a cell of one thread | Write | Verify |
+|---|---|---|
+| Each tile unpacked whole, at 50 bytes a cell | about 200 | 60 |
+| Walk by position, on all threads, and end pages where sources end (two runs) | 155, 182 | 60, 54 |
+| Hash each label once, gather the index in buckets of 512 labels, and place only the cells at a page's ends (f91133e8) | 121 | 41 |
+
+Ending pages at sources cost no space: 4.11 bytes a cell either way. It lets threads take pages that share no source's row. Each thread holds one tile's packed pages and one source unpacked. The index stays in memory until the end,
+at two bytes for each page of each label, so the writer's memory follows the period and is not a fixed budget.
+
+## What was tested in the store
+
+`sealed/store_test.cc` takes a store through random batches, files of any times and of some tiles, late swaps, cuts inside a heavy source, moves, grafts, expiries and shedding, and compares every pass with a map after each step.
+Of seven bugs that I planted, two survived: trusting an overlay's old counts above another file, and a sweep's sums by port. Each now has a test that catches it.
+
+## What is left
+
+- A full survey reads every sealed hour again, and its walk sorts each cell. Counts kept for each file could end that.
+- A survey of a few destinations could use the files' indexes, and a window that cuts a file of several bins trims each of its pages in every pass.
+- A read still zeroes a new buffer before it fills it.
