@@ -73,6 +73,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description="How many planted attacks get a component.")
     parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
     parser.add_argument("--entries", type=int, default=11_500_000, help="in 8 hours; then one has a million cells")
+    parser.add_argument("--ranks", type=int, nargs="*", default=[4, 16, 32, 64], help="to time one hour at")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=4, help="of each node")
     options = parser.parse_args()
@@ -90,7 +91,7 @@ def main() -> None:
             await_publication(url)
             tidecp("findings", "--url", url)
             tally.update(score(client, json.load(file), campaigns))
-            for rank in (4, 16, 32, 64):
+            for rank in options.ranks:
                 timed(client, f"one hour at rank {rank}", hour=FIRST_HOUR + 3 * 3600, rank=rank)
     for name, count in tally.items():
         print(f"{name}: {count}")

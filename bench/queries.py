@@ -83,7 +83,8 @@ def cpu_seconds(pid: int) -> float:
 
 
 def await_rest(pid: int) -> None:
-    while True:
+    """Gives the node up to a minute to finish its own work, which would count as processor time."""
+    for _ in range(20):
         before = cpu_seconds(pid)
         time.sleep(3)
         if cpu_seconds(pid) - before < 0.3:
