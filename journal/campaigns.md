@@ -31,6 +31,17 @@ A box may hold a few ordinary cells between the same hosts and ports.
 
 Eight campaigns of 2 to 8 scanners were also hidden among 20, 300 and 3,000 lone scans. At rank 32 the components with several findings had exactly those sizes each time, after 0.1, 0.3 and 1.6 s.
 
+## On new seeds
+
+On seeds 101 to 103, with `--entries 5600000`, all 24 attacks had a component of their own, against none in the cluster's model. Three kinds of campaign were whole each time.
+**The scanners of random halves were whole in only one of three,** so they lie at the threshold, and seed 1 flattered it.
+
+| A million cells on four threads, at rank | 4 | 16 | 32 | 64 |
+|---|---|---|---|---|
+| Seconds on seed 101 | 1.6 | 2.5 | 2.5 | 3.8 |
+| On seed 102, with a busier machine | 3.3 | 5.2 | 6.3 | Cut off |
+| On seed 1, under a load of 230 | 3.2 | 4.8 | 5.9 | 14.2 |
+
 A million sources with one cell each took 3.8 s at rank 16 on three threads, and 650 MB. The memory that a decomposition books beforehand is fitted to that one case.
 
 ## Not done

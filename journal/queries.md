@@ -29,6 +29,35 @@ Our times include HTTP and the parsing of the list, and DuckDB's include neither
 **The roofline.** A page that is read safely costs 0.55 ns a cell, and one column 0.3 to decode. The busiest destination is in every page, and takes 1.7 ns a cell, twice that.
 Grouping takes 34 ns a cell, since each cell's keys are fetched and hashed. Sums by a file's own label numbers should take about 3. That was not built.
 
+### A billion cells
+
+`--entries 1440M` on eight threads, under a load of about 40. It is one run, begun about two minutes after a bulk load, and DuckDB was not run at this size.
+
+| Query | Cells found | Median ms | Worst | Processor |
+|---|---|---|---|---|
+| One destination | 316 | 98 | 508 | 679 |
+| One drawn by traffic, by source | 12,000 | 82 | 334 | 627 |
+| The busiest, by hour | 3.6M | 197 | 203 | 1,856 |
+| One source | 375 | 3.8 | 22 | 12 |
+| 10,000, of which 10 occur | 4,800 | 106 | 312 | 938 |
+| 10,000 that all occur | 14M | 644 | 1,292 | 5,438 |
+| All cells, by hour | 1.01G | 660 | 752 | 5,961 |
+
+One destination should take about 14 ms of one core in files, and 30 for the open hour. It took fifteen times that, which is what a pass over memory costs. So most hours were
+probably not sealed yet, and the processor time may include the sealing. I did not check. Time it again on a node that has come to rest.
+
+### Freshness
+
+`bench/query_load.py -- --window 20M --rate 200k --seconds 45`, on one node of four threads, in turn.
+
+| | p99 without queries | With | A query's median | Its worst | The list |
+|---|---|---|---|---|---|
+| First pair | 7.88 s | 2.86 s | 16 ms | 0.26 s | 0.09 s |
+| Second pair | 1.42 s | 1.16 s | 8 ms | 0.09 s | 0.16 s |
+
+The machine's noise is far larger than a fifth, so this shows no harm and proves no bound. An earlier pair at 50M cells, under a load of 230, gave 36 s without queries and 99 s with.
+Queries of the history were not timed.
+
 ## Where the pages come from
 
 | Option | For | Against |

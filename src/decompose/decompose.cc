@@ -15,7 +15,7 @@ using Shares = decltype(Component::boxes);
 using Cell = std::array<Key, kMaxModes>;
 
 // Two boxes whose cells have a cosine of c gain 1 - c from a second component. So they share one
-// from a cosine of 0.4, which two scans of random halves of a network pass.
+// from a cosine of about 0.4. Scans of random halves of a network are at the edge of that.
 constexpr double kLeastGain = 0.6;    // Of one box's energy.
 constexpr double kLeastShare = 0.2;   // Of a box's energy, for a component to list it.
 constexpr double kNegligible = 1e-6;  // Of all energy, where there are no boxes.
