@@ -36,6 +36,27 @@ A longer window takes its hours back through the step that used to open it. A no
 I first planned a list of receipts in an object. That would have hidden them from repair. Since an object can hold all workers' files, an hour is one line in the book and one receipt, however many nodes there are.
 Small hours are merged within a block of up to 24 bins, and thin files are joined.
 
+`bench/history.py` gives two clusters the same 745 hours. Each pair is one run, on a machine with a load of 30 or more, so the times are rough. Failover and restart are medians of five.
+The second pair is of a build that made a pack of each hour and merged nothing, as happens with large hours.
+
+| From 24 bins to 720 | 5 nodes, 30,000 entries an hour | 9 nodes with a file each for every hour, 4,000 entries an hour |
+|---|---|---|
+| A node's memory, MB | 89.3 to 90.7 | 61.1 to 62.5 |
+| The ledger, kB | 78.0 to 77.9 (on one node, with 1,000 entries an hour) | 387 to 443 |
+| p99 freshness, s | 0.67 to 1.19 | 0.67 to 0.63 |
+| Failover, s | 1.20 to 1.22 | 0.36 to 0.47 |
+| Restart of all, s | 1.33 to 1.53 | 1.47 to 1.78 |
+| Disk for each further cell, bytes | 6.4 | 57 |
+
+Three times rose by over 20%. The first pair ran in turn under different loads, and the failovers' ranges overlap, so those two may be noise. The restart rose in both pairs; I did not find why.
+The 57 bytes are why small hours are merged: a file of 300 cells is mostly labels.
+
+A backfill of 60M entries over 720 hours into three nodes was acknowledged in 7 s and folded within 22 s, for 106 s of processor time with its merges. It ended at 6.6 bytes a cell, after a peak of ten times
+that in the log. So folded stripes now go after 10 s, and not 20 to 40.
+
+**A load in order is the weak case.** Eight hours of 5M cells through a window of two took 140 s of processor time with no history, and 230 to 320 s with one, under loads of 60 to 250. Filing, folds and merges
+should be about 60 s of that, so I suspect more refreshes. Letting the gate's refresh wait for the filing did not show a gain there. Joining the files of three nodes saved only 7% of their bytes, so only files of under a million cells are joined.
+
 ## Expiry starved
 
 A tensor of 23M cells grew to 36M under repeated faults. Full refreshes come at 16% of growth, so several must have finished without expiring anything. The window was checked only behind

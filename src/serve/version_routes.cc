@@ -77,12 +77,12 @@ void reply_with_version(Call& call, const View& view, CoversCache& cache, bool w
                         {"cell_digest", fmt::format("{:016x}", info.cell_digest)},
                         {"fit", info.fit},
                         {"fit_is_exact", info.fit_is_exact},
-                        {"window_start", nullptr},
-                        {"history_start", nullptr},
-                        {"complete_from", nullptr}};
+                        {"window_start", nullptr}};
   if (info.window_start) document["window_start"] = info.window_start->low;
-  if (info.history_start) document["history_start"] = info.history_start->low;
-  if (info.complete_from) document["complete_from"] = info.complete_from->low;
+  if (info.names_history) {
+    document["history_start"] = info.history_start ? info.history_start->low : json::value();
+    document["complete_from"] = info.complete_from ? info.complete_from->low : json::value();
+  }
   document["staleness"] = staleness_json(call.stamp(view));
   std::string text = to_text(document);
   if (covers) {
