@@ -84,6 +84,9 @@ With sealed files and the later gate, on nodes of one thread, and with the machi
 So four times the cells added 0.2 s. But an earlier build was failed straight after a load of 246M entries, with no wait for sealing and 157 MB of log. It took 8.6 s for checkpoints and 2.1 s for the log,
 and its worst freshness was 19.8 s. The replay still follows the lost nodes' share of the log.
 
+Nine nodes of two threads in three zones held 64M to 67M nonzeros, at a load of about 25. A zone that went silent with the leader gave a worst freshness of 4.4 s, and four killed nodes with the leader 3.1 s.
+Neither stream had a refusal in its remaining 11 s. Every component kept its id in these runs, and in those of the table.
+
 ## What is left
 
 - **The gate.** A failure loses the recent changes that a probe reads, so the next check is a look at all cells, and that waits for the heirs' files. At this size the gate has room for under a second of the stream, so the first version waits for both.
