@@ -79,7 +79,7 @@ def follow(block: str, node: Node) -> None:
 
 
 def manual(number: int) -> Callable[[Node], None]:
-    section = (ROOT / "docs" / "backup.md").read_text().partition("\n## Copying the folders")[2]
+    section = (ROOT / "docs" / "operations.md").read_text().partition("\n## Backup and restore")[2]
     block = re.findall(r"```sh\n(.*?)```", section, re.S)[number]
     return lambda node: follow(block, node)
 
