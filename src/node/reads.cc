@@ -23,7 +23,7 @@ serve::VersionInfo info_of(const ledger::Published& published, const ledger::Sta
                           .window_start = figures.window_start,
                           .history_start = published.stored_start(),
                           .complete_from = state.retention.complete_from(published),
-                          .names_history = published.is_of_level6};
+                          .is_of_level6 = published.is_of_level6};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});

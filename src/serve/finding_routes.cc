@@ -58,7 +58,7 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{view->notation(), top, &info, &*triage};
+  const FindingWriter writer{view->notation(), top, &info, info.is_of_level6 ? &*triage : nullptr};
   json::array list;
   for (const auto& [score, finding] : page_of(passed, offset, limit))
     list.push_back(writer.listed(filter.shown(*finding)));

@@ -79,7 +79,7 @@ void reply_with_version(Call& call, const View& view, CoversCache& cache, bool w
                         {"fit_is_exact", info.fit_is_exact},
                         {"window_start", nullptr}};
   if (info.window_start) document["window_start"] = info.window_start->low;
-  if (info.names_history) {
+  if (info.is_of_level6) {
     document["history_start"] = info.history_start ? info.history_start->low : json::value();
     document["complete_from"] = info.complete_from ? info.complete_from->low : json::value();
   }
