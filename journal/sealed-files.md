@@ -201,8 +201,10 @@ Each row is one run, at a load of 30 to 110, and each passed its audit with no r
 | Files, each cell translated | 105 | 6.3 | 0.8 | 1.0 | 12.5 | 128 |
 | Files, with the kernels of e839034f | 249 | 2.5 | 0.8 | 0.7 | 9.0 | 169 |
 | df8c1831, with sealing turned off | 205 | 1.2 | 4.2 | 1.2 | 13.2 | 103 |
+| The same again | 264 | 1.1 | 4.2 | 1.1 | 12.4 | 53 |
 | **df8c1831** | 192 | 1.6 | 0.8 | 1.0 | 7.1 | 55 |
 
+So files cost 6% or 27% of the work for each core, by which run one compares with. The run on files also had more refreshes: 54, against 37 and 32.
 Another run of the last row took 159 s to preload, and my time limit ended it. Preloads vary so much that I cannot tell what sealing costs them.
 
 The target of 1.5 bytes is missed: cells, labels and rows take 1.5 to 1.8, with the open hour. **Most of the heap is neither.** In the largest profile of the third row, of 1,530 MB, a flush held 430 MB, runs in memory 320,
