@@ -104,3 +104,9 @@ overdraw it. A read of the history mostly waits for other nodes, so a query for 
 - **The simulation found a crash at once.** A node with an empty disk was dealt a part of the history before it knew the cluster's settings. It now waits to hear of the version.
 - **On a starved machine a small query got 413,** which no client retries. Running out of time now blames a query's size only if it has used a quarter of that time on a processor.
 - **I read a null `history_start` as "no history".** It means that all is stored, so a cluster that had dropped its retention answered from the window alone.
+
+## A client that hangs up
+
+A soak on an overloaded machine got no answer to any of 41 wide queries. Its client gave up after 5 s and asked again, while each abandoned query ran on for up to 25 s, so the retries kept their own backlog.
+The node that was asked now polls the client's socket between slices, and ends the query on all nodes. After 300 hang-ups on three nodes with 10M entries, a query of 0.1 s took 19 s before the change and 0.2 s after it, in one run each.
+A hang-up cannot be told from a client that has closed only its sending side, so a query's first second is always granted.

@@ -161,6 +161,7 @@ std::pair<NodeId, typename Request::Reply> QueryRun::next(net::Calls<Request>& c
       awaited.erase(answer->from);
       return {answer->from, *std::move(answer->reply)};
     }
+    effort_.insist_on_client();
     for (const NodeId node : awaited) {
       if (rpc_.is_unreachable(node) || state_.work.attempt != attempt_ || env_.now() > deadline) {
         throw Error(Code::kUnavailable, "node {} has some of these cells, and did not answer",

@@ -42,6 +42,7 @@ QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>&
   return locked(env_, [&] {
     insist_on_level();
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
+      effort.insist_on_client();
       try {
         return QueryRun(reads_, source_, effort).run(least, plan, order);
       } catch (const Error& error) {
@@ -53,10 +54,12 @@ QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>&
 }
 
 serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const Plan& plan,
-                                query::Order order, uint64_t question, size_t limit) {
+                                query::Order order, uint64_t question, size_t limit,
+                                const Abandoned& is_abandoned) {
   serve::Answer answer;
   const auto work = [&](size_t) {
     query::Effort effort = source_.effort();
+    effort.watch_client(is_abandoned);
     QueryRun::Outcome outcome = gather(least, plan, order, effort);
     if (outcome.rows.size() > policy().small_result_rows &&
         source_.memory().used() > policy().memory_bytes / 2) {
@@ -79,7 +82,8 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
 }
 
 serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> least,
-                                             const Plan& plan, const decompose::Request& request) {
+                                             const Plan& plan, const decompose::Request& request,
+                                             const Abandoned& is_abandoned) {
   const absl::Cleanup uncount = [this] { --decompositions_; };
   if (++decompositions_ > policy().most_decompositions) {
     throw Error(Code::kBusy, "this node is busy with other decompositions");
@@ -87,6 +91,7 @@ serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> 
   serve::Decomposition result;
   const auto work = [&](size_t) {
     query::Effort effort = source_.effort();
+    effort.watch_client(is_abandoned);
     auto [view, query, rows] = gather(least, plan, query::Order::kLabels, effort);
     if (rows.size() > policy().most_decomposed_cells) {
       throw Error(Code::kTooLarge,

@@ -24,10 +24,11 @@ class QueryService final : public serve::QueryService {
   QueryService(Reads& reads, MemoryWatch& memory, const Options& options);
 
   serve::Answer ask(std::shared_ptr<const serve::View> least, const Plan& plan, query::Order order,
-                    uint64_t question, size_t limit) override;
+                    uint64_t question, size_t limit, const Abandoned& is_abandoned) override;
   serve::Answer resume(const serve::Ticket& ticket, size_t limit) override;
   serve::Decomposition decompose(std::shared_ptr<const serve::View> least, const Plan& plan,
-                                 const decompose::Request& request) override;
+                                 const decompose::Request& request,
+                                 const Abandoned& is_abandoned) override;
   query::Policy policy() const override { return source_.policy(); }
   flows::Sites sites() override;
 

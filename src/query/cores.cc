@@ -48,7 +48,13 @@ Duration Cores::rest_for(bool is_short) {
   return duration_cast<Duration>(std::max(debt, Duration()) / policy_.core_share);
 }
 
+void Effort::insist_on_client() const {
+  if (client_has_gone_ && client_has_gone_())
+    throw Error(Code::kBusy, "the client closed its side of the connection, which ends a query");
+}
+
 void Effort::check() const {
+  insist_on_client();
   if (is_abandoned_) throw Error(Code::kUnavailable, "the query was given up");
   if (env_.now() < deadline_) return;
   if (is_delayed_) throw Error(Code::kUnavailable, "a failed node has used up this query's time");

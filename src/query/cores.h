@@ -53,6 +53,10 @@ class Effort {
   void note_delay() { is_delayed_ = true; }  // Its size is then not to blame if time runs out.
   void abandon() { is_abandoned_ = true; }
 
+  // On the node that was asked. Once the client has gone, this and check() throw kBusy.
+  void insist_on_client() const;
+  void watch_client(std::function<bool()> has_gone) { client_has_gone_ = std::move(has_gone); }
+
  private:
   void await_turn();
   void charge(Duration used);
@@ -66,6 +70,7 @@ class Effort {
   std::atomic<Duration::rep> computed_ =
       0;  // Processor time, which a busy machine does not inflate.
   std::atomic<bool> is_abandoned_ = false;
+  std::function<bool()> client_has_gone_;
 };
 
 }  // namespace tidecp::query

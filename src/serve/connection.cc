@@ -85,6 +85,13 @@ awaitable<bool> Connection::serve_one() {
 awaitable<void> Connection::answer(Message& message, Plan& plan,
                                    std::optional<Quota::Lease>& memory) {
   router_(message, plan);
+  if (plan.work == Work::kQuery) {
+    // A client may end its side and still read, so a quick query is always answered.
+    message.watch_client(
+        [has_hung_up = socket_.hangup_watch(), from = std::chrono::steady_clock::now() + 1s] {
+          return std::chrono::steady_clock::now() > from && has_hung_up();
+        });
+  }
   const bool is_small_batch = plan.work == Work::kBatch && message.declared_length().value_or(
                                                                SIZE_MAX) < policy_.small_body_bytes;
   memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),

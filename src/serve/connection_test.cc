@@ -48,6 +48,7 @@ class Http : public testing::Test {
       access_.identify(exchange, true);
       plan.work = exchange.method() == "PUT" ? Work::kBatch : Work::kExport;
       if (exchange.target() == "/healthz") plan.work = Work::kInstant;
+      if (exchange.target() == "/query") plan.work = Work::kQuery;
       plan.answer = [this, &exchange] { answer(exchange); };
     });
     client_ = connect();
@@ -62,6 +63,10 @@ class Http : public testing::Test {
         out.assign(kMebibyte / 2, 'x');
         return true;
       });
+    } else if (exchange.target() == "/query") {
+      while (!exchange.is_abandoned()) std::this_thread::sleep_for(10ms);
+      asleep_.count_down();
+      exchange.reply(200, "text/plain", "");
     } else if (exchange.target() == "/large") {
       exchange.reply(200, "text/plain", std::string(8 * kMebibyte, 'x') + "<>");
     } else if (exchange.target() == "/size") {
@@ -118,6 +123,12 @@ TEST_F(Http, AnswersPipelinedPlainAndChunkedRequests) {
                        "1\r\nc\r\n2\r\nde\r\n0\r\n\r\n"
                        "GET / HTTP/1.0\r\n\r\n"),
               ContainsRegex("<ab>.*<cde>.*<>"));
+}
+
+TEST_F(Http, TellsAQueryThatItsClientHasGone) {
+  connect("POST /query HTTP/1.1\r\n\r\n").close();
+  asleep_.wait();
+  EXPECT_THAT(converse("GET / HTTP/1.0\r\n\r\n"), EndsWith("<>"));
 }
 
 TEST_F(Http, InvitesABodyThatTheClientHoldsBack) {

@@ -87,7 +87,8 @@ void post_decompose(const Services& services, Call& call) {
     return query;
   };
   const auto [view, times, model] =
-      services.queries.decompose(services.versions.view(call.query()), plan, request);
+      services.queries.decompose(services.versions.view(call.query()), plan, request,
+                                 [&call] { return call.exchange().is_abandoned(); });
 
   json::object document = filter.describe(view->info().version, times, view->info().complete_from);
   document["nonzeros"] = model.nonzeros;

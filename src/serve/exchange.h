@@ -41,6 +41,10 @@ class Exchange {
   // Lets other uploads have the body's memory, while this request still waits for its answer.
   virtual void note_body_freed() = 0;
 
+  // Whether this is a query of over a second ago, and the client has ended its side of the
+  // connection. Any thread may ask while the handler runs.
+  virtual bool is_abandoned() const = 0;
+
   virtual void set_header(std::string_view name, std::string_view value) = 0;
   virtual void reply(int status, std::string_view content_type, BytesView body) = 0;
 

@@ -27,6 +27,7 @@ class Message final : public Exchange {
   std::optional<size_t> declared_length() const;
 
   void on_body_freed(std::function<void()> tell) { on_body_freed_ = std::move(tell); }
+  void watch_client(std::function<bool()> is_abandoned) { is_abandoned_ = std::move(is_abandoned); }
 
   // The reply's bytes that are ready, and whether make_more() would give others.
   Bytes take_output() { return std::exchange(output_, {}); }
@@ -47,6 +48,7 @@ class Message final : public Exchange {
   Bytes take_body() override { return std::exchange(body(), {}); }
   BytesView peek_body() const override { return parser_.get().body(); }
   void note_body_freed() override { on_body_freed_(); }
+  bool is_abandoned() const override { return is_abandoned_ && is_abandoned_(); }
   void set_header(std::string_view name, std::string_view value) override;
   void reply(int status, std::string_view content_type, BytesView body) override;
   void stream(std::string_view content_type, BytesView first, Source rest) override;
@@ -81,6 +83,7 @@ class Message final : public Exchange {
   boost::beast::http::request_parser<Body> parser_;
   std::map<std::string, std::string> headers_;
   std::function<void()> on_body_freed_ = [] {};
+  std::function<bool()> is_abandoned_;
   Bytes output_;
   Source source_;
   size_t header_bytes_ = 0;  // As they were sent.

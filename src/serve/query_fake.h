@@ -8,7 +8,7 @@ namespace tidecp::serve {
 class FakeQueries final : public QueryService {
  public:
   Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order /*order*/,
-             uint64_t question, size_t /*limit*/) override {
+             uint64_t question, size_t /*limit*/, const Abandoned& /*is_abandoned*/) override {
     const query::Query query = plan(*least);
     return {{least->info().version, question, query.group_by, query.times}};
   }
@@ -18,7 +18,8 @@ class FakeQueries final : public QueryService {
   }
 
   Decomposition decompose(std::shared_ptr<const View> least, const Plan& plan,
-                          const decompose::Request& /*request*/) override {
+                          const decompose::Request& /*request*/,
+                          const Abandoned& /*is_abandoned*/) override {
     return {least, plan(*least).times};
   }
 

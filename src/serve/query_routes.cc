@@ -85,7 +85,9 @@ void post_query(const Services& services, Call& call) {
   const auto least = services.versions.view(call.query());
   const auto plan = [&](const View& view) { return filter.at(view, group_by); };
   const Answer answer = ticket ? services.queries.resume(*ticket, limit)
-                               : services.queries.ask(least, plan, order, question, limit);
+                               : services.queries.ask(least, plan, order, question, limit, [&call] {
+                                   return call.exchange().is_abandoned();
+                                 });
   const Heading& heading = answer.heading;
   if (question != 0 && question != heading.question) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");

@@ -44,18 +44,22 @@ class QueryService {
   // is for the version that is read.
   using Plan = std::function<query::Query(const View&)>;
 
+  // Tells whether the client has gone. The work then ends with kBusy.
+  using Abandoned = std::function<bool()>;
+
   virtual ~QueryService() = default;
 
   // The first page of the result for `least` or a later version.
   virtual Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order order,
-                     uint64_t question, size_t limit) = 0;
+                     uint64_t question, size_t limit, const Abandoned& is_abandoned) = 0;
 
   // Throws kGone if the ticket has expired, or its node has lost the result.
   virtual Answer resume(const Ticket& ticket, size_t limit) = 0;
 
   // The plan's query groups by every mode, in their order.
   virtual Decomposition decompose(std::shared_ptr<const View> least, const Plan& plan,
-                                  const decompose::Request& request) = 0;
+                                  const decompose::Request& request,
+                                  const Abandoned& is_abandoned) = 0;
 
   virtual query::Policy policy() const = 0;
 

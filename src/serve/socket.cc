@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -108,6 +109,13 @@ void Socket::allow(Duration span) {
 void Socket::expire() {
   boost::system::error_code ignored;
   ignored = tcp_.cancel(ignored);
+}
+
+std::function<bool()> Socket::hangup_watch() {
+  return [descriptor = tcp_.native_handle()] {
+    pollfd wanted{.fd = descriptor, .events = POLLRDHUP};
+    return poll(&wanted, 1, 0) > 0;
+  };
 }
 
 void Socket::cut() {

@@ -48,6 +48,9 @@ class Socket {
   // While this is on, the client gets a reset in place of an orderly end, also if the process dies.
   void reset_if_closed(bool on) { tcp_.set_option(Tcp::linger(on, 0)); }
 
+  // Gives a function, for any thread, that tells whether the client has ended its side.
+  std::function<bool()> hangup_watch();
+
   // How many bytes have arrived that are not read yet.
   size_t available() const;
 

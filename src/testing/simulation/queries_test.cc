@@ -36,9 +36,9 @@ void Analyst::ask(Cluster& cluster) {
   std::optional<serve::Ticket> next;
   const auto read_page = [&](node::Node& node) {
     constexpr size_t kRows = 150;
-    const serve::Answer page =
-        next ? node.queries().resume(*next, kRows)
-             : node.queries().ask(node.versions().view({}), plan, query::Order::kLabels, 0, kRows);
+    const serve::Answer page = next ? node.queries().resume(*next, kRows)
+                                    : node.queries().ask(node.versions().view({}), plan,
+                                                         query::Order::kLabels, 0, kRows, {});
     EXPECT_EQ(page.heading.version, answer.version.version);
     page.page.for_each([&](std::span<const Key> keys, const query::Total& total) {
       EXPECT_EQ(total.cells, 1);
@@ -109,6 +109,27 @@ TEST(Queries, AreExactUnderRandomFaults) {
 
 using QueryPages = Scenario;
 
+TEST_F(QueryPages, AQueryEndsWhereverItsClientGoes) {
+  found(3);
+  const auto plan = [](const serve::View&) { return query::Query{.group_by = {0, 1, 2, 3}}; };
+  clients().flood(10);
+  world().run_for(20s);
+  int looks = 0;
+  const auto ask = [&](int goes_after) -> std::optional<Code> {
+    looks = 0;
+    const auto error = cluster().ask(0, [&](node::Node& node) {
+      node.queries().ask(node.versions().view({}), plan, {}, 0, 1,
+                         [&] { return ++looks > goes_after; });
+    });
+    return error ? std::optional(error->code()) : std::nullopt;
+  };
+  ASSERT_EQ(ask(INT_MAX), std::nullopt);
+  ASSERT_GE(looks, 2);
+  EXPECT_EQ(ask(0), Code::kBusy);
+  EXPECT_EQ(ask(1), Code::kBusy);
+  EXPECT_EQ(ask(INT_MAX), std::nullopt);
+}
+
 TEST_F(QueryPages, EachNextLastsAMinuteFromItsOwnPage) {
   found(3);
   const auto plan = [](const serve::View&) { return query::Query{.group_by = {0, 1, 2, 3}}; };
@@ -116,7 +137,8 @@ TEST_F(QueryPages, EachNextLastsAMinuteFromItsOwnPage) {
   world().run_for(20s);
   std::vector<serve::Ticket> tickets;
   ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) {
-    tickets.push_back(node.queries().ask(node.versions().view({}), plan, {}, 0, 1).next.value());
+    tickets.push_back(
+        node.queries().ask(node.versions().view({}), plan, {}, 0, 1, {}).next.value());
   }));
   const auto resume = [&](size_t page) -> std::optional<Code> {
     const auto error = cluster().ask(1, [&](node::Node& node) {
