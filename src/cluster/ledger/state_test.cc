@@ -422,13 +422,13 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
 }
 
 TEST_F(StateTest, BelowLevel6RecordsAndSnapshotsAreOfFormat5) {
+  EXPECT_EQ(encode_snapshot(state_).front(), 6);
+  state_.roster.members.at(2).protocol = 5;
   admit(offer({0}));
   publish();
   apply(checkpoint());
   apply(Keep{1, {{2, receipt()}}});
   apply(Pin{1min, "a"});
-  EXPECT_EQ(encode_snapshot(state_).front(), 6);
-  state_.roster.members.at(2).protocol = 5;
   const Bytes snapshot = encode_snapshot(state_);
   EXPECT_EQ(snapshot.front(), 5);
   EXPECT_EQ(wire::encode(decode_snapshot(snapshot)), wire::encode(state_));
