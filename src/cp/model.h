@@ -22,6 +22,7 @@ struct Settings {
   // What each member can spare for the moves of a search that hold many copies of the rows.
   double search_bytes = 1e18;
   factors::Kind factors = factors::Kind::kSigned;
+  double flush_bytes = 1e18;  // What this member has for its waiting changes and their flush.
 
   bool nonnegative() const { return factors == factors::Kind::kNonnegative; }
 };

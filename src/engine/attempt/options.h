@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_budget.h"
 #include "engine/files/policy.h"
 #include "partition/planner.h"
 
@@ -14,7 +15,7 @@ struct Options {
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   uint64_t pin_bundle_bytes = 8ULL << 20;  // A reader of one pinned share reads its whole bundle.
   double refresh_effort = 1;
-  double search_bytes = 1e18;  // See cp::Settings.
+  MemoryBudget budget;
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
   FilePolicy files;
 };

@@ -50,11 +50,15 @@ struct Attempt {
   // The most that one round should bring all workers together.
   uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
 
+  // What work may take on this node now. It needs no lock.
+  MemoryBudget budget() const { return site.options.budget; }
+
   cp::Context context(Team& team, const partition::Placement& placement) const {
+    const MemoryBudget memory = budget();
     return {team,
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             site.options.search_bytes, settings.factors}};
+             memory.refresh, settings.factors, memory.flush}};
   }
 
   SavedFiles saved_files() const { return {site.files, site.options.files, self()}; }

@@ -160,7 +160,10 @@ node::Options NodeFlags::options() const {
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
                      .rebalance_cells = 2 * round_entries,
-                     .search_bytes = kSearchShareOfLimit * memory_limit},
+                     .budget = {.refresh = kSearchShareOfLimit * memory_limit,
+                                .flush = memory_limit / 10.0,
+                                .survey = memory_limit / 20.0,
+                                .save = memory_limit / 20.0}},
           .usage = process_usage};
 }
 
