@@ -4,6 +4,8 @@ import contextlib
 import resource
 import socket
 import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -74,3 +76,31 @@ def test_stalled_tls_clients_hold_up_nobody(
     for download in downloads:
         with download.makefile("rb") as reply:
             assert reply.read().endswith(sources[-1].encode() + b"\n\r\n0\r\n\r\n")
+
+
+def test_stalled_uploads_that_keep_coming_starve_no_batch(start_cluster: StartCluster) -> None:
+    url = start_cluster(1, "--memory-limit-mb", "2000").urls[0]
+    one_was_cut, over = threading.Event(), threading.Event()
+    most_of_a_body = b" " * 1_000_000
+
+    def stall(link: socket.socket) -> None:
+        with contextlib.suppress(OSError), link:
+            link.sendall(b"PUT /v1/batches/stalled/0 HTTP/1.1\r\nContent-Length: 1001000\r\n\r\n")
+            link.sendall(most_of_a_body)
+            if link.recv(12) == b"HTTP/1.1 408":
+                one_was_cut.set()
+
+    def keep_stalling() -> None:
+        while not over.wait(1 / 120):
+            threading.Thread(target=stall, args=[connect(url)], daemon=True).start()
+
+    def send(seq: int) -> int:
+        return Transport(timeout=60).request("PUT", f"{url}/v1/batches/p/{seq}", BATCH.ljust(500_000)).status
+
+    with ThreadPoolExecutor(4) as pool:
+        pool.submit(keep_stalling)
+        try:
+            eventually("a stalled upload is cut", one_was_cut.is_set)
+            assert list(pool.map(send, range(9))) == [200] * 9
+        finally:
+            over.set()

@@ -13,7 +13,13 @@ passes.
 
 **Test:** `Http.ABodyThatHasArrivedGoesBeforeNewerOnesThatStall` in `src/serve/connection_test.cc`.
 
-**Still open** for a body that does not fit the kernel's buffer: with 500 kB, ten of ten got 503. Until it is read,
+**The remainder** was a body that does not fit the kernel's buffer: with 500 kB, ten of ten got 503. Until it is read,
 nothing tells it from a stalled one, and the node has memory to try about ten a second. Cutting clients sooner would cut
-distant ones too, and only moves the rate at which it fails. It would take bodies that are spooled to disk, which was
-not built. The script in `tests/known_issues/` shows this remainder.
+distant ones too, and only moves the rate at which it fails.
+
+**How it ended:** For two seconds after a stalled client has lost its memory, unfinished batches are read to a nameless file
+(`serve/spool.cc`), and take memory only once they are whole. The file has 2 GiB, and the same rule for cutting. So to fill
+it, stalled bytes must arrive at about 2 GB/s, which is more than the event loop reads. On a small disk it is an eighth of the free
+space. A full queue alone spools nothing, since backpressure should stay in the sender's socket.
+
+**Tests:** `Http.StalledUploadsWaitOnDiskAndMayStillFinish`, and `test_stalled_uploads_that_keep_coming_starve_no_batch`, which was the script.

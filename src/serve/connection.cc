@@ -165,7 +165,9 @@ awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota:
       // One byte past the limit leaves room to read what follows the last chunk.
       room = std::min(2 * at_hand + ConnectionPolicy::kFirstReadBytes, length.value_or(limit + 1));
       if (length) memory.note_unread(*length - body.size());
-      co_await memory.grow_to(room);
+      if (!co_await make_room(message, plan, memory, room)) {
+        co_return co_await read_by_spool(message, plan, memory);
+      }
       // A body that grows is there twice for a moment.
       const size_t total = length ? 2 * *length : body.size() + room;
       if (room >= policy_.small_body_bytes) co_await check_memory(message, plan, memory, total);
@@ -180,6 +182,65 @@ awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota:
   if (room == 0) co_await memory.grow_to(body.size());
 }
 
+// Returns false if the body should go to the spool instead. One that has arrived cannot stall.
+awaitable<bool> Connection::make_room(const Message& message, const Plan& plan,
+                                      Quota::Lease& memory, size_t room) {
+  const bool may_stall = message.peek_body().size() + socket_.available() <
+                         message.declared_length().value_or(SIZE_MAX);
+  if (plan.work == Work::kBatch && may_stall && workers_.spool().has_room())
+    co_return co_await memory.grow_unless_stalled(room);
+  co_await memory.grow_to(room);
+  co_return true;
+}
+
+// Until a body is read, nothing tells it from those that stall. So while they hold up the line, it
+// is read to the disk, and takes memory only once it is whole.
+awaitable<void> Connection::read_by_spool(Message& message, const Plan& plan,
+                                          Quota::Lease& memory) {
+  std::exception_ptr failure;
+  try {
+    co_await spool_body(message, plan, memory);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  co_await run_on_thread(Work::kSpool, memory, [this] { workers_.spool().shrink(); });
+  if (failure) std::rethrow_exception(failure);
+}
+
+awaitable<void> Connection::spool_body(Message& message, const Plan& plan, Quota::Lease& memory) {
+  Bytes& body = message.body();
+  Quota::Lease space(workers_.spool_space(), memory);
+  Spool::Body spooled(workers_.spool());
+  for (;;) {
+    co_await space.grow_to(spooled.size() + body.size() + ConnectionPolicy::kStepBytes);
+    {
+      // Only a body that has a thread reads a large step, so few such steps are ever in memory.
+      Quota::Lease thread(workers_.threads(Work::kSpool), memory);
+      co_await thread.grow_to(1);
+      if (!message.is_whole()) parse(message, socket_.read_at_hand(ConnectionPolicy::kStepBytes));
+      check_body_size(spooled.size() + body.size(), kMaxBodyBytes);
+      co_await workers_.run(Work::kSpool, [&] { spooled.append(body); });
+    }
+    Bytes().swap(body);
+    memory.settle(0);
+    if (message.is_whole()) break;
+    space.note_progress(spooled.size(), message.declared_length().value_or(2 * spooled.size()));
+    allow_for_body(spooled.size());
+    co_await read_more(message, ConnectionPolicy::kFirstReadBytes);
+  }
+  memory.note_unread(0);
+  co_await memory.grow_to(spooled.size());
+  co_await check_memory(message, plan, memory, spooled.size());
+  co_await run_on_thread(Work::kSpool, memory, [&] { body = spooled.read(); });
+}
+
+awaitable<void> Connection::run_on_thread(Work work, const Quota::Lease& of_request,
+                                          std::function<void()> job) {
+  Quota::Lease thread(workers_.threads(work), of_request);
+  co_await thread.grow_to(1);
+  co_await workers_.run(work, std::move(job));
+}
+
 // A body that is refused is read to its end, or a slow client would get a reset for an answer.
 awaitable<void> Connection::check_memory(Message& message, const Plan& plan, Quota::Lease& memory,
                                          size_t total) {
@@ -188,9 +249,7 @@ awaitable<void> Connection::check_memory(Message& message, const Plan& plan, Quo
   Bytes& body = message.body();
   std::exception_ptr refusal;
   try {
-    Quota::Lease thread(workers_.threads(plan.work), memory);
-    co_await thread.grow_to(1);
-    co_await workers_.run(plan.work, [&] { plan.check_memory(body.size(), total); });
+    co_await run_on_thread(plan.work, memory, [&] { plan.check_memory(body.size(), total); });
     co_return;
   } catch (const Error&) {
     refusal = std::current_exception();

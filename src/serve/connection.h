@@ -46,6 +46,12 @@ class Connection {
   awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
   awaitable<void> read_header(Message& message, Quota::Lease& memory);
   awaitable<void> read_body(Message& message, const Plan& plan, Quota::Lease& memory);
+  awaitable<bool> make_room(const Message& message, const Plan& plan, Quota::Lease& memory,
+                            size_t room);
+  awaitable<void> read_by_spool(Message& message, const Plan& plan, Quota::Lease& memory);
+  awaitable<void> spool_body(Message& message, const Plan& plan, Quota::Lease& memory);
+  awaitable<void> run_on_thread(Work work, const Quota::Lease& of_request,
+                                std::function<void()> job);
   awaitable<void> read_small_body(Message& message, size_t most, Quota::Lease& memory);
   awaitable<void> begin_body(Message& message, Quota::Lease& memory);
   awaitable<void> check_memory(Message& message, const Plan& plan, Quota::Lease& memory,

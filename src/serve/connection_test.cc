@@ -375,6 +375,32 @@ TEST_F(Http, ABodyThatHasArrivedGoesBeforeNewerOnesThatStall) {
   EXPECT_GT(std::count_if(stalled.begin() + 200, stalled.end(), is_unanswered), 50);
 }
 
+// Memory has room for one of these, so without the spool each would have to be cut for the next.
+TEST_F(Http, StalledUploadsWaitOnDiskAndMayStillFinish) {
+  policy_.slow_after = 200ms;
+  policy_.spool_folder = testing::TempDir();
+  policy_.spool_mebibytes = 128;
+  restart();
+  std::string body;
+  for (int i = 0; body.size() < 900'000; ++i) body += std::to_string(i);
+  const std::string header =
+      fmt::format("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.size() + 2);
+  std::vector<Client> stalled;
+  for (char mark = 'A'; mark < 'A' + 40; ++mark)
+    stalled.push_back(connect(fmt::format("{}{}{}", header, mark, body)));
+  const std::string chunked =
+      fmt::format("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n",
+                  body.size(), body);
+  EXPECT_TRUE(converse(chunked + chunked).ends_with("<" + body + ">"));
+
+  int finished = 0;
+  for (char mark = 'A'; Client & client : stalled) {
+    const std::string expected = fmt::format("<{}{}!>", mark++, body);
+    if (client.available() == 0 && converse(client, "!").ends_with(expected)) ++finished;
+  }
+  EXPECT_GE(finished, 30);
+}
+
 TEST_F(Http, LargeBodiesFollowEachOtherOnOneConnection) {
   policy_.patience = 10s;
   restart();

@@ -5,7 +5,7 @@
 namespace tidecp::serve {
 namespace {
 
-constexpr uint64_t kOneIn = 20;  // Of a node's memory.
+constexpr uint64_t kOneIn = 20;  // Of a node's memory, and of its disk.
 constexpr size_t kLeastThreads = 256;
 
 // A caller needs no token to make a node keep the buffers of a TLS handshake, about 100 kB.
@@ -40,6 +40,12 @@ ConnectionPolicy ConnectionPolicy::within(uint64_t memory_limit) {
   policy.connections =
       std::clamp<size_t>(memory_limit / kLimitPerConnection, kLeastConnections, policy.connections);
   return policy;
+}
+
+void ConnectionPolicy::spool_in(const std::filesystem::path& folder, uint64_t disk_limit) {
+  spool_folder = folder;
+  if (disk_limit > 0)
+    spool_mebibytes = std::min<size_t>(spool_mebibytes, disk_limit / kOneIn >> 20);
 }
 
 }  // namespace tidecp::serve

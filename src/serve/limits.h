@@ -3,6 +3,7 @@
 // The limits that docs/api.md states.
 
 #include <array>
+#include <filesystem>
 #include <string_view>
 
 #include "base/types.h"
@@ -20,6 +21,7 @@ enum class Work : uint8_t {
   kDrillDown,
   kQuery,
   kBatch,
+  kSpool,  // Moving a body to the disk or back.
 };
 
 // How a node shares itself among its clients. Tests shrink the members that are not constants.
@@ -35,16 +37,20 @@ struct ConnectionPolicy {
   static ConnectionPolicy within(uint64_t memory_limit);
   uint64_t bytes() const;
 
+  // Gives the spool its folder, and its part of the node's limit on the disk, unless that is 0.
+  void spool_in(const std::filesystem::path& folder, uint64_t disk_limit);
+
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 9> work = {{{"requests", 1, 32},
-                                    {"new connections", 8, 0},
-                                    {"requests for its status", 32, 32},
-                                    {"reads", 512, 32},
-                                    {"reads of long lists", 4, 32},
-                                    {"exports", 4, 256},
-                                    {"drill-downs", 2, 16},
-                                    {"queries", 16, 64},
-                                    {"batches", 4096, 192}}};
+  std::array<Allowance, 10> work = {{{"requests", 1, 32},
+                                     {"new connections", 8, 0},
+                                     {"requests for its status", 32, 32},
+                                     {"reads", 512, 32},
+                                     {"reads of long lists", 4, 32},
+                                     {"exports", 4, 256},
+                                     {"drill-downs", 2, 16},
+                                     {"queries", 16, 64},
+                                     {"batches", 4096, 192},
+                                     {"stalled uploads", 4, 0}}};
   size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
   size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
 
@@ -52,6 +58,11 @@ struct ConnectionPolicy {
   // own, so that they do not wait for that when large ones stall.
   size_t small_body_bytes = size_t{2} << 20;
   size_t small_body_mebibytes = 128;
+
+  // While stalled uploads hold up others, batches are read to a file in this folder, if there is
+  // one. The file takes more than a node can receive in the second that it takes to tell a stall.
+  std::filesystem::path spool_folder;
+  size_t spool_mebibytes = 2048;
 
   // With more connections, or fewer free descriptors, those silent for longest are closed.
   size_t connections = 32'768;

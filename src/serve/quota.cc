@@ -17,24 +17,35 @@ constexpr double kMuchSooner = 4;
 
 }  // namespace
 
-awaitable<void> Quota::Lease::grow_to(size_t amount) {
-  if (amount <= amount_) co_return;
+awaitable<void> Quota::Lease::grow_to(size_t amount) { co_await grow(amount, /*may_leave=*/false); }
+
+awaitable<bool> Quota::Lease::grow_unless_stalled(size_t amount) {
+  return grow(amount, /*may_leave=*/true);
+}
+
+awaitable<bool> Quota::Lease::grow(size_t amount, bool may_leave) {
+  if (amount <= amount_) co_return true;
+  if (may_leave && quota_.is_stalled()) co_return false;
   if (quota_.overdrawn_ == this || (quota_.waiters_.empty() && quota_.fits(*this, amount))) {
     quota_.set(*this, amount);
-    co_return;
+    co_return true;
   }
   client_.throw_if_cut();
-  Waiter waiter{*this, amount, {co_await asio::this_coro::executor, quota_.policy_.patience}};
+  Waiter waiter{
+      *this, amount, {co_await asio::this_coro::executor, quota_.policy_.patience}, may_leave};
   const auto place = quota_.waiters_.insert(quota_.waiters_.end(), &waiter);
   quota_.grant_waiters();
-  if (waiter.is_granted) co_return;
+  if (waiter.is_granted) co_return true;
   quota_.reclaim(std::chrono::steady_clock::now());
-  if (waiter.is_granted) co_return;
-  boost::system::error_code woken;
-  co_await waiter.wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
-  if (waiter.is_granted) co_return;
+  const auto leaves = [&] { return may_leave && quota_.is_stalled(); };
+  if (!waiter.is_granted && !leaves()) {
+    boost::system::error_code woken;
+    co_await waiter.wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+  }
+  if (waiter.is_granted) co_return true;
   quota_.waiters_.erase(place);
   quota_.grant_waiters();
+  if (leaves()) co_return false;
   throw Error(Code::kUnavailable, "this node is busy with too many {}", quota_.holders_);
 }
 
@@ -71,8 +82,7 @@ void Quota::set(Lease& lease, size_t amount) {
 }
 
 std::list<Quota::Waiter*>::iterator Quota::next_waiter() {
-  const Time stalled_until = (next_ != nullptr ? next_ : this)->stalled_until_;
-  if (std::chrono::steady_clock::now() > stalled_until) return waiters_.begin();
+  if (!(next_ != nullptr ? next_ : this)->is_stalled()) return waiters_.begin();
   return std::ranges::max_element(waiters_, {}, [](const Waiter* it) {
     return std::pair(it->has_arrived, it->lease.alive_at_);
   });
@@ -109,6 +119,14 @@ void Quota::dismiss_waiters() {
   for (Waiter* waiter : waiters_) waiter->wake.cancel();
 }
 
+void Quota::cut(Lease& lease, Time now) {
+  lease.client_.expire();
+  stalled_until_ = now + 2 * policy_.slow_after + ConnectionPolicy::kTick;
+  for (Waiter* waiter : waiters_) {
+    if (waiter->may_leave) waiter->wake.cancel();
+  }
+}
+
 void Quota::reclaim(Time now) {
   if (waiters_.empty() && used_ <= capacity_) return;
   if (now - reclaimed_at_ < ConnectionPolicy::kTick / 2) return;
@@ -122,17 +140,13 @@ void Quota::reclaim(Time now) {
     const Lease& lease = waiter->lease;
     waiter->has_arrived = lease.unread_ != SIZE_MAX && lease.client_.available() >= lease.unread_;
   }
-  const auto cut = [&](Lease& lease) {
-    lease.client_.expire();
-    stalled_until_ = now + 2 * policy_.slow_after + ConnectionPolicy::kTick;
-  };
   std::vector<std::pair<double, Lease*>> slow;  // With the seconds that each is likely to need.
   size_t held = 0;
   for (Lease* lease : leases_) {
     const Duration silence = lease->client_.silence(now);
     if (silence == Duration{} || lease->client_.waited(now) < policy_.slow_after) continue;
     if (lease == overdrawn_) {
-      if (must_give_way(*lease, now)) cut(*lease);
+      if (must_give_way(*lease, now)) cut(*lease, now);
       continue;
     }
     slow.emplace_back(to_seconds(silence) + lease->seconds_left(now), lease);
@@ -146,9 +160,9 @@ void Quota::reclaim(Time now) {
     if (goes_on && overdrawn_ == nullptr) {
       overdrawn_ = lease;
     } else if (goes_on && is_far_behind(*overdrawn_, seconds, now)) {
-      cut(*overdrawn_);
+      cut(*overdrawn_, now);
     } else {
-      cut(*lease);
+      cut(*lease, now);
     }
   }
   dismiss_slow_waiters(now);

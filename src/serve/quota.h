@@ -32,6 +32,9 @@ class Quota {
     // not been read may be the resend of an admitted batch.
     awaitable<void> grow_to(size_t amount);
 
+    // The same, but it returns false as soon as stalled clients hold up the line.
+    awaitable<bool> grow_unless_stalled(size_t amount);
+
     // Sets the share to what is really in use, even if that overdraws the quota.
     void settle(size_t amount);
 
@@ -51,6 +54,8 @@ class Quota {
       Time at = std::chrono::steady_clock::now();
       size_t done = 0;
     };
+
+    awaitable<bool> grow(size_t amount, bool may_leave);
 
     // At the pace of the last second or two.
     double seconds_left(Time now) const;
@@ -84,11 +89,14 @@ class Quota {
     Lease& lease;
     size_t amount;
     boost::asio::steady_timer wake;
+    bool may_leave;  // It has another way if the line stalls.
     Time since = std::chrono::steady_clock::now();
     bool is_granted = false;
     bool has_arrived = false;
   };
 
+  bool is_stalled() const { return std::chrono::steady_clock::now() <= stalled_until_; }
+  void cut(Lease& lease, Time now);
   bool fits(const Lease& lease, size_t amount) const;
   void set(Lease& lease, size_t amount);
   std::list<Waiter*>::iterator next_waiter();

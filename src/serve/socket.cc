@@ -76,6 +76,14 @@ awaitable<BytesView> Socket::read(size_t most) {
   }
 }
 
+BytesView Socket::read_at_hand(size_t most) {
+  const std::span<char> into = shared_buffer().first(std::min(most, shared_buffer().size()));
+  size_t filled = 0;
+  for (size_t more = 1; more > 0 && filled < into.size(); filled += more)
+    more = try_read(into.subspan(filled)).bytes;
+  return {into.data(), filled};
+}
+
 awaitable<size_t> Socket::write_some(BytesView bytes) {
   if (++calls_in_a_row_ > ConnectionPolicy::kCallsInARow) co_await let_others_run();
   for (;;) {

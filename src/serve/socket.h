@@ -38,6 +38,9 @@ class Socket {
   // buffer that all sockets share, so they must be used before the caller next waits.
   awaitable<BytesView> read(size_t most);
 
+  // The same, but it never waits, and returns none if none have arrived.
+  BytesView read_at_hand(size_t most);
+
   // Waits until it has sent at least one byte, and returns how many.
   awaitable<size_t> write_some(BytesView bytes);
 

@@ -10,6 +10,8 @@ namespace asio = boost::asio;
 Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
     : header_memory_("headers", policy.header_mebibytes << 20, policy),
       small_body_memory_("batches", policy.small_body_mebibytes << 20, policy),
+      spool_(policy.spool_folder, policy.spool_mebibytes << 20),
+      spool_space_("stalled uploads", spool_.capacity(), policy),
       prepare_batch_thread_(prepare_batch_thread) {
   for (const auto& [name, threads, mebibytes] : policy.work) {
     memory_.emplace_back(std::string(name), mebibytes << 20, policy);
@@ -46,6 +48,7 @@ awaitable<void> Workers::run(Work work, std::function<void()> job) {
 void Workers::for_each_quota(absl::FunctionRef<void(Quota&)> visit) {
   visit(header_memory_);
   visit(small_body_memory_);
+  visit(spool_space_);
   std::ranges::for_each(memory_, visit);
   std::ranges::for_each(threads_, visit);
 }

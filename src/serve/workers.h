@@ -7,6 +7,7 @@
 #include "env/os/thread_cache.h"
 #include "serve/limits.h"
 #include "serve/quota.h"
+#include "serve/spool.h"
 
 namespace tidecp::serve {
 
@@ -20,6 +21,8 @@ class Workers {
 
   Quota& header_memory() { return header_memory_; }
   Quota& small_body_memory() { return small_body_memory_; }
+  Spool& spool() { return spool_; }
+  Quota& spool_space() { return spool_space_; }
   Quota& memory(Work work) { return memory_[static_cast<size_t>(work)]; }
   Quota& threads(Work work) { return threads_[static_cast<size_t>(work)]; }
 
@@ -37,6 +40,8 @@ class Workers {
  private:
   Quota header_memory_;
   Quota small_body_memory_;
+  Spool spool_;
+  Quota spool_space_;
   std::deque<Quota> memory_;
   std::deque<Quota> threads_;
   void (*const prepare_batch_thread_)();

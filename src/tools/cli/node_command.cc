@@ -244,9 +244,10 @@ void await_sigterm() {
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
     if (!flags.join.empty()) confirm_cluster(join, seat, node->ledger().consensus(), env);
+    auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
+    policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
     serve::Server server(node->services(),
-                         {flags.host, flags.port, credentials, forgo_allocator_cache,
-                          serve::ConnectionPolicy::within(options.memory_limit_bytes)});
+                         {flags.host, flags.port, credentials, forgo_allocator_cache, policy});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
