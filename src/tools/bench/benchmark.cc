@@ -148,6 +148,7 @@ class Benchmark {
             {"refusals", fed.refusals},
             {"failed_attempts", fed.failures},
             {"uncovered_batches", uncovered},
+            {"worst_freshness_by_10_seconds", json::value_from(freshness.course(fed.start, 10s))},
             {"freshness", percentiles(std::move(freshness.seconds))}};
   }
 

@@ -48,6 +48,16 @@ size_t Record::versions_seen() const {
   return seen_.size();
 }
 
+std::vector<double> Freshness::course(Time start, Duration step) const {
+  std::vector<double> worst;
+  for (size_t i = 0; i < seconds.size(); ++i) {
+    const size_t place = (std::max(due[i], start) - start) / step;
+    worst.resize(std::max(worst.size(), place + 1));
+    worst[place] = std::max(worst[place], seconds[i]);
+  }
+  return worst;
+}
+
 Freshness Record::freshness(std::span<const Delivery> deliveries, bool any_node) const {
   const std::lock_guard lock(mutex_);
   Freshness freshness;
@@ -62,6 +72,7 @@ Freshness Record::freshness(std::span<const Delivery> deliveries, bool any_node)
     }
     if (!covered) continue;
     freshness.seconds.push_back(to_seconds(*covered - delivery.due));
+    freshness.due.push_back(delivery.due);
     freshness.last_covered = std::max(freshness.last_covered, *covered);
   }
   return freshness;

@@ -12,7 +12,11 @@ namespace tidecp::bench {
 // How fresh the model was for some acknowledged batches.
 struct Freshness {
   std::vector<double> seconds;  // For each batch that was seen covered.
+  std::vector<Time> due;        // When each of those was due.
   Time last_covered;
+
+  // The worst of the batches that were due in each `step` from `start`, or 0 if there is none.
+  std::vector<double> course(Time start, Duration step) const;
 };
 
 // Every version that the benchmark's clients read as `latest`, and every broken promise that this

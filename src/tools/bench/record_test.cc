@@ -26,6 +26,7 @@ TEST(Record, TimesFreshnessFromDueUntilReadThroughAnotherNode) {
                                   delivery(4, 5, 4, "b")};
   EXPECT_THAT(record.freshness(deliveries, false).seconds, ElementsAre(9, 10, 17));
   EXPECT_THAT(record.freshness(deliveries, true).seconds, ElementsAre(9, 8, 17, 16));
+  EXPECT_THAT(record.freshness(deliveries, true).course(at(-2), 2s), ElementsAre(0, 9, 17, 16));
   record.check_acknowledgements(deliveries);
   EXPECT_THAT(record.faults(), IsEmpty());
 }

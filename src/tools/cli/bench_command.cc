@@ -161,7 +161,7 @@ void add_steady_state_options(CLI::App& command, Options& options) {
        {add_amount(command, "--window", options.window,
                    "Measure the steady state with this many nonzeros: one hour of the stream, "
                    "across an expiry, at 1.5M entries/s with 400 readers")
-            ->check(CLI::Range(1e4, 4e10)),
+            ->check(CLI::Range(1e4, 1e11)),
         command.add_flag("--quick", options.quick,
                          "The steady state with 50M nonzeros: two hours at 1M entries/s")}) {
     option->excludes("--preload")->excludes("--entries")->excludes("--hours");
