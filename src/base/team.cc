@@ -4,6 +4,15 @@
 #include <numeric>
 
 namespace tidecp {
+namespace {
+
+std::vector<double> read_sums(const Bytes& bytes, size_t count) {
+  auto sums = wire::decode<std::vector<double>>(bytes);
+  if (sums.size() != count) throw Error(Code::kCorrupt, "sums of different sizes");
+  return sums;
+}
+
+}  // namespace
 
 std::vector<NodeId> first_nodes(size_t count) {
   std::vector<NodeId> nodes(count);
@@ -33,19 +42,16 @@ std::vector<Bytes> Team::exchange_with(std::span<const size_t> receivers, std::v
   return received;
 }
 
+Bytes Team::add(Bytes earlier, Bytes later) {
+  auto total = wire::decode<std::vector<double>>(earlier);
+  std::ranges::transform(total, read_sums(later, total.size()), total.begin(), std::plus());
+  return wire::encode(total);
+}
+
 void Team::sum(std::span<double> values) {
   if (size() == 1) return;
-  const auto read = [&](const Bytes& bytes) {
-    auto part = wire::decode<std::vector<double>>(bytes);
-    if (part.size() != values.size()) throw Error(Code::kCorrupt, "sums of different sizes");
-    return part;
-  };
-  const auto add = [&](Bytes earlier, Bytes later) {
-    std::vector<double> total = read(earlier);
-    std::ranges::transform(total, read(later), total.begin(), std::plus());
-    return wire::encode(total);
-  };
-  std::ranges::copy(read(broadcast(reduce(wire::encode(values), add))), values.begin());
+  const Bytes total = broadcast(reduce(wire::encode(values), add));
+  std::ranges::copy(read_sums(total, values.size()), values.begin());
 }
 
 }  // namespace tidecp

@@ -62,6 +62,9 @@ class Team {
   // Replaces `values` by their sums over all members: the same bits on each.
   void sum(std::span<double> values);
 
+  // The Merge that adds up two encoded lists of doubles.
+  static Bytes add(Bytes earlier, Bytes later);
+
   // The root's `value`. Any branch that depends on floating-point results must go through here,
   // because processors may round differently.
   template <class T>

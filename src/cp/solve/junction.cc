@@ -136,8 +136,12 @@ Junction::Busy::Busy(const std::vector<Link>& all, int first_mode, int end_mode)
 }
 
 Junction::Junction(Team& team, const Hop& hop, const partition::Placement& placement,
-                   std::span<const Wanted> by_mode)
-    : team_(team), near_rows_(by_mode.size()), keys_(by_mode.size()) {
+                   std::span<const Wanted> by_mode, Rider* rider)
+    : team_(team),
+      receivers_(hop.receivers),
+      senders_(hop.senders),
+      near_rows_(by_mode.size()),
+      keys_(by_mode.size()) {
   const std::vector<Indexes> none(by_mode.size());
   for (const size_t seat : hop.receivers) asked_.push_back({seat, none});
   for (const size_t seat : hop.senders) askers_.push_back({seat, none});
@@ -160,7 +164,7 @@ Junction::Junction(Team& team, const Hop& hop, const partition::Placement& place
       tensor::write_keys(writer, keys);
     }
   });
-  take_requests(team.exchange_with(hop.receivers, std::move(requests), hop.senders));
+  take_requests(take_hop(team, receivers_, std::move(requests), senders_, rider));
 }
 
 void Junction::take_requests(std::span<const Bytes> requests) {
@@ -228,15 +232,47 @@ PackedRows Junction::sum(Terms terms, int mode) const {
   std::ranges::transform(terms.by_link, outgoing.begin(), &wire::Writer::take);
   const std::vector<Bytes> incoming =
       team_.exchange_with(to.seats, std::move(outgoing), from.seats);
+  return read_terms(std::vector<BytesView>(incoming.begin(), incoming.end()), mode, terms.cols);
+}
+
+std::vector<PackedRows> Junction::sum(std::vector<Terms> terms, std::span<const int> modes,
+                                      Rider* rider) const {
+  std::vector<wire::Writer> writers(asked_.size());
+  for (size_t i = 0; i < terms.size(); ++i) {
+    terms[i].by_link.resize(asked_.size());
+    for (size_t link = 0, busy = 0; link < asked_.size(); ++link) {
+      if (!asked_[link].rows[modes[i]].empty()) writers[link].put(terms[i].by_link[busy++].take());
+    }
+  }
+  std::vector<Bytes> messages(writers.size());
+  std::ranges::transform(writers, messages.begin(), &wire::Writer::take);
+  messages = take_hop(team_, receivers_, std::move(messages), senders_, rider);
+
+  std::vector<wire::Reader> readers(messages.begin(), messages.end());
+  std::vector<PackedRows> sums;
+  for (size_t i = 0; i < terms.size(); ++i) {
+    std::vector<BytesView> incoming;
+    for (size_t link = 0; link < askers_.size(); ++link) {
+      wire::Reader& reader = readers[link];
+      if (!askers_[link].rows[modes[i]].empty()) incoming.push_back(reader.raw(reader.count()));
+    }
+    sums.push_back(read_terms(incoming, modes[i], terms[i].cols));
+  }
+  return sums;
+}
+
+// `incoming` has a part for each of the askers that have rows in that mode.
+PackedRows Junction::read_terms(std::span<const BytesView> incoming, int mode, size_t cols) const {
+  const Busy from(askers_, mode, mode + 1);
   std::vector<std::vector<Parcel>> parcels(incoming.size());
   parallel_for(incoming.size(), [&](size_t link, int /*slot*/) {
     for (wire::Reader reader(incoming[link]); !reader.rest().empty();) {
-      parcels[link].push_back(read_parcel(reader, from.links[link]->rows[mode], terms.cols));
+      parcels[link].push_back(read_parcel(reader, from.links[link]->rows[mode], cols));
     }
   });
   std::vector<Parcel> all;
   std::ranges::move(std::views::join(parcels), std::back_inserter(all));
-  return {keys_[mode].size(), terms.cols, std::move(all), /*overlap=*/true};
+  return {keys_[mode].size(), cols, std::move(all), /*overlap=*/true};
 }
 
 }  // namespace tidecp::cp

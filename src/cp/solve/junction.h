@@ -6,6 +6,7 @@
 
 #include "base/team.h"
 #include "cp/solve/copies.h"
+#include "cp/solve/rider.h"
 #include "partition/placement.h"
 
 namespace tidecp::cp {
@@ -23,7 +24,7 @@ class Junction {
   };
 
   Junction(Team& team, const Hop& hop, const partition::Placement& placement,
-           std::span<const Wanted> by_mode);
+           std::span<const Wanted> by_mode, Rider* rider = nullptr);
 
   // Local: the far side's keys.
   const tensor::Labels& keys(int mode) const { return keys_[mode]; }
@@ -46,6 +47,10 @@ class Junction {
   // Sends the terms, and returns those for the far side.
   PackedRows sum(Terms terms, int mode) const;
 
+  // The same for several sums, each of its own mode, in one message for each link.
+  std::vector<PackedRows> sum(std::vector<Terms> terms, std::span<const int> modes,
+                              Rider* rider) const;
+
  private:
   // The rows that this member has in common with another, by mode, in an order that both know.
   struct Link {
@@ -62,8 +67,11 @@ class Junction {
   };
 
   void take_requests(std::span<const Bytes> requests);
+  PackedRows read_terms(std::span<const BytesView> incoming, int mode, size_t cols) const;
 
   Team& team_;
+  std::vector<size_t> receivers_;
+  std::vector<size_t> senders_;
   std::vector<size_t> near_rows_;
   std::vector<tensor::Labels> keys_;
   std::vector<Link> asked_;   // Into the near side.

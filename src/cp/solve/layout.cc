@@ -35,7 +35,7 @@ std::vector<float> sizes_of(const Matrix& rows, const Eigen::VectorXd& scales, b
 
 }  // namespace
 
-Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
+Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* rider)
     : team_(context.team), cells_(std::move(cells)), slab_bytes_(slab_bytes) {
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
@@ -47,7 +47,7 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
     named_.push_back(LabelSet::of(cells_.labels(mode).size(), named[mode]));
   }
   for (const Hop& hop : alone() ? std::vector<Hop>() : team_.hops()) {
-    junctions_.emplace_back(team_, hop, context.placement, wanted);
+    junctions_.emplace_back(team_, hop, context.placement, wanted, rider);
     for (int mode = 0; mode < modes(); ++mode) wanted[mode] = {junctions_.back().keys(mode)};
   }
   for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
@@ -226,6 +226,39 @@ PackedRows Layout::sum(Junction::Terms terms, int mode) const {
         [&](Matrix& sums, const Subset* slab) { junctions_[hop].pack(sums, mode, terms, slab); });
   }
   return junctions_.back().sum(std::move(terms), mode);
+}
+
+std::vector<Matrix> Layout::sum(std::vector<Addend> addends, Rider* rider) const {
+  std::vector<Matrix> out(addends.size());
+  std::vector<int> modes;
+  std::vector<Junction::Terms> terms(addends.size());
+  for (size_t i = 0; i < addends.size(); ++i) {
+    auto [mode, rows, subset] = std::move(addends[i]);
+    modes.push_back(mode);
+    if (!alone()) {
+      junctions_[0].pack(rows, mode, terms[i], subset);
+    } else if (subset == nullptr) {
+      out[i] = std::move(rows);
+    } else {
+      PackedRows packed(keys(mode).size(), rows.cols());
+      packed.add(rows, subset);
+      packed.unpack(nullptr, out[i]);
+    }
+  }
+  for (size_t hop = 1; hop <= junctions_.size(); ++hop) {
+    const auto sums = junctions_[hop - 1].sum(std::exchange(terms, {}), modes, rider);
+    for (size_t i = 0; i < sums.size(); ++i) {
+      if (hop == junctions_.size()) {
+        sums[i].unpack(nullptr, out[i]);
+        continue;
+      }
+      terms.push_back({sums[i].cols()});
+      for_each_slab(sums[i], [&](Matrix& some, const Subset* slab) {
+        junctions_[hop].pack(some, modes[i], terms[i], slab);
+      });
+    }
+  }
+  return out;
 }
 
 void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {

@@ -34,8 +34,10 @@ class Layout {
  public:
   // A mode with many labels is worked on in *slabs* of them, whose rows may take `slab_bytes`. Each
   // slab of a mode after the first costs a pass over the cells, so it may also take half a byte a
-  // cell.
-  Layout(Context context, tensor::Cells cells, size_t slab_bytes = size_t{64} << 20);
+  // cell. A rider travels with the keys.
+  static constexpr size_t kSlabBytes = size_t{64} << 20;
+  Layout(Context context, tensor::Cells cells, size_t slab_bytes = kSlabBytes,
+         Rider* rider = nullptr);
 
   // Local: whether to give it only the labels that the cells name, which takes a copy of them.
   static bool pays_to_narrow(const Team& team, const tensor::Cells& cells);
@@ -84,6 +86,18 @@ class Layout {
   // The same for all of this member's own labels, in the core or not, of a mode before the last
   // two. The sums of those in no slab are zeros. With a floor, so are those that would be faint.
   void mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const;
+
+  // One member's part of a sum. It has a row for each label of cells() in that mode, or else as its
+  // subset says. Only the rows of labels that the cells name count.
+  struct Addend {
+    int mode;
+    tensor::Matrix rows;
+    const tensor::Subset* subset = nullptr;
+  };
+
+  // Adds up each over the team, all in one exchange. A result has a row for each of keys(mode).
+  // All members give the same modes in the same order, and a mode may come more than once.
+  std::vector<tensor::Matrix> sum(std::vector<Addend> addends, Rider* rider = nullptr) const;
 
  private:
   bool alone() const { return team_.size() == 1; }

@@ -98,6 +98,39 @@ TEST(Layout, ACoreGivesItsOwnSumsAndThoseOfEveryLabel) {
   for (const size_t members : {1, 3, 17}) study::run_team(members, compare_core_with_whole);
 }
 
+void compare_one_exchange_with_many(Team& team) {
+  const auto placement = partition::Placement::even(team.members(), 2);
+  const Context context{team, placement, {}};
+  const auto cells =
+      tensor::Cells::of(noise(team.seat() % 3 == 1 ? 0 : 500, 0, 400, team.seat()), {});
+  const std::array<double, 2> mine{1, std::exp2(team.seat())};
+  const Bytes of_all =
+      wire::encode(std::vector<double>{1.0 * team.size(), std::exp2(team.size()) - 1});
+  Rider with_keys = Rider::of_sums(mine);
+  const Layout layout(context, cells, Layout::kSlabBytes, &with_keys);
+  EXPECT_EQ(with_keys.value, of_all);
+
+  Shards rows{Als(context, cells).random(5, 1).rows.own};
+  const std::vector modes{0, 1, 1, 3, 2};
+  std::vector<Layout::Addend> addends;
+  std::vector<Matrix> expected;
+  for (const int mode : modes) {
+    layout.share(rows);
+    addends.push_back({mode});
+    tensor::mttkrp(layout.cells(), layout.for_cells(rows), mode, addends.back().rows);
+    layout.mttkrp(rows, mode, expected.emplace_back());
+  }
+  Rider with_sums = Rider::of_sums(mine);
+  const std::vector<Matrix> found = layout.sum(std::move(addends), &with_sums);
+  for (size_t i = 0; i < modes.size(); ++i) expect_near(found[i], expected[i]);
+  EXPECT_EQ(with_sums.value, of_all);
+}
+
+TEST(Layout, OneExchangeCarriesAllModesAndCountsEachRiderOnce) {
+  for (const size_t members : {1, 3, 16, 17, 23, 27})
+    study::run_team(members, compare_one_exchange_with_many);
+}
+
 // A round unpacks them all to weigh its batch.
 TEST(Layout, RowsThatAreAllUnpackedCountOnceAndNotOnceForEachSlab) {
   study::run_team(3, [](Team& team) {
