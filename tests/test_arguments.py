@@ -39,6 +39,6 @@ def test_an_unknown_argument_is_named(cluster: Cluster, method: str, path: str) 
 def test_a_refused_request_has_no_effect(cluster: Cluster) -> None:
     assert ask(cluster, "POST", "/v1/known-good?add=192.0.2.99&port=123&expires=60").status == 400
     assert ask(cluster, "POST", "/v1/known-good?add=192.0.2.99", '{"port": 123}').status == 400
-    assert ask(cluster, "GET", "/v1/known-good").json() == {"known_good": []}
+    assert ask(cluster, "GET", "/v1/known-good").json() == {"known_good": [], "entries": []}
     assert ask(cluster, "PUT", "/v1/batches/large/0?stie=north", f"{HEADER}\n{ROW * 500_000}").status == 400
     assert ask(cluster, "GET", "/v1/producers/large").json()["admitted"] == []

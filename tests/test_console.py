@@ -388,7 +388,7 @@ def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(
     browser: Browser, start_cluster: StartCluster
 ) -> None:
     cluster = start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2)
-    put(cluster, "p/0", f"{TOGETHER[3]},10.77.0.1,22,{FIRST_HOUR - 6 * 86400},5\n")
+    put(cluster, "p/0", f"{TOGETHER[3]},10.66.0.1,22,{FIRST_HOUR - 6 * 86400},5\n")
     put(cluster, "p/1", lines_of(attacks()))
     eventually("a window", lambda: bool(latest(cluster)["window_start"]))
     ids = {source: id for id, source in eventually("all findings", lambda: sources_by_id(cluster)).items()}
@@ -400,6 +400,6 @@ def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(
     browser.click("dd a[href^='#/campaigns/']")
     browser.wait_for(".victims .toolbar", "of 101")
     assert sorted(browser.texts(".findings td:nth-child(3)")) == TOGETHER
-    assert browser.texts(".victims tbody tr:first-child td") == ["10.77.0.1", "5", "1"]
+    assert browser.texts(".victims tbody tr:first-child td") == ["10.66.0.1", "5", "1"]
     browser.click(".victims tbody a")
     browser.wait_for(".by-src tbody tr", TOGETHER[3])

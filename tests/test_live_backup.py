@@ -1,5 +1,6 @@
 """`backup` and `restore`, on running clusters."""
 
+import json
 import re
 import shutil
 import signal
@@ -18,6 +19,7 @@ from test_outage import settled
 from test_tokens import Secured
 from trial import TIDECP, StartCluster, run, tidecp
 
+TIME_SERVER = {"host": "192.0.2.98", "peer": "10.0.0.0/8@north", "port": 123, "reason": "NTP", "until": 2**33}
 SCAN = "".join(f"10.7.7.7,10.8.8.8,{port},{FIRST_HOUR},1\n" for port in range(1, 2000))
 
 
@@ -48,7 +50,7 @@ def backup(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Path:
     tidecp("ingest", "--url", cluster.urls[0], folder / "flows.csv")
     assert put(cluster, "p/0", rows(20_000, FIRST_HOUR) + SCAN).status == 200
     assert put(cluster, "p/7?site=north", f"10.0.0.1,192.0.2.1,443,{FIRST_HOUR},5\n").status == 200
-    assert ask(cluster, "POST", "/v1/known-good?add=192.0.2.99").status == 200
+    assert ask(cluster, "POST", "/v1/known-good?add=192.0.2.99", json.dumps({"add": TIME_SERVER})).status == 200
     settled(cluster)
     eventually("the scan", lambda: bool(findings(cluster)))
     back_up(cluster, folder / "backup")
@@ -67,7 +69,10 @@ def test_everything_comes_along(
     assert 0 < len(restored["components"]) <= rank
     assert restored["fit"] > 0
     assert findings(copy) == findings(cluster)
-    assert ask(copy, "GET", "/v1/known-good").json() == {"known_good": ["192.0.2.99"]}
+    known = ask(copy, "GET", "/v1/known-good").json()
+    assert known == ask(cluster, "GET", "/v1/known-good").json()
+    assert known["known_good"] == ["192.0.2.99"]
+    assert known["entries"][0].items() >= TIME_SERVER.items()
     assert "10.0.0.1@north" in ask(copy, "GET", "/v1/versions/latest/factors/src?format=labels").text.split()
 
     tidecp("ingest", "--url", copy.urls[0], backup.parent / "flows.csv")

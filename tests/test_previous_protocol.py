@@ -115,6 +115,8 @@ def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machin
     lists |= {(path := pin()): text_of(nodes[0], path)}
     assert request("GET", f"{nodes[0].url}/v1/events").status == 503
     assert request("POST", f"{nodes[0].url}/v1/known-good?add=10.0.0.1@north").status == 503
+    narrowed = b'{"add": {"host": "10.0.0.1", "port": 123}}'
+    assert request("POST", f"{nodes[0].url}/v1/known-good", narrowed).status == 503
     kill(nodes[2:])
     start(nodes[2:])
     assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())

@@ -138,7 +138,7 @@ TEST_F(BookTest, LetsAQuickSurveyChangeOnlyTheSourcesThatItCounted) {
 TEST_F(BookTest, SaysWhyAFindingEnded) {
   survey({scan(1, 300, 5), scan(2, 200, 9), scan(3, 100, 9)});
   const Circumstances now{.window_start = {0, 6},
-                          .known_good = Networks::of({}, std::array{ipv4(2)})};
+                          .known_good = KnownGood(Networks::of({}, std::array{ipv4(2)}))};
   EXPECT_THAT(survey({scan(2, 200, 9)}, now),
               ElementsAre("ended 1 expired", "ended 2 known_good", "ended 3 no_longer_matches"));
 }

@@ -61,7 +61,7 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   }
   next.id = before.id;
   next.born = before.born;
-  if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good))
+  if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good.hosts()))
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
   if (!is_full) next.components = before.components;
   packed = Packed::of(next);
@@ -72,7 +72,8 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
 Cause cause_of_end(const Packed& packed, const Circumstances& now) {
   Finding finding = packed.unpack();
   if (finding.hours.back() < now.window_start) return Cause::kExpired;
-  return hide(finding, now.known_good) ? Cause::kUnmatched : Cause::kKnownGood;
+  if (now.known_good.touches(finding)) return Cause::kKnownGood;
+  return hide(finding, now.known_good.hosts()) ? Cause::kUnmatched : Cause::kKnownGood;
 }
 
 // The list may have grown during the survey.
@@ -183,7 +184,7 @@ void Surveyed::update(const Surveyed& later) {
 
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
-  std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good);
+  std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());
   match(book, surveyed, now, candidates, update);
   candidates = ranked(std::move(candidates));
   seat(candidates, now, update);

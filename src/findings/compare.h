@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "findings/book.h"
+#include "findings/known_good.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
@@ -37,7 +38,7 @@ struct Circumstances {
   // A finding keeps an earlier `first_seen` only if that bin has expired, so lies before this one,
   // and if it has lost no source to the known-good hosts.
   Key oldest_bin{~uint64_t{0}, 0};
-  Networks known_good = Networks::of({});
+  KnownGood known_good;
 
   uint64_t retained_seconds = 0;  // Or all.
 

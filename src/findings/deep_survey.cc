@@ -22,8 +22,8 @@ void for_each_doubtful(const tensor::Tile& tile, tensor::Selection selection,
   std::optional<Index> source;
   bool is_good = false;
   for_each_fibre(tile, sources, selection, [&](const Fibre& fibre) {
-    if (!terms.known_good.empty() && std::exchange(source, fibre.src) != fibre.src)
-      is_good = terms.known_good.contains(sources[fibre.src]);
+    if (!terms.known_good.hosts().empty() && std::exchange(source, fibre.src) != fibre.src)
+      is_good = terms.known_good.hosts().contains(sources[fibre.src]);
     if (!is_good) visit(fibre);
     return true;
   });
@@ -36,7 +36,7 @@ Scans count_everything(Team& team, const tensor::CellStore& store,
   Crowds crowds;
   crowds.update(labels[kDst]);
   BusyHosts busy;
-  busy.update(store, {}, terms.known_good);
+  busy.update(store, {}, terms.known_good.hosts());
   ScanSurvey scans(store, labels, busy, terms);
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
@@ -254,8 +254,12 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
   if (depth == Depth::kFull) callers.mark_popular(popular_);
   drop_sweeps(beacons, scans);
   // Only now, since a monitor's polls of a known-good host show that it is one.
-  std::erase_if(beacons,
-                [&](const Beacon& it) { return terms.known_good.contains(it.destination); });
+  for (Beacon& beacon : beacons) {
+    std::erase_if(beacon.callers, [&](const Caller& it) {
+      return terms.known_good.excuses_call(it.source, beacon.destination, beacon.port);
+    });
+  }
+  std::erase_if(beacons, [](const Beacon& it) { return it.callers.empty(); });
   if (depth == Depth::kBeacons)
     put_off_doubtful(team, store, labels, listed, beacons, surveyed.scope);
   for (Beacon& it : beacons)

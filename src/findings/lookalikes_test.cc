@@ -53,7 +53,7 @@ TEST(Lookalikes, AKnownGoodScannerMakesNoHostBusy) {
   for (uint32_t i = 0; i < 200; ++i) {
     for (uint64_t port = 1; port <= 20; ++port) traffic.add(kVictim, ipv4(mix(i)), port, 0);
   }
-  const Terms terms{.known_good = Networks::of({}, std::array{kVictim})};
+  const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{kVictim}))};
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   SoloTeam team;
   QuickSurveyor quickly;

@@ -43,7 +43,7 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
     for (size_t s = 0; s < sources.size(); ++s) {
       const Range slice = slice_of(sources[s]);
       if (indexes[s] == tensor::Dictionary::kAbsent || slice.last < tile.range.first ||
-          slice.first > tile.range.last || terms.known_good.contains(sources[s])) {
+          slice.first > tile.range.last || terms.known_good.hosts().contains(sources[s])) {
         continue;
       }
       if (!screen) screen.emplace(labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());

@@ -17,7 +17,7 @@ class QuickSurveyor {
 
   // Lets the next surveys count the sources that these cells of the store make suspect.
   void watch(const tensor::Cells& cells, const tensor::CellStore& store, const Terms& terms) {
-    enqueue(tripwire_.watch(cells, store, terms.known_good));
+    enqueue(tripwire_.watch(cells, store, terms.known_good.hosts()));
   }
 
   // The same for those that the last survey counted.

@@ -14,7 +14,7 @@ namespace tidecp::findings {
 
 // What all workers of a survey must have alike.
 struct Terms {
-  Networks known_good = Networks::of({});
+  KnownGood known_good;
   uint64_t retained_bins = 0;  // Or all.
 };
 

@@ -25,7 +25,7 @@ ScanSurvey::ScanSurvey(const tensor::CellStore& store, std::span<const tensor::L
                        const BusyHosts& busy, const Terms& terms)
     : store_(store),
       labels_(labels),
-      counter_(labels, busy, terms.retained_bins),
+      counter_(labels, busy, terms),
       scans_(store.tiles().size()),
       parts_(store.tiles().size()) {}
 

@@ -114,8 +114,9 @@ TEST(Sites, ACallerIsNoMonitorByItsCallsToOthers) {
 TEST(Sites, AKnownGoodHostIsOfOne) {
   Traffic traffic;
   for (const char* site : {"a", "b"}) traffic.add_calls(host_at(site, 1), kServer, {12, 12, 12});
-  EXPECT_EQ(traffic.survey({networks("10.0.0.0/8")}).at(0).sources, 2);
-  EXPECT_THAT(traffic.survey({networks("10.0.0.0/8@b")}).at(0).src, ElementsAre(host_at("a", 1)));
+  EXPECT_EQ(traffic.survey({KnownGood(networks("10.0.0.0/8"))}).at(0).sources, 2);
+  EXPECT_THAT(traffic.survey({KnownGood(networks("10.0.0.0/8@b"))}).at(0).src,
+              ElementsAre(host_at("a", 1)));
 }
 
 }  // namespace

@@ -121,6 +121,7 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
 Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Targets& targets,
                            Keep keep) const {
   Tally tally;
+  const bool has_scopes = terms_.known_good.has_scopes(part.source);
   absl::flat_hash_set<Key> ports;
   absl::flat_hash_set<Key> hosts;
   const auto add = [&](Fan& fan, const Fibre& fibre, Key label, absl::flat_hash_set<Key>& all) {
@@ -137,13 +138,15 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
     const Key port = labels_[kPort][fibre.port];
     const uint64_t site = site_of(part.source, host);
     ++tally.counts.fibres_by_site[site];
+    if (has_scopes && terms_.known_good.covers(part.source, host, port)) return true;
     if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows)) {
       if (keep == Keep::kNone) tally.busiest[host].add(flows);
       Fan& fan = tally.counts.by_destination[host];
       add(fan, fibre, port, ports);
       fan.reply_ports += port.low >= kPolicy.first_reply_port;
     }
-    if (targets.has_probe(host, port) && is_probe(fibre, port, labels_[kHour], retained_bins_)) {
+    if (targets.has_probe(host, port) &&
+        is_probe(fibre, port, labels_[kHour], terms_.retained_bins)) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
       Fan::Spread& spread = fan.by_site[site];

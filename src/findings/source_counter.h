@@ -3,6 +3,7 @@
 #include "findings/busy_hosts.h"
 #include "findings/counts.h"
 #include "findings/fibres.h"
+#include "findings/report.h"
 
 namespace tidecp::findings {
 
@@ -24,9 +25,8 @@ class SourceCounter {
   // The labels that a count keeps.
   enum class Keep : uint8_t { kNone, kAll };
 
-  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy,
-                uint64_t retained_bins)
-      : labels_(labels), busy_(busy), retained_bins_(retained_bins) {}
+  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy, const Terms& terms)
+      : labels_(labels), busy_(busy), terms_(terms) {}
 
   // What has at least `share` of the fibres that a scan needs. The shares of a source's parts add
   // up to 1 at most, so whatever it scanned is named by one of them.
@@ -39,7 +39,7 @@ class SourceCounter {
 
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
-  uint64_t retained_bins_;
+  const Terms& terms_;
 };
 
 }  // namespace tidecp::findings

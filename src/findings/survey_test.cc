@@ -210,7 +210,7 @@ TEST(Survey, KnowsAMonitorOneOfWhoseHostsIsKnownGood) {
   Traffic traffic;
   for (uint32_t i = 0; i < 8; ++i) traffic.add_calls(kAttacker, ipv4(0x0a010100 + i), {12, 12, 12});
   SoloTeam team;
-  const Terms terms{.known_good = Networks::of({}, std::array{ipv4(0x0a010100)})};
+  const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{ipv4(0x0a010100)}))};
   EXPECT_THAT(DeepSurveyor(3600).survey(team, Depth::kFull, traffic.store(), {}, terms).findings,
               IsEmpty());
 }
@@ -220,7 +220,7 @@ TEST(Survey, CountsKnownGoodSourcesForNothing) {
   traffic.add_calls(ipv4(1), kVictim, {12, 12, 12});
   traffic.add_port_scan(kVictim, 1, 100, 0);
   SoloTeam team;
-  const Terms terms{.known_good = Networks::of({}, std::array{kAttacker})};
+  const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{kAttacker}))};
   for (const Depth depth : {Depth::kFull, Depth::kBeacons}) {
     const Surveyed surveyed = DeepSurveyor(3600).survey(team, depth, traffic.store(), {}, terms);
     ASSERT_EQ(surveyed.findings.size(), 1);

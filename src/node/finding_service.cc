@@ -1,6 +1,31 @@
 #include "node/finding_service.h"
 
 namespace tidecp::node {
+namespace {
+
+// The change as release 0.5.0 records it, which knows an entry only by its text.
+ledger::Trust trust_of(const findings::KnownGoodChange& change,
+                       const std::set<std::string>& listed) {
+  ledger::Trust trust;
+  std::set<findings::KnownGoodEntry::Scope> replaced;
+  for (const findings::KnownGoodEntry& entry : change.remove) replaced.insert(entry.scope());
+  for (const findings::KnownGoodEntry& entry : change.add) {
+    if (!entry.is_bare() || !flows::parse_network(entry.host).site.empty()) {
+      throw Error(Code::kUnavailable,
+                  "an entry may have a site, a peer, a port, a reason or an end once every node "
+                  "has been upgraded");
+    }
+    replaced.insert(entry.scope());
+    trust.add.push_back(entry.host);
+  }
+  for (const std::string& host : listed) {
+    if (replaced.contains(findings::KnownGoodEntry{.host = host}.scope()))
+      trust.remove.push_back(host);
+  }
+  return trust;
+}
+
+}  // namespace
 
 FindingService::Events FindingService::events() {
   const auto [book, sites] = locked(env_, [&] {
@@ -28,14 +53,17 @@ Shared<findings::Triage> FindingService::judge(const ledger::Judge& judge) {
   });
 }
 
-std::set<std::string> FindingService::known_good(const ledger::Trust& change) {
+Shared<findings::KnownGoodList> FindingService::known_good(
+    const findings::KnownGoodChange& change) {
   return locked(env_, [&] {
     readiness_.await_arrival();
-    const auto has_site = [](const auto& it) { return !flows::parse_network(it).site.empty(); };
-    if (ledger_.state().roster.protocol() < kLevel6 && std::ranges::any_of(change.add, has_site))
-      throw Error(Code::kUnavailable, "sites begin once every node has been upgraded");
-    change.add.empty() && change.remove.empty() ? ledger_.confirm() : void(ledger_.propose(change));
-    return ledger_.state().findings.known_good;
+    ledger_.confirm();
+    const ledger::State& state = ledger_.state();
+    if (change.empty()) return state.findings.known_good();
+    ledger_.propose(state.roster.protocol() < kLevel6
+                        ? ledger::Record(trust_of(change, state.findings.trusted))
+                        : ledger::Excuse{change});
+    return ledger_.state().findings.known_good();
   });
 }
 

@@ -16,7 +16,7 @@ class FindingService final : public serve::FindingService {
   findings::ByKind news() override;
   Shared<findings::Triage> triage() override;
   Shared<findings::Triage> judge(const ledger::Judge& judge) override;
-  std::set<std::string> known_good(const ledger::Trust& change) override;
+  Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) override;
 
  private:
   Env& env_;

@@ -42,8 +42,8 @@ bool has_body(const Arguments& taken) {
 }
 
 void check_field(const Arguments& taken, std::string_view name) {
-  const auto field = std::ranges::find(taken, name, &Argument::name);
-  if (field == taken.end() || field->form != Argument::kField) refuse_unknown(taken, name, true);
+  const auto is_it = [&](Argument it) { return it.name == name && it.form == Argument::kField; };
+  if (std::ranges::none_of(taken, is_it)) refuse_unknown(taken, name, true);
 }
 
 void check_arguments(const Arguments& taken, boost::urls::params_view query) {

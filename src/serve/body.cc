@@ -1,5 +1,7 @@
 #include "serve/body.h"
 
+#include <absl/strings/ascii.h>
+
 #include <boost/json/parse.hpp>
 
 #include "base/error.h"
@@ -35,7 +37,10 @@ Body::Body(BytesView text, const Arguments& taken) {
   json::value value = json::parse(text, error);
   if (error) throw Error(Code::kInvalid, "the body is not valid JSON: {}", error.message());
   if (!value.is_object()) refuse("the body", "a JSON object", value);
-  fields_ = std::move(value.get_object());
+  *this = Body(std::move(value.get_object()), taken);
+}
+
+Body::Body(json::object fields, const Arguments& taken) : fields_(std::move(fields)) {
   for (const auto& field : fields_) check_field(taken, field.key());
 }
 
@@ -66,6 +71,17 @@ bool Body::flag(std::string_view name) const {
   const json::value* value = find(name);
   if (value != nullptr && !value->is_bool()) refuse(name, "true or false", *value);
   return value != nullptr && value->get_bool();
+}
+
+std::string Body::printable(std::string_view name, size_t most, std::string_view controls) const {
+  std::string all = text(name).value_or("");
+  if (all.size() > most) throw Error(Code::kInvalid, "{} may have at most {} bytes", name, most);
+  for (const char c : all) {
+    if (absl::ascii_iscntrl(c) && controls.find(c) == std::string_view::npos)
+      throw Error(Code::kInvalid, "{} has the control character U+{:04X}", name,
+                  static_cast<int>(c));
+  }
+  return all;
 }
 
 std::optional<std::string> Body::scalar(std::string_view name) const {

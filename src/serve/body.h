@@ -17,6 +17,7 @@ class Body {
 
   // A blank text is an empty object. Throws kInvalid unless `taken` has each field as a kField.
   Body(BytesView text, const Arguments& taken);
+  Body(json::object fields, const Arguments& taken);
 
   bool has(std::string_view name) const { return fields_.contains(name); }
   const json::object& fields() const { return fields_; }
@@ -25,6 +26,10 @@ class Body {
   std::optional<uint64_t> integer(std::string_view name, uint64_t least = 0,
                                   uint64_t most = UINT64_MAX) const;
   bool flag(std::string_view name) const;
+
+  // A text of at most `most` bytes, or else an empty one. Commands print it, so it may not steer a
+  // terminal: it has no control characters but these.
+  std::string printable(std::string_view name, size_t most, std::string_view controls) const;
 
   // A string, or a number as its text.
   std::optional<std::string> scalar(std::string_view name) const;

@@ -1,34 +1,19 @@
 #include "serve/decisions.h"
 
-#include <absl/strings/ascii.h>
-
 namespace tidecp::serve {
 namespace {
 
 constexpr size_t kMaxOwnerBytes = 256;
 constexpr size_t kMaxNoteBytes = 16'384;
 
-// Commands print such text, so it may not steer a terminal.
-std::string text_of(const Body& body, std::string_view name, size_t most,
-                    std::string_view controls) {
-  std::string text = body.text(name).value_or("");
-  if (text.size() > most) throw Error(Code::kInvalid, "{} may have at most {} bytes", name, most);
-  for (const char c : text) {
-    if (absl::ascii_iscntrl(c) && controls.find(c) == std::string_view::npos)
-      throw Error(Code::kInvalid, "{} has the control character U+{:04X}", name,
-                  static_cast<int>(c));
-  }
-  return text;
-}
-
 }  // namespace
 
 findings::Decision decision_of(const Call& call) {
   const Body& body = call.body();
   findings::Decision decision{.note = {call.caller().name, static_cast<uint64_t>(time(nullptr)),
-                                       text_of(body, "note", kMaxNoteBytes, "\t\r\n")}};
+                                       body.printable("note", kMaxNoteBytes, "\t\r\n")}};
   if (const auto status = body.text("status")) decision.status = findings::status_named(*status);
-  if (body.has("owner")) decision.owner = text_of(body, "owner", kMaxOwnerBytes, "");
+  if (body.has("owner")) decision.owner = body.printable("owner", kMaxOwnerBytes, "");
   if (!decision.status && !decision.owner && decision.note.text.empty())
     throw Error(Code::kInvalid, "give a JSON body with a status, an owner or a note");
   return decision;

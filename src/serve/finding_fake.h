@@ -11,8 +11,8 @@ class FakeFindings final : public FindingService {
   findings::ByKind news() override { return {}; }
   Shared<findings::Triage> triage() override { return {}; }
   Shared<findings::Triage> judge(const ledger::Judge& /*judge*/) override { return {}; }
-  std::set<std::string> known_good(const ledger::Trust& change) override {
-    return {change.add.begin(), change.add.end()};
+  Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) override {
+    return Shared(change.add);
   }
 };
 

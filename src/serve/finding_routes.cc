@@ -180,38 +180,6 @@ void get_events(const Services& services, Call& call) {
   view ? call.reply(*view, reply) : call.reply(reply);
 }
 
-void reply_known_good(Call& call, const std::set<std::string>& hosts) {
-  call.reply(json::object{{"known_good", json::array(hosts.begin(), hosts.end())}});
-}
-
-void change_known_good(const Services& services, Call& call) {
-  // An entry is one network however it is written, and is listed as it was last added.
-  ledger::Trust change{.remove = call.list("remove")};
-  std::map<flows::Network, std::string> added;
-  std::set<flows::Network> removed;
-  for (const std::string& host : call.list("add")) added[flows::parse_network(host)] = host;
-  for (const std::string& host : change.remove) removed.insert(flows::parse_network(host));
-  if (added.empty() && removed.empty()) {
-    throw Error(Code::kInvalid, "give the change as ?add=A,B&remove=C");
-  }
-  for (const auto& [network, host] : added) {
-    if (removed.contains(network))
-      throw Error(Code::kInvalid, "{} is both added and removed", host);
-    change.add.push_back(host);
-  }
-  for (const std::string& host : services.findings.known_good({})) {
-    const flows::Network network = flows::parse_network(host);
-    if (removed.contains(network) || added.contains(network)) change.remove.push_back(host);
-  }
-  const std::set<std::string> hosts = services.findings.known_good(change);
-  const auto is_listed = [&](const std::string& host) { return hosts.contains(host); };
-  if (!std::ranges::all_of(change.add, is_listed)) {
-    throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
-                findings::kPolicy.most_known_good);
-  }
-  reply_known_good(call, hosts);
-}
-
 }  // namespace
 
 Routes finding_routes(const Services& services) {
@@ -226,11 +194,6 @@ Routes finding_routes(const Services& services) {
        std::bind_front(get_finding, services)},
       {"PATCH", "/v1/findings/{id}", with_body({"status", "owner", "note"}), Audience::kAnalyst,
        std::bind_front(judge_finding, services)},
-      {"GET", "/v1/known-good", no_arguments(), Audience::kReader,
-       [services](Call& call) { reply_known_good(call, services.findings.known_good({})); }},
-      {"POST", "/v1/known-good",
-       taking({{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
-       Audience::kAnalyst, std::bind_front(change_known_good, services)},
   };
 }
 

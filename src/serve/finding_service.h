@@ -1,8 +1,5 @@
 #pragma once
 
-#include <set>
-#include <string>
-
 #include "cluster/ledger/records.h"
 
 namespace tidecp::serve {
@@ -30,8 +27,8 @@ class FindingService {
   virtual Shared<findings::Triage> judge(const ledger::Judge& judge) = 0;
 
   // Makes the change, if there is any and the list has room, and returns the list. Throws
-  // kUnavailable for an entry with a site below protocol level 6.
-  virtual std::set<std::string> known_good(const ledger::Trust& change) = 0;
+  // kUnavailable below protocol level 6 for an entry that has a site or is not bare.
+  virtual Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) = 0;
 };
 
 }  // namespace tidecp::serve

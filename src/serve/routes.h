@@ -38,6 +38,7 @@ Routes factor_routes(const Services& services);
 Routes component_routes(const Services& services);
 Routes hour_routes(const Services& services);
 Routes finding_routes(const Services& services);
+Routes known_good_routes(const Services& services);
 Routes query_routes(const Services& services);
 Routes decompose_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.

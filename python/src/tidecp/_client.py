@@ -107,6 +107,26 @@ class Client:
         change = {name: it for name, it in (("status", status), ("owner", owner), ("note", note)) if it is not None}
         return dict(json.loads(self._request("PATCH", f"/v1/findings/{finding:d}", json.dumps(change).encode())))
 
+    def known_good(self) -> list[dict[str, Any]]:
+        """The entries of the list that findings leave out, with those that have `ended`."""
+        return list(self.get("/v1/known-good")["entries"])
+
+    def add_known_good(
+        self,
+        host: str,
+        *,
+        peer: str | None = None,
+        port: int | str | None = None,
+        reason: str | None = None,
+        until: float | str | datetime | np.datetime64 | None = None,
+    ) -> None:
+        """Excuses a host or network, with any peer and on any port unless given. `until` may be a span, as "7d"."""
+        self._change_known_good("add", host=host, peer=peer, port=port, reason=reason, until=until)
+
+    def remove_known_good(self, host: str, *, peer: str | None = None, port: int | str | None = None) -> None:
+        """Removes the entry with just this host, peer and port, if there is one."""
+        self._change_known_good("remove", host=host, peer=peer, port=port)
+
     def events(
         self, after: int = 0, *, follow: bool = False, **filters: str | int | Sequence[str]
     ) -> Iterator[dict[str, Any]]:
@@ -174,6 +194,12 @@ class Client:
         finally:
             with suppress(Error):  # It runs out by itself.
                 self._transport.request("DELETE", f"/v1/pins/{name}", time.monotonic())
+
+    def _change_known_good(self, verb: str, **entry: object) -> None:
+        """Sends it once, to a node that has just answered. An abandoned attempt could undo a later change."""
+        body = json.dumps({verb: body_of(entry)}).encode()
+        self.get("/v1/known-good")
+        self._transport.request("POST", "/v1/known-good", time.monotonic(), body)
 
     def _ask(self, path: str, body: dict[str, Any], min_version: int) -> dict[str, Any]:
         if min_version:

@@ -99,12 +99,32 @@ void FindingBook::apply(const Entry& entry, const DetailedSurvey& detailed) {
 }
 
 void FindingBook::apply(const Entry& /*entry*/, const Trust& trust) {
-  std::set<std::string> next = known_good;
+  std::set<std::string> next = trusted;
   for (const std::string& host : trust.remove) next.erase(host);
   next.insert(trust.add.begin(), trust.add.end());
   if (next.size() > findings::kPolicy.most_known_good) return;
-  known_good = std::move(next);
+  trusted = std::move(next);
   ++known_good_changes;
+}
+
+void FindingBook::apply(const Entry& /*entry*/, const Excuse& excuse) {
+  auto next = findings::changed(*known_good(), excuse.change, findings::kPolicy.most_known_good);
+  if (!next) return;
+  trusted.clear();
+  excused = Shared(*std::move(next));
+  ++known_good_changes;
+}
+
+Shared<findings::KnownGoodList> FindingBook::known_good() const {
+  if (trusted.empty()) return excused;
+  findings::KnownGoodList all = *excused;
+  for (const std::string& host : trusted) all.push_back({.host = host});
+  return Shared(std::move(all));
+}
+
+uint64_t FindingBook::known_good_stamp(uint64_t now) const {
+  const auto has_ended = [&](const findings::KnownGoodEntry& it) { return it.has_ended(now); };
+  return mix(known_good_changes << 32 | std::ranges::count_if(*excused, has_ended));
 }
 
 void FindingBook::reach_level6(const State& /*state*/) {

@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/book.h"
 #include "findings/format5.h"
+#include "findings/known_good_list.h"
 
 namespace tidecp::ledger {
 
@@ -25,7 +26,12 @@ struct DetailedSurvey {
   findings::format5::Details details;
 };
 
-// Changes the list of known-good hosts and networks, unless it would grow too long.
+// Changes the known-good list, unless it would grow too long.
+struct Excuse {
+  findings::KnownGoodChange change;
+};
+
+// The same below protocol level 6, where an entry is only a host or a network.
 struct Trust {
   std::vector<std::string> add;
   std::vector<std::string> remove;
@@ -56,14 +62,22 @@ struct FindingBook {
   // The retained versions whose findings are only in the fragment store.
   std::set<Version> unlisted;
 
-  std::set<std::string> known_good;
+  // The first Excuse moves the bare hosts of Trust records into `excused`.
+  std::set<std::string> trusted;
+  Shared<findings::KnownGoodList> excused;
   uint64_t known_good_changes = 0;
 
   void apply(const Entry& entry, const PackedSurvey& survey);
   void apply(const Entry& entry, const Survey& survey);
   void apply(const Entry& entry, const DetailedSurvey& detailed);
   void apply(const Entry& entry, const Trust& trust);
+  void apply(const Entry& entry, const Excuse& excuse);
   void reach_level6(const State& state);
+
+  Shared<findings::KnownGoodList> known_good() const;
+
+  // A number that changes whenever the list does, or an entry ends.
+  uint64_t known_good_stamp(uint64_t now) const;
 
   bool lists(Version version) const { return !unlisted.contains(version); }
   FindingExcerpt excerpt(const State& state, Version version) const;

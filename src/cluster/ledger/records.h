@@ -55,6 +55,6 @@ using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Di
                             Raise, Enrol, PackedSurvey, AddObject, RepairObjects, LoseFragments,
                             FreeObjects, Grant, Revoke, Reinstate, Judge, BeginBackup, BeginRestore,
                             BeginUpload, StageLedger, Restore, RenewTransfer, EndTransfer,
-                            BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded, Locate>;
+                            BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded, Locate, Excuse>;
 
 }  // namespace tidecp::ledger

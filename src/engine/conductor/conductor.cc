@@ -265,9 +265,10 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
        .loading =
            state.latest() == nullptr || refreshes_.is_loading() ||
            (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
-       .stamp = hash(figures.window_start.value_or(Key()),
-                     latest.batches + state.findings.known_good_changes) ^
-                hash({figures.next_component_id, figures.fit_is_exact})});
+       .stamp =
+           hash(figures.window_start.value_or(Key()),
+                latest.batches + state.findings.known_good_stamp(attempt_.env().wall_seconds())) ^
+           hash({figures.next_component_id, figures.fit_is_exact})});
 }
 
 // A feed with short pauses must not keep a large tensor saving.

@@ -41,16 +41,17 @@ ledger::Record record_of_format5(const Attempt& attempt, const findings::Update&
 
 }  // namespace
 
-findings::Networks known_good(const ledger::State& state) {
-  const std::set<std::string>& hosts = state.findings.known_good;
-  return findings::Networks(std::vector(hosts.begin(), hosts.end()), state.sites.known);
+std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) {
+  const ledger::State& state = attempt.state();
+  return findings::rules_of(*state.findings.known_good(), state.sites.known,
+                            attempt.env().wall_seconds());
 }
 
 void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
                      findings::Circumstances now) {
   if (surveyed.scope.is_full() && !surveyed.findings.empty()) attribute(attempt, surveyed.findings);
+  now.known_good = findings::KnownGood(locked(attempt.env(), [&] { return known_good(attempt); }));
   const auto [book, is_format5] = locked(attempt.env(), [&] {
-    now.known_good = known_good(attempt.state());
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
   if (is_format5) {

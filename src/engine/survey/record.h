@@ -5,7 +5,8 @@
 
 namespace tidecp::engine {
 
-findings::Networks known_good(const ledger::State& state);
+// The known-good entries that have not ended, by this node's clock. It needs the node's lock.
+std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt);
 
 // Puts a survey's result into the ledger, if that changes anything. The root calls it without the
 // lock. It fills in what the ledger knows of the circumstances.

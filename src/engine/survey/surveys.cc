@@ -9,18 +9,18 @@ namespace {
 
 // What a worker's ledger says of the terms of a survey.
 struct Proposal {
-  std::vector<findings::KeyRange> known_good;
+  std::vector<findings::KnownGood::Rule> known_good;
   uint64_t retained_bins = 0;
 };
 
 // Collective. Another worker's ledger may be behind the root's.
 findings::Terms agree_on_terms(Team& team, const Proposal& own) {
-  Proposal agreed = team.agree(own);
-  return {findings::Networks::of(std::move(agreed.known_good)), agreed.retained_bins};
+  const Proposal agreed = team.agree(own);
+  return {findings::KnownGood(agreed.known_good), agreed.retained_bins};
 }
 
-Proposal proposal_of(const ledger::State& state) {
-  return {known_good(state).ranges(), state.retention.bins};
+Proposal proposal_of(const Attempt& attempt) {
+  return {known_good(attempt), attempt.state().retention.bins};
 }
 
 // The cells of the bins that are still filling, as if they had just arrived. A small share has time
@@ -53,7 +53,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, findings::
   if (!deeply_)
     deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
   quickly_->note_deep_start();
-  auto survey = [depth, book = state.findings.book, proposal = proposal_of(state),
+  auto survey = [depth, book = state.findings.book, proposal = proposal_of(attempt),
                  batches = covered_batches(state), store = share.store,
                  surveyor = deeply_](const Attempt&, Team& team) {
     Deep deep{surveyor->survey(team, depth, store, *book, agree_on_terms(team, proposal)), batches};
@@ -78,7 +78,7 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
 void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Share& share) {
   const ledger::State& state = attempt.state();
   auto survey = [deep = take_deep(attempt), book = state.findings.book,
-                 proposal = proposal_of(state), store = share.store, window = share.window_start,
+                 proposal = proposal_of(attempt), store = share.store, window = share.window_start,
                  changes = std::exchange(changes_, {}), is_first = !std::exchange(has_begun_, true),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Circumstances now{

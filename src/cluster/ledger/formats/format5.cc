@@ -60,7 +60,7 @@ void pair_fields(auto& old, auto& state, auto pair) {
   pair(old.findings, state.findings.old);
   pair(old.later.finding_details, state.findings.old_details);
   pair(old.later.unlisted, state.findings.unlisted);
-  pair(old.known_good, state.findings.known_good);
+  pair(old.known_good, state.findings.trusted);
   pair(old.known_good_changes, state.findings.known_good_changes);
 }
 

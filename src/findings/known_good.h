@@ -1,0 +1,54 @@
+#pragma once
+
+// What analysts have declared harmless, in keys. An entry excuses its hosts as sources, and as a
+// beacon's destination. A peer or a port narrows it to those fibres. A scan of such a host stays.
+
+#include "findings/finding.h"
+#include "findings/networks.h"
+#include "findings/range_index.h"
+
+namespace tidecp::findings {
+
+// An immutable value, which any thread may read.
+class KnownGood {
+ public:
+  static constexpr KeyRange kAny{{}, {~uint64_t{0}, ~uint64_t{0}}};
+
+  struct Rule {
+    std::vector<KeyRange> hosts;
+    std::vector<KeyRange> peers = {kAny};
+    KeyRange ports = kAny;
+  };
+
+  KnownGood() = default;
+  explicit KnownGood(Networks hosts) : hosts_(std::move(hosts)) {}
+  explicit KnownGood(std::span<const Rule> rules);
+
+  // The hosts that are good with any peer and on any port.
+  const Networks& hosts() const { return hosts_; }
+
+  // Whether a narrowed entry excuses this fibre of its host, which is then no evidence of an
+  // attack.
+  bool covers(Key source, Key destination, Key port) const;
+
+  // False if covers() is false for every fibre of this source.
+  bool has_scopes(Key source) const;
+
+  // Whether any entry, for either end, excuses this caller of a beacon.
+  bool excuses_call(Key source, Key destination, Key port) const;
+
+  // Whether a narrowed entry excuses some of what a finding lists.
+  bool touches(const Finding& finding) const;
+
+ private:
+  using Ports = std::vector<KeyRange>;
+
+  Networks hosts_ = Networks::of({});
+  std::vector<Rule> narrowed_;
+
+  // The narrowed rules that have the same hosts form a group, and `by_host_` has their places.
+  std::vector<RangeIndex<Ports>> groups_;
+  RangeIndex<std::vector<size_t>> by_host_;
+};
+
+}  // namespace tidecp::findings

@@ -1,0 +1,57 @@
+#pragma once
+
+// The known-good list as analysts write and read it. Control records store its entries.
+
+#include <optional>
+
+#include "findings/known_good.h"
+
+namespace tidecp::findings {
+
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = UINT16_MAX;
+
+  friend auto operator<=>(const PortRange&, const PortRange&) = default;
+};
+
+struct KnownGoodEntry {
+  // Two entries with one scope are the same entry, however their networks were written.
+  using Scope = std::tuple<flows::Network, std::optional<flows::Network>, PortRange>;
+
+  std::string host;  // An address or a network, as for flows::parse_network().
+  std::string peer;  // The other end, written likewise, or empty for any.
+  PortRange ports;
+  std::string reason;
+  std::optional<uint64_t> until;  // It ends then, in epoch seconds.
+  std::string author;
+  uint64_t time = 0;  // When it was added, or zero if that is not known.
+
+  Scope scope() const;  // Throws kInvalid.
+  bool is_narrowed() const { return !peer.empty() || ports != PortRange(); }
+  bool has_ended(uint64_t now) const { return until && *until <= now; }
+
+  // Whether it is no more than a host, which is all that release 0.5.0 can store.
+  bool is_bare() const { return !is_narrowed() && reason.empty() && !until; }
+};
+
+using KnownGoodList = std::vector<KnownGoodEntry>;
+
+struct KnownGoodChange {
+  KnownGoodList add;  // Each replaces the entry of its scope, but keeps its reason if it has none.
+  KnownGoodList remove;  // Only their scopes matter.
+  uint64_t now = 0;
+
+  bool empty() const { return add.empty() && remove.empty(); }
+};
+
+// The list after a change, in the order of its scopes. Entries that have ended make room, the first
+// to end first. Gives nothing if it would still have more than `most`.
+std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodChange& change,
+                                     size_t most);
+
+// The rules of the entries that have not ended.
+std::vector<KnownGood::Rule> rules_of(const KnownGoodList& list, const flows::Sites& sites,
+                                      uint64_t now);
+
+}  // namespace tidecp::findings

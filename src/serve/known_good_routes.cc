@@ -1,0 +1,166 @@
+#include <absl/strings/ascii.h>
+
+#include "findings/policy.h"
+#include "flows/number.h"
+#include "flows/timestamp.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+using findings::KnownGoodEntry;
+using findings::KnownGoodList;
+using findings::PortRange;
+
+constexpr size_t kMaxReasonBytes = 512;
+
+// One port, or "8000-8999".
+PortRange parse_ports(std::string_view text) {
+  const size_t dash = text.find('-');
+  const auto first = flows::parse_number<uint16_t>(text.substr(0, dash));
+  const auto last =
+      dash == text.npos ? first : flows::parse_number<uint16_t>(text.substr(dash + 1));
+  if (!first || !last || *last < *first) {
+    throw Error(Code::kInvalid,
+                "port must be from 0 to 65535, or a range such as 8000-8999, not {}",
+                flows::excerpt(text));
+  }
+  return {*first, *last};
+}
+
+// A time, or so many hours or days from now, as in "36h" and "7d".
+uint64_t parse_end(std::string_view text, uint64_t now) {
+  std::optional<uint64_t> end = flows::parse_timestamp(text);
+  if (text.ends_with('h') || text.ends_with('d')) {
+    const uint64_t unit = text.ends_with('h') ? 3600 : 86'400;
+    if (const auto units = flows::parse_number<uint16_t>(text.substr(0, text.size() - 1)))
+      end = now + *units * unit;
+  }
+  if (!end) {
+    throw Error(Code::kInvalid,
+                "until must be epoch seconds, a time such as 2030-01-31T08:00Z, or a span such as "
+                "36h or 7d, not {}",
+                flows::excerpt(text));
+  }
+  return *end;
+}
+
+// A host alone, or an object. One that was read from the list may be sent back as it is.
+KnownGoodEntry entry_of(const json::value& item, uint64_t now) {
+  const Body body(
+      item.is_object() ? item.get_object() : json::object{{"host", item}},
+      with_body({"host", "peer", "port", "reason", "until", "author", "time", "ended"}));
+  const auto trimmed = [](const std::string& it) {
+    return std::string(absl::StripAsciiWhitespace(it));
+  };
+  const std::optional<std::string> host = body.text("host");
+  if (!host) throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
+  KnownGoodEntry entry{.host = trimmed(*host),
+                       .reason = body.printable("reason", kMaxReasonBytes, "")};
+  if (const auto peer = body.text("peer")) {
+    entry.peer = trimmed(*peer);
+    if (entry.peer.empty())
+      throw Error(Code::kInvalid, "peer is empty: name one, or leave it out for any");
+  }
+  if (const auto ports = body.scalar("port")) entry.ports = parse_ports(trimmed(*ports));
+  if (const auto until = body.scalar("until")) entry.until = parse_end(trimmed(*until), now);
+  return entry;
+}
+
+// The hosts that the query lists under this name, and the entries that the body does.
+KnownGoodList entries_of(const Call& call, const std::string& name, uint64_t now) {
+  KnownGoodList entries;
+  for (const std::string& host : call.list(name)) entries.push_back({.host = host});
+  const json::value* given = call.body().fields().if_contains(name);
+  if (given == nullptr || given->is_null()) return entries;
+  if (given->is_array()) {
+    for (const json::value& item : given->get_array()) entries.push_back(entry_of(item, now));
+  } else {
+    entries.push_back(entry_of(*given, now));
+  }
+  return entries;
+}
+
+std::set<KnownGoodEntry::Scope> scopes_of(const KnownGoodList& entries) {
+  std::set<KnownGoodEntry::Scope> scopes;
+  for (const KnownGoodEntry& entry : entries) scopes.insert(entry.scope());
+  return scopes;
+}
+
+json::value to_json(PortRange ports) {
+  if (ports == PortRange()) return nullptr;
+  if (ports.first == ports.last) return ports.first;
+  return json::string(fmt::format("{}-{}", ports.first, ports.last));
+}
+
+void reply_with(const KnownGoodList& list, uint64_t now, Call& call) {
+  const auto text = [](const std::string& it) {
+    return it.empty() ? json::value() : json::value(it);
+  };
+  const auto seconds = [](uint64_t it) { return it == 0 ? json::value() : json::value(it); };
+  json::array hosts;
+  json::array entries;
+  for (const KnownGoodEntry& it : list) {
+    if (!it.is_narrowed() && !it.has_ended(now)) hosts.emplace_back(it.host);
+    entries.push_back(json::object{{"host", it.host},
+                                   {"peer", text(it.peer)},
+                                   {"port", to_json(it.ports)},
+                                   {"reason", text(it.reason)},
+                                   {"until", seconds(it.until.value_or(0))},
+                                   {"ended", it.has_ended(now)},
+                                   {"author", text(it.author)},
+                                   {"time", seconds(it.time)}});
+  }
+  std::ranges::sort(hosts, {},
+                    [](const json::value& it) { return std::string_view(it.get_string()); });
+  call.reply(json::object{{"known_good", std::move(hosts)}, {"entries", std::move(entries)}});
+}
+
+void get_list(const Services& services, Call& call) {
+  reply_with(*services.findings.known_good({}), time(nullptr), call);
+}
+
+void change_list(const Services& services, Call& call) {
+  const auto now = static_cast<uint64_t>(time(nullptr));
+  findings::KnownGoodChange change{entries_of(call, "add", now), entries_of(call, "remove", now),
+                                   now};
+  if (change.empty()) {
+    throw Error(Code::kInvalid,
+                "give the change as ?add=A,B&remove=C, or as a JSON body with add or remove");
+  }
+  const auto removed = scopes_of(change.remove);
+  for (KnownGoodEntry& entry : change.add) {
+    if (removed.contains(entry.scope()))
+      throw Error(Code::kInvalid, "{} is both added and removed", entry.host);
+    if (entry.has_ended(now)) {
+      throw Error(Code::kInvalid, "the entry for {} would end at {}, which has passed", entry.host,
+                  flows::format_timestamp(*entry.until));
+    }
+    entry.author = call.caller().name;
+    entry.time = now;
+  }
+  const auto list = services.findings.known_good(change);
+  if (!findings::changed(*list, change, findings::kPolicy.most_known_good)) {
+    throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
+                findings::kPolicy.most_known_good);
+  }
+  if (!std::ranges::includes(scopes_of(*list), scopes_of(change.add)))
+    throw Error(Code::kConflict,
+                "another change came at the same time: read the list, and try again");
+  reply_with(*list, now, call);
+}
+
+}  // namespace
+
+Routes known_good_routes(const Services& services) {
+  return {
+      {"GET", "/v1/known-good", no_arguments(), Audience::kReader,
+       std::bind_front(get_list, services)},
+      {"POST", "/v1/known-good",
+       with_body({"add", "remove"},
+                 {{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
+       Audience::kAnalyst, std::bind_front(change_list, services)},
+  };
+}
+
+}  // namespace tidecp::serve
