@@ -105,7 +105,7 @@ void DeliveryLog::write_forever() {
 
 void DeliveryLog::write(Round round) {
   Disk& disk = env_.disk();
-  if (disk.free_bytes() < disk.used_bytes() / 2 + policy_.least_free_bytes) {
+  if (disk.free_bytes() < disk.used_bytes() / 8 + policy_.least_free_bytes) {
     throw Error(Code::kFull, "the disk has little room");
   }
   if (!file_) {

@@ -19,7 +19,7 @@ class DeliveryLog {
   struct Policy {
     uint64_t file_bytes = 8 << 20;
     uint64_t most_queued_bytes = 16 << 20;  // A disk that falls further behind misses rounds.
-    uint64_t least_free_bytes = 1 << 30;    // Beyond half as much as the node's folder holds.
+    uint64_t least_free_bytes = 1 << 30;    // Beyond an eighth of what the node's folder holds.
   };
 
   // What the rounds tell it of one delivery.
