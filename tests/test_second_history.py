@@ -63,6 +63,30 @@ def test_a_lone_node_goes_on_after_a_reboot_on_the_operators_word(machines: Mach
     assert machines.publish(node, "late") == {"early", "late"}
 
 
+def test_a_rebooted_lone_node_cannot_know_that_its_cluster_has_left_it(machines: Machines) -> None:
+    """It has the folder and the flags of a plain reboot, and nobody calls it. Going on forks the cluster."""
+    nodes = machines.found(1)
+    (founder,) = nodes
+    machines.publish(founder, "alone")
+    reboot([founder])
+    founder.back_up()
+    founder.start()
+    machines.resume(nodes)
+    others = [machines.grow(nodes) for _ in range(3)]
+    tidecp("members", "--url", others[0].url, "remove", 0)
+    assert machines.publish(others[0], "grown") == {"alone", "grown"}
+    reboot([founder])
+    founder.roll_back()
+    founder.start()
+    machines.await_complaint(founder, "the only voter has rebooted")
+
+    kill([founder])
+    founder.argv.append("--trust-rebooted-disks")
+    founder.start()
+    assert machines.publish(founder, "forked") == {"alone", "forked"}
+    assert machines.publish(others[0], "late") == {"alone", "grown", "late"}
+
+
 @pytest.mark.parametrize("has_shrunk", [False, True])
 def test_up_with_one_node_needs_no_operator_after_a_reboot(
     start_cluster: StartCluster, tmp_path: Path, has_shrunk: bool

@@ -2,7 +2,7 @@
 
 **Found by:** a model testing the fixes to agreement
 
-**Open.** A cluster of one waits for `tidecp resume` after a reboot, where 0.4.0 went on. Nothing is lost. `--trust-rebooted-disks` gives the old behaviour, and `tidecp up` needs no operator.
+**A limit, since no safe rule can end it.** A cluster of one waits for `tidecp resume` after a reboot, where 0.4.0 went on. Nothing is lost. `--trust-rebooted-disks` gives the old behaviour, and `tidecp up` needs no operator.
 
 **Cause:** It cannot tell its disk from a snapshot of before the cluster grew.
 
@@ -15,5 +15,10 @@ later reboots from that snapshot. It has the same disks and flags in both, and n
 | A mark of growth outside the folder, as `up` keeps | A snapshot of the machine undoes it. Under `up` all members share that machine, and elsewhere they do not. |
 | A flag that must be given before the cluster may grow | The flags are in the snapshot too. |
 | Going on after a long silence | Nobody calls a removed node, however long it waits. |
+| A node that meets peers only on loopback | It may have been given another address later, to grow. |
+| A cluster that is founded never to grow | This is safe, since the second run cannot happen. But as a default it would end growth from one node, and as a choice it is what `--trust-rebooted-disks` already gives a node that stays alone. |
+
+`test_a_rebooted_lone_node_cannot_know_that_its_cluster_has_left_it` plays the second run on real processes. Told to go on, the node publishes a version that lacks an acknowledged batch,
+and acknowledges one that the cluster never has. The model checker finds the same with `NO_LONE_RULE`.
 
 Only memory that no snapshot includes would tell the runs apart. See [unseen-rollbacks.md](../unseen-rollbacks.md).
