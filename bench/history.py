@@ -60,7 +60,7 @@ class Run:
         sizes: list[int] = []
         while len(sizes) < 12 or max(sizes[-12:]) > 1.001 * min(sizes[-12:]):
             sizes.append(sum(node.disk_bytes() for node in self.cluster.nodes))
-            time.sleep(5)
+            time.sleep(2)
 
     def outage(self, hour: int, *, of_all: bool) -> float:
         victims = list(self.cluster.nodes) if of_all else [self.cluster.leader()]
@@ -91,7 +91,7 @@ class Run:
             "memory_mb": statistics.mean(node["memory_bytes"] for node in status["nodes"]) / 1e6,
             "ledger_bytes": self.ledger_bytes(),
         }
-        feed, waits = self.generate(ends[-1], self.hours, "--rate", self.options.hour_entries // 40), []
+        feed, waits = self.generate(ends[-1], self.hours, "--rate", self.options.hour_entries // 25), []
         while feed.poll() is None:
             waits.append(self.round_trip(hour))
         return figures | {

@@ -8,7 +8,7 @@ import pytest
 from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.transport import Reply
-from trial import StartCluster, StartTrial, generated_batches, publish, run, tidecp
+from trial import StartCluster, StartTrial, deliver, generated_batches, publish, run, tidecp
 
 
 def read(cluster: Cluster, path: str) -> Reply:
@@ -80,6 +80,29 @@ def test_a_replay_reads_only_what_the_lost_node_got(
 
     eventually("a replay of deliveries", has_shown_it)
     trial.finish(refits=0)
+
+
+@pytest.mark.parametrize("failed", [1, 3])
+def test_a_probe_opens_the_gate_after_a_failure(start_cluster: StartCluster, failed: int) -> None:
+    """The batch of noise is twice what the gate has room for, and half of what calls for a look."""
+    cluster = start_cluster(3, rank=4)
+    client = Client(cluster.urls[:1], cluster.transport)
+    for seq, body in enumerate(generated_batches(1_000_000, 100_000)):
+        deliver(client, ("load", seq), body)
+
+    def is_settled() -> bool:
+        latest = read(cluster, "latest").json()
+        return bool(latest["fit_is_exact"] and not latest["staleness"]["batches_behind"])
+
+    eventually("a full refresh", is_settled)
+    cells = read(cluster, "latest").json()["nonzeros"]
+    kill(cluster.nodes[:failed])
+    start(cluster.nodes[:failed])
+    header, first = body.splitlines()[:2]
+    time = dict(zip(header.split(","), first.split(","), strict=True))["ts"]
+    noise = [f"172.16.{i // 256}.{i % 256},172.17.{i // 256}.{i % 256},{i},{time}\n" for i in range(cells // 40)]
+    version = deliver(client, ("noise", 0), "".join(["src,dst,port,ts\n", *noise])).reply["version"]
+    assert not read(cluster, str(version)).json()["fit_is_exact"]
 
 
 def test_a_zone_takes_no_rows_with_it(start_cluster: StartCluster, start_trial: StartTrial) -> None:

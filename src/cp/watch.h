@@ -40,11 +40,23 @@ struct OpenBins {
   double late_lead = 0;  // What the gate books for the changes to earlier bins since then.
 };
 
-// What one refresh leaves for the next. The figures that count are the root's.
+// What the probes since the last look have made of the changes, whether or not those are still
+// held.
+struct Probes {
+  Accounts::Totals through;  // The books at the last probe.
+  double best_norm = 0;      // Of any pattern in those changes.
+  std::vector<Holes> holes;  // Of the last probe's finds.
+  double dropped_norm = 0;   // Of any pattern in the probed changes that a new team has dropped.
+  double lost_lead = 0;      // What the gate books for the changes that were lost unprobed.
+};
+
+// What one refresh leaves for the next.
 struct Watch {
-  std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
-  Model base;                   // As of the last look or full refresh, with no watch of its own.
-  tensor::Cells probed;         // This member's changes from then to the last probe.
+  // The model with no watch of its own, and with the books of the last look or full refresh. Its
+  // factors are of that time too, or of the last change of the team.
+  Model base;
+  tensor::Cells probed;  // This member's changes from those factors to the last probe.
+  std::optional<Probes> probes;
   std::shared_ptr<const SliceEnergies> slices;         // Of the cells as of `base`,
   std::shared_ptr<const SliceEnergies> probed_slices;  // and of `probed`. Either may be null.
   // The energies of the best patterns that `base` leaves out, strongest first.
@@ -57,5 +69,25 @@ struct Watch {
   Futile futile;
   int luck = 0;  // The full refreshes left in which random contests are frequent.
 };
+
+// The books as of the last probe, look or full refresh.
+const Accounts::Totals& checked_through(const Watch& watch);
+
+// A watch without its cells and rows. It is small, wire-encodable and the same on every member, so
+// it outlives any failure.
+struct WatchFigures {
+  Accounts::Totals looked;
+  std::optional<Probes> probes;
+  std::vector<double> rivals;
+  std::vector<Holes> holes;
+  std::optional<OpenBins> open;
+  double swept = 0;
+  double pace = 0;
+
+  static WatchFigures of(const Watch& watch);
+};
+
+// The watch with which a new team goes on probing `model`, having read no cell. Local.
+Watch resume_watch(WatchFigures figures, const Model& model);
 
 }  // namespace tidecp::cp

@@ -76,15 +76,17 @@ void gather_model(const Attempt& attempt, Team& team, const ledger::Published& l
       team.reduce(known ? wire::encode(*known) : Bytes(),
                   [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
   double missing_tiles = 0;
+  cp::Legacy legacy;
   if (!summary.empty()) {
     auto remembered = wire::decode<Remembered>(summary);
     share.model.summary = std::move(remembered.summary);
-    if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
+    share.checked_through = remembered.checked_through;
+    legacy = std::move(remembered.legacy);
     missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
   if (!summary.empty() && missing_tiles == 0) {
-    share.model = cp::regroup(team, share.model);
+    share.model = cp::regroup(share.model, std::move(legacy));
     return;
   }
 

@@ -59,11 +59,42 @@ void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& 
   if (totals) check_cells(attempt, team, *totals, share.store);
 }
 
+// Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
+// one that counted twice would hide another that is missing.
+void drop_changes_in(const ledger::Region& lost, const Attempt& attempt, Share& share) {
+  const tensor::Cells changes = std::exchange(share.unchecked, {}).sum(attempt.settings);
+  share.unchecked.push(changes.filter([&](const tensor::Block& block, size_t i) {
+    const auto key_of = [&](int mode) { return changes.labels(mode)[block.index[mode][i]]; };
+    return !lost.contains(cell_position(changes.modes(), attempt.atom, key_of), {});
+  }));
+}
+
 // Collective.
 bool any_lacks_files(const Attempt& attempt, Team& team, const Share& share) {
   double lacking = attempt.site.files.lacks_any(share.store.tiles()) ? 1 : 0;
   team.sum({&lacking, 1});
   return lacking > 0;
+}
+
+struct Times {
+  Duration rows{};
+  RestoreTimes cells;
+};
+
+// Each figure is that of the slowest member. All but the last overlap.
+void report(std::span<const Times> members, Duration all) {
+  if (members.empty()) return;
+  Times most;
+  for (const auto& [rows, cells] : members) {
+    most = {std::max(most.rows, rows),
+            {std::max(most.cells.files, cells.files), std::max(most.cells.bins, cells.bins),
+             std::max(most.cells.all, cells.all)}};
+  }
+  spdlog::info(
+      "rebuilt them: the rows after {:.2f} s, the files {:.2f}, the other bins {:.2f}, their "
+      "changes {:.2f} and the log {:.2f}",
+      to_seconds(most.rows), to_seconds(most.cells.files), to_seconds(most.cells.bins),
+      to_seconds(most.cells.all), to_seconds(all));
 }
 
 }  // namespace
@@ -144,25 +175,27 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   const Time started_at = attempt.env().now();
   const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                             survived ? std::optional(Remembered{share.model.summary}) : remembered,
+                             survived ? std::optional(share.remembered()) : remembered,
                              plan.survivors.size() > 0};
+  Times took;
   const auto restore = [&](size_t task) {
-    if (task == 0) return recover_model(attempt, team, *latest, remains, share);
-    restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+    if (task == 1) {
+      took.cells =
+          restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+      return;
+    }
+    recover_model(attempt, team, *latest, remains, share);
+    if (!lost.empty()) drop_changes_in({.ranges = lost}, attempt, share);
+    took.rows = attempt.env().now() - started_at;
   };
   run_together(attempt.env(), 2, restore, Priority::kNormal);
-  const Time restored_at = attempt.env().now();
-  for (const Stretch& stretch : stretches_to_replay(saved, share.through)) {
+  for (const Stretch& stretch : stretches_to_replay(saved, share.through, share.checked_through)) {
     if (!lost.empty()) replay(attempt, team, stretch, lost, share);
   }
   if (ahead) share.model = cp::distrust(share.model);
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
   share.lacks_files = any_lacks_files(attempt, team, share);
-  if (team.is_root() && !lost.empty()) {
-    spdlog::info("rebuilt them: {:.1f} s for checkpoints and rows, and {:.1f} s for the log",
-                 to_seconds(restored_at - started_at),
-                 to_seconds(attempt.env().now() - restored_at));
-  }
+  if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
   return share;
 }
 

@@ -28,7 +28,11 @@ void store_replayed(const Attempt& attempt, const Stretch& stretch,
   parallel_for(entries.size(),
                [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
   // Some of the restored cells have that stamp already, and stamps must not fall.
-  share.store.compact(10 * share.store.apply(entries, share.through).pieces());
+  tensor::Cells changes = share.store.apply(entries, share.through);
+  share.store.compact(10 * changes.pieces());
+  if (share.model.watch && stretch.after >= share.checked_through) {
+    share.unchecked.push(std::move(changes));
+  }
 }
 
 // What a member will read of its own deliveries.

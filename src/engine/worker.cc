@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/releases.h"
-#include "cp/update/waiting.h"
 #include "engine/balance/forecast.h"
 #include "engine/loop/rounds.h"
 #include "engine/recovery.h"
@@ -143,7 +142,7 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
   // A spared worker gives up its tiles, which the others rebuild as if it had restarted.
   if (kept && attempt.is_spared() && attempt.state().tiles_of(attempt.self()) > 0) {
-    remembered = {kept->model.summary, cp::is_waiting(kept->model)};
+    remembered = kept->remembered();
     kept.reset();
   }
   Share share =

@@ -25,6 +25,20 @@ class CheckTest : public testing::TestWithParam<size_t> {
 
   bool is_closed() const { return need(replay_.summary()) == Need::kRefreshNow; }
 
+  // The refresh is abandoned, and the first member loses all but its rows and cells.
+  void fail() {
+    const Legacy legacy = Legacy::of(replay_.members().back().model);
+    replay_.members()[0].checked = replay_.members()[0].recent.size();
+    for (Replay::Member& member : replay_.members()) member.model = regroup(member.model, legacy);
+  }
+
+  static Entries scan_by(uint64_t source) {
+    Entries slice(4);
+    for (uint64_t host = 0; host < 55; ++host)
+      slice.append({key(7'000'000 + source), key(7'000'000 + host), key(445), key(23)}, 1);
+    return slice;
+  }
+
   Replay replay_;
 };
 INSTANTIATE_TEST_SUITE_P(Members, CheckTest, testing::Values(1, 3));
@@ -41,14 +55,42 @@ TEST_P(CheckTest, OpensItAgainAndAgainForNoise) {
 
 TEST_P(CheckTest, LeavesItClosedForAPatternThatCameInSlices) {
   for (uint64_t source = 0; source < 20; ++source) {
-    Entries slice(4);
-    for (uint64_t host = 0; host < 55; ++host)
-      slice.append({key(7'000'000 + source), key(7'000'000 + host), key(445), key(23)}, 1);
-    replay_.round(slice);
+    replay_.round(scan_by(source));
     replay_.check();
     if (source == 0) EXPECT_FALSE(is_closed());
   }
   EXPECT_TRUE(is_closed());
+}
+
+TEST_P(CheckTest, OpensItForNoiseAfterEachFailure) {
+  for (uint64_t batch = 0; batch < 3; ++batch) {
+    fail();
+    replay_.round(noise(100, 23, 100'000, 100 + batch));
+    ASSERT_TRUE(is_closed());
+    replay_.check();
+    EXPECT_FALSE(is_closed()) << batch;
+  }
+}
+
+TEST_P(CheckTest, ClosesItNoLaterForSlicesThatFailuresHaveTaken) {
+  for (Replay::Member& member : replay_.members())
+    member.model.summary.accounts.sweep_after *= 100;  // So that only the slices can close it.
+  const Replay start = replay_;
+  const auto slices_let_in = [&](bool fails_before_check, bool fails_after_check) {
+    replay_ = start;
+    uint64_t source = 0;
+    for (; source < 40 && !is_closed(); ++source) {
+      replay_.round(scan_by(source));
+      if (fails_before_check) fail();
+      replay_.check();
+      if (fails_after_check) fail();
+    }
+    return source;
+  };
+  const uint64_t calm = slices_let_in(false, false);
+  ASSERT_LT(calm, 40);
+  EXPECT_LE(slices_let_in(true, false), calm);
+  EXPECT_LE(slices_let_in(false, true), calm);
 }
 
 TEST_P(CheckTest, LeavesItClosedOnceTheRefreshIsFarOverdue) {

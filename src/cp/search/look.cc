@@ -161,9 +161,9 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
 
 double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
                        uint64_t seed, Watch& watch) {
-  watch.members = context.team.members();
   watch.base = {model.summary, model.rows};
   watch.probed = {};
+  watch.probes.reset();
   watch.slices = miniature.slices();
   watch.probed_slices = nullptr;
   watch.open.reset();

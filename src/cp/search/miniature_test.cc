@@ -238,10 +238,11 @@ TEST(Look, IsEnoughAfterAMemberWasReplaced) {
   refresh_now(replay);
   replay.forget_costs();
   replay.members()[0].model.watch.reset();
-  study::run_team(3, [&](Team& team) {
-    Model& model = replay.members()[team.seat()].model;
-    model = regroup(team, model);
-  });
+  const Legacy legacy = Legacy::of(replay.members()[1].model);
+  for (Replay::Member& member : replay.members()) {
+    member.model = regroup(member.model, legacy);
+    call_for_sweep(member.model.summary);
+  }
   for (const uint64_t probes : {0, 1}) {
     replay.round(noise(1000, kHours - 1, 400'000, 100 + probes));
     refresh_now(replay);

@@ -19,6 +19,9 @@ namespace {
 // No scout shows that, so this share of what they leave unexplained is owed regardless.
 constexpr double kAbsorbedCounts = 0.25;
 
+// The books and the changes may differ by this share of the allowance, with none missing.
+constexpr double kRoundingOfChanges = 1e-3;
+
 // Recent changes are few, so this many on each member are a large share of them.
 constexpr double kSampleCells = 50'000;
 
@@ -58,11 +61,39 @@ double lead_of_suspects(const Suspects& suspects, double rival, double shared,
   return total;
 }
 
-void book_late(Team& team, const Summary& summary, const tensor::Cells& recent, OpenBins& open) {
-  const tensor::Cells late = cells_in_bins(recent, [&](Key bin) { return bin < open.first; });
-  std::array sums{late.turnover(), static_cast<double>(late.nonzeros())};
+// Books what the probe cannot clear: the changes that a failure took, and those to closed bins.
+void book_recent(Team& team, const Summary& summary, const tensor::Cells& recent, Watch& watch) {
+  std::array<double, 3> sums{recent.turnover()};
+  auto& [held, late_turnover, late_cells] = sums;
+  if (watch.open) {
+    const auto late = cells_in_bins(recent, [&](Key bin) { return bin < watch.open->first; });
+    late_turnover = late.turnover();
+    late_cells = late.nonzeros();
+  }
   team.sum(sums);
-  open.late_lead += kLeadPerTurnover * reach(sums[0], sums[1], mean_energy(summary));
+  if (watch.open) {
+    watch.open->late_lead +=
+        kLeadPerTurnover * reach(late_turnover, late_cells, mean_energy(summary));
+  }
+  const Accounts::Totals before = checked_through(watch);
+  const Accounts::Totals& now = summary.accounts.now;
+  if (!watch.probes) watch.probes.emplace();
+  watch.probes->through = now;
+  if (now.changed - before.changed - held > kRoundingOfChanges * allowance(summary)) {
+    watch.probes->lost_lead += lead_between(before, now) - kLeadPerTurnover * held;
+  }
+}
+
+// Any suspect may be the rest of the best pattern in the changes that were dropped.
+void note_suspects(Suspects& suspects, Probes& probes) {
+  if (probes.dropped_norm > 0) {
+    if (suspects.energies.empty()) suspects.energies.push_back(0);
+    for (double& energy : suspects.energies) {
+      energy = std::pow(std::sqrt(energy) + probes.dropped_norm, 2);
+    }
+  }
+  probes.best_norm = std::sqrt(at_place(suspects.energies, 0));
+  probes.holes = suspects.holes;
 }
 
 std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
@@ -80,13 +111,11 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
   const bool watching = watch != nullptr && accounts.trusted() && !is_doubtful(frozen.summary) &&
                         watch->base.summary.accounts.now.changed <= accounts.checked.changed;
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
-                             watching ? watch->probed.turnover() + recent.turnover() : 0};
+                             watching ? recent.turnover() : 0};
   team.sum(sums);
   if (!watching || sums[1] > 0) return {sums[0], false, false};
-  const double missing = accounts.now.changed - watch->base.summary.accounts.now.changed - sums[2];
-  return {
-      sums[0], true,
-      watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
+  const double surplus = sums[2] - (accounts.now.changed - checked_through(*watch).changed);
+  return {sums[0], true, surplus <= kRoundingOfChanges * allowance(frozen.summary)};
 }
 
 double owed(const Summary& summary, const Watch& watch, const Suspects& suspects) {
@@ -103,6 +132,9 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
     total = std::min(
         total, lead_of_suspects(suspects, rival, 1.1 * watch.open->rival, weakest) +
                    gain_from(watch.open->late_lead, all_holes(watch, suspects), weakest.size()));
+  }
+  if (watch.probes && watch.probes->lost_lead > 0) {
+    total += gain_from(watch.probes->lost_lead, all_holes(watch, suspects), weakest.size());
   }
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
@@ -139,7 +171,7 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
                Watch& watch) {
   const Summary& summary = frozen.summary;
   watch.probed.append(recent);
-  if (watch.open) book_late(context.team, summary, recent, *watch.open);
+  book_recent(context.team, summary, recent, watch);
   const tensor::Cells& changes = watch.probed;
   const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges,
                                        kUsualFineness, {watch.probed_slices, recent});
@@ -161,8 +193,11 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
       send_scouts(factors::Kind::kSigned, layout, explained, seeds, quick_passes(layout.modes()),
                   mean_energy(summary), weights, party.broad);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  return {gauge(context, summary, watch, scouts),
-          find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights)};
+  Suspects suspects{
+      gauge(context, summary, watch, scouts),
+      find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights)};
+  note_suspects(suspects, *watch.probes);
+  return suspects;
 }
 
 }  // namespace tidecp::cp

@@ -19,7 +19,7 @@ inline constexpr double kWorthSweeping = 0.25;
 struct Census {
   double pieces;
   bool watching;   // Every member has the last refresh's watch,
-  bool can_probe;  // and all changes since.
+  bool can_probe;  // and no changes that it has seen.
 };
 
 Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
@@ -42,8 +42,9 @@ Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
                           Scouts& scouts);
 
-// Adds `recent`, all changes since the last refresh, to the watch, and searches all that it then
-// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Collective.
+// Adds `recent`, the changes since the last refresh, to the watch, and searches all that it then
+// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Changes that
+// are missing stay booked until the next look. Collective.
 Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,
                Watch& watch);
 

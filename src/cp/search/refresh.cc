@@ -360,8 +360,7 @@ Refreshed Refresher::sweep(Report report) {
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{.members = team_.members(),
-              .slices = slices_,
+  Watch watch{.slices = slices_,
               .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,
@@ -377,7 +376,7 @@ Refreshed Refresher::sweep(Report report) {
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);
   watch.swept = summary.accounts.now.changed;
-  watch.holes = team_.agree(watch.holes);
+  std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
   watch.pace = team_.agree(watch.pace);
   expect_shape(summary, context_.settings);
   if (effort_.small()) return {swept.model, summary.accounts};

@@ -21,7 +21,7 @@ using Report = absl::FunctionRef<void(Reading)>;
 
 // Checks the frozen model against its cells, and improves it if that pays. `all` are this member's
 // cells as of that model, and `recent` its changes since the previous refresh's frozen model. If
-// some of those are missing, it reads `all` instead. `seed` is the same on every member. If it
+// many of those are missing, it reads `all` instead. `seed` is the same on every member. If it
 // measures the frozen model on its way, it reports that at once, for the live model's sake. It
 // also tells when it has become a full one.
 Refreshed refresh(

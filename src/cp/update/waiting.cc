@@ -11,7 +11,6 @@
 #include "cp/update/interim.h"
 #include "cp/update/mend.h"
 #include "cp/update/sources.h"
-#include "cp/watch.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -228,30 +227,6 @@ Model taken_back(Context context, Model model, const Waiting& waiting) {
   return model;
 }
 
-// Of the members' bytes, the first that are not empty.
-Bytes from_any(Team& team, Bytes mine) {
-  const auto first = [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; };
-  return team.broadcast(team.reduce(std::move(mine), first));
-}
-
-// Some survivor's watch, without its rows. That rules out a probe, but a look needs no more.
-// Changes that were `lost` reach the settled rows only by a sweep, so they count twice toward it.
-std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double lost) {
-  struct Figures {
-    Summary base;
-    std::vector<double> rivals;
-    double swept, pace;
-  };
-  const Bytes bytes = from_any(
-      team, mine == nullptr
-                ? Bytes()
-                : wire::encode(Figures{mine->base.summary, mine->rivals, mine->swept, mine->pace}));
-  if (bytes.empty()) return nullptr;
-  const auto [base, rivals, swept, pace] = wire::decode<Figures>(bytes);
-  return std::make_shared<const Watch>(
-      Watch{.base = {base}, .rivals = rivals, .swept = swept - lost, .pace = pace});
-}
-
 Model take_in(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
   if (is_magnified(summary)) {
@@ -409,27 +384,30 @@ Model mend_lagging(Context context, Model model, const Cells& all) {
   return model;
 }
 
-Model regroup(Team& team, Model model) {
+Legacy Legacy::of(const Model& model) {
+  return {model.watch ? std::optional(WatchFigures::of(*model.watch)) : std::nullopt,
+          model.waiting ? model.waiting->books.totals.changed : 0, model.patience};
+}
+
+Model regroup(Model model, Legacy legacy) {
   Waiting waiting;
-  double lost = 0;
   if (model.waiting) {
-    lost = model.waiting->books.totals.changed;
     for (const auto& held : model.waiting->held) {
       waiting.hold(held->cells,
                    held->kind == Held::Kind::kWaiting ? Held::Kind::kSolved : held->kind);
     }
   }
-  // Every member that survived has the same books, and a new one has none.
-  const Bytes bytes =
-      from_any(team, model.waiting ? wire::encode(std::pair(lost, model.patience)) : Bytes());
-  std::tie(lost, model.patience) =
-      bytes.empty() ? std::pair(0.0, 1.0) : wire::decode<std::pair<double, double>>(bytes);
-  if (lost > 0) call_for_sweep(model.summary);
+  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  model.patience = legacy.patience;
+  if (legacy.waited > 0) call_for_sweep(model.summary);
   model.unmended = 0;
   model.fans.clear();
   model.sources = {};
-  model.watch = shared_watch(team, model.watch.get(), lost);
-  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  model.watch = nullptr;
+  if (!legacy.watch) return model;
+  // What waited reaches the settled rows only by a sweep, so it counts twice toward one.
+  legacy.watch->swept -= legacy.waited;
+  model.watch = std::make_shared<const Watch>(resume_watch(*std::move(legacy.watch), model));
   return model;
 }
 

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "cp/model.h"
+#include "cp/watch.h"
 #include "tensor/cells.h"
 
 namespace tidecp::cp {
@@ -42,11 +43,21 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live);
 // member's cells as of the model.
 Model mend_lagging(Context context, Model model, const tensor::Cells& all);
 
-// For a team whose members may have changed. What waited is left to the next full refresh, and a
-// look becomes due, which tells whether that must come at once.
-Model regroup(Team& team, Model model);
-
 // The rest is local, and about the whole team.
+
+// What a new team needs of a model, beside its summary and rows. Any member can give it.
+struct Legacy {
+  std::optional<WatchFigures> watch;
+  double waited = 0;  // The turnover of the changes that waited.
+  double patience = 1;
+
+  static Legacy of(const Model& model);
+};
+
+// For a team whose members may have changed. What waited is left to the next full refresh, and a
+// look becomes due, which tells whether that must come at once. Probes go on meanwhile.
+Model regroup(Model model, Legacy legacy);
+
 bool is_waiting(const Model& model);
 bool awaits_flush(const Model& model);              // That, or early hosts may be due.
 bool may_lag(Context context, const Model& model);  // Whether it is so large that changes may wait.

@@ -455,10 +455,11 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
   Replay flushed = replay;
   flush_now(flushed);
   replay.members()[0].model.waiting.reset();
+  const Legacy legacy = Legacy::of(replay.members()[1].model);
   study::run_team(3, [&](Team& team) {
     Model& model = replay.members()[team.seat()].model;
     model.summary.accounts.checked = model.summary.accounts.now;  // As a probe leaves them.
-    model = regroup(team, model);
+    model = regroup(model, legacy);
     EXPECT_FALSE(is_waiting(model));
     EXPECT_TRUE(sweep_due(model.summary));
     EXPECT_NE(need(model.summary), Need::kRefreshNow);

@@ -19,8 +19,22 @@ constexpr uint64_t kLeastFileBytes = 256 << 10;
 
 // A file is a series of frames: a checksum, and a string with the format, a name and a Body.
 struct Body {
-  std::optional<Remembered> rest;
+  std::optional<std::pair<cp::Summary, bool>> summary;  // And whether any changes waited.
   factors::Rows::Patch patch;
+  wire::Added<std::optional<std::pair<cp::Legacy, ledger::StripeNumber>>> legacy;  // From 0.6.0.
+
+  static Body of(const std::optional<Remembered>& rest, factors::Rows::Patch patch) {
+    if (!rest) return {.patch = std::move(patch)};
+    return {std::pair(rest->summary, rest->legacy.waited > 0),
+            std::move(patch),
+            {std::pair(rest->legacy, rest->checked_through)}};
+  }
+
+  std::optional<Remembered> rest() const {
+    if (!summary) return std::nullopt;
+    if (legacy.value) return Remembered{summary->first, legacy.value->first, legacy.value->second};
+    return Remembered{summary->first, {.waited = summary->second ? 1.0 : 0.0}};
+  }
 };
 
 std::string file_name(uint64_t number) { return fmt::format("{}{}", kPrefix, number); }
@@ -30,7 +44,7 @@ std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, factors::Rows::P
   wire::Writer writer;
   writer.put(kFormat);
   writer.put(entry.name);
-  writer.put(Body{entry.rest, std::move(patch)});
+  writer.put(Body::of(entry.rest, std::move(patch)));
   Bytes content = writer.take();
   return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
 }
@@ -48,7 +62,7 @@ std::optional<ModelLog::Entry> search(BytesView file, const ModelLog::Name& name
     if (found.version > name.version) break;
     auto body = reader.get<Body>();
     rows = rows.patched(body.patch);
-    if (found == name) return ModelLog::Entry{name, std::move(body.rest), std::move(rows)};
+    if (found == name) return ModelLog::Entry{name, body.rest(), std::move(rows)};
   }
   return std::nullopt;
 }

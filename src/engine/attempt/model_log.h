@@ -1,15 +1,16 @@
 #pragma once
 
 #include "cluster/ledger/version.h"
-#include "cp/model.h"
+#include "cp/update/waiting.h"
 #include "env/env.h"
 
 namespace tidecp::engine {
 
-// What a restarted team needs of a version's model, beside its rows.
+// What a new team needs of a version's model, beside its rows.
 struct Remembered {
   cp::Summary summary;
-  bool had_waiting_changes = false;  // The summary counts them, and they are not kept.
+  cp::Legacy legacy;
+  ledger::StripeNumber checked_through = 0;  // See Share.
 };
 
 // Writes the rows that this worker stages to its own disk, each time as a patch on the last. If all

@@ -26,6 +26,7 @@ struct Share {
   Share(const ledger::Settings& settings, Atom atom);
 
   tensor::Times window() const { return {.first = window_start.value_or(Key())}; }
+  Remembered remembered() const { return {model.summary, cp::Legacy::of(model), checked_through}; }
 
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
@@ -35,8 +36,9 @@ struct Share {
   std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.
-  ChangeList recent;                 // Since the last refresh was started.
-  ChangeList settling;               // Before that, until that refresh has ended.
+  // The changes that the model's watch has yet to see. They are of the stripes after the second.
+  ChangeList unchecked;
+  ledger::StripeNumber checked_through = 0;
 };
 
 // The ranges of `node`'s tiles, ascending.

@@ -183,16 +183,18 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (step.start_refresh) rules.start_refresh();
 }
 
-// A check is cheaper than the refresh that it need not wait for.
+// A check is cheaper than the refresh that it need not wait for. A probe also needs no files.
 void Conductor::plan_check(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
-  if (!now.refreshing || step.finish_refresh || !model.watch) {
+  const bool awaits_refresh = now.share.lacks_files || (now.refreshing && !step.finish_refresh);
+  if (!awaits_refresh || !model.watch) {
     last_check_ = cp::Check::kNone;
     return;
   }
-  const cp::Check check = now.sweeping                   ? cp::Check::kProbeOrLook
-                          : cp::sweep_due(model.summary) ? cp::Check::kProbe
-                                                         : cp::Check::kNone;
+  const cp::Check check = now.sweeping ? cp::Check::kProbeOrLook
+                          : now.share.lacks_files || cp::sweep_due(model.summary)
+                              ? cp::Check::kProbe
+                              : cp::Check::kNone;
   // If the gate is closed, the last one has failed.
   if (!now.gate_closed() || check > last_check_) step.check = last_check_ = check;
 }

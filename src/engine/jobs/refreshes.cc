@@ -26,13 +26,9 @@ bool Refreshes::before_round(const Step& step) {
 
 void Refreshes::note_changes(const tensor::Cells& changes) {
   Share& share = shop_.share;
-  share.recent.push(changes);
-  if (job_) {
-    missed_.push(changes);
-    unchecked_.push(changes);
-  } else if (!share.model.watch) {
-    share.recent = {};  // The next refresh will be a full one, and has no use for them.
-  }
+  if (job_) missed_.push(changes);
+  // With no watch the next refresh is a full one, and has no use for them.
+  if (share.model.watch) share.unchecked.push(changes);
 }
 
 void Refreshes::expire(Key first_kept, uint64_t seed) {
@@ -42,9 +38,8 @@ void Refreshes::expire(Key first_kept, uint64_t seed) {
 
 void Refreshes::start(uint64_t seed, bool in_full) {
   if (cp::is_inherited(shop_.share.model.summary)) shed_dead_labels(shop_.share.store);
-  shop_.share.settling.append(std::exchange(shop_.share.recent, {}));
+  frozen_through_ = shop_.share.through;
   refreshed_ranges_ = ranges_of(*shop_.share.placement, shop_.attempt.self());
-  unchecked_ = shop_.share.settling;
   sweeping_ = std::make_shared<bool>(in_full);
   auto refresh = [frozen = shop_.share, expiry = expiry_, reading = reading_, sweeping = sweeping_,
                   seed, in_full](const Attempt& attempt, Team& team) mutable {
@@ -67,7 +62,7 @@ void Refreshes::start(uint64_t seed, bool in_full) {
                                              *frozen.window_start, seed)
         : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
                   : cp::refresh(context, frozen.model, frozen.store.cells(),
-                                frozen.settling.sum(attempt.settings), seed, report, before_sweep);
+                                frozen.unchecked.sum(attempt.settings), seed, report, before_sweep);
     if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
     return refreshed;
   };
@@ -89,13 +84,14 @@ bool Refreshes::check_gate(cp::Check kind, uint64_t seed) {
   if (kind == cp::Check::kNone || !shop_.gate_closed()) return false;
   shop_.share.model =
       cp::check(shop_.context(), shop_.share.model, shop_.share.store.cells(),
-                std::exchange(unchecked_, {}).sum(shop_.attempt.settings), kind, seed);
+                std::exchange(shop_.share.unchecked, {}).sum(shop_.attempt.settings), kind, seed);
+  shop_.share.checked_through = shop_.share.through;
   return !shop_.gate_closed();
 }
 
 // It checks the new model too, or all that it missed would close the gate once it takes over.
 void Refreshes::replay(uint64_t seed) {
-  shop_.share.settling.append(std::exchange(shop_.share.recent, {}));
+  frozen_through_ = shop_.share.through;
   auto replay = [refreshed = take(), live = shop_.share, expiry = expiry_, seed,
                  missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *live.placement);
@@ -121,15 +117,15 @@ void Refreshes::finish() {
   if (const auto expiry = std::exchange(expiry_, {})) {
     expiry->apply(shop_.share);
     missed = expiry->kept(missed);
-    const ChangeList recent = std::exchange(shop_.share.recent, {});
-    shop_.share.recent.push(expiry->kept(recent.sum(shop_.attempt.settings)));
   }
   shop_.share.model = cp::catch_up(shop_.context(), refreshed, shop_.share.model, missed);
   if (refreshed.model) {
     shop_.share.adopted = refreshed_ranges_;
     shop_.adopt_new_tiles();
   }
-  shop_.share.settling = unchecked_ = {};
+  shop_.share.unchecked = {};
+  if (shop_.share.model.watch) shop_.share.unchecked.push(std::move(missed));
+  shop_.share.checked_through = frozen_through_;
   shop_.env().locked([&] {
     ++shop_.progress.refreshes;
     shop_.progress.has_refreshed_in_full |= refreshed.model.has_value();

@@ -34,10 +34,10 @@ class Refreshes : public JobKind {
 
   Workshop& shop_;
   std::optional<Job<cp::Refreshed>> job_;
-  ChangeList missed_;               // Since the job was started.
-  ChangeList unchecked_;            // The changes that the live model's watch lacks meanwhile.
-  std::shared_ptr<bool> sweeping_;  // Whether the job has become a full refresh.
-  std::shared_ptr<Expiry> expiry_;  // Set if the job leaves out expired cells.
+  ChangeList missed_;                        // Since the job was started.
+  ledger::StripeNumber frozen_through_ = 0;  // The last stripe that the job has.
+  std::shared_ptr<bool> sweeping_;           // Whether the job has become a full refresh.
+  std::shared_ptr<Expiry> expiry_;           // Set if the job leaves out expired cells.
   // What the job has measured, until a step takes it.
   std::shared_ptr<std::optional<cp::Reading>> reading_ =
       std::make_shared<std::optional<cp::Reading>>();

@@ -61,7 +61,7 @@ void WindowMoves::drop_far_future(Key first, Version version) {
   saves_.await_end();  // A save that is under way has those cells.
   rebalances_.note_dropped_cells();
   shop_.share.store.keep_times({.last = ledger::key_before(first)});
-  shop_.share.recent = shop_.share.settling = {};
+  shop_.share.unchecked = {};
   shop_.share.model = cp::distrust(shop_.share.model);
   if (!save_times(shop_.attempt, shop_.team, shop_.share, version, {.first = first})) {
     throw Error(Code::kUnavailable, "could not record that rows of the far future were dropped");

@@ -175,7 +175,7 @@ void Rounds::stage(Version version) {
     const cp::Summary& summary = share_.model.summary;
     ModelLog::Entry entry{{version, attempt_.number, share_.through, cp::describe(summary).fit}};
     entry.rows = share_.model.rows;
-    if (team_.is_root()) entry.rest = {summary, cp::is_waiting(share_.model)};
+    if (team_.is_root()) entry.rest = share_.remembered();
     const bool log_keeps_pace = attempt_.site.model_log.await_written(env_.now());
     attempt_.site.model_log.add(std::move(entry));
     attempt_.site.holder.stage(version, attempt_.number, share_.model.rows, attempt_.backup(),

@@ -208,7 +208,7 @@ bool save_times(const Attempt& attempt, Team& team, const Share& share, Version 
 SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version version,
                  SaveScope scope) {
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
-  share.recent = share.settling = {};
+  share.unchecked = {};
   share.model.waiting.reset();
   // After a rollback or a move, cells that are sealed may be in memory, and would seem scattered.
   const auto saved = locked(attempt.env(), [&] {

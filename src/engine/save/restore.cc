@@ -40,6 +40,7 @@ struct Portion {
   const Saved& saved;
   Region region;
   tensor::CellStore cells;
+  Duration done_after{};
 };
 
 // Tiles that share a list of keys stay together, or each task would read that list.
@@ -66,21 +67,30 @@ void restore(const Attempt& attempt, const Saved& saved, const Region& region,
 
 }  // namespace
 
-void restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints, const Region& region,
-                   tensor::CellStore& store) {
+RestoreTimes restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints,
+                           const Region& region, tensor::CellStore& store) {
   std::vector<Portion> portions = divide(checkpoints, region, store);
-  if (portions.empty()) return;
+  if (portions.empty()) return {};
+  const Time began = attempt.env().now();
   std::atomic<size_t> next = 0;
   const auto restore_all = [&](size_t /*task*/) {
     for (size_t i = next++; i < portions.size(); i = next++) {
       restore(attempt, portions[i].saved, portions[i].region, portions[i].cells);
+      portions[i].done_after = attempt.env().now() - began;
     }
   };
   run_together(attempt.env(), std::min(kTasks, portions.size()), restore_all, Priority::kNormal);
-  for (const Portion& portion : portions) store.join(portion.cells);
+  RestoreTimes took;
+  for (const Portion& portion : portions) {
+    store.join(portion.cells);
+    Duration& longest = portion.saved.checkpoint.is_sealed() ? took.files : took.bins;
+    longest = std::max(longest, portion.done_after);
+  }
   for (const Saved& saved : checkpoints) {
     if (saved.checkpoint.overlay) restore(attempt, saved, region, store);
   }
+  took.all = attempt.env().now() - began;
+  return took;
 }
 
 cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,

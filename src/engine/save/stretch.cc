@@ -18,7 +18,7 @@ void Stretch::drop_saved(tensor::Entries& entries, Atom atom) const {
 }
 
 std::vector<Stretch> stretches_to_replay(const ledger::Catalog& catalog,
-                                         ledger::StripeNumber through) {
+                                         ledger::StripeNumber through, ledger::StripeNumber cut) {
   std::vector<Stretch> stretches;
   ledger::StripeNumber after = catalog.saved_through;
   for (const ledger::Saved& saved : catalog.checkpoints) {
@@ -30,6 +30,10 @@ std::vector<Stretch> stretches_to_replay(const ledger::Catalog& catalog,
     }
   }
   if (after < through) stretches.push_back({after, through});
+  const auto spanning = std::ranges::upper_bound(stretches, cut, {}, &Stretch::through);
+  if (spanning != stretches.end() && spanning->after < cut) {
+    stretches.insert(spanning, {std::exchange(spanning->after, cut), cut, spanning->saved});
+  }
   return stretches;
 }
 

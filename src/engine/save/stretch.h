@@ -16,8 +16,10 @@ struct Stretch {
   void drop_saved(tensor::Entries& entries, Atom atom) const;
 };
 
-// Those that bring the catalog's checkpoints up to `through`, in order. It reads no stripes.
+// Those that bring the catalog's checkpoints up to `through`, in order. None spans `cut`.
+// It reads no stripes.
 std::vector<Stretch> stretches_to_replay(const ledger::Catalog& catalog,
-                                         ledger::StripeNumber through);
+                                         ledger::StripeNumber through,
+                                         ledger::StripeNumber cut = 0);
 
 }  // namespace tidecp::engine

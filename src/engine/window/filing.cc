@@ -94,7 +94,7 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, b
                                           : KeptModel()};
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.model = {};
-  share.recent = share.settling = {};
+  share.unchecked = {};
   CellsByTime leaving = team.agree(excerpt.cells);
   leaving.erase(leaving.lower_bound({0, end}), leaving.end());
   leaving.erase(leaving.begin(), leaving.lower_bound({0, *first}));
@@ -130,7 +130,7 @@ void take_cells_back(const Attempt& attempt, Team& team, uint64_t start, Share& 
   attempt.site.archive.add_to(share.store, view, share.through);
   team.gather(true);  // The root holds the view until all have read it.
   if (view.empty()) return;
-  share.recent = share.settling = {};
+  share.unchecked = {};
   share.model = cp::distrust(share.model);
 }
 

@@ -154,7 +154,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
 void Expiry::apply(Share& share) {
   share.window_start = start_;
   share.store.drop_before(start_);
-  share.settling = {};
+  share.unchecked = {};
 }
 
 // Recent changes seldom name an expired bin, so few of their runs need be rewritten.
