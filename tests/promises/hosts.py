@@ -29,6 +29,10 @@ def _run(*arguments: object, text: str | None = None) -> None:
         raise OSError(f"{arguments[0]} failed: {done.stderr.strip()}")
 
 
+def _hardware_address(address: str) -> str:
+    return "02:00:" + ":".join(f"{int(part):02x}" for part in address.split("."))
+
+
 @contextmanager
 def _namespace() -> Iterator[Path]:
     name = f"tidecp-{secrets.token_hex(4)}"
@@ -260,7 +264,10 @@ class HostCluster(Cluster):
         _run("ip", "link", "add", "name", name, "type", "veth", "peer", "name", "wire", "netns", namespace.name)
         _run("ip", "link", "set", name, "master", "switch", "up")
         _run("ip", "-n", namespace.name, "address", "add", f"{address}/24", "dev", "wire")
-        _run("ip", "-n", namespace.name, "link", "set", "wire", "up")
+        _run("ip", "-n", namespace.name, "link", "set", "wire", "address", _hardware_address(address), "up")
+        # All namespaces together may learn only about 1,000 neighbours, which 33 hosts would pass.
+        neighbours = "".join(f"neighbour add {it} lladdr {_hardware_address(it)} dev wire\n" for it in ADDRESSES)
+        _run("ip", "-n", namespace.name, "-batch", "-", text=neighbours)
         disk = Disk(self.folder / name) if self._with_disks else None
         if disk:
             self._cleanup.callback(disk.close)
