@@ -11,8 +11,8 @@ import pytest
 from browser import Browser, start_browser
 from local_cluster import local_cluster, tidecp
 from promises.nemesis import eventually, kill, start
-from promises.workload import FIRST_HOUR
-from test_decompose import TOGETHER, attacks, lines_of, sources_by_id
+from test_decompose import TOGETHER, attacks, lines_of
+from test_hunt import EARLY_VICTIM, start_under_attack
 from test_ledger import latest, put
 from trial import StartCluster
 
@@ -384,22 +384,77 @@ def test_an_analyst_writes_a_query_and_finds_its_patterns(browser: Browser, star
     browser.wait_for(".toolbar", "Rows 1 to 100 of 400")
 
 
-def test_leads_from_a_finding_to_its_campaign_and_last_weeks_victims(
+def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(
     browser: Browser, start_cluster: StartCluster
 ) -> None:
-    cluster = start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2)
-    put(cluster, "p/0", f"{TOGETHER[3]},10.66.0.1,22,{FIRST_HOUR - 6 * 86400},5\n")
-    put(cluster, "p/1", lines_of(attacks()))
-    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
-    ids = {source: id for id, source in eventually("all findings", lambda: sources_by_id(cluster)).items()}
+    cluster, event = start_under_attack(start_cluster)
     browser.open(f"{cluster.urls[1]}/#/campaigns")
     browser.wait_for(".toolbar", "These hold 12 of 12 findings")
     assert browser.texts("tbody td:nth-child(2)") == ["5", "4", "1", "1", "1"]
 
-    browser.open(f"{cluster.urls[1]}/#/findings/{ids[TOGETHER[0]]}")
+    browser.open(f"{cluster.urls[1]}/#/findings/{event['finding']['id']}")
     browser.click("dd a[href^='#/campaigns/']")
     browser.wait_for(".victims .toolbar", "of 101")
     assert sorted(browser.texts(".findings td:nth-child(3)")) == TOGETHER
-    assert browser.texts(".victims tbody tr:first-child td") == ["10.66.0.1", "5", "1"]
+    assert browser.texts(".victims tbody tr:first-child td") == [EARLY_VICTIM, "5", "1"]
     browser.click(".victims tbody a")
     browser.wait_for(".by-src tbody tr", TOGETHER[3])
+
+    browser.run("history.go(-2)")
+    browser.wait_for(".hosts", TOGETHER[0])
+    browser.enter("[name=note]", f"It reached {EARLY_VICTIM} last week")
+    browser.click("#triage button")
+    browser.wait_for(".note")
+    browser.open(f"{cluster.urls[2]}/#/lookup/{TOGETHER[0]}")
+    browser.click("tbody a[href^='#/findings/']")
+    browser.wait_for(".note", f"It reached {EARLY_VICTIM} last week")
+
+
+def test_what_one_analyst_hides_is_hidden_for_all(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    put(cluster, "p/0", beacon_of(BEACON) + beacon_of(BEACON).replace(",443,", ",4444,"))
+    browser.open(f"{cluster.urls[0]}/#/?port=443")
+    browser.click("tbody a[href^='#/findings/']")
+    browser.click("dd a[href^='#/known-good']")
+    browser.enter("[name=until]", "soon")
+    browser.wait_for(".fault:not([hidden])", "was not saved: until must be")
+    browser.run("document.querySelector('[name=reason]').value = '<b>Updates</b>'")
+    browser.enter("[name=until]", "2200-01-31 08:00")
+    browser.wait_for(".entries td")
+    assert browser.texts(".entries td")[:5] == ["192.0.2.1", BEACON, "443", "<b>Updates</b>", "2200-01-31 08:00"]
+
+    browser.open(f"{cluster.urls[1]}/#/lookup/{BEACON}")
+    browser.wait_for("h2", "Findings that have ended")
+    assert browser.texts(".findings td:nth-child(5)") == ["4444", "443"]
+    browser.click("nav [data-page=known-good]")
+    browser.click(".entries button")
+    browser.wait_for(".empty", "Nothing is hidden")
+    browser.run("localStorage.hide = '10.0.0.0/8,192.0.2.7'")
+    browser.click("nav [data-page=findings]")
+    browser.wait_for(".tabs button", "Beacon2")
+    browser.click(".caveat a")
+    browser.click("#known-good button")
+    browser.wait_for(".entries td", "192.0.2.7")
+    browser.open(cluster.urls[2])
+    browser.wait_for(".tabs button", "Beacon0")
+
+
+def test_shows_what_changed_in_the_model(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=3)
+    spans = {1: range(24), 2: range(8), 3: range(16, 24)}
+    rows = [f"10.0.0.{i},192.0.2.{i},{i},{START + 3600 * hour},50" for i, hours in spans.items() for hour in hours]
+    put(cluster, "p/0", "\n".join(rows))
+    eventually("a component for each", lambda: latest(cluster)["fit"] > 0.99)
+    browser.open(f"{cluster.urls[0]}/#/components")
+    browser.click(".heading a[href='#/changes']")
+    browser.enter("[name=since]", "2023-11-15 03:30")
+    browser.wait_for("h2", "Since 2023-11-15 03:00")
+    changes = zip(browser.texts("td:nth-child(1)"), browser.texts("td:nth-child(3)"), strict=True)
+    assert sorted(changes) == [("Began", "10.0.0.3"), ("Stopped", "10.0.0.2")]
+    browser.enter("[name=since]", "0")
+    browser.wait_for("h2", "Since version 0")
+    assert browser.texts("td:nth-child(1)") == ["Born"] * 3
+    browser.enter("[name=since]", "8h")
+    browser.wait_for(".caveat", "no hour after 2023-11-15 22:00")
+    browser.enter("[name=since]", "lunch")
+    browser.wait_for(".caveat", "Give a span")

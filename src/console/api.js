@@ -66,6 +66,10 @@ export async function getCaller() {
   return (await get("whoami")).json();
 }
 
+export async function getKnownGood() {
+  return (await get("known-good")).json();
+}
+
 export async function getCluster() {
   return (await get("cluster")).json();
 }
@@ -88,6 +92,16 @@ export function read(version, path, query = {}) {
 
 export async function readJson(version, path, query) {
   return jsonOf(await read(version, path, query));
+}
+
+// The time factor's rows, oldest first. Each has its `values` by component.
+export async function readHours(version) {
+  const text = await (await read(version, "factors/hour")).text();
+  const [[, ...ids], ...rows] = text
+    .trim()
+    .split("\n")
+    .map((line) => line.split(",").map(Number));
+  return rows.map(([hour, ...row]) => ({ hour, values: Object.fromEntries(ids.map((id, i) => [id, row[i]])) }));
 }
 
 // All pages of a version's findings.

@@ -4,7 +4,7 @@ import { getJson, postCells } from "./api.js";
 import { strong } from "./components.js";
 import { card, caveat, el, empty, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badge, count, labels, modeTitle, real, time } from "./format.js";
+import { badge, count, labels, modeTitle, real, scannedMode, time } from "./format.js";
 import { loadingPlot } from "./plots.js";
 import { allStored, fieldsOfPage, filterOf, queryCard, queryLink, spanOf } from "./query.js";
 import { readingCard } from "./reading.js";
@@ -60,8 +60,8 @@ export function campaignsPage(refresh) {
 }
 
 // A beacon's victims are those who call its server. A scan's are those whom its sources probed.
-function victimsQuery({ kind, src, dst, port }) {
-  const ports = kind === "port_scan" ? {} : { port };
+function victimsQuery({ kind, scanned, src, dst, port }) {
+  const ports = scanned === "port" ? {} : { port };
   return kind === "beacon" ? { dst, ...ports, group_by: ["src"] } : { src, ...ports, group_by: ["dst"] };
 }
 
@@ -76,7 +76,7 @@ export function campaignPage(refresh, id) {
     const ids = [...new Set([finding.id, ...components.flatMap((it) => it.findings)])];
     const findings = await Promise.all(ids.slice(0, SHOWN_FINDINGS).map((it) => getJson(version, `findings/${it}`)));
     const all = (mode) => [...new Set([...finding[mode], ...components.flatMap((it) => labelsOf(it, mode))])];
-    subject = { kind: finding.kind, src: all("src"), dst: all("dst"), port: all("port") };
+    subject = { kind: finding.kind, scanned: scannedMode(finding), src: all("src"), dst: all("dst"), port: all("port") };
     refresh();
     return { ...model, components, ids, findings };
   }

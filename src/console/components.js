@@ -1,4 +1,4 @@
-import { getCells, read, readAllFindings, readJson } from "./api.js";
+import { getCells, readAllFindings, readHours, readJson } from "./api.js";
 import { card, caveat, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
 import { badgesOf, cancelledBadge, componentLink, count, exact, label, labels, modeTitle, real } from "./format.js";
@@ -41,22 +41,15 @@ export function componentsPage() {
       count(it.born),
     ];
     const titles = ["Component", "Weight", ...modes.map(modeTitle), "Finding", ">Born in version"];
-    show(
-      element, card("Components", "Heaviest first", table(titles, components.map(row))),
-    );
+    const changes = el("a", { href: "#/changes" }, "What changed since…");
+    show(element, card("Components, heaviest first", changes, table(titles, components.map(row))));
   }
 
   return { element, update };
 }
 
 async function readTimeColumn(version, id) {
-  const text = await (await read(version, "factors/hour")).text();
-  const [header, ...rows] = text
-    .trim()
-    .split("\n")
-    .map((line) => line.split(","));
-  const column = header.indexOf(String(id));
-  return rows.map((row) => ({ label: Number(row[0]), value: Number(row[column]) }));
+  return (await readHours(version)).map(({ hour, values }) => ({ label: hour, value: values[id] }));
 }
 
 function modeCard(mode, top) {

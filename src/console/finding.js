@@ -5,7 +5,8 @@ import { getCells, getJson, readAllFindings } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { KINDS, componentLink, count, labels, modeTitle, time } from "./format.js";
+import { KINDS, componentLink, count, labels, modeTitle, scannedMode, time } from "./format.js";
+import { entryFor, knownGoodLink } from "./known_good.js";
 import { triageCard } from "./triage.js";
 
 // This keeps the request for the cells within the limit of a header.
@@ -24,21 +25,22 @@ function flowsOf(cells) {
 }
 
 // A scan's source may also use the same hosts and ports: in other bins, or too heavily for a probe.
-function withoutOrdinary(cells, { kind, hours, first_seen: first }) {
+function withoutOrdinary(cells, finding) {
+  const { hours, first_seen: first } = finding;
   const fibres = new Map();
   for (const cell of cells) {
     const key = `${cell.dst} ${cell.port}`;
     fibres.set(key, [...(fibres.get(key) ?? []), cell]);
   }
   return [...fibres.values()]
-    .filter((fibre) => kind !== "host_scan" || flowsOf(fibre) <= MOST_FLOWS_OF_PROBE * fibre.length)
+    .filter((fibre) => scannedMode(finding) !== "dst" || flowsOf(fibre) <= MOST_FLOWS_OF_PROBE * fibre.length)
     .flat()
     .filter(({ hour }) => hours.includes(hour) || (first <= hour && hour < hours[0]));
 }
 
 // The mode that a scan ranges over is left open if the finding lists only some of it.
 async function readCells(version, finding) {
-  const wide = { port_scan: "port", host_scan: "dst" }[finding.kind];
+  const wide = scannedMode(finding);
   const notes = [];
   let isOpen = false;
   let queries = [{ top: MOST_CELLS }];
@@ -98,6 +100,7 @@ export function findingPage(refresh, id) {
         ["Finding", `#${finding.id}`],
         ["Status", statusOf(finding)],
         ["Campaign", el("a", { href: `#/campaigns/${finding.id}` }, "Show it")],
+        ["Known good", knownGoodLink("Hide it", entryFor(finding))],
         ["Flows", count(finding.counts.flows)],
         ["Last seen (UTC)", time(finding.last_seen)],
       ]),

@@ -1,6 +1,7 @@
 import { readJson } from "./api.js";
 import { caveat, el, empty, figures, show, table } from "./dom.js";
 import { KINDS, STATUSES, badge, count, labels, time } from "./format.js";
+import { knownGoodLink } from "./known_good.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
 export const PAGE = 100;
@@ -16,7 +17,7 @@ export function findingsTable(findings, cluster, linked = true) {
     labels("src", it.src, 1),
     labels("dst", it.dst, 1),
     labels("port", it.port, 2),
-    el("span", { class: "reason" }, it.reason),
+    el("span", { class: "reason" }, it.reason, it.seen_before && el("span", { class: "faint" }, `Seen before, ${time(it.seen_before)}`)),
     activityStrip(it.hours, axis, it.kind),
     el("span", { class: "time" }, time(it.first_seen)),
     el("span", { class: "case" }, STATUSES[it.status], it.owner && el("span", { class: "faint" }, it.owner)),
@@ -44,15 +45,25 @@ function unlisted(reply) {
   return total > 0 ? `it lacks ${count(total)} weaker findings` : "weaker findings may be missing";
 }
 
+// Release 0.5.0 kept hidden hosts in the browser, so those are offered for the shared list too.
+function sharingOffer(previewed, refresh) {
+  const host = previewed ?? localStorage.hide;
+  const onclick = () => {
+    localStorage.removeItem("hide");
+    refresh();
+  };
+  const text = previewed ? `Only this view leaves out ${host}. ` : `This browser used to hide ${host}. `;
+  const forget = !previewed && [" ", el("button", { onclick }, "Forget them")];
+  return el("div", {}, host && caveat([text, knownGoodLink("Hide for all analysts", { host }), forget]));
+}
+
 // The filters are kept in the page's address, so that Back and a copied link keep them too.
 export function findingsPage(refresh) {
   const filters = new URLSearchParams(location.hash.split("?")[1]);
-  if (!filters.has("hide") && localStorage.hide) filters.set("hide", localStorage.hide);
   const set = (name, value) => {
     filters.delete("offset");
     if (value) filters.set(name, value);
     else filters.delete(name);
-    if (name === "hide") localStorage.hide = value;
     history.replaceState(history.state, "", `#/?${filters}`);
     refresh();
   };
@@ -80,7 +91,7 @@ export function findingsPage(refresh) {
     field("since", "New since version"),
     field("host", "Only host or network"),
     field("port", "Only port"),
-    field("hide", "Hide hosts or networks, as 10.0.0.0/8"),
+    field("hide", "Preview without hosts"),
   );
 
   // A mistyped filter must not stop the list. It goes on with the other filters, and says so.
@@ -123,7 +134,7 @@ export function findingsPage(refresh) {
     const { findings, kinds, total, batches, surveyed_batches: surveyed } = reply;
     show(top, summary(version, cluster));
     const tab = ([name, title]) => {
-      const listed = name ? kinds[name] : Object.values(kinds).reduce((sum, it) => sum + it);
+      const listed = name ? (kinds[name] ?? 0) : Object.values(kinds).reduce((sum, it) => sum + it);
       const state = { "aria-pressed": name === (filters.get("kind") ?? ""), onclick: () => set("kind", name) };
       return el("button", state, title, el("span", { class: "faint" }, count(listed)));
     };
@@ -133,6 +144,7 @@ export function findingsPage(refresh) {
     if (!cluster.bin_seconds) none = "This tensor is not of flows.";
     show(
       list,
+      sharingOffer(filters.get("hide"), refresh),
       findings.length ? findingsTable(findings, cluster) : empty(none),
       (total > PAGE || reply.offset > 0) && pager(reply),
       reply.is_full && caveat(`The list is full, so ${unlisted(reply)}.`),

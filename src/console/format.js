@@ -2,7 +2,12 @@
 
 import { el } from "./dom.js";
 
-export const KINDS = { port_scan: "Port scan", host_scan: "Host scan", beacon: "Beacon" };
+export const KINDS = {
+  port_scan: "Port scan",
+  host_scan: "Host scan",
+  beacon: "Beacon",
+  distributed_scan: "Distributed scan",
+};
 
 export const STATUSES = { new: "New", investigating: "Investigating", confirmed: "Confirmed", false: "False alarm" };
 
@@ -32,6 +37,16 @@ export function bytes(number) {
 // In UTC, as in "2024-04-19 13:00".
 export function time(seconds) {
   return new Date(seconds * 1000).toISOString().slice(0, 16).replace("T", " ");
+}
+
+// Without an answer, a change may still be made.
+export function notSaved(error) {
+  return `This ${error.status < 500 ? "was not" : "may not have been"} saved: ${error.message}.`;
+}
+
+// The mode that a scan ranges over, or undefined for a beacon.
+export function scannedMode({ kind, counts }) {
+  return { port_scan: "port", host_scan: "dst", distributed_scan: counts.ports > 1 ? "port" : "dst" }[kind];
 }
 
 export function label(mode, value) {

@@ -5,15 +5,18 @@
 
 import { forgetToken, getCaller, getCluster, getLatest, useToken } from "./api.js";
 import { campaignPage, campaignsPage, patternsPage } from "./campaigns.js";
+import { changesPage } from "./changes.js";
 import { componentPage, componentsPage } from "./components.js";
 import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
+import { knownGoodPage } from "./known_good.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
 import { queryPage } from "./query.js";
 import { showCondition, showFailure, showVersion, startStopwatch } from "./staleness.js";
 
 const POLL_MS = 2000;
+const PARENTS = new Map(Object.entries({ changes: "components", patterns: "query" }));
 const main = document.querySelector("main");
 const notice = document.querySelector("#notice");
 const login = document.querySelector("#login");
@@ -46,8 +49,10 @@ function route() {
   const argument = decode(rest.join("/"));
   const pages = new Map([
     ["campaigns", argument ? campaignPage : campaignsPage],
+    ["changes", changesPage],
     ["components", argument ? componentPage : componentsPage],
     ["findings", argument ? findingPage : findingsPage],
+    ["known-good", knownGoodPage],
     ["lookup", lookupPage],
     ["nodes", nodesPage],
     ["patterns", patternsPage],
@@ -58,7 +63,7 @@ function route() {
   main.replaceChildren(page.element);
   isBlank = true;
   for (const link of document.querySelectorAll("nav a")) {
-    link.classList.toggle("current", link.dataset.page === (pages.has(name) ? name : "findings"));
+    link.classList.toggle("current", link.dataset.page === (PARENTS.get(name) ?? (pages.has(name) ? name : "findings")));
   }
   refresh();
 }

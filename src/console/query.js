@@ -63,7 +63,7 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
 }
 
 // "36h" and "7d" count back from now. The node reads any other time.
-function timeOf(text) {
+export function timeOf(text) {
   const [, units, unit] = text.match(/^(\d+)([hd])$/) ?? [];
   return unit ? Math.max(Math.floor(Date.now() / 1000) - units * SECONDS[unit], 0) : text;
 }

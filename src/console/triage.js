@@ -2,7 +2,7 @@
 
 import { send } from "./api.js";
 import { card, el, show } from "./dom.js";
-import { STATUSES, time } from "./format.js";
+import { STATUSES, notSaved, time } from "./format.js";
 
 export function triageCard(refresh, id) {
   // Only the fields that this analyst has touched are sent, so that no colleague's change is undone.
@@ -28,7 +28,7 @@ export function triageCard(refresh, id) {
       update(finding);
       refresh();
     } catch (error) {
-      fault.textContent = `This ${error.status < 500 ? "was not" : "may not have been"} saved: ${error.message}.`;
+      fault.textContent = notSaved(error);
       fault.hidden = false;
     } finally {
       fields.disabled = false;

@@ -45,18 +45,17 @@ uint64_t parse_end(std::string_view text, uint64_t now) {
   return *end;
 }
 
-// A host alone, or an object. One that was read from the list may be sent back as it is.
-KnownGoodEntry entry_of(const json::value& item, uint64_t now) {
+// The item is a host alone, or an object, whose `host` may be a list. One that was read from the list may be sent back as it is.
+void append_entries(const json::value& item, uint64_t now, KnownGoodList& entries) {
   const Body body(
       item.is_object() ? item.get_object() : json::object{{"host", item}},
       with_body({"host", "peer", "port", "reason", "until", "author", "time", "ended"}));
   const auto trimmed = [](const std::string& it) {
     return std::string(absl::StripAsciiWhitespace(it));
   };
-  const std::optional<std::string> host = body.text("host");
-  if (!host) throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
-  KnownGoodEntry entry{.host = trimmed(*host),
-                       .reason = body.printable("reason", kMaxReasonBytes, "")};
+  const auto hosts = body.list("host").value_or(std::vector<std::string>());
+  if (hosts.empty()) throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
+  KnownGoodEntry entry{.reason = body.printable("reason", kMaxReasonBytes, "")};
   if (const auto peer = body.text("peer")) {
     entry.peer = trimmed(*peer);
     if (entry.peer.empty())
@@ -64,7 +63,7 @@ KnownGoodEntry entry_of(const json::value& item, uint64_t now) {
   }
   if (const auto ports = body.scalar("port")) entry.ports = parse_ports(trimmed(*ports));
   if (const auto until = body.scalar("until")) entry.until = parse_end(trimmed(*until), now);
-  return entry;
+  for (const std::string& host : hosts) entries.emplace_back(entry).host = trimmed(host);
 }
 
 // The hosts that the query lists under this name, and the entries that the body does.
@@ -74,9 +73,9 @@ KnownGoodList entries_of(const Call& call, const std::string& name, uint64_t now
   const json::value* given = call.body().fields().if_contains(name);
   if (given == nullptr || given->is_null()) return entries;
   if (given->is_array()) {
-    for (const json::value& item : given->get_array()) entries.push_back(entry_of(item, now));
+    for (const json::value& item : given->get_array()) append_entries(item, now, entries);
   } else {
-    entries.push_back(entry_of(*given, now));
+    append_entries(*given, now, entries);
   }
   return entries;
 }
@@ -116,6 +115,13 @@ void reply_with(const KnownGoodList& list, uint64_t now, Call& call) {
   call.reply(json::object{{"known_good", std::move(hosts)}, {"entries", std::move(entries)}});
 }
 
+void insist_on_room(const KnownGoodList& list, const findings::KnownGoodChange& change) {
+  if (!findings::changed(list, change, findings::kPolicy.most_known_good)) {
+    throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
+                findings::kPolicy.most_known_good);
+  }
+}
+
 void get_list(const Services& services, Call& call) {
   reply_with(*services.findings.known_good({}), time(nullptr), call);
 }
@@ -139,11 +145,9 @@ void change_list(const Services& services, Call& call) {
     entry.author = call.caller().name;
     entry.time = now;
   }
+  insist_on_room({}, change);
   const auto list = services.findings.known_good(change);
-  if (!findings::changed(*list, change, findings::kPolicy.most_known_good)) {
-    throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
-                findings::kPolicy.most_known_good);
-  }
+  insist_on_room(*list, change);
   if (!std::ranges::includes(scopes_of(*list), scopes_of(change.add)))
     throw Error(Code::kConflict,
                 "another change came at the same time: read the list, and try again");

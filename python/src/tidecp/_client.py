@@ -100,6 +100,10 @@ class Client:
         admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
         return int(admitted[-1][1]) + 1 if admitted else 0
 
+    def finding(self, finding: int) -> dict[str, Any]:
+        """The finding with that id, current or ended, with its status, owner and notes."""
+        return dict(self.get(f"/v1/findings/{finding:d}"))
+
     def triage(
         self, finding: int, *, status: str | None = None, owner: str | None = None, note: str | None = None
     ) -> dict[str, Any]:

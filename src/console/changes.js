@@ -1,0 +1,111 @@
+// What changed in the model since a time, or since a version.
+
+import { getJson, readHours, readJson } from "./api.js";
+import { strong } from "./components.js";
+import { card, caveat, el, empty, show, table } from "./dom.js";
+import { componentLink, count, labels, modeTitle, time } from "./format.js";
+import { fieldsOfPage, timeOf } from "./query.js";
+
+// A component's weight in an hour must change by this factor to be listed.
+const LEAST_FACTOR = 2;
+// Below this share of its peak, a component is silent.
+const SILENT_SHARE = 0.02;
+
+function topLabels(component, modes) {
+  return modes.map((mode) => labels(mode, strong(component.top?.[mode] ?? []).map((it) => it.label), 2));
+}
+
+async function sinceVersion(version, since, components, modes) {
+  const { born, retired } = await readJson(version, "changes", { since });
+  const row = (change, { id }, when) => [
+    change,
+    componentLink(id),
+    ...topLabels(components.find((it) => it.id === id) ?? {}, modes),
+    count(when),
+  ];
+  return {
+    title: `Since version ${count(since)}`,
+    last: [">In version"],
+    rows: [...born.map((it) => row("Born", it, it.born)), ...retired.map((it) => row("Retired", it, it.retired))],
+  };
+}
+
+function secondsOf(text) {
+  const given = timeOf(text);
+  if (typeof given === "number") return given;
+  const [, day, clock = "00:00"] = text.match(/^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d)?))?Z?$/) ?? [];
+  return day ? Date.parse(`${day}T${clock}Z`) / 1000 : NaN;
+}
+
+// `now` is undefined for a component that the model no longer has.
+function changeOf({ then, peak, now }) {
+  if (now === undefined) return "Retired";
+  if (peak > LEAST_FACTOR * then) return then < SILENT_SHARE * peak ? "Began" : "Grew";
+  if (then > LEAST_FACTOR * now) return now < SILENT_SHARE * then ? "Stopped" : "Shrank";
+  return null;
+}
+
+// Compares the last hour up to that time with those after it. The history has the model that an hour
+// had as it left the window.
+async function sinceTime(version, text, components, modes) {
+  const seconds = secondsOf(text);
+  if (Number.isNaN(seconds)) return { fault: "Give a span such as 8h or 7d, a time such as 2030-01-31 08:00, or a version" };
+  const hours = await readHours(version);
+  const wanted = hours.findLast((it) => it.hour <= seconds)?.hour ?? (version.window_start ? seconds : hours[0]?.hour);
+  const old = await getJson(version, `hours/${wanted ?? seconds}/components`);
+  const later = hours.filter((it) => it.hour > old.hour);
+  if (!later.length) return { fault: `The model has no hour after ${time(old.hour)} UTC` };
+  const weights = new Map(old.components.map((it) => [it.id, { ...it, then: Math.abs(it.weight_in_hour) }]));
+  for (const it of components) {
+    const weightIn = (row) => Math.abs(it.weight * row.values[it.id]);
+    const busiest = later.reduce((best, row) => (weightIn(row) > weightIn(best) ? row : best));
+    // The newest hour is still filling, so the one before it counts too.
+    const now = Math.max(...later.slice(-2).map(weightIn));
+    const [then, peak] = [weights.get(it.id)?.then ?? 0, weightIn(busiest)];
+    const isSilent = hours.some((row) => SILENT_SHARE * weightIn(row) > Math.max(then, peak));
+    if (isSilent) weights.delete(it.id);
+    else weights.set(it.id, { ...it, then, peak, now, busiest: busiest.hour });
+  }
+  const size = ({ then, peak = 0, now = 0 }) => Math.max(peak - then, then - now);
+  const row = (it) => [
+    changeOf(it),
+    componentLink(it.id),
+    ...topLabels(it, modes),
+    ...[it.then, it.now, it.peak].map((weight) => weight !== undefined && weight.toFixed(1)),
+    it.peak > it.then && el("span", { class: "time" }, time(it.busiest)),
+  ];
+  return {
+    title: `Since ${time(old.hour)} UTC`,
+    note: "Components whose weight in an hour has doubled or halved",
+    last: [">Then", ">Now", ">Peak since", "At (UTC)"],
+    rows: [...weights.values()].filter(changeOf).sort((a, b) => size(b) - size(a)).map(row),
+  };
+}
+
+export function changesPage() {
+  const since = fieldsOfPage().get("since")?.trim() ?? "";
+  const result = el("div", { class: "patterns" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = `#/changes?${new URLSearchParams(new FormData(event.target))}`;
+  };
+  const input = el("input", { name: "since", value: since, placeholder: "8h, 7d, 2030-01-31 08:00, or a version" });
+  const fields = [el("label", {}, "What changed in the model since", input), el("button", { class: "primary" }, "Show")];
+
+  async function update(version, cluster) {
+    if (!since) return;
+    const modes = cluster.modes.filter((mode) => mode !== "hour");
+    const { components } = await readJson(version, "components", { top: 3 });
+    const compare = /^\d+$/.test(since) || !cluster.bin_seconds ? sinceVersion : sinceTime;
+    const { title, note, last, rows, fault } = await compare(version, since, components, modes).catch((error) => {
+      if (![400, 404, 410].includes(error.status)) throw error;
+      return { fault: `There is nothing to compare with: ${error.message}` };
+    });
+    if (fault) return show(result, caveat(`${fault}.`));
+    const titles = ["Change", "Component", ...modes.map(modeTitle), ...last];
+    show(result, card(title, note, rows.length ? table(titles, rows) : empty("No component has changed.")));
+  }
+
+  const form = el("form", { class: "card", onsubmit }, el("div", { class: "toolbar fields" }, fields));
+  return { element: el("div", {}, form, result), update };
+}

@@ -1,0 +1,45 @@
+"""An analyst's way from an event to a note for the next shift, in Python. test_console.py has it in a browser."""
+
+import sys
+
+from promises.nemesis import Cluster, eventually
+from promises.record import Json
+from promises.workload import FIRST_HOUR
+from test_decompose import TOGETHER, attacks, lines_of, sources_by_id
+from test_ledger import latest, put
+from trial import ROOT, StartCluster
+
+sys.path.insert(0, str(ROOT / "python" / "src"))
+
+from tidecp import Client
+
+EARLY_VICTIM = "10.66.0.1"
+
+
+def start_under_attack(start_cluster: StartCluster) -> tuple[Cluster, Json]:
+    """Gives the event of one scanner. Another of its campaign was active six days ago, which only the history has."""
+    cluster = start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2)
+    put(cluster, "p/0", f"{TOGETHER[3]},{EARLY_VICTIM},22,{FIRST_HOUR - 6 * 86400},5\n")
+    put(cluster, "p/1", lines_of(attacks()))
+    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
+    eventually("all findings", lambda: sources_by_id(cluster))
+    return cluster, eventually("the event", lambda: list(Client(cluster.urls).events(host=TOGETHER[0])))[0]
+
+
+def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(start_cluster: StartCluster) -> None:
+    cluster, event = start_under_attack(start_cluster)
+    client, version = Client(cluster.urls[1]), latest(cluster)["version"]
+    finding = event["finding"]
+    components = client.decompose(findings=True, min_version=version)["components"]
+    (campaign,) = (it for it in components if finding["id"] in it["findings"])
+    sources = [host for id in campaign["findings"] for host in client.finding(id)["src"]]
+    assert sorted(sources) == TOGETHER
+
+    began = finding["first_seen"]
+    victims = client.query(src=sources, from_=began - 7 * 86400, to=began - 86400, group_by=["dst"])
+    assert victims.rows == [{"dst": EARLY_VICTIM, "count": 5, "cells": 1}]
+    note = f"It reached {EARLY_VICTIM} last week"
+    client.triage(finding["id"], status="confirmed", note=note)
+
+    next_shift = Client(cluster.urls[2])
+    assert [it["text"] for it in eventually("the note", lambda: next_shift.finding(finding["id"])["notes"])] == [note]
