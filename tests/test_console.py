@@ -444,7 +444,7 @@ def test_shows_what_changed_in_the_model(browser: Browser, start_cluster: StartC
     spans = {1: range(24), 2: range(8), 3: range(16, 24)}
     rows = [f"10.0.0.{i},192.0.2.{i},{i},{START + 3600 * hour},50" for i, hours in spans.items() for hour in hours]
     put(cluster, "p/0", "\n".join(rows))
-    eventually("a component for each", lambda: latest(cluster)["fit"] > 0.99)
+    eventually("a component for each", lambda: float(latest(cluster)["fit"]) > 0.99)
     browser.open(f"{cluster.urls[0]}/#/components")
     browser.click(".heading a[href='#/changes']")
     browser.enter("[name=since]", "2023-11-15 03:30")

@@ -42,4 +42,4 @@ def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(start
     client.triage(finding["id"], status="confirmed", note=note)
 
     next_shift = Client(cluster.urls[2])
-    assert [it["text"] for it in eventually("the note", lambda: next_shift.finding(finding["id"])["notes"])] == [note]
+    eventually("the note", lambda: [it["text"] for it in next_shift.finding(finding["id"])["notes"]] == [note])

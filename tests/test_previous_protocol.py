@@ -117,6 +117,8 @@ def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machin
     assert request("POST", f"{nodes[0].url}/v1/known-good?add=10.0.0.1@north").status == 503
     narrowed = b'{"add": {"host": "10.0.0.1", "port": 123}}'
     assert request("POST", f"{nodes[0].url}/v1/known-good", narrowed).status == 503
+    for change in ("add=192.0.2.201,192.0.2.202", "remove=192.0.2.202/32"):
+        assert request("POST", f"{nodes[0].url}/v1/known-good?{change}").status == 200
     kill(nodes[2:])
     start(nodes[2:])
     assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
@@ -128,3 +130,5 @@ def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machin
     assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
     events = json.loads(text_of(nodes[2], "events"))["events"]
     assert [(it["id"], it["type"], it["finding"]["id"]) for it in events] == [(i, "opened", i) for i in range(1, 602)]
+    entries = request("POST", f"{nodes[0].url}/v1/known-good", narrowed).json()["entries"]
+    assert [(it["host"], it["port"]) for it in entries] == [("10.0.0.1", 123), ("192.0.2.201", None)]

@@ -76,7 +76,7 @@ async function sinceTime(version, text, components, modes) {
   ];
   return {
     title: `Since ${time(old.hour)} UTC`,
-    note: "Components whose weight in an hour has doubled or halved",
+    note: `Components whose weight in an hour has doubled or halved, in the hours from ${time(later[0].hour)} on`,
     last: [">Then", ">Now", ">Peak since", "At (UTC)"],
     rows: [...weights.values()].filter(changeOf).sort((a, b) => size(b) - size(a)).map(row),
   };

@@ -89,7 +89,7 @@ export function findingsPage(refresh) {
     status,
     owner,
     field("since", "New since version"),
-    field("host", "Only host or network"),
+    field("host", "Only hosts"),
     field("port", "Only port"),
     field("hide", "Preview without hosts"),
   );

@@ -45,7 +45,8 @@ uint64_t parse_end(std::string_view text, uint64_t now) {
   return *end;
 }
 
-// The item is a host alone, or an object, whose `host` may be a list. One that was read from the list may be sent back as it is.
+// The item is a host alone, or an object, whose `host` may be a list. One that was read from the
+// list may be sent back as it is.
 void append_entries(const json::value& item, uint64_t now, KnownGoodList& entries) {
   const Body body(
       item.is_object() ? item.get_object() : json::object{{"host", item}},
@@ -54,7 +55,8 @@ void append_entries(const json::value& item, uint64_t now, KnownGoodList& entrie
     return std::string(absl::StripAsciiWhitespace(it));
   };
   const auto hosts = body.list("host").value_or(std::vector<std::string>());
-  if (hosts.empty()) throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
+  if (hosts.empty())
+    throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
   KnownGoodEntry entry{.reason = body.printable("reason", kMaxReasonBytes, "")};
   if (const auto peer = body.text("peer")) {
     entry.peer = trimmed(*peer);
