@@ -19,7 +19,12 @@ struct Holes {
 struct Futile {
   double finds = 0;
   double splits = 0;
-  double unfolding = 0;  // And what a signed model has lost by trying to part its pairs.
+};
+
+// What one of the search's dear moves has saved up. See search/effort.h.
+struct MoveBudget {
+  double tries = 0;
+  double fortune = 1;  // It earns tries this many times as fast as usual.
 };
 
 // Estimates of the heaviest slices of some cells, from which a miniature chooses its labels. They
@@ -67,7 +72,7 @@ struct Watch {
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;   // What sweeps have lately gained for each unit of that.
   Futile futile;
-  int luck = 0;  // The full refreshes left in which random contests are frequent.
+  std::vector<MoveBudget> budgets;
 };
 
 // The books as of the last probe, look or full refresh.

@@ -17,7 +17,8 @@ double sweeps_with(double search_bytes, uint64_t sources = 600) {
     const partition::Placement placement;
     Als als({team, placement, {.rank = 4, .search_bytes = search_bytes}}, store.cells());
     Search search(als, als.random(4, 1), 1);
-    improve(als, search, {.sweeps = 500});
+    std::vector<MoveBudget> budgets;
+    improve(als, search, {.sweeps = 500, .small = true}, budgets);
     sweeps = als.sweeps();
   });
   return sweeps;

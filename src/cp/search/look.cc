@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "cp/gate.h"
-#include "cp/search/effort.h"
+#include "cp/search_policy.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/splits.h"
@@ -144,7 +144,7 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
   watch.rivals = gauge(context, summary, watch, scouts);
   watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights);
   best = watch.rivals.empty() ? 0 : watch.rivals[0];
-  if (!context.team.agree(fit(summary) < kVeryPoorFit)) {
+  if (!context.team.agree(fit(summary) < kSearchPolicy.very_poor_fit)) {
     const Key first = first_open_bin(layout, model);
     return OpenBins{first, most_from(first, layout, scouts)};
   }

@@ -14,6 +14,7 @@
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
+#include "cp/search_policy.h"
 #include "cp/update/fans.h"
 #include "cp/update/sources.h"
 #include "cp/update/waiting.h"
@@ -22,53 +23,7 @@
 namespace tidecp::cp {
 namespace {
 
-struct Policy {
-  // The share of the tensor's energy that may change before all cells are looked at again. It rises
-  // with the square of the number of time bins, as the open one weighs less.
-  double least_growth = 0.02;
-  double growth_per_bin = 0.0003;
-  double most_growth = 0.06;
-  double most_growth_for_looks = 0.045;
-  double least_misfit = 0.001;
-
-  // Rows stray from their least-squares values by a part of what has changed since the last sweep.
-  // The next comes at about this share, which is more than an hour of an 8-hour window, or at
-  // kWorthSweeping.
-  double most_unswept = 0.17;
-  double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
-
-  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
-  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
-  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
-  double worth_sweeping_a_ride = kStillShare;
-
-  // Once a random contest has gained much, they are frequent for so many full refreshes.
-  int lucky_sweeps = 32;
-
-  // Each full refresh keeps this share of what is futile, so that such finds are tried again.
-  double futile_kept = 0.75;
-
-  // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
-  // calm.
-  double mature_bins = 10;
-  double mature_calm_bins = 4;
-
-  // Once a look finds this share of the gate's allowance owed, a sweep collects it.
-  double most_owed = 0.4;
-  // A probe has only a bound on that. Above this share, a look finds out.
-  double most_suspected = 0.6;
-
-  // A miniature's finds are off by a few of its sources, which is about this share of the energy.
-  // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
-  double least_lead = 5e-4;
-
-  // A search is made again if its result calls for a miniature this many times as fine.
-  double much_finer = 1.4;
-
-  // A measurement is good enough if it leaves the fit no more uncertain than this.
-  double nearly_sure = 0.0007;
-};
-constexpr Policy kPolicy;
+constexpr AuditPolicy kPolicy = kSearchPolicy.audit;
 
 // The model's `shown`, with its rows where the placement says, unless some member lacks it.
 std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
@@ -108,7 +63,7 @@ struct Swept {
   std::vector<double> rivals;
   std::vector<Holes> holes;
   double gain = 0;
-  int luck = 0;
+  std::vector<MoveBudget> budgets;
   Futile futile;
 };
 
@@ -163,7 +118,7 @@ class Refresher {
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
 
   bool sweep_pays(const Watch& watch) const {
-    const double worth = has_ride() ? kPolicy.worth_sweeping_a_ride : kWorthSweeping;
+    const double worth = has_ride() ? kSearchPolicy.effort.still : kWorthSweeping;
     const double changed = changed_since_sweep(watch);
     return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
            watch.pace * changed > worth * allowance(summary_);
@@ -179,7 +134,7 @@ class Refresher {
 
   // Makes the miniature, and measures the model on it.
   void shrink() {
-    if (team_.agree(effort_.small())) return;
+    if (team_.agree(effort_.small)) return;
     if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
     Weighing before;
     if (census_.can_probe) {
@@ -287,15 +242,14 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
-  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits,
-                     kPolicy.futile_kept * futile.unfolding};
-  const int luck = frozen_.watch ? frozen_.watch->luck : 0;
-  double gain = improve(als, search, effort_, luck > 0);
+  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits};
+  auto budgets = frozen_.watch ? frozen_.watch->budgets : std::vector<MoveBudget>();
+  double gain = improve(als, search, effort_, budgets);
   if (miniature_) {
     const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
     if (context.team.agree(fineness > kPolicy.much_finer * fineness_)) {
       search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
-      gain += improve(als, search, effort_, luck > 0);
+      gain += improve(als, search, effort_, budgets);
     }
   }
   als.complete(incumbent);
@@ -314,13 +268,13 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
           std::move(rivals),
           search.holes(),
           gain,
-          search.was_lucky() ? kPolicy.lucky_sweeps : std::max(luck - 1, 0),
+          std::move(budgets),
           search.futile()};
 }
 
 // Opens the gate on a model that was just swept.
 void Refresher::settle(Summary& summary, const Watch& watch) const {
-  const double bins = effort_.small() ? 0 : bins_worth(summary);
+  const double bins = effort_.small ? 0 : bins_worth(summary);
   Accounts& accounts = summary.accounts;
   // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
   // the residual is also cells that the model awaits, and the cache counts those twice.
@@ -364,7 +318,7 @@ Refreshed Refresher::sweep(Report report) {
               .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,
-              .luck = swept.luck};
+              .budgets = std::move(swept.budgets)};
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
@@ -379,7 +333,7 @@ Refreshed Refresher::sweep(Report report) {
   std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
   watch.pace = team_.agree(watch.pace);
   expect_shape(summary, context_.settings);
-  if (effort_.small()) return {swept.model, summary.accounts};
+  if (effort_.small) return {swept.model, summary.accounts};
   if (may_lag(context_, swept.model)) {
     swept.model.sources = frozen_.sources;
     mend_sources(context_, swept.model, all_);

@@ -37,8 +37,6 @@ constexpr size_t kMoreScouts = 2;
 // sample for each of its hosts, which tells it from the hundreds that do not.
 constexpr double kSampleCells = 200'000;
 
-constexpr size_t kMostWidening = 16;  // Of the finds, in a wide contest.
-
 constexpr int kMostCatchingUp = 3;  // More sweeps of a quick challenger.
 
 constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
@@ -46,7 +44,6 @@ constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
 constexpr double kWellAhead = 0.3;
-constexpr double kLuckyWin = 0.5;
 constexpr double kRehearsedWin = 0.3;  // A miniature's chance gives up to a third of this.
 
 // An escape's ALS stops once a sweep moves the fit by under this share of itself.
@@ -258,20 +255,6 @@ Factors Search::mixed_with(Scouts scouts, const PerMode& wide, const PerMode& mi
   return shared(std::move(challenger));
 }
 
-double Search::wide_contest() {
-  PerMode grams = incumbent_.grams;
-  Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
-  if (scouts.finds.empty()) return 0;
-  const PerMode choice = scouts.choice(std::min(scouts.finds.size(), kMostWidening));
-  for (size_t mode = 0; mode < choice.size(); ++mode) {
-    tensor::multiply(scouts.rows.own[mode], choice[mode], scouts.rows.own[mode]);
-  }
-  if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
-  Factors challenger = joined_and_pruned(std::move(scouts.rows));
-  als_.quick_sweep(challenger);
-  return judge(std::move(challenger));
-}
-
 double Search::split_contest() {
   const Layout& layout = als_.layout();
   std::vector<Split> splits = find_splits(scouted(), explained(), incumbent_.grams, tried_, ++seed_,
@@ -301,29 +284,18 @@ double Search::split_contest() {
   return gain;
 }
 
-Factors Search::joined_and_pruned(Shards other) {
-  if (als_.settings().nonnegative())
-    for (tensor::Matrix& own : other.own) drop_negative(own);
-  Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
-  other = {};
-  als_.quick_sweep(wide);
-  return narrowed(std::move(wide));
-}
-
-void Search::unfold() {
+bool Search::unfold() {
   Team& team = als_.layout().team();
-  // It takes several sweeps, so where those are dear it rests for a few refreshes after a loss.
-  if (team.agree(miniature_ && futile_.unfolding > kClearWin * allowance())) return;
   const std::vector<size_t> spent = agreed(spent_pairs(incumbent_.grams, allowance()));
-  if (spent.empty()) return;
+  if (spent.empty()) return true;
   Factors start = als_.factors(without(spent));
   Factors held = std::move(incumbent_);
   regrow(std::move(start));
   const double loss = judge(std::move(held), kClearWin * allowance());
-  futile_.unfolding = std::min(loss, kWellAhead * allowance());
   if (team.is_root())
     spdlog::debug("unfolding {} components lost {:.2f} of the allowance", spent.size(),
                   loss / allowance());
+  return team.agree(loss == 0);
 }
 
 double Search::parting_contest(int most_sweeps) {
@@ -425,7 +397,6 @@ double Search::random_contest(int random_sweeps, int most_sweeps, Signs signs) {
   std::optional<Factors> other =
       miniature_ ? rehearsed_start(random_sweeps, signs) : random_start(random_sweeps, signs);
   const double gain = other ? judge_settled(crossed(*std::move(other)), most_sweeps) : 0;
-  was_lucky_ |= gain > kLuckyWin * allowance();
   if (als_.layout().team().is_root())
     spdlog::debug("a random contest gained {:.2f} of the allowance", gain / allowance());
   return gain;
@@ -478,7 +449,10 @@ std::optional<Factors> Search::rehearsed_start(int sweeps, Signs signs) {
 Factors Search::crossed(Factors other) {
   if (als_.layout().team().agree(als_.cost(other) < als_.cost(incumbent_))) return other;
 
-  Factors challenger = joined_and_pruned(std::exchange(other, {}).rows);
+  Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other.rows));
+  other = {};
+  als_.quick_sweep(wide);
+  Factors challenger = narrowed(std::move(wide));
   als_.sweep(challenger);
   return challenger;
 }

@@ -50,11 +50,7 @@ class Search {
   // The same with the seeds of draw_fine_seeds(), for many light patterns in much noise.
   double fine_contest(double least);
 
-  // A contest after those, for which the wide model is swept too. That shows what a scout is worth
-  // once the incumbent makes way for it, as when a community that drifts needs a second component.
-  double wide_contest();
-
-  // The same for components whose members drift: each becomes two, one before a time and one from
+  // A contest for components whose members drift: each becomes two, one before a time and one from
   // it on. Only those that promise clearly more than the weakest component holds are tried.
   double split_contest();
 
@@ -63,8 +59,8 @@ class Search {
   bool faint_contest();
 
   // A challenger in which the incumbent's spent pairs, as in fold.h, are grown anew. It is easier
-  // to read, so it wins unless it loses clearly.
-  void unfold();
+  // to read, so it wins unless it loses clearly. Returns whether no such pair is left.
+  bool unfold();
 
   // A signed model leaves a local optimum through components that cancel for a while. The next two
   // contests are for a model that cannot. Each ends with up to `most_sweeps`, and must win clearly.
@@ -96,7 +92,6 @@ class Search {
   // Contests change one component at a time, and this finds those that only gain together. Given a
   // miniature, it reads all cells only if it gains there.
   double random_contest(int random_sweeps, int most_sweeps, Signs signs = Signs::kPositive);
-  bool was_lucky() const { return was_lucky_; }  // Whether one of those has gained much.
 
   double allowance() const;  // The gate's, for the incumbent.
 
@@ -138,7 +133,6 @@ class Search {
   Factors crossed(Factors other);
   double judge_settled(Factors challenger, int most_sweeps);
   std::optional<Factors> ridden();
-  Factors joined_and_pruned(Shards other);
   Factors narrowed(Factors wide);
   Factors shared(Factors factors) const;
   PerMode agreed_pruning(const PerMode& wide) const;
@@ -161,7 +155,6 @@ class Search {
   // Whether the next quick challenger may be a fold, as in fold.h, and then whether it is one.
   bool folding_ = false;
   bool fold_lost_ = false;  // Then this search tries no other.
-  bool was_lucky_ = false;
 
   // A nonnegative model's scouts have both signs until a challenger that needed those has lost.
   factors::Kind scouts_kind_ = factors::Kind::kSigned;
