@@ -1,8 +1,8 @@
 #pragma once
 
 // The thresholds by which audits and full refreshes are timed and bounded. Unless a comment says
-// otherwise, growth is a share of the tensor's energy, and a gain or a debt is a share of the gate's
-// allowance.
+// otherwise, growth is a share of the tensor's energy, and a gain or a debt is a share of the
+// gate's allowance.
 
 #include <cstdint>
 

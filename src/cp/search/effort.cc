@@ -81,7 +81,8 @@ class Chooser {
            (search_.incumbent().width() > policy_.high_rank && als_.nonzeros() < policy_.few_cells);
   }
 
-  // Whether enough is new to matter, even if it is in patterns so light that few seeds fall on them.
+  // Whether enough is new to matter, even if it is in patterns so light that few seeds fall on
+  // them.
   bool has_changed() const {
     return fit() > 0 && unsearched() / search_.allowance() + luck(kMoves) >= 1;
   }
@@ -113,7 +114,8 @@ class Chooser {
   double repeat(Series series, Play play) {
     series = agree(series);
     double total = 0;
-    for (int number = 0, idle = 0; number < series.most_plays && idle < series.most_idle; ++number) {
+    for (int number = 0, idle = 0; number < series.most_plays && idle < series.most_idle;
+         ++number) {
       const double gain = play(number, agree(total > 0));
       total += gain;
       idle = exceeds(gain, series.least_gain) ? 0 : idle + 1;

@@ -6,10 +6,10 @@
 #include <numeric>
 
 #include "cp/gate.h"
-#include "cp/search_policy.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/splits.h"
+#include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
 
