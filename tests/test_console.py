@@ -419,9 +419,9 @@ def test_what_one_analyst_hides_is_hidden_for_all(browser: Browser, start_cluste
     browser.enter("[name=until]", "soon")
     browser.wait_for(".fault:not([hidden])", "was not saved: until must be")
     browser.run("document.querySelector('[name=reason]').value = '<b>Updates</b>'")
-    browser.enter("[name=until]", "2200-01-31 08:00")
+    browser.enter("[name=until]", "2200-01-31")
     browser.wait_for(".entries td")
-    assert browser.texts(".entries td")[:5] == ["192.0.2.1", BEACON, "443", "<b>Updates</b>", "2200-01-31 08:00"]
+    assert browser.texts(".entries td")[:5] == ["192.0.2.1", BEACON, "443", "<b>Updates</b>", "2200-01-31 00:00"]
 
     browser.open(f"{cluster.urls[1]}/#/lookup/{BEACON}")
     browser.wait_for("h2", "Findings that have ended")
@@ -435,6 +435,8 @@ def test_what_one_analyst_hides_is_hidden_for_all(browser: Browser, start_cluste
     browser.click(".caveat a")
     browser.click("#known-good button")
     browser.wait_for(".entries td", "192.0.2.7")
+    browser.enter("[name=entry]", "/8")
+    eventually("one match", lambda: browser.texts(".entries td:first-child") == ["10.0.0.0/8"])
     browser.open(cluster.urls[2])
     browser.wait_for(".tabs button", "Beacon0")
 

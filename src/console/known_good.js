@@ -1,7 +1,7 @@
 // The list of traffic that findings leave out, for all analysts and on every node.
 
 import { getKnownGood, send } from "./api.js";
-import { card, el, empty, show, table } from "./dom.js";
+import { card, caveat, el, empty, show, table } from "./dom.js";
 import { count, label, notSaved, time } from "./format.js";
 import { fieldsOfPage } from "./query.js";
 
@@ -17,6 +17,7 @@ export function entryFor({ kind, src, dst, port, counts }) {
   return { host: src, ...(counts.destinations === 1 && { peer: dst }), ...ports };
 }
 
+const MOST_SHOWN = 200;
 const FIELDS = {
   host: ["Hosts or networks", "192.0.2.10, 10.0.0.0/24"],
   peer: ["Only with peer", "Any"],
@@ -29,6 +30,7 @@ export function knownGoodPage(refresh) {
   const given = fieldsOfPage();
   const fault = el("p", { class: "fault", role: "alert", hidden: "" });
   const list = el("div", { class: "entries" });
+  const search = el("input", { name: "entry", type: "search", placeholder: "Search", "aria-label": "Search", oninput: refresh });
 
   async function save(change) {
     fields.disabled = true;
@@ -67,9 +69,13 @@ export function knownGoodPage(refresh) {
     const { entries } = await getKnownGood();
     entries.sort((a, b) => b.time - a.time);
     const titles = ["Host", "Peer", "Port", "Reason", "Until (UTC)", "Added", ">"];
-    const keys = entries.map((it) => `${it.host} ${it.peer} ${it.port}`);
-    const body = entries.length ? table(titles, entries.map(row), keys) : empty("Nothing is hidden.");
-    show(list, card("Known good", count(entries.length), body));
+    const wanted = search.value.trim().toLowerCase();
+    const matching = entries.filter((it) => [it.host, it.peer, it.port, it.reason, it.author].join(" ").toLowerCase().includes(wanted));
+    const shown = matching.slice(0, MOST_SHOWN);
+    const keys = shown.map((it) => `${it.host} ${it.peer} ${it.port}`);
+    const none = empty(entries.length ? "No entry matches." : "Nothing is hidden.");
+    const rest = `These are the newest ${count(shown.length)} of ${count(matching.length)}. Search to see others.`;
+    show(list, shown.length ? table(titles, shown.map(row), keys) : none, shown.length < matching.length && caveat(rest));
   }
 
   const field = ([name, [title, placeholder]]) =>
@@ -78,5 +84,6 @@ export function knownGoodPage(refresh) {
   const fields = el("fieldset", { class: "toolbar fields" }, Object.entries(FIELDS).map(field), button);
   const form = el("form", { id: "known-good", onsubmit }, fields);
   const note = "Hides a host's scans and calls, and beacons to it, from the next survey on. A scan of it stays";
-  return { element: el("div", {}, card("Hide for all analysts", note, fault, form), list), update, needsNoVersion: true };
+  const element = el("div", {}, card("Hide for all analysts", note, fault, form), card("Known good", search, list));
+  return { element, update, needsNoVersion: true };
 }

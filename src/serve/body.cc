@@ -1,6 +1,7 @@
 #include "serve/body.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
 
 #include <boost/json/parse.hpp>
 
@@ -87,6 +88,12 @@ std::string Body::printable(std::string_view name, size_t most, std::string_view
 std::optional<std::string> Body::scalar(std::string_view name) const {
   const json::value* value = find(name);
   return value == nullptr ? std::nullopt : std::optional(scalar_text(name, *value));
+}
+
+std::optional<std::string> Body::time(std::string_view name) const {
+  std::optional<std::string> given = scalar(name);
+  if (absl::CivilDay day; given && absl::ParseCivilTime(*given, &day)) *given += " 00:00";
+  return given;
 }
 
 std::optional<std::vector<std::string>> Body::list(std::string_view name) const {

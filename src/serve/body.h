@@ -34,6 +34,9 @@ class Body {
   // A string, or a number as its text.
   std::optional<std::string> scalar(std::string_view name) const;
 
+  // The same for a time. A date alone stands for its start.
+  std::optional<std::string> time(std::string_view name) const;
+
   // A list of what scalar() takes. One alone is a list of one.
   std::optional<std::vector<std::string>> list(std::string_view name) const;
 

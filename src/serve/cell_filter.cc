@@ -33,7 +33,7 @@ KeyRange parse_range(const Schema& schema, int mode, std::string_view text) {
 }
 
 std::optional<Key> time_of(const Body& body, std::string_view name, const Schema& schema) {
-  const std::optional<std::string> text = body.scalar(name);
+  const std::optional<std::string> text = body.time(name);
   if (!text) return std::nullopt;
   return of_field(name, [&] { return schema.unbinned().parse_label(schema.modes() - 1, *text); });
 }

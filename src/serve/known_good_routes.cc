@@ -64,7 +64,7 @@ void append_entries(const json::value& item, uint64_t now, KnownGoodList& entrie
       throw Error(Code::kInvalid, "peer is empty: name one, or leave it out for any");
   }
   if (const auto ports = body.scalar("port")) entry.ports = parse_ports(trimmed(*ports));
-  if (const auto until = body.scalar("until")) entry.until = parse_end(trimmed(*until), now);
+  if (const auto until = body.time("until")) entry.until = parse_end(trimmed(*until), now);
   for (const std::string& host : hosts) entries.emplace_back(entry).host = trimmed(host);
 }
 
