@@ -14,6 +14,8 @@ constexpr size_t kEntriesPerApply = 250'000;
 constexpr size_t kCompactionRatio = 10;
 constexpr uint64_t kTilesPerStore = 16;  // A file's writer holds a whole tile unpacked.
 
+auto opener(objects::Store& objects) { return std::bind_front(&objects::Store::open, &objects); }
+
 // Nothing if no time passes both.
 std::optional<sealed::Filter> narrowed(sealed::Filter filter, tensor::Times times) {
   std::vector<flows::KeyRange> inside;
@@ -127,7 +129,7 @@ bool Archive::scan(const HistoryView& view, const sealed::Filter& filter, Visito
     const std::shared_ptr<const Contents> listed = contents(pack);
     for (const Contents::Entry& entry : listed->files) {
       const auto file = files_.get({pack.extent.object, entry.offset}, [&] {
-        auto opened = open_file(objects_, pack, entry);
+        auto opened = open_file(opener(objects_), pack, entry);
         return std::pair(opened, opened->bytes());
       });
       if (!search_file(*file, *its, visitor)) return false;
@@ -188,7 +190,7 @@ std::shared_ptr<const sealed::Reader> Archive::file_of(const ledger::LateStripe&
 std::shared_ptr<const Contents> Archive::contents(const ledger::Pack& pack) {
   constexpr size_t kBytesPerEncoded = 8;
   return contents_.get(pack.extent.object, [&] {
-    return std::pair(std::make_shared<const Contents>(read_contents(objects_, pack)),
+    return std::pair(std::make_shared<const Contents>(read_contents(opener(objects_), pack)),
                      kBytesPerEncoded * pack.contents_bytes);
   });
 }
@@ -196,7 +198,7 @@ std::shared_ptr<const Contents> Archive::contents(const ledger::Pack& pack) {
 std::vector<KeptModel> Archive::models(const HistoryView& view) {
   std::vector<KeptModel> all;
   for (const ledger::Pack& pack : view.packs) {
-    std::ranges::move(read_models(objects_, pack, *contents(pack)), std::back_inserter(all));
+    std::ranges::move(read_models(opener(objects_), pack, *contents(pack)), std::back_inserter(all));
   }
   return all;
 }

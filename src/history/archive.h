@@ -5,6 +5,7 @@
 #include "history/cache.h"
 #include "history/pack.h"
 #include "history/policy.h"
+#include "objects/store.h"
 #include "history/sums.h"
 
 namespace tidecp::history {

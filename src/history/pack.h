@@ -9,7 +9,6 @@
 
 #include "cluster/ledger/history_view.h"
 #include "history/kept_model.h"
-#include "objects/store.h"
 #include "sealed/reader.h"
 
 namespace tidecp::history {
@@ -32,13 +31,16 @@ struct Contents {
   static Contents decode(BytesView bytes);
 };
 
-// These may wait for other nodes. They throw kCorrupt, or what the store's files throw.
-Contents read_contents(objects::Store& objects, const ledger::Pack& pack);
-std::shared_ptr<const sealed::Reader> open_file(objects::Store& objects, const ledger::Pack& pack,
+// Gives a part of an object, as objects::Store::open() does.
+using OpenExtent = absl::FunctionRef<std::shared_ptr<File>(fragments::Extent)>;
+
+// These may wait for other nodes. They throw kCorrupt, or what the opened files throw.
+Contents read_contents(OpenExtent open, const ledger::Pack& pack);
+std::shared_ptr<const sealed::Reader> open_file(OpenExtent open, const ledger::Pack& pack,
                                                 const Contents::Entry& file);
 
 // Each has only its bins of the pack's times, and some of those.
-std::vector<KeptModel> read_models(objects::Store& objects, const ledger::Pack& pack,
+std::vector<KeptModel> read_models(OpenExtent open, const ledger::Pack& pack,
                                    const Contents& contents);
 
 // Leaves the models only their bins of those times, and the components that have a part in them.

@@ -3,6 +3,7 @@
 #include "cluster/ledger/state.h"
 #include "history/pack.h"
 #include "history/policy.h"
+#include "objects/store.h"
 
 namespace tidecp::history {
 

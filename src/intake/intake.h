@@ -1,6 +1,7 @@
 #pragma once
 
 #include "intake/claims.h"
+#include "intake/policy.h"
 #include "intake/reading.h"
 #include "intake/reserve.h"
 #include "intake/stripe_writer.h"
@@ -11,7 +12,8 @@ namespace tidecp::intake {
 // under the node's lock. It lives as long as the node.
 class Intake {
  public:
-  Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries);
+  Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries,
+         LateLimits late = {});
 
   // Returns once the batch is admitted. Throws kConflict if its id has other content or its cursor
   // has moved, kGone if the content can no longer be told, kInvalid if the ledger may not take its
@@ -60,6 +62,7 @@ class Intake {
   ledger::Ledger& ledger_;
   StripeWriter& writer_;
   const uint64_t queue_entries_;
+  const LateLimits late_;
   Reserve reserve_;
   Claims claims_{rpc_, ledger_};
   Room room_{rpc_.topology(), ledger_.state(), writer_};

@@ -112,12 +112,14 @@ struct Policy {
 
   // A batch that does not fit by itself makes the cluster count as full for this long.
   Duration full_after_large_batch = 3s;
-
-  // Rows for the history are refused while its late stripes hold more entries than either of these.
-  uint64_t late_entries_per_worker = 16'000'000;
-  uint64_t most_late_entries = 64'000'000;
 };
 
 inline constexpr Policy kPolicy;
+
+// Rows for the history are refused while its late stripes hold more entries than either of these.
+struct LateLimits {
+  uint64_t entries_per_worker = 16'000'000;
+  uint64_t entries = 64'000'000;
+};
 
 }  // namespace tidecp::intake

@@ -26,7 +26,7 @@ Node::Node(Env& env, Options options)
       ledger_(rpc_, options_.control),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
-      intake_(rpc_, ledger_, writer_, options_.queue_entries),
+      intake_(rpc_, ledger_, writer_, options_.queue_entries, options_.late),
       window_(rpc_, ledger_, options_.retain_seconds, options_.history_seconds),
       holder_(rpc_, archiving(options_), options_.row_coding),
       reader_(rpc_, holder_),

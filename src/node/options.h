@@ -9,6 +9,7 @@
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
 #include "history/policy.h"
+#include "intake/policy.h"
 #include "objects/policy.h"
 #include "query/policy.h"
 #include "versions/coded_rows.h"
@@ -34,6 +35,7 @@ struct Options {
   uint64_t retain_seconds = 0;      // Takes effect once every node asks for the same.
   uint64_t history_seconds = 0;     // So does this, if it is longer. It needs `retain_seconds`.
   history::Policy history;
+  intake::LateLimits late;
 
   std::optional<Duration> freshness;  // What it paces versions by while it leads.
   uint64_t memory_limit_bytes = 0;    // 0 means none.

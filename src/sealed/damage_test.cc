@@ -170,13 +170,15 @@ TEST_F(Damage, AFileThatWasWrittenWronglyIsRefused) {
   // The last part is the index of times. This one lists only the first page for each.
   const auto forget_pages = [&](Directory& changed, MemoryFile& file) {
     Mode& times = changed.modes.back();
-    IndexBuilder index(times.labels);
+    IndexBuilder index(times.labels, 1000, 1000);
     for (uint32_t number = 0; number < times.labels; ++number) index.add(0, {&number, 1});
     const uint64_t offset = times.index[0].part.offset;
-    times.index = index.finish(1000, [&](BytesView bytes) {
+    const auto store = [&](BytesView bytes) {
       file.write(offset, bytes);
       return Part{offset, static_cast<uint32_t>(bytes.size()), checksum(bytes)};
-    });
+    };
+    times.index.clear();
+    index.end_pass(store, times.index);
   };
   EXPECT_THAT(refusal_after(forget_pages), HasSubstr("index that differs from its pages"));
 }

@@ -38,19 +38,38 @@ std::vector<uint32_t> read_series(wire::Reader& reader, size_t size) {
 
 }  // namespace
 
+IndexBuilder::IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes)
+    : part_pages_(part_pages),
+      budget_bytes_(budget_bytes),
+      next_pages_(labels),
+      buckets_(tensor::divide_up(labels, kBucketLabels)),
+      end_bucket_(buckets_.size()) {}
+
 void IndexBuilder::add(uint32_t page, std::span<const uint32_t> numbers) {
+  const uint32_t labels = end_bucket_ * kBucketLabels - listed_;
   fresh_.resize(numbers.size());
+  size_t wanted = 0;
+  for (const uint32_t first = listed_; const uint32_t number : numbers) {
+    fresh_[wanted] = number;
+    wanted += number - first < labels;
+  }
   size_t count = 0;
-  for (const uint32_t number : numbers) {
+  for (const uint32_t number : tensor::slice(fresh_, 0, wanted)) {
     fresh_[count] = number;
     count += std::exchange(next_pages_[number], page + 1) <= page;
   }
   for (const uint32_t number : tensor::slice(fresh_, 0, count)) {
-    Bucket& bucket = buckets_[number / kBucketLabels];
-    uint32_t step = page - std::exchange(bucket.page, page);
-    for (; step >= kLongStep; step -= kLongStep) bucket.mentions.push_back({0, kLongStep});
-    bucket.mentions.push_back(
+    auto& [mentions, last_page] = buckets_[number / kBucketLabels];
+    const size_t room = mentions.capacity();
+    uint32_t step = page - std::exchange(last_page, page);
+    for (; step >= kLongStep; step -= kLongStep) mentions.push_back({0, kLongStep});
+    mentions.push_back(
         {static_cast<uint16_t>(number % kBucketLabels), static_cast<uint16_t>(step)});
+    gathered_bytes_ += (mentions.capacity() - room) * sizeof(Mention);
+  }
+  while (gathered_bytes_ > budget_bytes_ && end_bucket_ > listed_ / kBucketLabels + 1) {
+    const Bucket dropped = std::exchange(buckets_[--end_bucket_], {});
+    gathered_bytes_ -= dropped.mentions.capacity() * sizeof(Mention);
   }
 }
 
@@ -69,29 +88,26 @@ void IndexBuilder::Bucket::for_each_label(
   }
 }
 
-std::vector<IndexEntry> IndexBuilder::finish(size_t part_pages,
-                                             absl::FunctionRef<Part(BytesView)> store) {
-  std::vector<IndexEntry> entries;
-  std::vector<uint32_t> sizes;
-  std::vector<uint32_t> skips;
-  uint32_t listed = 0;
+void IndexBuilder::end_pass(Store store, std::vector<IndexEntry>& entries) {
   const auto list = [&](std::span<const uint32_t> pages) {
     for (uint32_t next = 0; const uint32_t page : pages)
-      skips.push_back(page - std::exchange(next, page + 1));
-    sizes.push_back(pages.size());
-    if (++listed < next_pages_.size() && skips.size() < part_pages) return;
+      skips_.push_back(page - std::exchange(next, page + 1));
+    sizes_.push_back(pages.size());
+    if (++listed_ < next_pages_.size() && skips_.size() < part_pages_) return;
     wire::Writer writer;
-    write_series(writer, sizes);
-    write_series(writer, skips);
-    entries.push_back({store(writer.take()), listed});
-    sizes.clear();
-    skips.clear();
+    write_series(writer, sizes_);
+    write_series(writer, skips_);
+    entries.push_back({store(writer.take()), listed_});
+    sizes_.clear();
+    skips_.clear();
   };
-  for (Bucket& bucket : buckets_) {
-    std::exchange(bucket, {})
-        .for_each_label(std::min<size_t>(kBucketLabels, next_pages_.size() - listed), list);
+  for (size_t bucket = listed_ / kBucketLabels; bucket < end_bucket_; ++bucket) {
+    std::exchange(buckets_[bucket], {})
+        .for_each_label(std::min<size_t>(kBucketLabels, next_pages_.size() - listed_), list);
   }
-  return entries;
+  std::fill(next_pages_.begin() + listed_, next_pages_.end(), 0);
+  end_bucket_ = buckets_.size();
+  gathered_bytes_ = 0;
 }
 
 PageLists::PageLists(BytesView bytes, size_t labels, size_t pages) {

@@ -10,18 +10,24 @@
 
 namespace tidecp::sealed {
 
-// Gathers one mode's index while the pages are written, in about two bytes for each page of a
-// label.
+// Makes one mode's index in passes over the pages. A pass takes about two bytes for each page of a
+// label, and leaves the labels that would take it past its budget to the next.
 class IndexBuilder {
  public:
-  explicit IndexBuilder(size_t labels)
-      : next_pages_(labels), buckets_((labels + kBucketLabels - 1) / kBucketLabels) {}
+  using Store = absl::FunctionRef<Part(BytesView)>;
+
+  // A part ends once it lists `part_pages`.
+  IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes);
+
+  bool needs_pass() const { return listed_ < next_pages_.size(); }
 
   // Pages come in order. A number may come more than once.
   void add(uint32_t page, std::span<const uint32_t> numbers);
 
-  // Ends a part once it lists `part_pages`, and passes it to `store`. Call it once.
-  std::vector<IndexEntry> finish(size_t part_pages, absl::FunctionRef<Part(BytesView)> store);
+  // Passes the parts that are now complete to `store`, and appends their entries.
+  void end_pass(Store store, std::vector<IndexEntry>& entries);
+
+  size_t gathered_bytes() const { return gathered_bytes_; }
 
  private:
   static constexpr uint32_t kBucketLabels = 512;
@@ -43,9 +49,16 @@ class IndexBuilder {
                         absl::FunctionRef<void(std::span<const uint32_t>)> visitor) const;
   };
 
+  const size_t part_pages_;
+  const size_t budget_bytes_;
   std::vector<uint32_t> next_pages_;  // For each label, one past the last page that named it.
   std::vector<Bucket> buckets_;
+  uint32_t listed_ = 0;  // The pass gathers the labels from this one
+  size_t end_bucket_;    // to before this bucket.
+  size_t gathered_bytes_ = 0;
   std::vector<uint32_t> fresh_;  // Room for a page's distinct numbers.
+  std::vector<uint32_t> sizes_;  // The two series of the part that is not complete yet.
+  std::vector<uint32_t> skips_;
 };
 
 // One part of an index, decoded.

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "flows/address.h"
+#include "sealed/index.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
 #include "tensor/test_data.h"
@@ -222,6 +223,32 @@ TEST(Search, AFibreMayBeLongerThanAPage) {
   EXPECT_EQ(sample.reader.pages_meeting({fibre, fibre}).size(), 7);
   EXPECT_EQ(totals_in(sample.reader, {fibre, fibre}).nonzeros, 2000);
   EXPECT_EQ(searched(sample.reader), counts_of(entries));
+}
+
+TEST(Writer, AnIndexThatTakesManyPassesIsTheSame) {
+  std::mt19937_64 random(5);
+  CellStore store(4, Values::kLog1p);
+  store.apply(tensor::random_entries(random, 4, 30'000, 10'000));
+  const Sample whole(store, {.page_cells = 100});
+  for (const size_t budget : {0, 3000, 20'000}) {
+    EXPECT_EQ(Sample(store, {.page_cells = 100, .index_bytes = budget}).identity, whole.identity);
+  }
+}
+
+TEST(Writer, AnIndexKeepsToItsBudget) {
+  constexpr size_t kBudget = 200'000;
+  std::vector<uint32_t> all(10'000);
+  std::iota(all.begin(), all.end(), 0);
+  IndexBuilder index(all.size(), 1000, kBudget);
+  std::vector<IndexEntry> entries;
+  while (index.needs_pass()) {
+    for (uint32_t page = 0; page < 50; ++page) {
+      index.add(page, all);
+      ASSERT_LE(index.gathered_bytes(), kBudget);
+    }
+    index.end_pass([](BytesView /*bytes*/) { return Part(); }, entries);
+  }
+  EXPECT_EQ(entries.size(), 500);
 }
 
 class LargeFile : public testing::Test {

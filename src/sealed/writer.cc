@@ -269,7 +269,6 @@ class Writer {
         numbering_(store.cells(times), policy) {
     for (const Labels& keys : numbering_.keys) {
       directory_.modes.push_back({static_cast<uint32_t>(keys.size())});
-      indexes_.emplace_back(keys.size());
     }
   }
 
@@ -277,13 +276,14 @@ class Writer {
     for (size_t first = 0; first < store_.tiles().size(); first += thread_count()) {
       add_tiles(tensor::slice(store_.tiles(), first, thread_count()));
     }
+    parts_.flush();
     for (int mode = 0; mode < store_.modes(); ++mode) add_mode(mode);
     return write_directory(file_, parts_.flush(), directory_);
   }
 
  private:
   void add_tiles(std::span<const tensor::Tile> tiles);
-  void index_pages(int mode, size_t first, std::span<const Bytes> pages);
+  void index_pages(int mode, IndexBuilder& index);
   void add_mode(int mode);
 
   File& file_;
@@ -292,7 +292,6 @@ class Writer {
   const Policy policy_;
   Directory directory_;
   const Numbering numbering_;
-  std::vector<IndexBuilder> indexes_;  // By mode.
 };
 
 void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
@@ -310,36 +309,38 @@ void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
         [&](Table& table) { pager.add(table); }, [&] { pager.end_batch(); });
     by_tile[i] = pager.finish();
   });
-  const size_t first = directory_.pages.size();
-  std::vector<Bytes> pages;
   for (size_t i = 0; i < tiles.size(); ++i) {
     directory_.summary.tiles.push_back(tiles[i].range);
-    for (EncodedPage& page : by_tile[i]) {
+    for (const EncodedPage& page : by_tile[i]) {
       directory_.pages.push_back({parts_.add(page.bytes), page.range, page.totals});
-      pages.push_back(std::move(page.bytes));
     }
   }
-  parallel_for(store_.modes(), [&](size_t mode, int /*slot*/) {
-    index_pages(static_cast<int>(mode), first, pages);
-  });
 }
 
-// Decoding a column again is cheaper than to hold it unpacked.
-void Writer::index_pages(int mode, size_t first, std::span<const Bytes> pages) {
+// It reads the pages back from the file, since memory has no room for them.
+void Writer::index_pages(int mode, IndexBuilder& index) {
+  constexpr size_t kPagesAtOnce = 8;
   Page page(directory_);
-  Bytes padded;
   tensor::Block block;
   std::vector<uint32_t> numbers;
-  for (size_t i = 0; i < pages.size(); ++i) {
-    padded.assign(pages[i]).append(tensor::kPackingSlack, '\0');
-    page.open(first + i, {padded.data(), pages[i].size()});
-    numbers.clear();
-    for (size_t b = 0; b < page.blocks(); ++b) {
-      page.decode_numbers(b, mode, block);
-      numbers.insert(numbers.end(), block.index[mode].begin(),
-                     block.index[mode].begin() + block.size);
+  for (size_t number = 0; number < directory_.pages.size();) {
+    const std::span some = tensor::slice(directory_.pages, number, kPagesAtOnce);
+    const uint64_t start = some.front().part.offset;
+    const size_t size = some.back().part.end() - start + tensor::kPackingSlack;
+    Bytes bytes = file_.read(start, size);
+    bytes.resize(size);
+    for (const PageEntry& entry : some) {
+      const BytesView own = BytesView(bytes).substr(entry.part.offset - start, entry.part.bytes);
+      entry.part.expect(own, "page");
+      page.open(number, own);
+      numbers.clear();
+      for (size_t b = 0; b < page.blocks(); ++b) {
+        page.decode_numbers(b, mode, block);
+        numbers.insert(numbers.end(), block.index[mode].begin(),
+                       block.index[mode].begin() + block.size);
+      }
+      index.add(number++, numbers);
     }
-    indexes_[mode].add(first + i, numbers);
   }
 }
 
@@ -353,8 +354,11 @@ void Writer::add_mode(int mode) {
     const auto [least, greatest] = std::ranges::minmax(some);
     added.keys.push_back({parts_.add(writer.take()), least, greatest});
   }
-  added.index = indexes_[mode].finish(policy_.index_part_pages,
-                                      [&](BytesView bytes) { return parts_.add(bytes); });
+  IndexBuilder index(keys.size(), policy_.index_part_pages, policy_.index_bytes);
+  while (index.needs_pass()) {
+    index_pages(mode, index);
+    index.end_pass([&](BytesView bytes) { return parts_.add(bytes); }, added.index);
+  }
 }
 
 }  // namespace

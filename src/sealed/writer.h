@@ -17,10 +17,13 @@ struct Policy {
 
   // A part of an index ends once it lists this many pages.
   size_t index_part_pages = 8192;
+
+  // An index that would take more memory than this is made in several passes over the pages.
+  size_t index_bytes = size_t{64} << 20;
 };
 
 // Replaces the file's contents by the store's nonzeros of those times. It does not sync. It works
-// on all threads. Beside the index, each holds the pages of one tile, and one slice unpacked.
+// on all threads. Each holds the pages of one tile, and one slice unpacked.
 // Throws what the file throws, or a file under the store.
 Identity write_file(File& file, const tensor::CellStore& store, tensor::Times times = {},
                     const Policy& policy = {});

@@ -1,5 +1,6 @@
-// A sealed file, read in every way.
+// A sealed file, and a pack of the history, read in every way.
 
+#include "history/pack.h"
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
@@ -63,8 +64,48 @@ std::vector<Bytes> sample_sealed_files() {
   return files;
 }
 
+// The first byte stands for the ledger, which says how long the contents are.
+void read_pack(BytesView bytes) {
+  wire::Reader reader(bytes);
+  ledger::Pack pack{.times = {.last = {0, 1}}, .contents_bytes = reader.get<uint8_t>()};
+  const BytesView object = reader.rest();
+  pack.extent.bytes = object.size();
+  const auto open = [&](fragments::Extent extent) -> std::shared_ptr<File> {
+    check(extent.offset <= object.size() && extent.bytes <= object.size() - extent.offset,
+          "a read stays within its object");
+    return std::make_shared<sealed::MemoryFile>(Bytes(object.substr(extent.offset, extent.bytes)));
+  };
+  const history::Contents contents = history::read_contents(open, pack);
+  history::read_models(open, pack, contents);
+  for (const history::Contents::Entry& file : contents.files) {
+    sealed::search(*history::open_file(open, pack, file), {},
+                   [](const tensor::Entries& cells) { return !cells.empty(); });
+  }
+}
+
+std::vector<Bytes> sample_packs() {
+  const history::KeptModel::Component component{7, 2.5, {{{{0, 1}, 0.5F}}, {}, {{{0, 80}, 1}}}};
+  const history::KeptModel model{0.4, {component, component}, {{{0, 0}, {1, 0}}, {{0, 2}, {1, 1}}}};
+  Bytes rest = wire::encode(std::vector{model});
+  history::Contents contents{{{{0, 0}, 200}}, {0, static_cast<uint32_t>(rest.size())}};
+  std::vector<Bytes> packs;
+  const std::vector<Bytes> files = sample_sealed_files();
+  for (const Bytes& bytes : std::span(files).subspan(2, 2)) {
+    sealed::MemoryFile file(bytes);
+    contents.files.push_back({rest.size(), sealed::identify(file)});
+    rest += bytes;
+    const Bytes encoded = contents.encode();
+    packs.push_back(wire::encode(static_cast<uint8_t>(encoded.size())));
+    packs.back().append(encoded).append(rest);
+  }
+  return packs;
+}
+
 }  // namespace
 
-Targets sealed_targets() { return {{"sealed_file", read_sealed_file, sample_sealed_files}}; }
+Targets sealed_targets() {
+  return {{"sealed_file", read_sealed_file, sample_sealed_files},
+          {"history_pack", read_pack, sample_packs}};
+}
 
 }  // namespace tidecp::fuzz

@@ -248,6 +248,30 @@ TEST_F(Archived, AnAcknowledgementTellsTheWindowFromTheHistory) {
   }
 }
 
+TEST_F(Archived, LateRowsThatOutrunTheFoldsAreRefusedUntilThoseCatchUp) {
+  Plan plan = calm_plan(3);
+  plan.options.late.entries = 50;
+  plan.options.history.fold_after = 2min;
+  begin(1, 10, plan);
+  send(5);
+  await_window(5);
+  for (const uint64_t hour : {1, 2, 3}) send(hour);
+
+  tensor::Entries late(flows::kFlowModes);
+  late.append({{0, 1}, {0, 1}, {0, 1}, time_of(4)}, 1);
+  const auto refusal = cluster().ask(0, [&](node::Node& it) { it.batches().put("late", 0, late); });
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->code(), Code::kBusy);
+  EXPECT_STREQ(refusal->what(),
+               "rows from before the window arrive faster than the history takes them in");
+
+  send(5);  // The window's own rows still pass, before any fold.
+  EXPECT_EQ(state().history.late_entries(), 60);
+  expect_all_stored();
+  EXPECT_EQ(send(4).outside_history, 0);
+  expect_all_stored();
+}
+
 TEST_F(Archived, AHeldViewOutlastsFoldsMergesAndExpiry) {
   begin(1, 4);
   for (const uint64_t hour : {0, 1, 2, 3}) send(hour);

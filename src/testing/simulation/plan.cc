@@ -28,7 +28,7 @@ net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
 
 engine::FilePolicy tiny_files() {
   return {
-      .format = {.page_cells = 16, .index_part_pages = 16}, .least_cells = 1, .chunk_bytes = 256};
+      .format = {.page_cells = 16, .index_part_pages = 16, .index_bytes = 0}, .least_cells = 1, .chunk_bytes = 256};
 }
 
 Plan::Plan(uint64_t seed) : seed(seed) {
