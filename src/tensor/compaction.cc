@@ -58,7 +58,7 @@ std::optional<Merge> due_in(Tile& tile, size_t number) {
     young += size;
   }
   const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
-  if (tile.rounds - slab.busy_at > policy.quiet_rounds) {
+  if (!tile.is_busy(slab)) {
     const bool is_unsealed = std::ranges::any_of(slab.base(), [](const RunPointer& run) {
       return run->kind().has_filter() || run->is_renumbered();
     });

@@ -8,6 +8,7 @@
 #include "tensor/digest.h"
 #include "tensor/extent.h"
 #include "tensor/slab.h"
+#include "tensor/store_policy.h"
 
 namespace tidecp::tensor {
 
@@ -48,6 +49,9 @@ struct Tile {
   uint64_t digest() const { return sealed().digest + sum(&Slab::digest); }
   double energy() const { return sealed().energy + sum(&Slab::energy); }
   size_t pieces() const { return sealed().nonzeros + sum(&Slab::pieces); }
+
+  // See StorePolicy::busy_share.
+  bool is_busy(const Slab& slab) const { return rounds - slab.busy_at <= kStorePolicy.quiet_rounds; }
 
   // See Slab::cancels.
   bool cancels(const Slab& slab) const;

@@ -74,58 +74,6 @@ class Sealing {
   bool met_busy_period_ = false;
 };
 
-struct Reviewed {
-  Period period;
-  uint64_t changed = 0;
-  uint64_t nonzeros = 0;
-  bool is_taken = false;  // Sealing has counted its cells.
-};
-
-// Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
-// much as that would, or if some of its cells have expired. Sealing can wait for a later save.
-Reviewed review_one(const SaveRequest& request, size_t place, Sealing& sealing) {
-  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
-  const Inventory& inventory = request.inventory;
-  Period period = request.periods[place];
-  const uint64_t changed = inventory.changed.at(place);
-  const uint64_t nonzeros = nonzeros_in(inventory, period.times);
-  const uint64_t overlaid = changed * (period.overlays + 2);
-  bool wants_files = sealing.suits(period.times, period.is_sealed);
-  if (period.is_sealed) {
-    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells);
-    wants_files &=
-        period.is_lost || overlaid > policy.sealing_cost * nonzeros || nonzeros < period.cells ||
-        inventory.scatter[place] > policy.most_scatter * nonzeros ||
-        inventory.worst_scatter[place] * request.workers > policy.most_own_scatter * nonzeros;
-  } else {
-    period.rewrite |= period.may_vanish || overlaid > nonzeros || nonzeros < period.cells;
-  }
-  const bool is_taken = wants_files && sealing.take(nonzeros);
-  period.rewrite |= is_taken;
-  return {period, changed, nonzeros, is_taken};
-}
-
-// Small neighbours become one.
-std::vector<Reviewed> review(const SaveRequest& request, uint64_t least_cells, Sealing& sealing) {
-  std::vector<Reviewed> reviewed{review_one(request, 0, sealing)};
-  for (size_t i = 1; i < request.periods.size(); ++i) {
-    const Reviewed next = review_one(request, i, sealing);
-    Reviewed& joined = reviewed.back();
-    const uint64_t nonzeros = joined.nonzeros + next.nonzeros;
-    const bool is_sealed = joined.period.is_sealed || next.period.is_sealed;
-    if (nonzeros >= least_cells || (is_sealed && !sealing.take(nonzeros))) {
-      reviewed.push_back(next);
-      continue;
-    }
-    joined.period.times.last = next.period.times.last;
-    joined.period.bytes += next.period.bytes;
-    joined.period.rewrite = true;
-    joined.period.is_sealed = is_sealed;
-    joined.nonzeros = nonzeros;
-  }
-  return reviewed;
-}
-
 // A new period starts at the first bin after enough cells. So an open bin parts from a sealed one.
 std::vector<tensor::Times> cut(const Inventory& inventory, tensor::Times times,
                                uint64_t least_cells) {
@@ -141,6 +89,61 @@ std::vector<tensor::Times> cut(const Inventory& inventory, tensor::Times times,
     cells += bin->second;
   }
   return pieces;
+}
+
+struct Reviewed {
+  Period period;
+  uint64_t changed = 0;
+  uint64_t nonzeros = 0;
+  bool is_taken = false;  // Sealing has counted its cells.
+};
+
+// Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
+// much as that would, if some of its cells have expired, or if a part of it can be sealed. Sealing can wait for a later save.
+Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cells, Sealing& sealing) {
+  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
+  const Inventory& inventory = request.inventory;
+  Period period = request.periods[place];
+  const uint64_t changed = inventory.changed.at(place);
+  const uint64_t nonzeros = nonzeros_in(inventory, period.times);
+  const uint64_t overlaid = changed * (period.overlays + 2);
+  bool wants_files = sealing.suits(period.times, period.is_sealed);
+  if (period.is_sealed) {
+    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells);
+    wants_files &=
+        period.is_lost || overlaid > policy.sealing_cost * nonzeros || nonzeros < period.cells ||
+        inventory.scatter[place] > policy.most_scatter * nonzeros ||
+        inventory.worst_scatter[place] * request.workers > policy.most_own_scatter * nonzeros;
+  } else {
+    period.rewrite |= period.may_vanish || overlaid > nonzeros || nonzeros < period.cells;
+    const std::vector<tensor::Times> pieces = cut(inventory, period.times, least_cells);
+    const auto has_closed = [&](tensor::Times times) { return sealing.suits(times, false); };
+    period.rewrite |= pieces.size() > 1 && std::ranges::any_of(pieces, has_closed);
+  }
+  const bool is_taken = wants_files && sealing.take(nonzeros);
+  period.rewrite |= is_taken;
+  return {period, changed, nonzeros, is_taken};
+}
+
+// Small neighbours become one.
+std::vector<Reviewed> review(const SaveRequest& request, uint64_t least_cells, Sealing& sealing) {
+  std::vector<Reviewed> reviewed{review_one(request, 0, least_cells, sealing)};
+  for (size_t i = 1; i < request.periods.size(); ++i) {
+    const Reviewed next = review_one(request, i, least_cells, sealing);
+    Reviewed& joined = reviewed.back();
+    const uint64_t nonzeros = joined.nonzeros + next.nonzeros;
+    const bool is_sealed = joined.period.is_sealed || next.period.is_sealed;
+    if (nonzeros >= least_cells || (is_sealed && !sealing.take(nonzeros))) {
+      reviewed.push_back(next);
+      continue;
+    }
+    joined.period.times.last = next.period.times.last;
+    joined.period.bytes += next.period.bytes;
+    joined.period.rewrite = true;
+    joined.period.is_sealed = is_sealed;
+    joined.nonzeros = nonzeros;
+  }
+  return reviewed;
 }
 
 struct Turn {
@@ -298,7 +301,7 @@ Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> 
   inventory.worst_scatter = inventory.scatter;
   for (const tensor::Tile& tile : store.tiles()) {
     for (const tensor::SlabPointer& slab : tile.slabs) {
-      if (tile.rounds - slab->busy_at <= tensor::kStorePolicy.quiet_rounds) {
+      if (tile.is_busy(*slab)) {
         inventory.busy[slab->times.last] += static_cast<int64_t>(slab->pieces());
       }
     }
@@ -317,12 +320,16 @@ void Inventory::add(const Inventory& other) {
   least_room_bytes = std::min(least_room_bytes, other.least_room_bytes);
 }
 
-SavePlan plan_save(const SaveRequest& request) {
+uint64_t least_period_cells(uint64_t nonzeros, uint64_t least_bytes, uint64_t retained_bins) {
   constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
-  const uint64_t periods = std::clamp(policy.periods_per_retained_bin * request.retained_bins,
+  const uint64_t periods = std::clamp(policy.periods_per_retained_bin * retained_bins,
                                       policy.most_periods, policy.most_retained_periods);
-  const uint64_t least_cells = std::max({uint64_t{1}, request.least_bytes / policy.bytes_per_cell,
-                                         nonzeros_in(request.inventory, {}) / periods});
+  return std::max({uint64_t{1}, least_bytes / policy.bytes_per_cell, nonzeros / periods});
+}
+
+SavePlan plan_save(const SaveRequest& request) {
+  const uint64_t least_cells = least_period_cells(nonzeros_in(request.inventory, {}),
+                                                  request.least_bytes, request.retained_bins);
   std::vector<Checkpoint> plan;
   if (request.with_model) plan.push_back({.tiles = all_tiles(request.placement, false)});
   Sealing sealing(request);

@@ -40,7 +40,7 @@ struct CheckpointPolicy {
   // A sealed cell takes this much of the disks, with its local copy. Sealing leaves room for the
   // second figure's share of what a disk holds.
   uint64_t bytes_per_sealed_cell = 14;
-  double room_kept_share = 0.25;
+  double room_kept_share = 1.0 / 8;
 
   // Tiles with about this many cells share a list of keys. Whoever needs one tile reads all of it.
   uint64_t cells_sharing_keys = 16'000'000;
@@ -52,7 +52,12 @@ struct CheckpointPolicy {
   double log_share = 0.25;
   double most_log_bytes_per_worker = 192 << 20;
 
-  // A load's log may reach this many times Options::least_log_bytes, so a small one is saved once.
+  // A save at the end of a bin writes its cells for the last time. So once the open bin has this
+  // share of the cells of the one before, the log may grow longer by the second figure.
+  double nearly_closed_share = 0.6;
+  double closing_log_factor = 1.7;
+
+  // Where the disks set no bound, a load's log may reach this many times Options::least_log_bytes.
   double least_logs_in_load = 12;
 
   // A save writes only the newest periods, so a long history calls for no longer log than these.
@@ -69,13 +74,19 @@ struct CheckpointPolicy {
   double least_wave_bytes = 128 << 10;
   Duration longest_wave_gap = 3s;
 
-  // The disks must stay under 16 bytes a nonzero, with the checkpoint that is being written. Fewer
-  // nodes code less efficiently. A short log is left alone: cutting it costs a load a full refresh,
-  // and every node keeps more than that free (journal/rehearsal.md).
-  double most_bytes_per_nonzero = 14;
-  size_t least_bounded_workers = 9;
-  double least_bounded_log_per_worker = 384 << 20;
-  double most_foreseen_growth = 8;
+  // The log yields so that the disks stay under 16 bytes a nonzero, of which the model's log and
+  // the control log take a part. If the checkpoints come close to that by themselves, the log still
+  // gets the second figure's share of their room. journal/disk.md has what was measured.
+  double most_bytes_per_nonzero = 15.5;
+  double least_log_room_share = 1.0 / 10;
+
+  // A save starts at these shares of the log's room, since the log grows until it has ended.
+  double stream_room_share = 0.85;
+  double load_room_share = 0.5;
+
+  // A load never waits for a log that is shorter than this.
+  double least_bounded_log_per_worker = 8 << 20;
+  double most_foreseen_growth = 24;
   double admissions_to_come = 3;  // Under a backlog these reach the disks whatever the rounds do.
 
   uint64_t stripe_overhead_bytes = 8 << 10;
@@ -143,6 +154,9 @@ struct SavePlan {
   std::vector<ledger::Checkpoint> checkpoints;
   SaveOutcome outcome = SaveOutcome::kComplete;  // If they all are.
 };
+
+// A period has at least so many cells, unless it is the last. `least_bytes` is as in SaveRequest.
+uint64_t least_period_cells(uint64_t nonzeros, uint64_t least_bytes, uint64_t retained_bins);
 
 SavePlan plan_save(const SaveRequest& request);
 

@@ -17,18 +17,58 @@ uint64_t log_bytes(const ledger::State& state) {
              (kPolicy.stripe_overhead_bytes + 64 * state.work.workers->size());
 }
 
+BinStage bin_stage(const Attempt& attempt, const SaveOccasion& occasion) {
+  const ledger::State& state = attempt.state();
+  if (occasion.store == nullptr || !scope_of_save(attempt, occasion).with_files) {
+    return BinStage::kFilling;
+  }
+  Key open;
+  for (const ledger::Saved& saved : state.catalog.checkpoints) {
+    if (!saved.current.empty()) open = std::max(open, saved.checkpoint.times.first);
+  }
+  const Options& options = attempt.site.options;
+  const uint64_t least_cells = least_period_cells(
+      occasion.store->nonzeros(), options.least_checkpoint_bytes, state.retention.bins);
+  return engine::bin_stage(*occasion.store, open, std::max(least_cells, options.files.least_cells));
+}
+
 double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {}) {
   // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
   // more.
   const size_t nodes = attempt.workers->size();
   const double least =
       occasion.idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
-  const double saved = attempt.state().catalog.checkpoint_bytes();
+  const ledger::State& state = attempt.state();
+  const BinStage stage = bin_stage(attempt, occasion);
+  if (stage == BinStage::kClosed) return least;
+
+  const double nonzeros = occasion.store != nullptr ? occasion.store->nonzeros() * nodes : 0;
+  const std::optional<double> room =
+      log_room_bytes(state, occasion.load_growth.value_or(1) * nonzeros);
+  double most = usual_log_bytes(state.catalog, nodes) *
+                (stage == BinStage::kClosing ? kPolicy.closing_log_factor : 1);
   // No recovery in a load is quick, and each save would write much of the open bin again.
-  if (occasion.load_growth)
-    return std::max(kPolicy.least_logs_in_load * least,
-                    kPolicy.log_share * saved * *occasion.load_growth);
-  return std::max(least, usual_log_bytes(attempt.state().catalog, nodes));
+  if (occasion.load_growth) {
+    most = room ? kPolicy.load_room_share * *room
+                : std::max(kPolicy.least_logs_in_load * least,
+                           kPolicy.log_share * state.catalog.checkpoint_bytes());
+  } else if (room) {
+    most = std::min(most, kPolicy.stream_room_share * *room);
+  }
+  return std::max(least, most);
+}
+
+// With all redundancy, and with each writer's own copy of its files.
+double disk_bytes_of_checkpoints(const ledger::State& state) {
+  double bytes = 0;
+  for (const ledger::Saved& one : state.catalog.checkpoints) {
+    for (const fragments::Receipt& it : one.checkpoint.receipts) bytes += it.coded_bytes();
+    for (const ledger::SealedFile& it : one.checkpoint.files) bytes += it.identity.bytes;
+  }
+  ledger::ObjectNames objects;
+  state.catalog.name_objects(objects);
+  for (const fragments::ObjectId id : objects) bytes += state.objects.receipts.at(id).coded_bytes();
+  return bytes;
 }
 
 bool is_wasteful(const ledger::Catalog& catalog) {
@@ -65,6 +105,54 @@ bool is_sealing_owed(const Attempt& attempt, const SaveOccasion& occasion) {
 }
 
 }  // namespace
+
+BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells) {
+  // The plan judges by the cells of all workers, and must not find less than this one does.
+  constexpr double kMargin = 1.25;
+  struct Bin {
+    double cells = 0;
+    double busy = 0;
+  };
+  std::map<Key, Bin> bins;
+  for (const tensor::Tile& tile : store.tiles()) {
+    for (const auto& extent : tile.extents) bins[extent->times().last].cells += extent->nonzeros();
+    for (const tensor::SlabPointer& slab : tile.slabs) {
+      Bin& bin = bins[slab->times.last];
+      bin.cells += slab->nonzeros();
+      if (tile.is_busy(*slab)) bin.busy += slab->pieces();
+    }
+  }
+  double later = 0;
+  double busy = 0;
+  std::optional<double> previous;
+  for (const auto& [time, bin] : bins | std::views::reverse) {
+    const bool is_quiet = 2 * kMargin * bin.busy < bin.cells;
+    if (is_quiet && bin.cells >= kMargin * least_cells) {
+      if (time >= open && later >= kMargin * kPolicy.least_later_share * bin.cells) {
+        return BinStage::kClosed;
+      }
+      previous = previous.value_or(bin.cells);
+    }
+    later += bin.cells;
+    if (!is_quiet) busy += bin.cells;
+  }
+  return previous && busy > kPolicy.nearly_closed_share * *previous ? BinStage::kClosing
+                                                                    : BinStage::kFilling;
+}
+
+std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros) {
+  const ledger::Catalog& catalog = state.catalog;
+  const double saved = disk_bytes_of_checkpoints(state);
+  const double room = kPolicy.most_bytes_per_nonzero * nonzeros - saved;
+  const double least_room = kPolicy.least_log_room_share * saved;
+  if (catalog.stripes.empty() || room < -least_room) return std::nullopt;
+
+  // A byte of the log is coded, and kept once more as it was delivered. Its cells are then sealed
+  // before it is freed, which takes about as much as two thirds of a byte.
+  const fragments::Receipt& newest = catalog.stripes.back().receipt;
+  const double copies = 1.0 * newest.holders.size() / newest.k + 1 + 2.0 / 3;
+  return std::max(room, least_room) / copies;
+}
 
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
   const double saved = catalog.checkpoint_bytes();
@@ -142,28 +230,16 @@ double await_checkpoint_wave(const Attempt& attempt) {
 
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
                              uint64_t version_entries) {
-  if (state.latest() == nullptr || state.work.workers->size() < kPolicy.least_bounded_workers ||
-      2 * state.backlog.pending_entries < version_entries) {
-    return false;
-  }
+  if (state.latest() == nullptr || 2 * state.backlog.pending_entries < version_entries) return false;
   const ledger::Catalog& catalog = state.catalog;
   // After a failure versions come first.
   if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
-  double saved = 0;
-  for (const ledger::Saved& one : catalog.checkpoints) {
-    for (const fragments::Receipt& receipt : one.checkpoint.receipts)
-      saved += receipt.coded_bytes();
-  }
-  ledger::ObjectNames objects;
-  catalog.name_objects(objects);
-  for (const fragments::ObjectId id : objects) saved += state.objects.receipts.at(id).coded_bytes();
-  double logged = 0;
-  for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();
+  const double logged = catalog.stripe_bytes;
   const double to_come = kPolicy.admissions_to_come * version_entries * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
-  return logged > kPolicy.log_share * saved &&
-         logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() &&
-         saved + logged + to_come > kPolicy.most_bytes_per_nonzero * nonzeros;
+  const std::optional<double> room = log_room_bytes(state, nonzeros);
+  return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() &&
+         room && logged + to_come > *room;
 }
 
 }  // namespace tidecp::engine

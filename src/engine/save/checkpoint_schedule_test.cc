@@ -7,8 +7,8 @@ namespace {
 
 constexpr uint64_t kMillion = 1'000'000;
 
-// 1,000 units of nonzeros in checkpoints of 7 coded bytes each, and stripes of 10 units of entries
-// at 36 each. The last is not published yet.
+// 1,000 units of nonzeros in sealed files of 4 bytes each, and stripes of 10 units of entries at 15
+// bytes each. The code doubles both. The last stripe is not published yet.
 ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
   ledger::State state;
   std::vector<NodeId> workers;
@@ -19,11 +19,11 @@ ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
   state.work.workers = Shared(workers);
   const auto coded = [&](uint64_t bytes) {
     return fragments::Receipt{
-        .k = nodes, .bytes = bytes * unit, .holders = fragments::NodeSet(workers)};
+        .k = nodes / 2, .bytes = bytes * unit, .holders = fragments::NodeSet(workers)};
   };
-  state.catalog.add({.receipts = {coded(7'000)}}, false);
-  while (stripes-- > 0)
-    state.catalog.append({.receipt = coded(360), .entries = static_cast<uint32_t>(10 * unit)});
+  state.objects.receipts[1] = coded(4'000);
+  state.catalog.add({.files = {{.identity = {4'000 * unit}, .extent = {.object = 1}}}}, false);
+  while (stripes-- > 0) state.catalog.append({.receipt = coded(150), .entries = 10 * unit});
   state.versions.retained[1].published =
       Shared(ledger::Published{.figures = {.nonzeros = 1000 * unit}});
   state.backlog.pending_entries = 10 * unit;
@@ -35,15 +35,42 @@ bool outruns(const ledger::State& state, uint64_t version_entries) {
 }
 
 TEST(CheckpointSchedule, ABacklogYieldsBeforeTheDisksHoldSixteenBytesANonzero) {
-  EXPECT_FALSE(outruns(loaded(9, 15), 10 * kMillion));
-  EXPECT_TRUE(outruns(loaded(9, 20), 10 * kMillion));
+  for (const NodeId nodes : {4, 32}) {
+    EXPECT_FALSE(outruns(loaded(nodes, 3), 10 * kMillion));
+    EXPECT_TRUE(outruns(loaded(nodes, 4), 10 * kMillion));
+  }
+}
+
+TEST(CheckpointSchedule, TheLogKeepsSomeRoomAndYieldsToNoBoundThatIsOutOfReach) {
+  const ledger::State state = loaded(10, 1);
+  EXPECT_GT(log_room_bytes(state, 12e9 / 15.5), 0.3e9);
+  EXPECT_FALSE(log_room_bytes(state, 12e9 / 30));
+}
+
+TEST(CheckpointSchedule, ABinFillsNearlyClosesAndCloses) {
+  tensor::CellStore store(3, tensor::Values::kCount);
+  const auto stage_after = [&, next = uint64_t{0}](uint64_t bin, int rounds, uint64_t open) mutable {
+    while (rounds-- > 0) {
+      tensor::Entries entries(3);
+      for (int i = 0; i < 1000; ++i) entries.append({{0, ++next}, {0, 1}, {0, bin}}, 1);
+      store.apply(entries);
+    }
+    return bin_stage(store, {0, open}, 10'000);
+  };
+  EXPECT_EQ(stage_after(1, 30, 0), BinStage::kFilling);
+  EXPECT_EQ(stage_after(2, 3, 0), BinStage::kFilling);
+  EXPECT_EQ(stage_after(2, 7, 0), BinStage::kClosed);
+  EXPECT_EQ(stage_after(2, 0, 2), BinStage::kFilling);
+  EXPECT_EQ(stage_after(2, 15, 2), BinStage::kClosing);
+  EXPECT_EQ(stage_after(3, 3, 2), BinStage::kClosing);
+  EXPECT_EQ(stage_after(3, 7, 2), BinStage::kClosed);
 }
 
 TEST(CheckpointSchedule, ALoadForeseesAFullWindowOfItsLargestBin) {
   const std::map<Key, int64_t> bins{{{0, 0}, 300}, {{0, 3600}, 100}};
   EXPECT_EQ(foreseen_growth(bins, 8), 6);
   EXPECT_EQ(foreseen_growth(bins, 0), 1);
-  EXPECT_EQ(foreseen_growth(bins, 1000), 8);
+  EXPECT_EQ(foreseen_growth(bins, 1000), 24);
   EXPECT_EQ(foreseen_growth({}, 8), 1);
 }
 
@@ -63,12 +90,11 @@ TEST(CheckpointSchedule, TheLogDoesNotGrowWithTheHistory) {
 }
 
 TEST(CheckpointSchedule, ALogThatIsShortForAnyDiskIsLeftAlone) {
-  EXPECT_FALSE(outruns(loaded(9, 50, 100'000), kMillion));
+  EXPECT_FALSE(outruns(loaded(10, 50, 10'000), 100'000));
 }
 
-TEST(CheckpointSchedule, AStreamASmallClusterAndARepairNeverYield) {
+TEST(CheckpointSchedule, AStreamAndARepairNeverYield) {
   EXPECT_FALSE(outruns(loaded(9, 100), 50 * kMillion));
-  EXPECT_FALSE(outruns(loaded(3, 100), 10 * kMillion));
   ledger::State damaged = loaded(9, 100);
   damaged.catalog.needs_repair = true;
   EXPECT_FALSE(outruns(damaged, 10 * kMillion));
