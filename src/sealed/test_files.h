@@ -33,7 +33,9 @@ class MemoryFile final : public File {
 struct Sample {
   explicit Sample(const tensor::CellStore& store, const Policy& policy = {},
                   tensor::Times times = {})
-      : identity(write_file(*file, store, times, policy)) {}
+      : identity(write_file(*file, store, times, policy)) {
+    file->read_bytes = 0;
+  }
 
   std::shared_ptr<MemoryFile> file = std::make_shared<MemoryFile>();
   Identity identity;

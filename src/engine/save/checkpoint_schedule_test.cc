@@ -21,8 +21,8 @@ ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
     return fragments::Receipt{
         .k = nodes / 2, .bytes = bytes * unit, .holders = fragments::NodeSet(workers)};
   };
-  state.objects.receipts[1] = coded(4'000);
-  state.catalog.add({.files = {{.identity = {4'000 * unit}, .extent = {.object = 1}}}}, false);
+  state.objects.receipts[{1}] = coded(4'000);
+  state.catalog.add({.files = {{.identity = {4'000 * unit}, .extent = {.object = {1}}}}}, false);
   while (stripes-- > 0) state.catalog.append({.receipt = coded(150), .entries = 10 * unit});
   state.versions.retained[1].published =
       Shared(ledger::Published{.figures = {.nonzeros = 1000 * unit}});
@@ -49,7 +49,7 @@ TEST(CheckpointSchedule, TheLogKeepsSomeRoomAndYieldsToNoBoundThatIsOutOfReach) 
 
 TEST(CheckpointSchedule, ABinFillsNearlyClosesAndCloses) {
   tensor::CellStore store(3, tensor::Values::kCount);
-  const auto stage_after = [&, next = uint64_t{0}](uint64_t bin, int rounds, uint64_t open) mutable {
+  auto stage_after = [&, next = uint64_t{0}](uint64_t bin, int rounds, uint64_t open) mutable {
     while (rounds-- > 0) {
       tensor::Entries entries(3);
       for (int i = 0; i < 1000; ++i) entries.append({{0, ++next}, {0, 1}, {0, bin}}, 1);
