@@ -12,6 +12,8 @@ namespace tidecp::engine {
 namespace {
 
 constexpr Duration kAfterFailedSave = 5s;
+// A load's backlog may end for a moment, as after each refresh. Saves sit out so long a lull.
+constexpr Duration kLongestLull = 10s;
 constexpr Duration kIdle = 1s;
 constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
@@ -126,12 +128,14 @@ void Conductor::plan_copy(const Situation& now, Step& step) const {
 // Most jobs must start from a share that is the latest version.
 void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
+  if (rules.is_load()) load_ends_at_ = attempt_.env().now() + kLongestLull;
   const SaveOccasion occasion{now.share.through,
                               is_idle(now.share),
-                              rules.is_load() ? std::optional(load_growth_) : std::nullopt,
+                              saves_as_in_load() ? std::optional(load_growth_) : std::nullopt,
                               last_save_,
                               is_quiet(),
-                              attempt_.env().now() - saved_at_};
+                              attempt_.env().now() - saved_at_,
+                              &now.share.store};
   step.swap_files = now.has_saved;
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
@@ -241,12 +245,15 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
 void Conductor::note_load(const Share& share) {
   const uint64_t retained = attempt_.state().retention.bins;
   std::map<Key, int64_t> bins;
-  if (retained > 0 && refreshes_.is_backlogged()) {
+  if (saves_as_in_load() && refreshes_.is_backlogged()) {
+    load_ends_at_ = attempt_.env().now() + kLongestLull;
+  }
+  if (retained > 0 && (refreshes_.is_backlogged() || saves_as_in_load())) {
     // It may read a file on other threads, which take the lock if the disk lacks a page.
     bins = unlocked(attempt_.env(), [&] { return share.store.nonzeros_by_time(); });
     attempt_.insist_on_current();
   }
-  refreshes_.note_outgrew_window(bins.size() > retained);
+  refreshes_.note_outgrew_window(refreshes_.is_backlogged() && bins.size() > retained);
   load_growth_ = foreseen_growth(bins, retained);
 }
 

@@ -79,6 +79,7 @@ class Conductor {
   void ask_for_more(ledger::StripeNumber after) const;
   void note_load(const Share& share);
   bool lacks_stripes(const Share& share) const;  // That are admitted.
+  bool saves_as_in_load() const { return attempt_.env().now() < load_ends_at_; }
   bool is_log_too_long() const;
   bool is_quiet() const;
   bool is_idle(const Share& share) const;
@@ -94,6 +95,7 @@ class Conductor {
   FlushSchedule flushes_{last_round_at_};
   cp::Check last_check_ = cp::Check::kNone;
   double load_growth_ = 1;
+  Time load_ends_at_;
   Time next_checkpoint_;
   Time next_opening_;
   // While the window must open: the last stripe whose batches may have been told that it left rows
