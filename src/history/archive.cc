@@ -198,7 +198,8 @@ std::shared_ptr<const Contents> Archive::contents(const ledger::Pack& pack) {
 std::vector<KeptModel> Archive::models(const HistoryView& view) {
   std::vector<KeptModel> all;
   for (const ledger::Pack& pack : view.packs) {
-    std::ranges::move(read_models(opener(objects_), pack, *contents(pack)), std::back_inserter(all));
+    std::ranges::move(read_models(opener(objects_), pack, *contents(pack)),
+                      std::back_inserter(all));
   }
   return all;
 }

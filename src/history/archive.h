@@ -5,8 +5,8 @@
 #include "history/cache.h"
 #include "history/pack.h"
 #include "history/policy.h"
-#include "objects/store.h"
 #include "history/sums.h"
+#include "objects/store.h"
 
 namespace tidecp::history {
 

@@ -44,7 +44,8 @@ Error only_smaller_batches(NodeId node) {
 
 }  // namespace
 
-Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries, LateLimits late)
+Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries,
+               LateLimits late)
     : rpc_(rpc), ledger_(ledger), writer_(writer), queue_entries_(queue_entries), late_(late) {
   rpc.serve<Deposit>(
       [this](NodeId, Deposit deposit) { return write_here(std::move(deposit.batch)); },
@@ -154,8 +155,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   }
   if (state.history.takes(batch.times.value) &&
       state.history.late_entries() >
-          std::min(late_.entries,
-                   late_.entries_per_worker * state.work.workers->size())) {
+          std::min(late_.entries, late_.entries_per_worker * state.work.workers->size())) {
     if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
     return Error(Code::kBusy,
                  "rows from before the window arrive faster than the history takes them in");

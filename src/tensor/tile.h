@@ -51,7 +51,9 @@ struct Tile {
   size_t pieces() const { return sealed().nonzeros + sum(&Slab::pieces); }
 
   // See StorePolicy::busy_share.
-  bool is_busy(const Slab& slab) const { return rounds - slab.busy_at <= kStorePolicy.quiet_rounds; }
+  bool is_busy(const Slab& slab) const {
+    return rounds - slab.busy_at <= kStorePolicy.quiet_rounds;
+  }
 
   // See Slab::cancels.
   bool cancels(const Slab& slab) const;

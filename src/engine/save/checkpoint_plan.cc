@@ -99,8 +99,10 @@ struct Reviewed {
 };
 
 // Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
-// much as that would, if some of its cells have expired, or if a part of it can be sealed. Sealing can wait for a later save.
-Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cells, Sealing& sealing) {
+// much as that would, if some of its cells have expired, or if a part of it can be sealed. Sealing
+// can wait for a later save.
+Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cells,
+                    Sealing& sealing) {
   constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
   const Inventory& inventory = request.inventory;
   Period period = request.periods[place];

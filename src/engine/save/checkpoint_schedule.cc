@@ -230,7 +230,8 @@ double await_checkpoint_wave(const Attempt& attempt) {
 
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
                              uint64_t version_entries) {
-  if (state.latest() == nullptr || 2 * state.backlog.pending_entries < version_entries) return false;
+  if (state.latest() == nullptr || 2 * state.backlog.pending_entries < version_entries)
+    return false;
   const ledger::Catalog& catalog = state.catalog;
   // After a failure versions come first.
   if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
@@ -238,8 +239,8 @@ bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
   const double to_come = kPolicy.admissions_to_come * version_entries * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
   const std::optional<double> room = log_room_bytes(state, nonzeros);
-  return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() &&
-         room && logged + to_come > *room;
+  return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() && room &&
+         logged + to_come > *room;
 }
 
 }  // namespace tidecp::engine

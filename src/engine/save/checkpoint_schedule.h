@@ -18,24 +18,25 @@ struct SaveOccasion {
   // An idle cluster also saves a short log, and its model. If every node then restarts, none needs
   // a refresh.
   bool idle = false;
-  std::optional<double> load_growth;     // In a load, foreseen_growth().
-  std::optional<SaveOutcome> last_save;  // Of this attempt.
-  bool is_quiet = false;                 // No batch has come for a while, which `idle` implies.
-  Duration since_save{};                 // Or since the attempt began.
+  std::optional<double> load_growth;         // In a load, foreseen_growth().
+  std::optional<SaveOutcome> last_save;      // Of this attempt.
+  bool is_quiet = false;                     // No batch has come for a while, which `idle` implies.
+  Duration since_save{};                     // Or since the attempt began.
   const tensor::CellStore* store = nullptr;  // The root's cells, which stand for those of all.
 };
 
 // Only a bin from `open` on can count as closed, and only if it has `least_cells`.
 BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells);
 
-// How long the log may grow before the disks hold too much for so many `nonzeros`. There is no bound
-// if the checkpoints alone take more than that, as those of fractional counts do.
+// How long the log may grow before the disks hold too much for so many `nonzeros`. There is no
+// bound if the checkpoints alone take more than that, as those of fractional counts do.
 std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros);
 
 // How long the log of a stream may grow.
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
 
-// Whether a bin has closed, or the log has grown long or is damaged, unsafe or wasteful. Needs the lock.
+// Whether a bin has closed, or the log has grown long or is damaged, unsafe or wasteful. Needs the
+// lock.
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
 
 // By what factor the tensor will grow until its window is full, if the later bins are like its

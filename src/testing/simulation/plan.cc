@@ -27,8 +27,9 @@ net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
 }  // namespace
 
 engine::FilePolicy tiny_files() {
-  return {
-      .format = {.page_cells = 16, .index_part_pages = 16, .index_bytes = 0}, .least_cells = 1, .chunk_bytes = 256};
+  return {.format = {.page_cells = 16, .index_part_pages = 16, .index_bytes = 0},
+          .least_cells = 1,
+          .chunk_bytes = 256};
 }
 
 Plan::Plan(uint64_t seed) : seed(seed) {
