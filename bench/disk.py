@@ -61,7 +61,7 @@ def measure(nodes: list[dict[str, Any]], options: argparse.Namespace) -> None:
     began = time.monotonic()
     with subprocess.Popen([*generate, "--to", str(options.entries)], stdout=subprocess.PIPE) as loader:
         load = watch(nodes, lambda: loader.poll() is not None)
-        promised = json.loads(loader.communicate()[0])["version"]
+        promised = int(json.loads(loader.communicate()[0])["version"])
     load += watch(nodes, lambda: int(latest_version(nodes[0]["url"]).get("version", 0)) >= promised)
     cells = int(latest_version(nodes[0]["url"])["nonzeros"])
     print(f"{cells / 1e6:.0f}M cells after {time.monotonic() - began:.0f} s and {cpu_seconds(nodes):.0f} CPU-seconds")
