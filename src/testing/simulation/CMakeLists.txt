@@ -1,1 +1,1 @@
-tidecp_folder(simulation USES node sim TEST_USES backup_tool TEST_SHARDS 8)
+tidecp_folder(simulation USES node sim TEST_USES backup_tool generator TEST_SHARDS 8)
