@@ -60,3 +60,26 @@ On two partitions, 100 flows in a message took 1.4 to 2.0 us each, against 3.0 t
 
 With a cluster, the time is the cluster's. In three runs of 800,000 flows that took 2.4, 8.1 and 2.7 s, its refreshes took 2.3, 7.9 and 2.6 s, and batches waited for them with no refusal.
 A new tensor grows a hundredfold in those seconds. The rate into a large, settled cluster is not measured.
+
+## Why a new cluster's acknowledgements waited
+
+Nothing is admitted while a refresh runs behind a closed gate, or its version would be stale. A trace of the root's steps showed three such waits.
+
+| The refresh of | Took | Why it came between two batches |
+|---|---|---|
+| The first 2,000 entries | 0.7 s | It gives the first version. This one stays |
+| The next 40,000 | 2.5 s | Each partition has one batch in flight, and had sent a small one before it had read much. So the cluster saw no backlog |
+| Nearly all | 15 s | A load took only admissions of an eighth of a full one. Its last batches waited for its closing refresh, in about half of the runs |
+
+The third is a fault of every load. The leader now admits the rest once the senders pause, and one small admission no longer ends a backlog. For the second, a refresh of a tensor that has
+doubled waits up to 0.3 s for the senders that were just answered.
+
+We also thought of admitting during the first refresh. A load would then have no version at all, which saves, expiry and the memory's accounts all assume. That was not built.
+
+| Protobuf, 8 partitions, a new cluster of 3 nodes, million flows/s | Runs |
+|---|---|
+| Before | 0.60, 0.13, 0.16, 0.46 |
+| After | 0.12, 1.99, 1.99, 2.59, 2.23, 1.52, 2.77, 1.65, 2.03, 1.47, 1.97, 2.27 |
+| Discarded | 2.05, 2.06, 2.07 |
+
+The machine's load was 30 to 75. The one slow run had no trace, and seven traced runs did not repeat it. These are acknowledgements: the version that covers them still takes the refresh's 15 s.

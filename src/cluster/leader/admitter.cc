@@ -108,7 +108,9 @@ bool Admitter::may_admit(bool publishing) const {
   if (state.work.attempt == 0) return false;
   if (!publishing && more_.attempt == state.work.attempt && more_.after == state.catalog.last() &&
       more_.after > state.published_through()) {
-    return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries();
+    return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries() ||
+           to_seconds(env_.now() - pace_.offered_at()) >=
+               more_.pause_seconds.value.value_or(HUGE_VAL);
   }
   if (env_.now() < pace_.next_admission(freshness()) && offered_entries_ < version_entries()) {
     return false;

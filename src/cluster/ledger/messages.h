@@ -29,6 +29,8 @@ struct PleaseAdmitMore {
 
   AttemptNumber attempt = 0;
   StripeNumber after = 0;  // Only while this is the last stripe admitted.
+  // Less is admitted once no offer has come for this long, or it would wait for the refresh.
+  wire::Added<std::optional<double>> pause_seconds;
 };
 
 }  // namespace tidecp::ledger

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/ledger/messages.h"
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
@@ -77,7 +76,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.open_window = should_open_window(now);
   if (step.open_window) return step;
 
-  refreshes_.note_admissions();
+  refreshes_.note_admissions(wants_the_rest_);
   note_load(now.share);
   Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
   rules.lacks_files() ? plan_copy(now, step) : plan_background(now, rules, step);
@@ -211,12 +210,14 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
   const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
   const bool full = entries >= kNearlyFull * attempt_.version_entries();
   if (rules.may_run_ahead(loading && full && refreshes_.yields_to_backlog(summary))) {
-    ask_for_more(step.through);
+    ask_for_more({attempt_.number, step.through, {to_seconds(refreshes_.pause_before_the_rest())}});
     step.cells_only = loading || cp::sweep_due(summary);
     refreshes_.note_load();
   } else if (full && rules.is_between_refreshes() &&
              refreshes_.wants_more_first(summary, entries)) {
-    ask_for_more(step.through);
+    ask_for_more({attempt_.number, step.through});
+  } else if (wants_the_rest_) {
+    ask_for_more({});  // Or a trickle would make the refresh's version stale.
   }
 }
 
@@ -235,9 +236,10 @@ ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
 }
 
 // If the request is lost, the backlog seems to end, and the refresh starts.
-void Conductor::ask_for_more(ledger::StripeNumber after) const {
+void Conductor::ask_for_more(ledger::PleaseAdmitMore request) {
+  wants_the_rest_ = request.pause_seconds.value.has_value();
   if (const auto leader = attempt_.site.ledger.consensus().leader()) {
-    attempt_.site.rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number, after});
+    attempt_.site.rpc.send(*leader, request);
   }
 }
 

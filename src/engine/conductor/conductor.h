@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/ledger/messages.h"
 #include "cp/search/verify.h"
 #include "engine/attempt/job.h"
 #include "engine/balance/rebalance_schedule.h"
@@ -76,7 +77,7 @@ class Conductor {
 
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
-  void ask_for_more(ledger::StripeNumber after) const;
+  void ask_for_more(ledger::PleaseAdmitMore request);
   void note_load(const Share& share);
   bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool saves_as_in_load() const { return attempt_.env().now() < load_ends_at_; }
@@ -96,6 +97,7 @@ class Conductor {
   cp::Check last_check_ = cp::Check::kNone;
   double load_growth_ = 1;
   Time load_ends_at_;
+  bool wants_the_rest_ = false;  // The leader was last asked for even a small admission.
   Time next_checkpoint_;
   Time next_opening_;
   // While the window must open: the last stripe whose batches may have been told that it left rows

@@ -11,16 +11,26 @@ namespace {
 // After a stall, senders come back in bunches, since they were all answered or refused together.
 constexpr int kLullsAfterStall = 4;
 
+bool is_small(double entries, double most_entries) {
+  return entries < ledger::PleaseAdmitMore::kLeastShare * most_entries;
+}
+
 }  // namespace
 
 void Backlog::note_admission(Time now, double entries, double most_entries) {
   in_lull_ = false;
-  if (entries < ledger::PleaseAdmitMore::kLeastShare * most_entries) return note_caught_up();
+  was_small_ = is_small(entries, most_entries);
+  if (was_small_) return note_caught_up();
   if (!age(now)) {
     *this = {};
     began_at_ = busy_since_ = now;
   }
   entries_ += entries;
+}
+
+void Backlog::note_invited(Time now, double entries, double most_entries) {
+  if (is_small(entries, most_entries) && !std::exchange(was_small_, true)) return;
+  note_admission(now, entries, most_entries);
 }
 
 void Backlog::note_caught_up() {
@@ -47,12 +57,17 @@ void Backlog::note_stall() {
 }
 
 // Rounds that only store cells publish nothing, so they never catch up. The backlog has then ended
-// once they wait more than they work. The longer it was, the less a pause means.
+// once they wait more than they work.
 std::optional<Duration> Backlog::age(Time now) const {
   if (!began_at_) return std::nullopt;
   const Duration age = now - *began_at_;
   const Duration slack = slack_ + (now - starved_since_.value_or(now));
-  return slack < std::clamp<Duration>(age / 20, 1s, 10s) ? std::optional(age) : std::nullopt;
+  return slack < longest_pause(now) ? std::optional(age) : std::nullopt;
+}
+
+// The longer a backlog was, the less a pause means.
+Duration Backlog::longest_pause(Time now) const {
+  return std::clamp<Duration>((now - began_at_.value_or(now)) / 20, 1s, 10s);
 }
 
 }  // namespace tidecp::engine

@@ -11,6 +11,9 @@ class Backlog {
  public:
   void note_admission(Time now, double entries, double most_entries);
 
+  // The same for one that the root asked for. A single small one may be a hiccup of the senders.
+  void note_invited(Time now, double entries, double most_entries);
+
   // Every admitted batch is published, and the leader saw no need to admit more with it.
   void note_caught_up();
 
@@ -22,6 +25,7 @@ class Backlog {
 
   // How long it has lasted, or nothing if there is none.
   std::optional<Duration> age(Time now) const;
+  Duration longest_pause(Time now) const;      // Of the rounds, that does not end it.
   double entries() const { return entries_; }  // Admitted since it began.
   int stalls() const { return stalls_; }
 
@@ -32,6 +36,8 @@ class Backlog {
 
   int lulls_left_ = 0;    // That will not end it.
   bool in_lull_ = false;  // Since the last admission.
+
+  bool was_small_ = false;  // The last admission.
 
   std::optional<Time> starved_since_;
   Time busy_since_;

@@ -34,6 +34,13 @@ constexpr double kMostRestShare = 0.75;
 constexpr double kDwarfing = 8;
 constexpr Duration kFirstRest = 30s;
 
+// A sender with one batch in flight hides its backlog during a stall. So while the tensor doubles
+// from version to version, the next refresh waits up to this long for it, or until such a silence.
+constexpr Duration kMostForSenders = 1s;
+constexpr Duration kSendersSilence = 300ms;
+
+constexpr int kSilencesInAPause = 5;
+
 // Outside a backlog, about this many may share the refresh that opens the gate.
 constexpr double kAdmissionsForARefresh = 3.5;
 
@@ -122,7 +129,7 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
   if (!are_dear() || is_merely_behind()) return false;
   if (attempt_.state().latest_version() <= finished_in_) return false;
-  if (dwarfs_the_tensor()) return true;
+  if (dwarfs_the_tensor() || awaits_senders()) return true;
   // The next refresh will take longer than the last by as much as the tensor has grown.
   const double growth = entries_ / std::max<double>(summary.nonzeros, 1);
   const double rest =
@@ -151,6 +158,17 @@ bool RefreshSchedule::dwarfs_the_tensor() const {
              std::max<double>(kDwarfing * latest->figures.nonzeros, attempt_.version_entries());
 }
 
+bool RefreshSchedule::awaits_senders() const {
+  const ledger::Published* latest = attempt_.state().latest();
+  return latest != nullptr && entries_ > latest->figures.nonzeros &&
+         attempt_.env().now() < std::min(finished_at_ + std::min(took_, kMostForSenders),
+                                         last_round_at_ + kSendersSilence);
+}
+
+Duration RefreshSchedule::pause_before_the_rest() const {
+  return awaits_senders() ? 0s : backlog_.longest_pause(attempt_.env().now()) / kSilencesInAPause;
+}
+
 // Skipping the model costs one full refresh. That is surely worth it only once the backlog has
 // lasted longer than refreshes take, so a short one never stops the versions of a large tensor.
 bool RefreshSchedule::is_loading() const {
@@ -159,7 +177,7 @@ bool RefreshSchedule::is_loading() const {
                                     std::max(2 * longest_, 3 * kLeastBacklog);
 }
 
-void RefreshSchedule::note_admissions() {
+void RefreshSchedule::note_admissions(bool are_invited) {
   const ledger::State& state = attempt_.state();
   const ledger::Catalog& catalog = state.catalog;
   if (!published_at_ && state.latest() != nullptr && state.latest()->attempt == attempt_.number)
@@ -171,7 +189,8 @@ void RefreshSchedule::note_admissions() {
       catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
   admitted_ = catalog.last();
   pace_.note_entries(entries);
-  backlog_.note_admission(attempt_.env().now(), entries, attempt_.version_entries());
+  const auto note = are_invited ? &Backlog::note_invited : &Backlog::note_admission;
+  (backlog_.*note)(attempt_.env().now(), entries, attempt_.version_entries());
 }
 
 void RefreshSchedule::note_finish(bool swept, bool stalled) {

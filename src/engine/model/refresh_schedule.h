@@ -32,6 +32,9 @@ class RefreshSchedule {
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
 
+  // While they are, the senders' silence after which the leader should admit however little it has.
+  Duration pause_before_the_rest() const;
+
   bool is_backlogged() const { return backlog_.age(attempt_.env().now()).has_value(); }
 
   // Whether a backlog has lasted so long that rounds may leave the model to the next refresh.
@@ -53,7 +56,7 @@ class RefreshSchedule {
   double stream_pace() const { return pace_.entries_per_second(); }
   void recall_stream_pace(double pace) { pace_ = {attempt_.env().now(), pace}; }
 
-  void note_admissions();
+  void note_admissions(bool are_invited);  // By a root that runs ahead of its gate.
   void note_load() { pace_.note_load(); }  // A step has treated the backlog as one.
   void note_outgrew_window(bool outgrew) { outgrew_window_ = outgrew; }
   void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
@@ -66,6 +69,7 @@ class RefreshSchedule {
   bool is_merely_behind() const;
   bool are_dear() const;
   bool dwarfs_the_tensor() const;
+  bool awaits_senders() const;
 
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
