@@ -8,12 +8,14 @@ import pytest
 from trial import TIDECP
 
 
-def test_hosts_rows_keep_up_with_a_stream(pytestconfig: pytest.Config) -> None:
+@pytest.mark.parametrize(("scenario", "seed"), [("classic", 78), ("many-campaigns", 7131)])
+def test_hosts_rows_keep_up_with_a_stream(pytestconfig: pytest.Config, scenario: str, seed: int) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
-    stream = ("--scenario", "classic", "--seed", 78, "--entries", 11_000_000, "--hours", 11, "--retain-bins", 8)
+    stream = ("--scenario", scenario, "--seed", seed, "--entries", 11_000_000, "--hours", 11, "--retain-bins", 8)
     study = ("--batch-entries", 25_000, "--preload", 8_000_000, "--lag-rounds", 3, "--checks", 15)
     refits = ("--random-starts", 0, "--most-sweeps", 15, "--contests", 10)
     command = [TIDECP.with_name("fit_study"), *stream, *study, *refits, "--measure-rows"]
     text = subprocess.run([*map(str, command)], stdout=subprocess.PIPE, text=True, check=True).stdout
-    assert float(re.findall(r"within 10%: ([\d.]+)", text)[0]) >= 0.99, text
+    for hosts in ("sources", "destinations"):
+        assert float(re.findall(rf"{hosts} ([\d.]+)", text)[0]) >= 0.99, text

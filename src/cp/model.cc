@@ -36,8 +36,8 @@ Model distrust(Model model, ComponentId least_new_id) {
   model.watch.reset();
   model.waiting.reset();
   model.settled.reset();
-  model.fans.clear();
-  model.sources = {};
+  model.open.reset();
+  model.audit = {};
   model.patience = 1;
   return model;
 }

@@ -78,26 +78,16 @@ struct Summary {
   Accounts accounts;
 };
 
-// A component in a time bin. See mend.h.
-using Growth = std::pair<ComponentId, Key>;
-
-// What rounds know of a component since the last full refresh. See fans.h.
-struct FanWatch {
-  double first = 0;      // The squared norm of its time column then,
-  double solved = 0;     // and when it was last solved.
-  double solved_at = 0;  // The gate's total of changed energy at that time.
-  double patience = 1;   // It is solved once it has been due so many times. Infinite if no fan.
+// What flushes have found out about the rows. It is the same on every member.
+struct RowAudit {
+  // The share of rows that the last flush, if any, moved unexpectedly, for each unit of its energy.
+  std::optional<double> surprises;
+  double read_sources = 0;  // About how many sources have a row that analysts read.
+  double unaudited = 0;     // The energy that has changed since the last audit.
+  bool is_suspect = false;  // Many rows may lag, so the next audit solves all from their cells.
 };
 
-// What rounds know of the sources' rows. See sources.h.
-struct SourceWatch {
-  std::optional<double> mended_at;  // The gate's total of changed energy when they last were.
-  double young_due_at = 0;          // That total when the young ones are due again.
-  double incurable = 0;  // The share of rows that seemed to lag, and that a pass left as they were.
-  double read_rows = 0;  // About how many are strong enough for analysts to read.
-};
-
-struct EarlyHost;
+struct OpenSums;
 class Settled;
 struct Waiting;
 struct Watch;
@@ -115,15 +105,9 @@ struct Model {
   // The last model before this one whose gate was open, with only its summary and rows. It is what
   // readers know while rounds behind a closed gate bend the components. It may be null.
   std::shared_ptr<const Model> shown;
-  // The hosts that this member saw come early, oldest first, and what has grown in the bins that it
-  // owns. See mend.h. The list may be null.
-  std::shared_ptr<const std::vector<EarlyHost>> early;
-  bool forgot_early = false;  // Some of this member's cells may have come without such notes.
-  Key recalled_from;          // So may those of the time bins before this one.
-  std::vector<Growth> grown;
-  std::vector<FanWatch> fans;  // By column, or empty. It is the same on every member.
-  SourceWatch sources;         // It is the same on every member.
-  int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
+  // The cache's sums for the time bins that are filling. It may be null. See open_bins.h.
+  std::shared_ptr<const OpenSums> open;
+  RowAudit audit;
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 

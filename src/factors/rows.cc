@@ -144,6 +144,12 @@ Rows Rows::within(std::span<const Range> ranges) const {
   return result;
 }
 
+Rows Rows::without(int mode) const {
+  Rows result = *this;
+  result.stacks_.at(mode).clear();
+  return result;
+}
+
 Rows Rows::without_before(int mode, Key first) const {
   const Stack& stack = stacks_.at(mode);
   Scan scan(stack);

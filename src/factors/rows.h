@@ -44,6 +44,7 @@ class Rows {
 
   // In order of position.
   Table all(int mode) const;
+  std::vector<Key> keys(int mode) const;
 
   // The first `limit` rows after the key `after`, in order of key.
   Table page(int mode, std::optional<Key> after, size_t limit) const;
@@ -67,6 +68,8 @@ class Rows {
 
   // The rows whose row_position lies in any of `ranges`.
   [[nodiscard]] Rows within(std::span<const Range> ranges) const;
+
+  [[nodiscard]] Rows without(int mode) const;  // Drops all rows of that mode.
 
   // Drops the rows of `mode` whose keys are below `first`. Walks that mode.
   [[nodiscard]] Rows without_before(int mode, Key first) const;

@@ -116,6 +116,12 @@ Table Rows::all(int mode) const {
   return table;
 }
 
+std::vector<Key> Rows::keys(int mode) const {
+  std::vector<Key> keys;
+  for (Scan scan(stacks_.at(mode)); !scan.done(); scan.next()) keys.push_back(scan.place().key);
+  return keys;
+}
+
 Table Rows::page(int mode, std::optional<Key> after, size_t limit) const {
   return wire::decode<Table>(encoded_page(mode, after, limit));
 }

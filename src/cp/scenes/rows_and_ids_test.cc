@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "cp/fixtures_test.h"
-#include "cp/update/mend.h"
 
 namespace tidecp::cp {
 namespace {
@@ -66,9 +65,8 @@ Entries calls(uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
 }
 
 // Twelve services in twenty hours. The first has yet to begin the last hour.
-Replay before_a_service_begins(size_t members, double effort = 0.1, double search_bytes = 1e18,
-                               Entries before = Entries(4)) {
-  Replay replay({.settings = {.rank = 12, .effort = effort, .search_bytes = search_bytes},
+Replay before_a_service_begins(size_t members, double effort = 0.1, Entries before = Entries(4)) {
+  Replay replay({.settings = {.rank = 12, .effort = effort},
                  .values = tensor::Values::kBinary,
                  .members = members});
   for (uint64_t hour = 0; hour < 20; ++hour) {
@@ -92,61 +90,59 @@ TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
   }
 }
 
-// With little memory they are made again in several parts.
-TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughTheNotesWereLost) {
-  for (const double search_bytes : {1e18, 3e5}) {
-    Replay replay = before_a_service_begins(GetParam(), 0.1, search_bytes);
+// The team keeps only what it would after a restart.
+void restart(Replay& replay) {
+  for (Replay::Member& member : replay.members())
+    member.model = regroup({member.model.summary, member.model.rows}, Legacy::of(member.model));
+}
+
+TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAfterARestart) {
+  for (const bool refresh_between : {false, true}) {
+    Replay replay = before_a_service_begins(GetParam());
     replay.round(calls(1, 60, 61, 19));
-    for (Replay::Member& member : replay.members()) member.model.early.reset();
-    replay.members().back().model.forgot_early = true;
-    refresh_now(replay);
+    restart(replay);
+    if (refresh_between) refresh_now(replay);
     for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
     EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
   }
 }
 
-TEST_P(RowsAndIdsTest, LostNotesAreMadeAgainThoughALaterHourGrowsFirst) {
+TEST_P(RowsAndIdsTest, SoItDoesThoughALaterHourGrowsFirst) {
   Replay replay = before_a_service_begins(GetParam());
   replay.round(calls(1, 60, 61, 19));
-  for (Replay::Member& member : replay.members()) member.model.early.reset();
-  replay.members().back().model.forgot_early = true;
+  restart(replay);
   for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(2, first, first + 3, 20));
   for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
   EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
 }
 
 TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughItCameBeforeItsPatternHadAComponent) {
-  Replay replay = before_a_service_begins(GetParam(), 0.1, 1e18, calls(1, 60, 61, 19));
+  Replay replay = before_a_service_begins(GetParam(), 0.1, calls(1, 60, 61, 19));
   for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
   EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
 }
 
-// The cells of all later bins are read then, and a host's flows in those add up.
-TEST_P(RowsAndIdsTest, EstablishedHostsAreNotRecalledAsEarly) {
-  Replay replay = before_a_service_begins(GetParam());
-  replay.round(calls(1, 0, 60, 19));
-  Entries later(4);
-  for (uint64_t hour = 20; hour < 35; ++hour) {
-    for (uint64_t service = 2; service <= 12; ++service) later.append(calls(service, 0, 60, hour));
-  }
-  replay.ingest(later);
-  for (Replay::Member& member : replay.members()) member.model.early.reset();
-  replay.members().back().model.forgot_early = true;
-  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 20));
-  for (const Replay::Member& member : replay.members()) {
-    EXPECT_FALSE(member.model.forgot_early);
-    if (!member.model.early) continue;
-    EXPECT_EQ(std::ranges::count(*member.model.early, key(2000), &EarlyHost::key), 0);
+// With so little effort the tensor counts as large.
+TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostHasItsRowAfterEveryRound) {
+  for (const bool has_component : {true, false}) {
+    const Entries early = calls(1, 60, 61, 19);
+    Replay replay = before_a_service_begins(GetParam(), 0.05, has_component ? Entries(4) : early);
+    if (has_component) replay.round(early);
+    for (uint64_t first = 0; first < 60; first += 3) {
+      replay.round(calls(1, first, first + 3, 19));
+      // The host's row follows the share of its peers that have come.
+      const double wanted = 0.05 * (first + 3) / 60;
+      EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(0)}), wanted, 0.005) << first;
+    }
+    EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-3);
   }
 }
 
-// With so little effort the tensor counts as large.
-TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush) {
+TEST_P(RowsAndIdsTest, AfterARestartOfALargeTensorItGetsItsRowAtTheNextFlush) {
   Replay replay = before_a_service_begins(GetParam(), 0.05);
   replay.round(calls(1, 60, 61, 19));
-  replay.start_flush();
+  restart(replay);
   for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
-  replay.finish_flush();
   EXPECT_TRUE(awaits_flush(replay.members()[0].model));
   replay.start_flush();
   replay.finish_flush();
@@ -155,23 +151,17 @@ TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-3);
 }
 
-// After a refresh that made components, one round also recalls their early hosts.
-TEST(Mending, CostsOnlyWhatTheEarlyHostsNeed) {
-  for (const bool recalls : {false, true}) {
-    Replay replay = before_a_service_begins(3);
-    for (Replay::Member& member : replay.members()) member.model.forgot_early &= recalls;
-    const auto bytes_for = [&](const Entries& batch) {
-      const uint64_t before = replay.costs().rounds.traffic.bytes;
-      replay.round(batch);
-      return replay.costs().rounds.traffic.bytes - before;
-    };
-    const uint64_t usual = bytes_for(calls(2, 60, 63, 19));
-    replay.round(calls(1, 60, 61, 19));
-    for (uint64_t first = 0; first < 60; first += 3) {
-      const uint64_t most = (recalls && first == 0 ? 4 : 2) * usual;
-      EXPECT_LT(bytes_for(calls(1, first, first + 3, 19)), most) << first;
-    }
-  }
+TEST(EarlyHosts, CostNoTraffic) {
+  Replay replay = before_a_service_begins(3);
+  const auto bytes_for = [&](const Entries& batch) {
+    const uint64_t before = replay.costs().rounds.traffic.bytes;
+    replay.round(batch);
+    return replay.costs().rounds.traffic.bytes - before;
+  };
+  const uint64_t usual = bytes_for(calls(2, 60, 63, 19));
+  replay.round(calls(1, 60, 61, 19));
+  for (uint64_t first = 0; first < 60; first += 3)
+    EXPECT_LT(bytes_for(calls(1, first, first + 3, 19)), 2 * usual) << first;
 }
 
 TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {

@@ -15,8 +15,6 @@
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
 #include "cp/search_policy.h"
-#include "cp/update/fans.h"
-#include "cp/update/sources.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
 
@@ -333,12 +331,8 @@ Refreshed Refresher::sweep(Report report) {
   std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
   watch.pace = team_.agree(watch.pace);
   expect_shape(summary, context_.settings);
+  swept.model = ready_for_rounds(context_, swept.model, frozen_, all_);
   if (effort_.small) return {swept.model, summary.accounts};
-  if (may_lag(context_, swept.model)) {
-    swept.model.sources = frozen_.sources;
-    mend_sources(context_, swept.model, all_);
-    solve_all_fans(context_, swept.model, all_);
-  }
   watch.base = {summary, swept.model.rows};
   return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }
@@ -390,10 +384,6 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
     model = *refreshed.model;
     model.rows = factors::redeal(context.team, model.rows, context.placement);
     model.patience = live.patience;
-    model.early = live.early;
-    // No round could note the early hosts of a new component.
-    model.forgot_early = live.forgot_early || model.summary.ids != live.summary.ids;
-    model.recalled_from = live.recalled_from;
     model = absorb(context, model, changes_since_frozen);
     model.summary.accounts.now.doubts = std::max(model.summary.accounts.now.doubts, now.doubts);
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);

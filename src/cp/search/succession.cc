@@ -4,7 +4,6 @@
 
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
-#include "cp/update/settled.h"
 
 namespace tidecp::cp {
 namespace {
@@ -154,10 +153,7 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
            .exact = true,
            .usual_bin = std::move(usual_bin),
            .accounts = accounts},
-          std::move(rows),
-          nullptr,
-          nullptr,
-          Settled::after_sweep(layout.cells(), layout.named())};
+          std::move(rows)};
 }
 
 }  // namespace tidecp::cp

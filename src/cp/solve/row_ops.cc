@@ -48,11 +48,13 @@ void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body) {
   in_chunks(rows, [&](size_t i, size_t /*chunk*/) { body(i); });
 }
 
-double dot(const Matrix& a, const Matrix& b) {
+double dot(const Matrix& a, const Matrix& b) { return column_dots(a, b).sum(); }
+
+Eigen::VectorXd column_dots(const Matrix& a, const Matrix& b) {
   const auto term = [&](size_t i) {
     return row_of(a, i).cast<double>() * row_of(b, i).cast<double>();
   };
-  return column_sums(a, term).sum();
+  return column_sums(a, term);
 }
 
 double dot(const Matrix& a, const tensor::Subset* in_a, const Matrix& b,

@@ -16,7 +16,10 @@ void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body);
 // The sum of the elementwise product.
 double dot(const tensor::Matrix& a, const tensor::Matrix& b);
 
-// The same for rows that go with subsets of one mode's labels, as in tensor::Factors.
+// The same for each column.
+Eigen::VectorXd column_dots(const tensor::Matrix& a, const tensor::Matrix& b);
+
+// The sum for rows that go with subsets of one mode's labels, as in tensor::Factors.
 double dot(const tensor::Matrix& a, const tensor::Subset* in_a, const tensor::Matrix& b,
            const tensor::Subset* in_b);
 

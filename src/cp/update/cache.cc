@@ -10,24 +10,20 @@ tensor::Matrix Cache::mttkrp(int mode, const tensor::Matrix& previous) const {
   return out;
 }
 
-void Cache::record(int mode, const Move& move) {
-  shared_[mode] += move.previous_by_step;
-  grams_[mode] += move.previous_by_step + move.previous_by_step.transpose() + move.step_by_step;
-}
-
-Eigen::VectorXd Cache::advance(int mode, const Move& move) {
-  // With U the untouched rows, (U'U * N) (d - 1) = diag(U'U shortfall). The ridge follows the whole
+Eigen::VectorXd Cache::advance(int mode, const Move& move, const Small& lacking) {
+  // With U the untouched rows, (U'U * N) (d - 1) = diag(U'U lacking). The ridge follows the whole
   // column, so one that has next to no untouched rows keeps its scale.
   const Small normal = hadamard(grams_, mode);
   const Small untouched = grams_[mode] - move.previous_by_previous;
   Small system = untouched.cwiseProduct(normal);
   system.diagonal() += 1e-3 * grams_[mode].diagonal().cwiseProduct(normal.diagonal());
-  const Eigen::VectorXd pull = untouched.cwiseProduct(shortfall(mode)).colwise().sum();
+  const Eigen::VectorXd pull = untouched.cwiseProduct(lacking).colwise().sum();
   const Eigen::VectorXd scale =
       (1 + (ridge_inverse(system, kRidge) * pull).array()).max(0.25).min(4);
 
   const Small scaled = untouched * scale.asDiagonal();
-  record(mode, move);
+  shared_[mode] += move.previous_by_step;
+  grams_[mode] += move.previous_by_step + move.previous_by_step.transpose() + move.step_by_step;
   shared_[mode] += scaled - untouched;
   grams_[mode] += scale.asDiagonal() * scaled - untouched;
   return scale;

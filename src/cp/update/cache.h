@@ -31,14 +31,15 @@ class Cache {
   // first keeps a small batch from drowning in a large model's rounding.
   Small shortfall(int mode) const { return hadamard(shared_, mode) - hadamard(grams_, mode); }
 
-  // Records the move, in which no other row has changed.
-  void record(int mode, const Move& move);
+  // The old cells' MTTKRP in one time bin, without the time factor, is (P_n * its row) times this.
+  Small within_bin(int mode) const { return hadamard({shared_.begin(), shared_.end() - 1}, mode); }
 
-  // Records the move. The untouched rows have a shortfall too, as when a time bin grows without
+  // Records the move. The untouched rows lack P_n times `lacking`, as when a time bin grows without
   // them, and the best that can be done without touching them is to scale each column. Records
   // that as well, and returns the factors.
-  Eigen::VectorXd advance(int mode, const Move& move);
+  Eigen::VectorXd advance(int mode, const Move& move, const Small& lacking);
 
+  const PerMode& shared() const { return shared_; }                       // P'A
   const PerMode& grams() const { return grams_; }                         // A'A
   double inner_with_previous() const { return hadamard(shared_).sum(); }  // <P, A>
 

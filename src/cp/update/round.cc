@@ -1,259 +1,366 @@
 #include "cp/update/round.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <cmath>
-#include <numeric>
 
-#include "base/parallel.h"
-#include "cp/gate.h"
-#include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
-#include "cp/update/mend.h"
+#include "cp/update/books.h"
+#include "cp/update/policy.h"
 #include "cp/update/step.h"
 
 namespace tidecp::cp {
 namespace {
 
+using Eigen::ArrayXd;
+using Eigen::VectorXd;
+using tensor::Cells;
 using tensor::Matrix;
+using State = OpenBin::State;
 
-// A round overstates <X, M> by up to twice these shares of its step's energy and of what it seems
-// to take off the residual. A step from an exact model counts less, since no stale rows mislead it.
-constexpr double kStepDrift = 0.07;
-constexpr double kFirstStepDrift = 0.02;
-constexpr double kReliefDrift = 0.22;
+// An open bin counts this little in the scale of a time column, unless the column has nothing else.
+constexpr double kOpenWeight = 1e-3;
+constexpr double kLargestRatio = 16;  // By which open sums follow a column in one round.
 
-// The most that the old residual is taken to correlate with a step.
-constexpr double kMostCorrelation = 0.25;
+constexpr double kStrayRows = 2;  // So many say nothing, however few rows a mode has.
 
-// What is left after that correction is no larger than it, but on raw counts may be half as large
-// again: their heavy tails make a round err either way.
-constexpr double kCountsDoubt = 1.5;
-
-// However well a usual bin predicts the changes, this share of what is unexplained is unfamiliar.
-constexpr double kLeastUnfamiliar = 0.2;
-
-// How much of the tensor's share of noise is taken for granted in new cells.
-constexpr double kUsualNoise = 0.8;
-
-constexpr double kLeastOpening = 0.25;  // Of a cell's energy.
-
-// Totals over the whole team's changes.
-struct Batch {
-  double pieces = 0;
-  double opening = 0;  // Their squares, each over the model's energy in its time bin.
-  double raw = 0;      // How many members hold changes that are raw counts.
-  News news;
-};
-
-// Whether this member's changes at least double some component in some time bin, and by more than
-// a stray cell would. `normal` turns a row of time into its energy.
-bool opens_a_component(const Layout& layout, const Shards& rows, const Small& normal, double unit) {
-  const int time = layout.modes() - 1;
-  const Matrix& bins = layout.for_cells(rows, time);
-  Matrix pulls;
-  tensor::mttkrp(layout.cells(), layout.for_cells(rows), time, pulls);
-  for (size_t i = 0; i < bins.rows(); ++i) {
-    for (size_t r = 0; r < bins.cols(); ++r) {
-      const double pull = std::abs(pulls(i, r));
-      if (pull > std::abs(bins(i, r)) * normal(r, r) &&
-          pull * pull > kLeastOpening * unit * normal(r, r))
-        return true;
-    }
-  }
-  return false;
+// For each column, the multiple of the previous one that is nearest to the new one.
+VectorXd ratios(const ArrayXd& previous_by_now, const ArrayXd& previous_by_previous) {
+  return (previous_by_previous > 0)
+      .select((previous_by_now / previous_by_previous).max(1 / kLargestRatio).min(kLargestRatio),
+              1);
 }
 
-Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams, double unit) {
-  const int time = layout.modes() - 1;
-  const Matrix& bins = layout.for_cells(rows, time);
-  Matrix weighted;
-  tensor::multiply(bins, hadamard(grams, time), weighted);
-  std::vector<double> energies;
-  for (size_t i = 0; i < bins.rows(); ++i) {
-    const std::span<const float> row = bins.row(i);
-    energies.push_back(std::inner_product(row.begin(), row.end(), weighted.row(i).begin(), 0.0));
-  }
-
-  const tensor::Cells& changes = layout.cells();
-  std::vector<double> openings(thread_count());
-  changes.visit([&](const tensor::Block& block, int slot) {
-    double sum = 0;
-    for (size_t i = 0; i < block.size; ++i) {
-      const double square = double{block.value[i]} * block.value[i];
-      const double bin = energies[block.index[time][i]];
-      sum += square < bin ? square / bin : 1;
-    }
-    openings[slot] += sum;
-  });
-  double opening = std::reduce(openings.begin(), openings.end());
-  if (opening < 1 && !changes.empty() &&
-      opens_a_component(layout, rows, hadamard(grams, time), unit))
-    opening = 1;
-  const Batch mine{
-      .pieces = static_cast<double>(changes.pieces()),
-      .opening = opening,
-      .raw = !changes.empty() && changes.values() == tensor::Values::kCount ? 1.0 : 0.0,
-      .news = News::of(changes)};
-  auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
-  layout.team().sum(sums);
-  return std::bit_cast<Batch>(sums);
-}
-
-// The cache takes the old residual E to be orthogonal to the step A - P. But E is negative where
-// the model awaits cells, and the step is positive where they came. This estimates -<E, A - P>.
-double drift(bool exact, double step_energy, double residual_before, double residual_now) {
-  const double usual = (exact ? kFirstStepDrift : kStepDrift) * step_energy +
-                       kReliefDrift * std::max(residual_before - residual_now, 0.0);
-  return std::min(usual, kMostCorrelation * std::sqrt(residual_before * step_energy));
+// The changes, and after them the cells of the bins that are read.
+Cells cells_to_read(const RoundInput& input) {
+  if (input.sifted != nullptr) return input.sifted->cells;
+  Cells cells = input.changes;
+  if (!input.read_bins.empty()) cells.append(cells_in_bins(*input.all, input.read_bins));
+  return cells;
 }
 
 // A round under way.
 class Round {
  public:
-  Round(Context context, const Model& model, const tensor::Cells& changes)
-      : layout_(context,
-                Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
-        kind_(context.settings.factors),
-        model_(model),
+  Round(Context context, const Model& model, const RoundInput& input)
+      : context_(context),
+        input_(input),
         before_(model.summary),
-        next_(model),
+        given_(cells_to_read(input)),
+        is_narrowed_(Layout::pays_to_narrow(context.team, given_)),
+        layout_(context, is_narrowed_ ? given_.narrowed() : given_),
+        cells_(layout_.cells()),
         rows_(layout_.read(model)),
-        cache_(unflattened(before_.grams, before_.ids.size())) {
+        cache_(unflattened(before_.grams, before_.ids.size())),
+        next_(model),
+        options_{.is_complete = input.sifted == nullptr} {
     layout_.share(rows_);
+    options_.solves_all_named = options_.is_complete && !input.flush && input.read_bins.empty();
+    if (input.flush) options_.period = input.flush->period;
+    if (!before_.accounts.trusted()) return;
+    if (model.open) open_ = *model.open;
+    open_.choose(context.settings, input.batch, before_.energy, input.read_bins);
+    if (options_.is_complete) open_.redeal(context);
   }
 
-  // Given the residual that interim rounds left, it is a large one.
-  Model run(std::optional<double> interim_residual) && {
-    Batch batch =
-        weigh(layout_, rows_, cache_.grams(), unit_energy(before_.energy, before_.nonzeros));
-    if (batch.pieces == 0) return std::move(next_);
-    const bool large = interim_residual.has_value();
-    // The interim rounds have noted those of a large one.
-    if (!large) next_.early = early_hosts(model_, layout_, rows_);
-    const std::vector<int> order = order_for(large, batch);
-    for (const int mode : order) solve_mode(mode, mode == order.back(), large ? &sweep_ : nullptr);
-    batch.news.usual = usual_;
-    book(next_.summary, cache_, batch.news, inner_);
-    discount(batch, interim_residual.value_or(residual_energy(before_)));
+  Model run() && {
+    solve_time();
+    const std::vector<int> order = solving_order();
+    for (const int mode : order) solve_mode(mode, mode == order.back());
+    for (OpenBin& bin : open_.bins) {
+      if (!bin.is_summed()) continue;
+      bin.state = State::kSummed;
+      if (reads(bin)) {
+        const bool is_calm = shares_[StepTotals::kCorrected] <= kUpdatePolicy.most_lagging / 2;
+        bin.read_at =
+            bin.energy * (is_calm ? kUpdatePolicy.calm_growth : kUpdatePolicy.restless_growth);
+      }
+      if (options_.aligns) bin.aligned = bin.row;
+      if (options_.is_complete) bin.pull -= hadamard(cache_.grams(), time_) * bin.row;
+    }
+    next_.open = std::make_shared<const OpenSums>(std::move(open_));
+    if (input_.flush) settle();
+    book(next_.summary, cache_, input_.batch, {inner_.sum(), usual_});
+    if (options_.is_complete) {
+      discount(next_.summary, before_, cache_, input_.batch,
+               input_.flush ? input_.flush->interim_residual : residual_energy(before_));
+    }
     return std::move(next_);
   }
 
  private:
-  // A batch that opens a time bin, or a component in one, solves time first, or the other modes
-  // would not see it. Otherwise sources come first: time would spread the batch over those that
-  // have sent nothing yet, and the cache would take that for data.
-  std::vector<int> order_for(bool large, const Batch& batch) const {
-    std::vector<int> order(layout_.modes());
-    std::iota(order.begin(), order.end(), 0);
-    const bool opens = batch.opening >= 1;
-    if (!large || order.size() == kMinModes) return opens ? solving_order(layout_.modes()) : order;
-    // Time shares a pass with the mode before it. Mode 1 has the most rows to send, and those of
-    // the last mode are not sent back.
-    std::reverse(order.begin() + 1, order.end());
-    if (opens) std::rotate(order.begin(), order.begin() + 1, order.end() - 1);
+  // The changes, and the cells of the bins that are read, with the layout's labels.
+  std::pair<Cells, Cells> changes_and_read() const {
+    return cells_.split_at(input_.read_bins.empty() ? cells_.runs().size()
+                                                    : input_.changes.runs().size());
+  }
+
+  bool reads(const OpenBin& bin) const { return std::ranges::count(input_.read_bins, bin.key) > 0; }
+  bool has_changes(int mode) const {
+    return (options_.is_complete ? input_.batch.pieces : input_.batch.unsettled[mode]) > 0;
+  }
+
+  // Mode 1 has the most rows to send, and those of the last mode are not sent back.
+  std::vector<int> solving_order() const {
+    std::vector<int> order{0};
+    for (int mode = time_ - 1; mode > 0; --mode) order.push_back(mode);
+    std::erase_if(order, [&](int mode) { return !options_.aligns && !has_changes(mode); });
     return order;
   }
 
-  // Takes the cache's usual error off the summary. `sure_residual` owes nothing to this step.
-  void discount(const Batch& batch, double sure_residual) {
-    Summary& summary = next_.summary;
-    const double previous_energy = hadamard(unflattened(before_.grams, before_.ids.size())).sum();
-    const double step_energy = std::max(
-        hadamard(cache_.grams()).sum() - 2 * cache_.inner_with_previous() + previous_energy, 0.0);
-    const double optimism =
-        drift(before_.exact, step_energy, sure_residual, residual_energy(summary));
-    // Behind a closed gate the estimate is a poor one, and would only pile up.
-    if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
-    summary.accounts.now.drift += optimism * (batch.raw > 0 ? kCountsDoubt : 1);
+  Matrix mttkrp(Cells cells, int mode) {
+    Matrix sums;
+    layout_.replace_cells(std::move(cells));
+    layout_.mttkrp(rows_, mode, sums);
+    layout_.replace_cells(cells_);
+    return sums;
   }
 
-  void solve_mode(int mode, bool last, tensor::Sweep* sweep) {
-    Matrix mttkrp;
-    layout_.mttkrp(rows_, mode, mttkrp, sweep);
-    const bool is_time = mode == layout_.modes() - 1;
-    Small inners = Small::Zero(is_time ? 3 : 2, 1);  // The third counts what has grown.
-    if (is_time && !before_.usual_bin.empty()) {
-      inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
+  ModeSums sum_mode(int mode) {
+    ModeSums sums{std::vector<ModeSums::OfBin>(open_.bins.size())};
+    std::vector<Key> keys;
+    double open_pieces = 0;
+    for (const OpenBin& bin : open_.bins) {
+      open_pieces += input_.batch.pieces_in(bin.key);
+      if (reads(bin) || (has_changes(mode) && input_.batch.pieces_in(bin.key) > 0))
+        keys.push_back(bin.key);
     }
-    Matrix& rows = rows_.own[mode];
-    const Matrix bins = is_time ? rows : Matrix();
-    auto [move, inner] = step_rows(rule_for(kind_, before_, cache_, mode), mttkrp, rows);
-    if (is_time) {
-      const std::vector<Growth> grown = growth(model_, layout_.keys(mode), bins, rows);
-      next_.grown.insert(next_.grown.end(), grown.begin(), grown.end());
-      inners(2) = grown.size();
+    if (input_.sifted != nullptr) {
+      parts_ = split_by_bin(input_.sifted->unsettled_in(mode), keys);
+    } else if (parts_.empty()) {
+      const auto [changes, read] = changes_and_read();
+      parts_ = split_by_bin(changes, keys);
+      read_parts_ = split_by_bin(read, keys);
     }
-    if (last) {
-      inners(1) = inner;
+    if (has_changes(mode) && open_pieces < input_.batch.pieces)
+      sums.rest = mttkrp(parts_.back(), mode);
+
+    Matrix& times = context_.team.size() == 1 ? rows_.own[time_] : rows_.copies.dense()[time_];
+    Matrix ones(times.rows(), times.cols());
+    for (size_t i = 0; i < ones.rows(); ++i) std::ranges::fill(ones.row(i), 1.0F);
+    std::swap(times, ones);
+    for (size_t b = 0, part = 0; part < keys.size(); ++b) {
+      if (open_.bins[b].key != keys[part]) continue;
+      if (has_changes(mode)) sums.open[b].changes = mttkrp(parts_[part], mode);
+      if (reads(open_.bins[b])) sums.open[b].all = mttkrp(read_parts_[part], mode);
+      ++part;
+    }
+    std::swap(times, ones);
+    return sums;
+  }
+
+  // Each open bin's column has its row and then a one, on the member that has that row.
+  Small open_rows() const {
+    Small rows = Small::Zero(rank_ + 1, open_.bins.size());
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      const std::optional<std::vector<float>> row = next_.rows.find(time_, open_.bins[b].key);
+      if (!row) continue;
+      rows.col(b) << Eigen::VectorXf::Map(row->data(), rank_)
+                         .cast<double>()
+                         .cwiseProduct(as_vector(before_.scales[time_])),
+          1;
+    }
+    return rows;
+  }
+
+  // The place of a bin among this member's own rows, if the round names it.
+  std::optional<size_t> place_of(const OpenBin& bin) const {
+    const std::span<const Key> keys = layout_.keys(time_);
+    const size_t place = std::ranges::find(keys, bin.key) - keys.begin();
+    if (place == keys.size() || input_.batch.pieces_in(bin.key) == 0) return std::nullopt;
+    return place;
+  }
+
+  // What the open bins that the changes name are owed. Their pull on a column's scale is left out,
+  // since the closed bins, of which nothing is kept, pull just as hard the other way.
+  Small take_pulls(const Small& previous) {
+    Small pulls = Small::Zero(rank_, open_.bins.size());
+    const Small normal = hadamard(cache_.grams(), time_);
+    const Small damping = normal * ridge_inverse(normal, kUpdatePolicy.aligning_ridge);
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      OpenBin& bin = open_.bins[b];
+      if (input_.batch.pieces_in(bin.key) == 0) continue;
+      const ArrayXd share = previous.col(b).head(rank_).array().square() *
+                            inverse_diagonal(cache_.grams()[time_]).array();
+      // Rows and time pull at each other, so an error in the open sums must not feed on itself.
+      const ArrayXd most =
+          kUpdatePolicy.most_pull * bin.row.cwiseAbs().cwiseProduct(normal.diagonal());
+      pulls.col(b) =
+          damping * ((1 - share).max(0) * bin.pull.array().min(most).max(-most)).matrix();
+      bin.pull.setZero();
+    }
+    return pulls;
+  }
+
+  void solve_time() {
+    const auto [changes, read] = changes_and_read();
+    ModeSums sums{.rest = mttkrp(changes, time_)};
+    Small figures = Eigen::Vector2d(0, read.energy());
+    if (!before_.usual_bin.empty())
+      figures(0) = totals(sums.rest).dot(as_vector(before_.usual_bin));
+    Small previous = open_rows();
+    Small pulls = take_pulls(previous);
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      const std::optional<size_t> place = place_of(open_.bins[b]);
+      for (int r = 0; place && r < rank_; ++r) sums.rest(*place, r) += pulls(r, b);
+    }
+
+    const auto rescale = [&](Stepped& stepped) {
+      Small now = Small::Zero(rank_, open_.bins.size());
+      for (size_t b = 0; b < open_.bins.size(); ++b) {
+        const std::optional<size_t> place = place_of(open_.bins[b]);
+        for (int r = 0; place && r < rank_; ++r) now(r, b) = rows_.own[time_](*place, r);
+      }
+      stepped.totals.products.col(1) -= pulls.cwiseProduct(now).rowwise().sum();
+      std::vector<Small*> parts = stepped.totals.parts();
+      parts.insert(parts.end(), {&figures, &previous, &now});
+      sum_over(context_.team, parts);
+      usual_ = figures(0);
+      inner_ = stepped.totals.products.col(1);
+      const VectorXd scales = cache_.advance(time_, stepped.totals.move, cache_.shortfall(time_));
+      as_vector(next_.summary.scales[time_]).array() *= scales.array();
+      for (size_t b = 0; b < open_.bins.size(); ++b) {
+        if (input_.batch.pieces_in(open_.bins[b].key) == 0)
+          now.col(b) = previous.col(b).head(rank_).cwiseProduct(scales);
+      }
+      follow_time(previous, now, figures(1));
+    };
+    step_rows(context_, layout_, time_, cache_, sums, {},
+              {next_, open_, rows_.own[time_], rescale});
+    layout_.share(rows_, time_);
+  }
+
+  // Gives the open bins their new rows, and decides whether the round aligns the other modes.
+  void follow_time(const Small& previous, const Small& now, double read_energy) {
+    const Small rows = previous.topRows(rank_);
+    const auto closed = [&](const Small& all, const Small& open) -> ArrayXd {
+      return all.diagonal() - (1 - kOpenWeight) * rows.cwiseProduct(open).rowwise().sum();
+    };
+    const VectorXd scales = ratios(closed(cache_.shared()[time_], now),
+                                   closed(unflattened(before_.grams, rank_)[time_], rows));
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      OpenBin& bin = open_.bins[b];
+      if (bin.state == State::kOpening) {
+        bin.state = previous(rank_, b) > 0 ? State::kUnread : State::kSummed;
+        bin.aligned = rows.col(b);
+      }
+      if (reads(bin)) {
+        bin.state = bin.is_summed() ? State::kReread : State::kSummed;
+        bin.energy = read_energy / input_.read_bins.size();
+      }
+      bin.row = now.col(b);
+      bin.aligned.array() *= scales.array();
+      if (reads(bin) || bin.has_drifted(cache_.grams(), unit_)) {
+        options_.aligns |= bin.is_summed();
+        if (!bin.is_summed()) bin.state = State::kWanted;
+      }
+      // Until the round ends this is all of the bin's sums, which each mode's move changes.
+      if (bin.is_summed() && options_.is_complete)
+        bin.pull += hadamard(cache_.grams(), time_) * bin.row;
+    }
+  }
+
+  void solve_mode(int mode, bool last) {
+    const auto rescale = [&](Stepped& stepped) {
+      if (!last) layout_.share(rows_, mode);
+      sum_over(context_.team, stepped.totals.parts());
+      const Small& products = stepped.totals.products;
+      // As far as a component's changes wait, they will make up for the shortfall of its rows.
+      VectorXd taken = VectorXd::Ones(rank_);
+      if (options_.is_complete) {
+        inner_ = products.col(1);
+      } else {
+        taken = (inner_.array() > 0).select(products.col(0).cwiseQuotient(inner_), 0);
+        taken = taken.cwiseMax(0).cwiseMin(1);
+        inner_ += products.col(1) - products.col(0);
+      }
+      const Small gram = cache_.grams()[mode];
+      const VectorXd scales =
+          cache_.advance(mode, stepped.totals.move,
+                         cache_.shortfall(mode) * taken.asDiagonal() + stepped.unsummed);
+      as_vector(next_.summary.scales[mode]).array() *= scales.array();
+      follow_mode(mode, gram, scales, products);
+      restless_[mode] = std::move(stepped.restless);
+      const Small& counts = stepped.totals.counts;
+      shares_ =
+          shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
+    };
+    step_rows(context_, layout_, mode, cache_, sum_mode(mode), options_,
+              {next_, open_, rows_.own[mode], rescale});
+  }
+
+  // Carries the open bins' sums over a move of one mode, whose untouched rows got these `scales`.
+  void follow_mode(int mode, const Small& gram_before, const VectorXd& scales,
+                   const Small& products) {
+    PerMode parts(cache_.shared().begin(), cache_.shared().end() - 1);
+    const VectorXd factors = ratios(parts[mode].diagonal(), gram_before.diagonal());
+    parts[mode] -= gram_before * factors.asDiagonal();
+    is_solved_[mode] = true;
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      OpenBin& bin = open_.bins[b];
+      for (int other = 0; other < time_; ++other) {
+        if (other == mode) continue;
+        bin.scales[other].array() *= factors.array();
+        bin.crosstalk[other] *= factors.asDiagonal();
+        bin.crosstalk[other] +=
+            (is_solved_[other] ? bin.row : bin.aligned).asDiagonal() * hadamard(parts, other);
+      }
+      if (!bin.is_summed() || !options_.is_complete) continue;
+      bin.pull =
+          (bin.pull - products.col(2 * b + 2)).cwiseProduct(scales) + products.col(2 * b + 3);
+    }
+  }
+
+  // Tells each member which of the changes that it gets may wait from now on.
+  void settle() {
+    Settled::News news{.labels = given_.labels(),
+                       .is_narrowed = is_narrowed_,
+                       .verdicts = share_verdicts(layout_, rows_, cache_.grams(), unit_, restless_),
+                       .settles = input_.batch.pieces > 0};
+    if (news.settles) next_.audit.surprises = shares_[StepTotals::kSurprises] / input_.batch.size();
+    next_.audit.is_suspect |= shares_[StepTotals::kSuspect] > kUpdatePolicy.most_lagging;
+    if (cells_.empty()) return;
+    if (is_narrowed_) {
+      news.named = given_.named();
     } else {
-      layout_.share(rows_, mode);
+      for (const tensor::LabelSet& named : layout_.named()) news.named.push_back(named.indexes());
     }
-    sum_over(layout_.team(),
-             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
-    if (is_time && inners(2) > 0) ++next_.unmended;
-    usual_ += inners(0);
-    inner_ += inners(1);
-    auto scales = as_vector(next_.summary.scales[mode]);
-    scales.array() *= cache_.advance(mode, move).array();
-
-    Matrix& stored = mttkrp;
-    scale_columns(rows, scales.cwiseInverse(), stored);
-    next_.rows = layout_.written(next_.rows, mode, stored);
+    next_.settled = Settled::with(next_.settled, news);
   }
 
-  Layout layout_;
-  const factors::Kind kind_;
-  const Model& model_;
+  const Context context_;
+  const RoundInput& input_;
   const Summary& before_;
-  Model next_;
+  const int time_ = context_.settings.modes - 1;
+  const int rank_ = context_.settings.rank;
+  const double unit_ = unit_energy(before_.energy, before_.nonzeros);
+
+  const Cells given_;  // With the labels of the store.
+  const bool is_narrowed_;
+  Layout layout_;
+  const Cells cells_;              // All that the layout was made for.
+  std::vector<Cells> parts_;       // The changes by open bin,
+  std::vector<Cells> read_parts_;  // and the cells that are read.
   Shards rows_;
+  std::vector<tensor::LabelSet> restless_ = std::vector<tensor::LabelSet>(time_);
   Cache cache_;
-  tensor::Sweep sweep_;
-  double inner_ = 0;  // <changes, the new model>
-  double usual_ = 0;  // <changes, a usual time bin>
+  Model next_;
+  OpenSums open_;
+  StepOptions options_;
+  std::array<bool, kMaxModes> is_solved_{};
+  VectorXd inner_;  // <changes, each component of the new model>
+  ArrayXd shares_ = ArrayXd::Zero(StepTotals::kCounts);  // Of the read rows, in the worst mode.
+  double usual_ = 0;                                     // <changes, a usual time bin>
 };
 
 }  // namespace
 
-News News::of(const tensor::Cells& changes) {
-  return {changes.energy(), static_cast<double>(changes.nonzeros()), changes.turnover()};
+Model round(Context context, const Model& model, const RoundInput& input) {
+  if (input.batch.pieces == 0 && input.read_bins.empty()) return model;
+  return Round(context, model, input).run();
 }
 
-void book(Summary& summary, const Cache& cache, News news, double inner) {
-  const double residual_before = residual_energy(summary);
-  const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
-  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
-  summary.grams = flattened(cache.grams());
-  summary.energy = std::max(summary.energy + news.energy, 0.0);
-  summary.nonzeros += static_cast<int64_t>(news.nonzeros);
-  // <X, A> = <old cells, A> + <changes, A>.
-  summary.inner += cache.inner_with_previous() - previous_energy + inner;
-  summary.exact = false;
-
-  // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
-  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
-  const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
-  double unusual = unexplained;
-  if (!summary.usual_bin.empty() && summary.energy > 0) {
-    unusual = news.energy * (1 - kUsualNoise * residual_before / summary.energy) - news.usual;
-  }
-  Accounts::Totals& totals = summary.accounts.now;
-  totals.unexplained += unexplained;
-  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
-  totals.changed += news.size();
-  totals.reach += reach(news.size(), news.nonzeros, mean_energy);
-}
-
-Model round(Context context, const Model& model, const tensor::Cells& changes) {
-  return Round(context, model, changes).run(std::nullopt);
-}
-
-Model large_round(Context context, const Model& model, const tensor::Cells& changes,
-                  double interim_residual) {
-  return Round(context, model, changes).run(interim_residual);
+Model round(Context context, const Model& model, const Cells& changes) {
+  return round(context, model, RoundInput{changes, Batch::of(changes).summed(context.team)});
 }
 
 }  // namespace tidecp::cp

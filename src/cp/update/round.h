@@ -1,35 +1,41 @@
 #pragma once
 
+#include <optional>
+
 #include "cp/model.h"
-#include "cp/update/cache.h"
-#include "tensor/cells.h"
+#include "cp/update/batch.h"
+#include "cp/update/sift.h"
 
 namespace tidecp::cp {
 
-// Folds a batch's changes into the model, and reads no other cells. Only the rows that they name
-// change, and each of those exists afterwards. A member may hold any part of the changes, or none.
-// The model's rows lie as the context's placement says.
-Model round(Context context, const Model& model, const tensor::Cells& changes);
-
-// The same, made for many batches' changes. Interim rounds on them had left that residual.
-Model large_round(Context context, const Model& model, const tensor::Cells& changes,
-                  double interim_residual);
-
-// Totals over the team's changes.
-struct News {
-  double energy = 0;    // What they add to |X|^2,
-  double nonzeros = 0;  // and to the number of nonzeros.
-  double turnover = 0;  // Their size. See tensor::Cells.
-  double usual = 0;     // Their inner product with a usual time bin.
-
-  static News of(const tensor::Cells& changes);  // One member's part, with no `usual`.
-
-  // The turnover, even if a member of an older release has counted its part too low.
-  double size() const { return std::max(turnover, std::abs(energy)); }
+// What makes a round a flush. See waiting.h.
+struct FlushTerms {
+  double period;            // The energy that may change before the next flush.
+  double interim_residual;  // What the rounds that it replaces have left.
 };
 
-// Local. Brings the summary and the gate's totals up to date with a round that has led to `cache`.
-// `inner` is <changes, the new model>.
-void book(Summary& summary, const Cache& cache, News news, double inner);
+// It borrows what it refers to.
+struct RoundInput {
+  const tensor::Cells& changes;  // A member may hold any part of them, or none.
+  const Batch& batch;            // The whole team's.
+
+  // If given, the round reads only this of the changes. It solves time from the sample, and then
+  // the rows that are not settled. The others are taken to have sent what the model expects.
+  const Sifted* sifted = nullptr;
+
+  // The round sums these bins anew, from `all` of this member's cells, the changes included.
+  std::vector<Key> read_bins;
+  const tensor::Cells* all = nullptr;
+
+  std::optional<FlushTerms> flush;
+};
+
+// Folds changes into the model: time first, and then each other mode. Each label that they name has
+// a row afterwards. Other rows change only by a scale for each column, or as open_bins.h says. The
+// model's rows lie as the context's placement says.
+Model round(Context context, const Model& model, const RoundInput& input);
+
+// The same with nothing but the changes.
+Model round(Context context, const Model& model, const tensor::Cells& changes);
 
 }  // namespace tidecp::cp

@@ -33,10 +33,9 @@ PerMode dense(const Summary& summary, const factors::Rows& rows) {
 
 // A_n = (P_n (* P_k'A_k) + MTTKRP(changes; A)) (* A_k'A_k)^-1, for the rows that are named.
 // The others get the column scales that bring them closest to it.
-PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes,
-                    std::array<int, 4> order) {
+PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes) {
   PerMode now = previous;
-  for (const int mode : order) {
+  for (const int mode : {3, 0, 2, 1}) {
     PerMode shared;
     PerMode grams;
     for (int k = 0; k < 4; ++k) {
@@ -65,8 +64,8 @@ PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes,
 class RoundTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, RoundTest, testing::Values(1, 2, 7));
 
-void expect_the_rule(Replay replay, const tensor::Entries& changes, std::array<int, 4> order) {
-  const PerMode wanted = by_the_rule(dense(replay.summary(), replay.rows()), changes, order);
+void expect_the_rule(Replay replay, const tensor::Entries& changes) {
+  const PerMode wanted = by_the_rule(dense(replay.summary(), replay.rows()), changes);
   replay.round(changes);
 
   const PerMode found = dense(replay.summary(), replay.rows());
@@ -80,16 +79,16 @@ void expect_the_rule(Replay replay, const tensor::Entries& changes, std::array<i
   }
 }
 
-TEST_P(RoundTest, FollowsTheRuleWithTimeFirstForANewBin) {
+TEST_P(RoundTest, FollowsTheRuleForANewBin) {
   tensor::Entries changes = block(0, 4, 3);
   changes.append(noise(200, 2, 400, 9));
-  expect_the_rule(warmed_up(GetParam()), changes, {3, 0, 1, 2});
+  expect_the_rule(warmed_up(GetParam()), changes);
 }
 
-TEST_P(RoundTest, FollowsTheRuleWithTimeLastForAnOpenBin) {
-  tensor::Entries changes = block(0, 3, 0.8);
+TEST_P(RoundTest, FollowsTheRuleForAnOpenBinThatHardlyGrows) {
+  tensor::Entries changes = block(0, 3, 0.03);
   changes.append(noise(200, 2, 400, 9));
-  expect_the_rule(warmed_up(GetParam()), changes, {0, 1, 2, 3});
+  expect_the_rule(warmed_up(GetParam()), changes);
 }
 
 TEST_P(RoundTest, GivesEveryLabelARowAndLeavesTheOthers) {

@@ -1,5 +1,7 @@
 #include "cp/update/sift.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -55,12 +57,11 @@ class Part {
 
  private:
   void add(const Block& block, const Settled& settled, double& left) {
-    std::array<Marks, kMaxModes> known;
+    const std::array<Marks, kMaxModes> unsettled = settled.unsettled_in(block);
     Marks waiting = Marks::first(block.size);
-    for (int mode = 0; mode < modes_; ++mode) {
-      known[mode] = settled.cells_in(block, mode);
-      by_mode_[mode] += block.size - known[mode].count();
-      waiting &= known[mode];
+    for (int mode = 0; mode + 1 < modes_; ++mode) {
+      by_mode_[mode] += unsettled[mode].count();
+      waiting &= {{~unsettled[mode].words[0], ~unsettled[mode].words[1]}};
     }
     urgent_ += block.size - waiting.count();
 
@@ -69,16 +70,21 @@ class Part {
     urgent.for_each([&](size_t i) {
       uint32_t kind = 0;
       for (int mode = 0; mode + 1 < modes_; ++mode) {
-        kind |= (~known[mode].words[i / 64] >> i % 64 & 1) << mode;
+        kind |= (unsettled[mode].words[i / 64] >> i % 64 & 1) << mode;
       }
       // A run keeps no zeros, but even such a change must get its labels their rows.
       keep(block, i, kind, block.value[i] != 0 ? block.value[i] : kTiny);
     });
     double ahead = left;
+    tensor::Index last_bin = tensor::Dictionary::kAbsent;
     waiting.for_each([&](size_t i) {
       const double square = double{block.value[i]} * block.value[i];
       const double size = (square + mean_) / 2;
       ahead -= size;
+      // Each time bin must get a row, though the sample may miss it.
+      const tensor::Index bin = block.index[modes_ - 1][i];
+      if (bin != last_bin && bins_.insert(last_bin = bin).second && ahead >= 0)
+        keep(block, i, 0, kTiny);
       if (ahead >= 0) return;
       ahead = step_ + std::fmod(ahead, step_);
       keep(block, i, 0, std::max(step_ / size, 1.0) * block.value[i]);
@@ -96,6 +102,7 @@ class Part {
   double mean_;
   std::array<std::vector<Piece>, kKinds> pieces_;  // By which of their modes are not settled.
   std::array<tensor::RunPointer, kKinds> runs_;
+  absl::flat_hash_set<tensor::Index> bins_;
   size_t urgent_ = 0;
   std::array<size_t, kMaxModes> by_mode_{};
 };

@@ -6,11 +6,10 @@
 
 #include "cp/gate.h"
 #include "cp/outsize.h"
-#include "cp/update/combine.h"
-#include "cp/update/fans.h"
-#include "cp/update/interim.h"
-#include "cp/update/mend.h"
-#include "cp/update/sources.h"
+#include "cp/update/audit.h"
+#include "cp/update/open_bins.h"
+#include "cp/update/policy.h"
+#include "cp/update/round.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -19,114 +18,45 @@ using tensor::Cells;
 
 namespace {
 
-struct Policy {
-  // The energy that may wait is this multiple of the gate's allowance, which is 1% at a fit of
-  // 0.33, times the model's patience.
-  double allowances = 1.6;
-  double least_patience = 0.5;
-  double most_patience = 2;
+using Totals = Accounts::Totals;
+constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar, &Totals::changed,
+                             &Totals::drift};
 
-  // Patience is set so that a flush gains about this share of the allowance over interim rounds.
-  // The gain is taken to grow with the square of the wait, as it does if sources come in turn.
-  double usual_gain = 0.15;
-  double most_rise = 1.5;
-
-  // Patience learns too late of a burst, so the least applies once the interim rounds have left
-  // this share of the allowance unexplained and unfamiliar.
-  double most_unfamiliar = 0.45;
-
-  // Adopted cells call for a flush at this share of all. Until then their labels are not settled.
-  double most_adopted = 0.02;
-
-  // Changes start to wait only with a batch that is a smaller share than this of what may wait,
-  double largest_batch = 0.5;
-  // and in which a smaller share than this has a label that is not settled.
-  double most_urgent = 0.3;
-
-  // The sample is the largest that any of these calls for.
-  double cells_for_sample = 64;
-  double least_samples = 256;     // Of a member's batch.
-  double samples_a_flush = 8192;  // Of all the energy that may wait.
-
-  // These scale with Settings::effort. Nothing waits in a smaller tensor, or starts to with a
-  // smaller batch for each member.
-  double least_nonzeros = 1e6;
-  double least_pieces = 256;
-  double quick_pieces =
-      250'000;  // For each member, a flush of this many is no longer than a round.
-  double opening_pieces = 65536;  // New time bins are settled once they have had this many.
-};
-constexpr Policy kPolicy;
-
-// One batch's changes, or some adopted cells. All count toward settling their labels.
-struct Held {
-  enum class Kind : uint8_t { kWaiting, kSolved, kAdopted };
-
-  Cells cells;
-  Kind kind;
-};
-
-// Running totals over the team since the last flush.
+// What some rounds have added to the summary.
 struct Books {
-  double changed = 0;  // Energy, whether it waits or not.
-  double adopted = 0;  // Pieces.
-
-  // The changes that wait, and what their interim rounds have added to the summary.
-  double pieces = 0;
-  double energy = 0;
-  double nonzeros = 0;
+  double sifted_rounds = 0;  // How many of them have left changes to the flush.
   double inner = 0;
-  Accounts::Totals totals;
+  Totals totals;
 
-  static Books of(const Summary& summary) {
-    return {.energy = summary.energy,
-            .nonzeros = static_cast<double>(summary.nonzeros),
-            .inner = summary.inner,
-            .totals = summary.accounts.now};
-  }
+  static Books of(const Summary& summary) { return {0, summary.inner, summary.accounts.now}; }
 
   void add(const Books& other, double times) {
-    for (const auto field : {&Books::changed, &Books::adopted, &Books::pieces, &Books::energy,
-                             &Books::nonzeros, &Books::inner}) {
-      this->*field += times * other.*field;
-    }
+    sifted_rounds += times * other.sifted_rounds;
+    inner += times * other.inner;
     for (const auto field : kTotals) totals.*field += times * other.totals.*field;
-  }
-
-  using Totals = Accounts::Totals;
-  static constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar, &Totals::changed,
-                                      &Totals::drift};
-};
-
-// A model's factors, without what it says about the cells.
-struct Base {
-  std::vector<std::vector<double>> grams;
-  std::vector<std::vector<double>> scales;
-  factors::Rows rows;  // Tiles may have moved since.
-
-  static std::shared_ptr<const Base> of(const Model& model) {
-    return std::make_shared<const Base>(
-        Base{model.summary.grams, model.summary.scales, model.rows});
   }
 };
 
 }  // namespace
 
 struct Waiting {
-  std::vector<std::shared_ptr<const Held>> held;  // Oldest first.
+  // The model after the last flush. Tiles may have moved since. Rounds pass it on, so a model that
+  // has the same one holds at least the same changes.
+  std::shared_ptr<const Model> base;
+  std::vector<std::shared_ptr<const Cells>> held;  // The changes of each round since.
   Books books;
-  std::shared_ptr<const Base> base;  // Before the interim rounds. Null if there were none.
-  double opening = 0;                // Pieces in time bins that are not settled.
 
-  // Rounds pass it on, so a model that has the same one holds at least the same changes.
-  std::shared_ptr<const void> lineage = std::make_shared<char>();
-
-  void hold(const Cells& cells, Held::Kind kind) {
-    if (!cells.empty()) held.push_back(std::make_shared<const Held>(Held{cells, kind}));
+  // The changes of the rounds from this one on.
+  Cells changes(int modes, size_t first = 0) const {
+    std::vector parts{Cells(modes, tensor::Values::kCount)};
+    for (const auto& cells : held | std::views::drop(first)) parts.push_back(*cells);
+    return Cells::concat(parts);
   }
 };
 
 namespace {
+
+const UpdatePolicy& kPolicy = kUpdatePolicy;
 
 double most_waiting(const Model& model) {
   return model.patience * kPolicy.allowances * allowance(model.summary);
@@ -135,153 +65,108 @@ double most_waiting(const Model& model) {
 // After a flush that led from `before` to `after`.
 double next_patience(const Model& before, const Model& after) {
   const double gain = residual_energy(before.summary) - residual_energy(after.summary);
-  const double filled = before.waiting->books.changed / most_waiting(before);
+  const double filled = before.waiting->books.totals.changed / most_waiting(before);
   const double room = std::sqrt(kPolicy.usual_gain * allowance(before.summary) / std::abs(gain));
   // A flush that came early, and gained little, says nothing against the present patience.
   const double factor = std::max(filled * std::min(room, kPolicy.most_rise), std::min(room, 1.0));
   if (!std::isfinite(factor)) return before.patience;
-  return std::clamp(before.patience * factor, kPolicy.least_patience, kPolicy.most_patience);
+  const double most =
+      kPolicy.most_surprises / (after.audit.surprises.value_or(0) * most_waiting(before));
+  return std::clamp(before.patience * std::min(factor, most), kPolicy.least_patience,
+                    kPolicy.most_patience);
 }
 
-bool is_large(Context context, const Summary& summary) {
-  return summary.accounts.trusted() &&
-         summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort;
-}
-
-// Totals over the team's batch.
-struct Batch {
-  double pieces;
-  double urgent;
-  News news;
-  std::array<double, kMaxModes> unsettled;
-};
-
-Batch weigh(Team& team, const Cells& changes, const Sifted& sifted) {
-  const Batch mine{static_cast<double>(changes.pieces()), sifted.urgent, News::of(changes),
-                   sifted.by_mode};
-  auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
-  team.sum(sums);
-  return std::bit_cast<Batch>(sums);
-}
-
-double sample_step(const Model& model, const Cells& changes) {
+double sample_step(const Model& model, const Cells& changes, size_t batches) {
   const double cells = std::max<double>(changes.pieces(), 1);
   return std::min(most_waiting(model) / kPolicy.samples_a_flush,
-                  std::abs(changes.energy()) *
-                      std::min(kPolicy.cells_for_sample / cells, 1 / kPolicy.least_samples));
+                  std::abs(changes.energy()) * std::min(kPolicy.cells_for_sample / cells,
+                                                        1 / (batches * kPolicy.least_samples)));
 }
 
-bool is_small(Context context, double pieces, double for_each_member) {
-  return pieces < for_each_member * context.settings.effort * context.team.size();
+// Only what a flush needs of the model.
+std::shared_ptr<const Model> base_of(const Model& model) {
+  return std::make_shared<const Model>(
+      Model{.summary = model.summary, .rows = model.rows, .open = model.open});
 }
 
-// Changes that wait are read twice, which pays only if the first time is much the cheaper.
-bool pays_to_wait(const Model& model, const Batch& batch) {
-  return batch.urgent < kPolicy.most_urgent * batch.pieces &&
-         std::abs(batch.news.energy) < kPolicy.largest_batch * most_waiting(model);
+Model take_in_small(Context context, const Model& model, const Cells& changes, const Cells* all) {
+  const Batch batch = Batch::of(changes).summed(context.team);
+  Model next = round(context, model, {changes, batch});
+  const std::vector<Key> wanted = wanted_bins(next);
+  if (wanted.empty() || all == nullptr || batch.pieces == 0) return next;
+  return round(context, model,
+               {.changes = changes, .batch = batch, .read_bins = wanted, .all = all});
 }
 
-// Mode 1 has the most rows to send, and those of the last mode are not sent back.
-std::vector<int> unsettled_modes(const Batch& batch, int modes) {
-  std::vector<int> order;
-  for (int mode = 0; mode + 1 < modes; ++mode) {
-    if (mode != 1 && batch.unsettled[mode] > 0) order.push_back(mode);
-  }
-  if (batch.unsettled[1] > 0) order.push_back(1);
-  return order;
-}
-
-Settled::Pointer settled_after(const Waiting& waiting, Settled::Pointer settled) {
-  // The store may have numbered its labels anew meanwhile.
-  std::vector<std::vector<Cells>> by_numbering;
-  for (const auto& held : waiting.held) {
-    if (held->kind == Held::Kind::kAdopted) {
-      settled = Settled::with(settled, held->cells, /*recent=*/false);
-      continue;
-    }
-    if (by_numbering.empty() ||
-        !std::ranges::equal(by_numbering.back().back().labels(), held->cells.labels(),
-                            &tensor::Labels::agrees_with)) {
-      by_numbering.emplace_back();
-    }
-    by_numbering.back().push_back(held->cells);
-  }
-  for (const std::vector<Cells>& alike : by_numbering) {
-    settled = Settled::with(settled, Cells::concat(alike), /*recent=*/true);
-  }
-  return settled;
-}
-
-// The model as it would be without the interim rounds.
-Model taken_back(Context context, Model model, const Waiting& waiting) {
-  Summary& summary = model.summary;
-  Books books = Books::of(summary);
-  books.add(waiting.books, -1);
-  summary.energy = books.energy;
-  summary.nonzeros = static_cast<uint64_t>(books.nonzeros);
-  summary.inner = books.inner;
-  summary.accounts.now = books.totals;
-  summary.grams = waiting.base->grams;
-  summary.scales = waiting.base->scales;
-  model.rows = factors::redeal(context.team, waiting.base->rows, context.placement);
-  return model;
-}
-
-Model take_in(Context context, const Model& model, const Cells& changes) {
-  const Summary& summary = model.summary;
-  if (is_magnified(summary)) {
-    double pieces = changes.pieces();
-    context.team.sum({&pieces, 1});
-    return pieces > 0 ? distrust(model) : model;
-  }
-  if (!may_lag(context, model)) return round(context, model, changes);
-
+Model take_in_large(Context context, const Model& model, const Cells& changes, size_t batches = 1) {
   Model next = model;
-  if (!changes.empty()) next.settled = Settled::fitted(model.settled, changes.labels());
-  const Sifted sifted = changes.empty()
-                            ? Sifted{Cells(context.settings.modes, tensor::Values::kCount)}
-                            : sift(changes, *next.settled, sample_step(model, changes),
-                                   mix(summary.nonzeros) + (context.team.seat() << 32));
-  const Batch batch = weigh(context.team, changes, sifted);
+  Sifted sifted{Cells(context.settings.modes, tensor::Values::kCount)};
+  if (!changes.empty()) {
+    next.settled = Settled::fitted(model.settled, changes.labels());
+    sifted = sift(changes, *next.settled, sample_step(model, changes, batches),
+                  mix(model.summary.nonzeros) + (context.team.seat() << 32));
+  }
+  Batch batch = Batch::of(changes);
+  batch.urgent = sifted.urgent;
+  batch.unsettled = sifted.by_mode;
+  batch = batch.summed(context.team);
   if (batch.pieces == 0) return model;
 
-  const bool small = is_small(context, batch.pieces, kPolicy.least_pieces);
-  const bool pays = pays_to_wait(model, batch);
-  // Once some changes wait, all later ones must too. If those are few, this ends it.
-  if (is_waiting(model) && !small && !pays &&
-      is_small(context, model.waiting->books.pieces, kPolicy.quick_pieces)) {
-    return take_in(context, *join(context, flush(context, model), model), changes);
+  RoundInput input{changes, batch};
+  next.audit.unaudited += batch.size();
+  // A large batch is a flush by itself, unless another may be under way.
+  if ((!model.waiting || model.waiting->held.empty()) && flush_urgency(model) < 1 &&
+      !awaits_flush(model) && batch.size() >= kPolicy.largest_batch * most_waiting(model)) {
+    input.flush = {std::max(most_waiting(model), batch.size()), residual_energy(model.summary)};
+    next = round(context, next, input);
+    next.waiting = std::make_shared<const Waiting>(Waiting{base_of(next)});
+    return next;
   }
+  // Changes that wait are read twice, which pays only if the first time is much the cheaper.
+  const bool waits =
+      is_waiting(model) ||
+      (batch.pieces >= kPolicy.least_pieces * context.settings.effort * context.team.size() &&
+       batch.urgent < kPolicy.most_urgent * batch.pieces &&
+       model.audit.surprises.value_or(0) * most_waiting(model) <= 2 * kPolicy.most_surprises);
+  if (waits) input.sifted = &sifted;
+  next = round(context, next, input);
 
-  Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  waiting.books.changed += batch.news.size();
-  const int modes = context.settings.modes;
-  if (waiting.base || (pays && !small)) {
-    if (!waiting.base) waiting.base = Base::of(model);
-    waiting.hold(changes, Held::Kind::kWaiting);
-    next = interim_round(context, next, sifted, unsettled_modes(batch, modes), batch.news);
-    Books added = Books::of(next.summary);
-    added.add(Books::of(summary), -1);
-    added.pieces = batch.pieces;
-    waiting.books.add(added, 1);
-  } else {
-    waiting.hold(changes, Held::Kind::kSolved);
-    next = round(context, next, changes);
-  }
-
-  waiting.opening += batch.unsettled[modes - 1];
-  if (waiting.opening >= kPolicy.opening_pieces * context.settings.effort) {
-    waiting.opening = 0;
-    if (!changes.empty()) next.settled = Settled::with_times(*next.settled, changes);
-  }
+  Waiting waiting = model.waiting ? *model.waiting : Waiting{base_of(model)};
+  waiting.held.push_back(std::make_shared<const Cells>(changes));
+  waiting.books.add(Books::of(next.summary), 1);
+  waiting.books.add(Books::of(model.summary), -1);
+  waiting.books.sifted_rounds += waits;
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return next;
 }
 
+Model take_in(Context context, const Model& model, const Cells& changes, const Cells* all) {
+  if (is_magnified(model.summary)) {
+    double pieces = changes.pieces();
+    context.team.sum({&pieces, 1});
+    return pieces > 0 ? distrust(model) : model;
+  }
+  return may_lag(context, model) ? take_in_large(context, model, changes)
+                                 : take_in_small(context, model, changes, all);
+}
+
+// The bins that are likely to go on filling after a full refresh of `frozen`.
+std::vector<Key> filling_bins(Context context, const Model& swept, const Model& frozen) {
+  std::vector<Key> keys;
+  for (const OpenBin& bin : frozen.open ? frozen.open->bins : std::vector<OpenBin>()) {
+    if (bin.idle == 0) keys.push_back(bin.key);
+  }
+  if (!keys.empty()) return keys;
+  Key newest;
+  for (const Key key : swept.rows.keys(context.settings.modes - 1)) newest = std::max(newest, key);
+  for (const Key key : context.team.gather(newest)) newest = std::max(newest, key);
+  return {context.team.agree(newest)};
+}
+
 }  // namespace
 
-Model absorb(Context context, const Model& model, const Cells& changes) {
-  Model next = take_in(context, model, changes);
+Model absorb(Context context, const Model& model, const Cells& changes, const Cells* all) {
+  Model next = take_in(context, model, changes, all);
   if (need(next.summary) != Need::kRefreshNow) {
     next.shown.reset();
   } else if (need(model.summary) != Need::kRefreshNow) {
@@ -290,119 +175,93 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
   return next;
 }
 
-Model adopt(Context context, Model model, const Cells& cells) {
-  if (!is_large(context, model.summary)) return model;
-  Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  waiting.hold(cells, Held::Kind::kAdopted);
-  double pieces = cells.pieces();
-  context.team.sum({&pieces, 1});
-  waiting.books.adopted += pieces;
-  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
-  return model;
+Model ready_for_rounds(Context context, Model swept, const Model& frozen, const Cells& all) {
+  const Cells none(context.settings.modes, all.values());
+  const Batch batch;
+  RoundInput input{none, batch, nullptr, filling_bins(context, swept, frozen), &all};
+  swept.patience = frozen.patience;
+  swept.audit = frozen.audit;
+  if (may_lag(context, swept)) {
+    // The last sweep has moved a new component's time column after it had solved the hosts.
+    const bool has_new = swept.summary.next_id != frozen.summary.next_id;
+    swept = has_new ? solve_hosts(context, swept, all) : audit_hosts(context, swept, all);
+    input.flush = {most_waiting(swept), 0};
+    swept.settled = Settled::within(frozen.settled, all);
+  }
+  const Model summed = round(context, swept, input);
+  swept.open = summed.open;
+  swept.settled = summed.settled;
+  return swept;
 }
 
 Flushed flush(Context context, const Model& frozen, const Cells* all) {
-  Flushed flushed{frozen, frozen, context.placement};
-  if (!frozen.waiting) return flushed;
+  if (!frozen.waiting) return {frozen, frozen, context.placement};
   const Waiting& waiting = *frozen.waiting;
-  if (is_waiting(frozen)) {
-    std::vector parts{Cells(context.settings.modes, tensor::Values::kCount)};
-    for (const auto& held : waiting.held) {
-      if (held->kind == Held::Kind::kWaiting) parts.push_back(held->cells);
-    }
-    flushed.after = large_round(context, taken_back(context, frozen, waiting), Cells::concat(parts),
-                                residual_energy(frozen.summary));
-  }
-  flushed.after.settled = settled_after(waiting, frozen.settled);
-  flushed.solved = is_waiting(frozen);
-  if (all == nullptr) return flushed;
-  flushed.solved |= mend_sources(context, flushed.after, *all);
-  flushed.solved |= solve_early(context, flushed.after, *all);
+  Model base = *waiting.base;
+  base.rows = factors::redeal(context.team, base.rows, context.placement);
+  base.settled = frozen.settled;
+  base.audit = frozen.audit;
+  base.patience = frozen.patience;
+  // Refreshes may have corrected these since.
+  Books books = Books::of(frozen.summary);
+  books.add(waiting.books, -1);
+  base.summary.inner = books.inner;
+  base.summary.accounts = frozen.summary.accounts;
+  base.summary.accounts.now = books.totals;
+  base.summary.exact = false;
 
-  return flushed;
+  const Cells changes = waiting.changes(context.settings.modes);
+  const Batch batch = Batch::of(changes).summed(context.team);
+  RoundInput input{changes, batch};
+  input.flush = {most_waiting(frozen), residual_energy(frozen.summary)};
+  input.all = all;
+  if (all != nullptr)
+    input.read_bins = bins_to_read(frozen, kPolicy.first_reading * most_waiting(frozen));
+  Model after = round(context, base, input);
+  if (all != nullptr && !is_doubtful(after.summary) &&
+      after.audit.unaudited >= kPolicy.audit_after * after.summary.energy)
+    after = audit_hosts(context, after, *all);
+  return {frozen, std::move(after), context.placement};
 }
 
 std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
-  auto& [before, after, placement, solved] = flushed;
-  if (!live.waiting || !before.waiting || live.waiting->lineage != before.waiting->lineage) {
+  auto& [before, after, placement] = flushed;
+  if (!live.waiting || !before.waiting || live.waiting->base != before.waiting->base) {
     return std::nullopt;
   }
-  Model next = live;
-  Waiting left = *live.waiting;
-  left.lineage = Waiting().lineage;
-  left.held.erase(left.held.begin(), left.held.begin() + std::ssize(before.waiting->held));
-  left.books.add(before.waiting->books, -1);
-  if (solved && placement != context.placement) {
-    before.rows = factors::redeal(context.team, before.rows, context.placement);
+  if (placement != context.placement)
     after.rows = factors::redeal(context.team, after.rows, context.placement);
+  // The totals never fall, so only what the rounds had booked too little is added.
+  Accounts accounts = live.summary.accounts;
+  for (const auto total : kTotals) {
+    accounts.now.*total +=
+        std::max(after.summary.accounts.now.*total - before.summary.accounts.now.*total, 0.0);
   }
-  if (solved && !is_waiting(before) && !is_waiting(live)) {
-    // Only a few sources were solved, so here the later rounds are the large step.
-    const Model both = combine(context, before, live, after);
-    next.rows = both.rows;
-    next.summary.grams = both.summary.grams;
-    next.summary.inner = both.summary.inner;
-    next.summary.exact = false;
-  } else if (is_waiting(before)) {
-    next = combine(context, before, after, live);
-    next.patience = next_patience(before, after);
-    // The flush has undone what earlier rounds mended, and may repeat what later ones did.
-    hasten_fans(next);
-    next.sources = after.sources;
-    left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;
-    left.books.inner +=
-        (next.summary.inner - live.summary.inner) - (after.summary.inner - before.summary.inner);
-    // The totals never fall, so only what the interim rounds had booked too little is added.
-    for (const auto total : Books::kTotals) {
-      next.summary.accounts.now.*total +=
-          std::max(after.summary.accounts.now.*total - before.summary.accounts.now.*total, 0.0);
-    }
-  }
-  // Rows that were solved beside the first interim rounds are not added, so they are still due.
-  if (!solved || is_waiting(before) || !is_waiting(live)) {
-    next.unmended = after.unmended + std::max(live.unmended - before.unmended, 0);
-    next.grown = after.grown;
-    std::ranges::copy(live.grown | std::views::drop(before.grown.size()),
-                      std::back_inserter(next.grown));
-  }
-  next.waiting = std::make_shared<const Waiting>(std::move(left));
-  next.settled = after.settled;
-  return next;
-}
-
-Model mend_lagging(Context context, Model model, const Cells& all) {
-  const Summary& summary = model.summary;
-  if (summary.exact || !summary.accounts.trusted() || is_doubtful(summary)) return model;
-  const double inner = summary.inner;
-  mend_sources_if_due(context, model, all);
-  solve_due_fans(context, model, all);
-  if (!is_waiting(model) || summary.inner == inner) return model;
-  // The next flush takes this back with the interim rounds.
-  Waiting waiting = *model.waiting;
-  waiting.books.inner += summary.inner - inner;
-  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
-  return model;
+  // A refresh may have corrected the live model meanwhile.
+  after.summary.inner += (live.summary.inner - live.waiting->books.inner) -
+                         (before.summary.inner - before.waiting->books.inner);
+  if (!before.waiting->held.empty()) after.patience = next_patience(before, after);
+  if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size())
+    after = take_in_large(context, after, live.waiting->changes(context.settings.modes, seen),
+                          live.waiting->held.size() - seen);
+  after.summary.accounts = accounts;
+  after.summary.next_id = live.summary.next_id;
+  after.watch = live.watch;
+  after.shown = live.shown;
+  return std::move(after);
 }
 
 Legacy Legacy::of(const Model& model) {
   return {model.watch ? std::optional(WatchFigures::of(*model.watch)) : std::nullopt,
-          model.waiting ? model.waiting->books.totals.changed : 0, model.patience};
+          is_waiting(model) ? model.waiting->books.totals.changed : 0, model.patience};
 }
 
 Model regroup(Model model, Legacy legacy) {
-  Waiting waiting;
-  if (model.waiting) {
-    for (const auto& held : model.waiting->held) {
-      waiting.hold(held->cells,
-                   held->kind == Held::Kind::kWaiting ? Held::Kind::kSolved : held->kind);
-    }
-  }
-  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  model.waiting.reset();
+  model.open.reset();
+  model.audit = {};
   model.patience = legacy.patience;
   if (legacy.waited > 0) call_for_sweep(model.summary);
-  model.unmended = 0;
-  model.fans.clear();
-  model.sources = {};
   model.watch = nullptr;
   if (!legacy.watch) return model;
   // What waited reaches the settled rows only by a sweep, so it counts twice toward one.
@@ -411,27 +270,33 @@ Model regroup(Model model, Legacy legacy) {
   return model;
 }
 
-bool is_waiting(const Model& model) { return model.waiting && model.waiting->base; }
+bool is_waiting(const Model& model) {
+  return model.waiting && model.waiting->books.sifted_rounds > 0;
+}
 
 bool awaits_flush(const Model& model) {
-  return is_waiting(model) || (model.waiting && model.unmended > 0);
+  return is_waiting(model) || (model.waiting && !wanted_bins(model).empty());
 }
 
 bool may_lag(Context context, const Model& model) {
-  return is_waiting(model) || is_large(context, model.summary);
+  return model.waiting ||
+         (model.summary.accounts.trusted() &&
+          model.summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort);
 }
 
 double flush_urgency(const Model& model) {
   if (!model.waiting) return 0;
-  const Books& books = model.waiting->books;
+  const Totals& totals = model.waiting->books.totals;
   const auto share = [](double part, double whole) { return part > 0 ? part / whole : 0; };
-  const double filled = share(books.changed, most_waiting(model));
+  const double filled = share(totals.changed, most_waiting(model));
   const double burst =
       std::min(filled * model.patience / kPolicy.least_patience,
-               share(books.totals.unfamiliar, kPolicy.most_unfamiliar * allowance(model.summary)));
-  // Settling adopted labels only saves time, so it is never overdue.
-  const double adopted = share(books.adopted, kPolicy.most_adopted * model.summary.nonzeros);
-  return std::max({filled, burst, std::min(adopted, 2.0)});
+               share(totals.unfamiliar, kPolicy.most_unfamiliar * allowance(model.summary)));
+  const bool hastens = !model.audit.surprises || !wanted_bins(model).empty();
+  const double hastened = hastens ? std::min(kPolicy.haste * filled, 2.0) : 0;
+  // Batches that are flushes by themselves leave the audits to this one.
+  const double unaudited = share(model.audit.unaudited, 2 * most_waiting(model));
+  return std::max({filled, burst, hastened, std::min(unaudited, 2.0)});
 }
 
 }  // namespace tidecp::cp

@@ -2,11 +2,13 @@
 
 // A round's cost follows the rows that it solves, and one batch hardly moves an established row.
 // So in a large tensor changes wait, and a *flush* gives many batches of them one round. Meanwhile
-// each batch gets an *interim round*. That solves time from a sample, and the rows of the labels
-// that are not settled, such as new hosts. The flush starts again from the rows before all those.
+// each batch's round solves only time and the rows that are not settled: those that are new, and
+// the *restless* ones, which the last flush expects to move much. The flush starts again from the
+// model before all those rounds.
 //
-// A flush works on a frozen model, beside the rounds, and their later steps are then added to it.
-// The model is a sound one at every point: if what waits is forgotten, settled rows only lag.
+// A flush works on a frozen model, beside the rounds, and their later changes are then taken in
+// again. The model is a sound one at every point: if what waits is forgotten, settled rows only
+// lag.
 
 #include <optional>
 
@@ -16,32 +18,27 @@
 
 namespace tidecp::cp {
 
-// Takes in a batch's changes. Afterwards each label that they name has a row.
-Model absorb(Context context, const Model& model, const tensor::Cells& changes);
+// Takes in a batch's changes. Afterwards each label that they name has a row. `all` are this
+// member's cells, the changes included. Every member gives them, or none does. They are read only
+// for a time bin that fills again, or whose sums were lost, and without them that is put off.
+Model absorb(Context context, const Model& model, const tensor::Cells& changes,
+             const tensor::Cells* all = nullptr);
 
-// For cells that the model has absorbed, but not on this member: they came with a tile, or from a
-// checkpoint. The next flush settles their labels.
-Model adopt(Context context, Model model, const tensor::Cells& cells);
+// Gives the model that a full refresh has made of `frozen` and `all` what rounds need.
+Model ready_for_rounds(Context context, Model swept, const Model& frozen, const tensor::Cells& all);
 
 struct Flushed {
   Model before;
   Model after;
   partition::Placement placement;  // Of their rows.
-  bool solved = false;             // Whether those differ, on any member.
 };
 
-// Solves the rows for all changes that wait. Given `all` of this member's cells as of that model,
-// it then solves the rows of young sources and early hosts from those. Every member gives them, or
-// none does.
+// Solves the rows for all changes since the last flush. `all` is as for absorb().
 Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr);
 
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.
 std::optional<Model> join(Context context, Flushed flushed, const Model& live);
-
-// Solves the fans (fans.h) and the sources (sources.h) that rounds have made due. `all` are this
-// member's cells as of the model.
-Model mend_lagging(Context context, Model model, const tensor::Cells& all);
 
 // The rest is local, and about the whole team.
 
@@ -59,7 +56,7 @@ struct Legacy {
 Model regroup(Model model, Legacy legacy);
 
 bool is_waiting(const Model& model);
-bool awaits_flush(const Model& model);              // That, or early hosts may be due.
+bool awaits_flush(const Model& model);              // That, or an open bin must be read.
 bool may_lag(Context context, const Model& model);  // Whether it is so large that changes may wait.
 
 // How much there is for a flush to do. From 1 on it is due.

@@ -29,8 +29,20 @@ tensor::Entries service(uint64_t hour, uint64_t part, uint64_t parts = kParts) {
   return entries;
 }
 
-// The last hour is half full, and the model is exact. A team would gather fewer cells on its root,
-// and so would not learn its own labels.
+void flush_now(Replay& replay) {
+  replay.start_flush();
+  replay.finish_flush();
+}
+
+// Only a flush settles labels. These changes name them all, and are too light to move a row.
+void settle(Replay& replay) {
+  tensor::Entries faint = service(kHours, 0, 2);
+  std::ranges::fill(faint.counts, 0x1p-20);
+  replay.round(faint);
+  flush_now(replay);
+}
+
+// The last hour is half full.
 Replay grown(size_t members) {
   Replay replay({.settings = {.rank = 2, .effort = 0.002},
                  .values = tensor::Values::kCount,
@@ -41,17 +53,13 @@ Replay grown(size_t members) {
     all.append(noise(65'000, hour, 3000, hour));
   }
   replay.ingest(all);
+  settle(replay);
   return replay;
 }
 
 // Odd parts are in the half that is still to come.
 void send_parts(Replay& replay, uint64_t count) {
   for (uint64_t i = 0; i < count; ++i) replay.round(service(kHours, 2 * i + 1));
-}
-
-void flush_now(Replay& replay) {
-  replay.start_flush();
-  replay.finish_flush();
 }
 
 const Model& root_model(Replay& replay) { return replay.members()[0].model; }
@@ -105,17 +113,57 @@ TEST_P(WaitingTest, AFlushGivesHostsThatCameBeforeTheirPeersTheirRows) {
               0.02);
 }
 
-// Nothing tells these sources from the others but their cells.
-TEST_P(WaitingTest, ManySourcesThatLagAreFoundBySamplingAndSolved) {
+TEST_P(WaitingTest, SourcesThatGetManyLateFlowsHaveTheirRows) {
   Replay replay = grown(GetParam());
   for (uint64_t part = 0; part < 20; ++part) {
     tensor::Entries entries = service(kHours, 2 * part + 1);
     for (uint64_t client = 0; client < kClients; client += 2)
       entries.append({key(client), key(part), key(0), key(client % kHours)}, 5);
     replay.round(entries);
+    if (is_due(replay)) flush_now(replay);
   }
   const study::RowAccuracy rows = replay.row_accuracy(0);
   EXPECT_GE(rows.right, 0.99 * rows.strong);
+}
+
+TEST_P(WaitingTest, AFlushFindsRowsThatLagForNoKnownReasonAndSolvesThem) {
+  Replay replay = grown(GetParam());
+  for (Replay::Member& member : replay.members()) {
+    // The column's norm stays, or nearly so.
+    factors::Table table = member.model.rows.all(0);
+    for (size_t i = 0; i < table.keys.size(); ++i) {
+      for (float& value : table.values.row(i)) value *= std::sqrt(table.keys[i].low % 2 + 0.5F);
+    }
+    member.model.rows = member.model.rows.with(0, table.keys, table.values);
+  }
+  ASSERT_LT(replay.row_accuracy(0).right, 10);
+  for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
+  flush_now(replay);
+  for (const int mode : {0, 1}) {
+    const study::RowAccuracy rows = replay.row_accuracy(mode);
+    EXPECT_EQ(rows.right, rows.strong) << mode;
+  }
+}
+
+// They have no component, but some of their clients do. The others are as new as they are.
+TEST_P(WaitingTest, TheServersOfANewServiceHaveTheirRowsAfterEveryRound) {
+  constexpr uint64_t kRounds = 40;
+  Replay replay = grown(GetParam());
+  for (uint64_t part = 0; part < kRounds; ++part) {
+    tensor::Entries entries = service(kHours + 1, part, kRounds);
+    for (uint64_t cell = 0; cell < 100 * kServers; ++cell) {
+      if (mix(cell) % kRounds != part) continue;
+      const uint64_t client = cell / kServers;
+      entries.append({key(client < 30 ? client : 50'000 + client), key(50'000 + cell % kServers),
+                      key(0), key(kHours + 1)},
+                     3);
+    }
+    replay.round(entries);
+    const study::RowAccuracy rows = replay.row_accuracy(1);
+    EXPECT_EQ(rows.right, rows.strong) << part;
+    if (is_due(replay)) flush_now(replay);
+  }
+  EXPECT_GE(replay.row_accuracy(1).strong, 2 * kServers);
 }
 
 // Each hour some sources scan other hosts of their network.
@@ -141,6 +189,7 @@ void expect_rows_of_victims(size_t members, uint64_t scanners) {
   for (uint64_t part = 0; part < kRounds; ++part) {
     tensor::Entries entries = service(4, part, kRounds);
     scan(4, part, entries);
+    if (is_due(replay)) flush_now(replay);
     replay.round(entries);
     if (part % 7 == 6) flush_now(replay);
     const study::RowAccuracy rows = replay.row_accuracy(1);
@@ -197,8 +246,10 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
     member.model.summary.exact = false;  // A first step is corrected by less.
     const auto changes =
         tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
-    member.model = large_round({team, placement, {.rank = 2}}, member.model, changes,
-                               residual_energy(interim));
+    member.model = round({team, placement, {.rank = 2}}, member.model,
+                         {.changes = changes,
+                          .batch = Batch::of(changes).summed(team),
+                          .flush = FlushTerms{1, residual_energy(interim)}});
   });
 
   EXPECT_FALSE(is_waiting(root_model(replay)));
@@ -280,7 +331,7 @@ TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
     EXPECT_NEAR(fit(replay.summary()), fit(in_turn.summary()), waiting ? 3e-4 : 5e-5);
     for (const auto& [source, server] : {std::pair(7, 2), {90'020, 2}, {90'023, 2}, {7, 80'021}}) {
       const std::vector cell{key(source), key(server), key(0), key(kHours)};
-      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), 0.01);
+      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), waiting ? 0.02 : 0.001);
     }
     for (int mode = 0; mode < 4; ++mode) {
       tensor::Matrix rows = replay.rows().all(mode).values;
@@ -297,7 +348,10 @@ TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
   send_parts(replay, 20);
   replay.start_flush();
   for (Replay::Member& member : replay.members()) member.model = distrust(member.model);
+  std::vector<Replay::Member> before = replay.members();
   refresh_now(replay);
+  settle(replay);
+  for (size_t i = 0; i < before.size(); ++i) replay.members()[i].flushed = before[i].flushed;
   replay.round(service(kHours, 41));
   const Bytes rows = wire::encode(replay.rows());
   replay.finish_flush();
@@ -305,33 +359,12 @@ TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
   EXPECT_TRUE(is_waiting(root_model(replay)));
 }
 
-TEST_P(WaitingTest, AdoptedCellsSettleTheirLabelsAndChangeNoRow) {
-  Replay replay = grown(GetParam());
-  const Bytes rows = host_rows(replay);
-  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
-  study::run_team(GetParam(), [&](Team& team) {
-    Replay::Member& member = replay.members()[team.seat()];
-    member.model.settled.reset();
-    member.model =
-        adopt({team, placement, {.rank = 2, .effort = 0.002}}, member.model, member.store.cells());
-  });
-  ASSERT_TRUE(is_due(replay));
-  flush_now(replay);
-  EXPECT_FALSE(is_due(replay));
-  send_parts(replay, 5);
-  EXPECT_TRUE(is_waiting(root_model(replay)));
-  EXPECT_TRUE(host_rows(replay) == rows);
-}
-
-TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowAndTheBinSettlesWithNoFlush) {
+TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowWhileOthersWait) {
   Replay replay = grown(GetParam());
   send_parts(replay, 60);
   const Bytes rows = host_rows(replay);
   for (uint64_t part = 0; part < 10; ++part) replay.round(service(kHours + 1, part));
   EXPECT_TRUE(host_rows(replay) == rows);
-  const Replay::Member& root = replay.members()[0];
-  const std::vector bin{key(kHours + 1)};
-  EXPECT_TRUE(root.model.settled->contains(kTime, root.store.indexes_of(kTime, bin)[0]));
 
   tensor::Entries batch = service(kHours + 2, 0, 10);
   for (uint64_t dst = 0; dst < kServers; ++dst) {
@@ -342,10 +375,8 @@ TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowAndTheBinSettlesWithNoF
   EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(0)}), 0.3 / 8.55, 0.005);
 }
 
-TEST_P(WaitingTest, ABatchOfMostlyNewHostsEndsAShortWait) {
+TEST_P(WaitingTest, ABatchOfMostlyNewHostsStartsNoWait) {
   Replay replay = grown(GetParam());
-  send_parts(replay, 5);
-  ASSERT_TRUE(is_waiting(root_model(replay)));
   replay.round(noise(100, 3, 1'000'000, 99));
   EXPECT_FALSE(is_waiting(root_model(replay)));
   EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
@@ -366,8 +397,8 @@ TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
     const tensor::Entries entries = cells.entries();
     return std::reduce(entries.counts.begin(), entries.counts.end());
   };
-  EXPECT_EQ(sifted.urgent, 3);
-  EXPECT_EQ(sifted.by_mode, (std::array<double, kMaxModes>{2, 1, 0, 1}));
+  EXPECT_EQ(sifted.urgent, 2);
+  EXPECT_EQ(sifted.by_mode, (std::array<double, kMaxModes>{2, 1, 0, 0}));
   EXPECT_EQ(sum(sifted.unsettled_in(0)), 5 + 7);
   EXPECT_EQ(sum(sifted.unsettled_in(1)), 7);
   EXPECT_TRUE(sifted.unsettled_in(2).empty());
@@ -415,8 +446,8 @@ TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
   // A few clients become far busier, which time alone cannot explain.
   while (!is_due(replay)) {
     tensor::Entries batch(4);
-    for (uint64_t cell = 0; cell < 2 * kServers; ++cell) {
-      batch.append({key(cell % 2), key(cell / 2), key(0), key(1)}, 1);
+    for (uint64_t cell = 0; cell < 4 * kServers; ++cell) {
+      batch.append({key(cell % 4), key(cell / 4), key(0), key(1)}, 1);
     }
     for (uint64_t hour = 0; hour < kHours; ++hour) {
       std::ranges::fill(batch.keys[kTime], key(hour));
@@ -438,6 +469,7 @@ TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
   member.store.drop_before(key(1));
   member.model = distrust(member.model);
   refresh_now(replay);
+  settle(replay);
   ASSERT_FALSE(replay.rows().find(1, cell[1]));
 
   batch = service(kHours, 3);
@@ -473,20 +505,21 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
 }
 
 TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
   tensor::Entries entries(3);
   for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);
   entries.append({key(6), key(0), key(0)}, 1);
   const auto cells = tensor::Cells::of(entries, tensor::Values::kCount);
-  const Layout layout({team, placement, {.modes = 3}}, cells);
-  const auto before = Settled::after_sweep(layout.cells(), layout.named());
+  const tensor::LabelSet none(100);
+  std::vector verdicts(2, Verdicts{none, none, none});
+  verdicts[0].restless.insert(cells.labels(0)[0] == key(6) ? 0 : 1);
+  const auto before =
+      Settled::with(nullptr, {cells.labels(), cells.named(), false, verdicts, true});
 
   const std::vector after{tensor::Labels(std::vector{key(7), key(6), key(5)}),
                           tensor::Labels(std::vector{key(100), key(99)}), cells.labels(2)};
   const auto settled = Settled::fitted(before, after);
   EXPECT_FALSE(settled->contains(0, 0));
-  EXPECT_FALSE(settled->contains(0, 1));  // It has too few cells.
+  EXPECT_FALSE(settled->contains(0, 1));  // It is restless.
   EXPECT_TRUE(settled->contains(0, 2));
   EXPECT_FALSE(settled->contains(1, 0));
   EXPECT_TRUE(settled->contains(1, 1));

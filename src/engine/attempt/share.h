@@ -33,7 +33,6 @@ struct Share {
   // Set on all workers after a recovery, while any reads some of its files from other nodes.
   bool lacks_files = false;
   cp::Model model;
-  std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.
   // The changes that the model's watch has yet to see. They are of the stripes after the second.

@@ -20,7 +20,6 @@ bool FileCopies::before_round(const Step& step) {
   if (!step.finish_copy) return false;
   const Duration took = shop_.finish(job_).second;
   shop_.share.lacks_files = false;
-  shop_.adopt_new_tiles();
   if (shop_.team.is_root()) {
     spdlog::info("copied the files of the lost tiles in {:.1f} s", to_seconds(took));
   }

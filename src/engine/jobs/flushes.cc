@@ -15,13 +15,13 @@ bool Flushes::before_round(const Step& step) {
 }
 
 void Flushes::start() {
-  // Young sources are solved from all of their cells, so not while some are only on other nodes.
+  // A flush may read old cells, but not while some are only on other nodes.
   auto flush = [model = shop_.share.model, cells = shop_.share.store.cells(),
                 whole = !shop_.share.lacks_files,
                 placement = shop_.share.placement](const Attempt& attempt, Team& team) {
     cp::Flushed flushed =
         cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
-    if (flushed.solved) send_ahead(attempt, team, flushed.after.rows);
+    send_ahead(attempt, team, flushed.after.rows);
     return flushed;
   };
   shop_.start(job_, std::move(flush));
@@ -33,11 +33,10 @@ bool Flushes::finish() {
   if (shop_.team.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
   if (cp::awaits_flush(flushed.before))
     shop_.env().locked([this, took = took] { shop_.conductor.note_flush(took); });
-  const bool solved = flushed.solved;
   auto joined = cp::join(shop_.context(), std::move(flushed), shop_.share.model);
   if (!joined) return false;
   shop_.share.model = *std::move(joined);
-  return solved;
+  return true;
 }
 
 }  // namespace tidecp::engine

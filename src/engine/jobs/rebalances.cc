@@ -60,7 +60,6 @@ bool Rebalances::finish() {
   Rebalanced& planned = ended.first;
   if (planned.changed) {
     hand_over_->finish(shop_.team, std::move(planned.share), shop_.share);
-    shop_.adopt_new_tiles();
     if (shop_.team.is_root()) {
       spdlog::debug("moving tiles took {:.3f} s, and handing them over {:.3f} s",
                     to_seconds(ended.second), to_seconds(shop_.env().now() - started_at));

@@ -39,7 +39,6 @@ void Refreshes::expire(Key first_kept, uint64_t seed) {
 void Refreshes::start(uint64_t seed, bool in_full) {
   if (cp::is_inherited(shop_.share.model.summary)) shed_dead_labels(shop_.share.store);
   frozen_through_ = shop_.share.through;
-  refreshed_ranges_ = ranges_of(*shop_.share.placement, shop_.attempt.self());
   sweeping_ = std::make_shared<bool>(in_full);
   auto refresh = [frozen = shop_.share, expiry = expiry_, reading = reading_, sweeping = sweeping_,
                   seed, in_full](const Attempt& attempt, Team& team) mutable {
@@ -119,10 +118,6 @@ void Refreshes::finish() {
     missed = expiry->kept(missed);
   }
   shop_.share.model = cp::catch_up(shop_.context(), refreshed, shop_.share.model, missed);
-  if (refreshed.model) {
-    shop_.share.adopted = refreshed_ranges_;
-    shop_.adopt_new_tiles();
-  }
   shop_.share.unchecked = {};
   if (shop_.share.model.watch) shop_.share.unchecked.push(std::move(missed));
   shop_.share.checked_through = frozen_through_;

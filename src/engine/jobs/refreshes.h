@@ -41,7 +41,6 @@ class Refreshes : public JobKind {
   // What the job has measured, until a step takes it.
   std::shared_ptr<std::optional<cp::Reading>> reading_ =
       std::make_shared<std::optional<cp::Reading>>();
-  std::vector<Range> refreshed_ranges_;  // This worker's tiles when the job was started.
 };
 
 }  // namespace tidecp::engine

@@ -34,10 +34,6 @@ struct Workshop {
       return std::pair(std::move(result), std::exchange(job, {})->took());
     });
   }
-
-  // Collective. Tells the model of the cells that came from other workers or from the checkpoints.
-  // Otherwise every change to them would be urgent until a sweep.
-  void adopt_new_tiles();
 };
 
 // For a job that has changed most rows. Their backup gets them now, so that the version which takes

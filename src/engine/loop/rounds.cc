@@ -1,7 +1,7 @@
 #include "engine/loop/rounds.h"
 
 #include "cp/gate.h"
-#include "cp/update/mend.h"
+#include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
 
 namespace tidecp::engine {
@@ -36,8 +36,6 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
     : shop_{attempt, team, progress, std::move(share)} {}
 
 void Rounds::run() {
-  share_.model.forgot_early = !share_.store.cells().empty();
-  shop_.adopt_new_tiles();
   note_share();
   const std::vector<double> paces =
       team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
@@ -77,11 +75,7 @@ void Rounds::take(const Step& step, bool is_first) {
   for (JobKind* kind : kinds_) changed |= kind->before_round(step);
   const size_t pieces = has_round ? absorb(step, tally) : 0;
   for (JobKind* kind : kinds_) changed |= kind->after_round(step);
-  if (changed) mend_rows();
-  if (refreshes_.check_gate(step.check, mix(step.through))) {
-    changed = true;
-    mend_rows();
-  }
+  changed |= refreshes_.check_gate(step.check, mix(step.through));
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
   if (changed && !shop_.gate_closed()) stage(step.version);
@@ -140,10 +134,14 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = share_.store.apply(entries, step.through);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
+  // A large tensor leaves it to the flushes to read old cells.
+  std::optional<tensor::Cells> all;
+  if (!share_.lacks_files && !cp::may_lag(shop_.context(), share_.model))
+    all = share_.store.cells();
   const cp::Accounts before = share_.model.summary.accounts;
   share_.model = step.cells_only || !before.trusted()
                      ? cp::distrust(share_.model)
-                     : cp::absorb(shop_.context(), share_.model, changes);
+                     : cp::absorb(shop_.context(), share_.model, changes, all ? &*all : nullptr);
   // The model of a running refresh will take these changes in, and a new doubt would void it.
   if (!before.trusted() && refreshes_.is_running())
     share_.model.summary.accounts.now.doubts = before.now.doubts;
@@ -157,13 +155,6 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     progress_.entries_routed += routed;
   });
   return changes.pieces();
-}
-
-void Rounds::mend_rows() {
-  if (share_.lacks_files) return;  // It needs all cells.
-  // Nobody reads rows behind a closed gate, and those of a large tensor stay due.
-  if (shop_.gate_closed() && cp::may_lag(shop_.context(), share_.model)) return;
-  share_.model = cp::mend(shop_.context(), share_.model, share_.store.cells());
 }
 
 // Collective. Puts the rows on two nodes and their fragments on the others, and keeps the share to

@@ -23,7 +23,6 @@ class Rounds {
   void take(const Step& step, bool is_first);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
-  void mend_rows();
   void stage(Version version);
   void keep(Version version);
 

@@ -210,6 +210,7 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.unchecked = {};
   share.model.waiting.reset();
+  share.model.open.reset();
   // After a rollback or a move, cells that are sealed may be in memory, and would seem scattered.
   const auto saved = locked(attempt.env(), [&] {
     attempt.insist_on_current();

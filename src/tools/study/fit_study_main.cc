@@ -22,10 +22,10 @@ void print_quality(const Outcome& o) {
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);
   fmt::print("  fits at the checks: {:.5f}\n", fmt::join(o.fits, " "));
-  if (o.right_rows.empty()) return;
-  fmt::print("  hosts whose rows are within 10%: {:.3f} / {:.3f} | after a flush {:.3f} / {:.3f}\n",
-             quantile(o.right_rows, 0), quantile(o.right_rows, 0.5),
-             quantile(o.right_flushed_rows, 0), quantile(o.right_flushed_rows, 0.5));
+  if (o.right_sources.empty()) return;
+  fmt::print("  rows within 10%: sources {:.3f} / {:.3f} | destinations {:.3f} / {:.3f}\n",
+             quantile(o.right_sources, 0), quantile(o.right_sources, 0.5),
+             quantile(o.right_destinations, 0), quantile(o.right_destinations, 0.5));
 }
 
 void print_costs(const Costs& costs) {

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "cp/gate.h"
-#include "cp/update/mend.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {
@@ -100,8 +99,8 @@ void Replay::load(const tensor::Entries& batch) {
 void Replay::round(const tensor::Entries& batch) {
   store(batch);
   costs_.rounds += run([](cp::Context context, Member& member) {
-    member.model = cp::mend(context, cp::absorb(context, member.model, member.recent.back()),
-                            member.store.cells());
+    const tensor::Cells cells = member.store.cells();
+    member.model = cp::absorb(context, member.model, member.recent.back(), &cells);
   });
 }
 
@@ -173,7 +172,6 @@ void Replay::finish_refresh() {
   costs_.catch_ups += run([&](cp::Context context, Member& member) {
     if (setup_.retained_bins > 0) member.store.drop_before(window_start_);
     member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
-    member.model = cp::mend(context, member.model, member.store.cells());
     member.refreshed = {};
   });
   refreshing_ = false;

@@ -40,21 +40,16 @@ void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Pl
   });
 }
 
-double right_rows(Replay& replay, uint64_t batch) {
+void check_rows(Replay& replay, uint64_t batch, Outcome& outcome) {
   const RowAccuracy sources = replay.row_accuracy(flows::kSrc);
   const RowAccuracy destinations = replay.row_accuracy(flows::kDst);
   spdlog::debug("batch {}: rows of {} of {} sources and {} of {} destinations are right", batch,
                 sources.right, sources.strong, destinations.right, destinations.strong);
-  return (sources.right + destinations.right) / std::max(sources.strong + destinations.strong, 1.0);
-}
-
-// Changes may wait for a flush. What a copy still lacks after one is the error of the rounds.
-void check_rows(Replay replay, uint64_t batch, Outcome& outcome) {
-  outcome.right_rows.push_back(right_rows(replay, batch));
-  if (replay.members()[0].flushed) replay.finish_flush();
-  replay.start_flush();
-  replay.finish_flush();
-  outcome.right_flushed_rows.push_back(right_rows(replay, batch));
+  const auto share = [](RowAccuracy rows) {
+    return rows.strong > 0 ? rows.right / rows.strong : 1;
+  };
+  outcome.right_sources.push_back(share(sources));
+  outcome.right_destinations.push_back(share(destinations));
 }
 
 void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {

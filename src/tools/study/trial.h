@@ -37,8 +37,9 @@ struct Outcome {
   std::vector<double> inflations;
   std::vector<double> delays;  // For each late campaign that got a component, in batches.
   size_t late_campaigns = 0;
-  std::vector<double> right_rows;          // The share of strong hosts whose rows are within 10%,
-  std::vector<double> right_flushed_rows;  // and the same once no changes wait.
+  // The shares of the strong hosts whose rows are within 10%.
+  std::vector<double> right_sources;
+  std::vector<double> right_destinations;
   Costs costs;
 };
 

@@ -1,0 +1,22 @@
+#pragma once
+
+// The cache takes a host's peers in the closed time bins to move as their components do. That fails
+// where a component blends patterns that grow at different rates, and a full refresh may also stop
+// before such rows have come to rest. No rule tells when, so it is measured: runs and files are
+// sorted by source, and a sample of the sources can be solved from their real cells at little cost.
+// Only if many of those lag are all cells read.
+//
+// `all` are this member's cells as of the model, in which no changes wait. Collective.
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// Solves the rows of the first two modes from all cells, in turn, until few of them move.
+Model solve_hosts(Context context, Model model, const tensor::Cells& all);
+
+// Does that if a sample calls for it, or if many rows lagged the last time.
+Model audit_hosts(Context context, Model model, const tensor::Cells& all);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tidecp::cp {
+
+// The limits of rounds and flushes. Energies are in those of a typical cell unless they say so.
+struct UpdatePolicy {
+  double least_read = 0.01;  // Analysts read a row from this energy on.
+
+  // When changes wait (waiting.h). The first two scale with Settings::effort.
+  double least_nonzeros = 1e6;  // Nothing waits in a smaller tensor.
+  double least_pieces = 256;    // No wait starts with a smaller batch for each member,
+  double most_urgent = 0.5;     // or with one in which a larger share cannot wait.
+  double largest_batch = 0.5;   // A batch of this share of what may wait is a flush by itself.
+
+  // The energy that may wait is this multiple of the gate's allowance, which is 1% of the tensor's
+  // at a fit of 0.33, times the model's patience.
+  double allowances = 1.6;
+  double least_patience = 0.5;
+  double most_patience = 2;
+  // Patience is set so that a flush gains about this share of the allowance over the rounds. The
+  // gain is taken to grow with the square of the wait, as it does if sources come in turn.
+  double usual_gain = 0.15;
+  double most_rise = 1.5;
+  // Patience learns too late of a burst, so the least applies once the rounds have left this share
+  // of the allowance unexplained and unfamiliar.
+  double most_unfamiliar = 0.45;
+  double haste = 4;  // The first flush, and one that lacks open sums, comes so many times as soon.
+
+  // The sample from which a round solves time is the largest that any of these calls for.
+  double cells_for_sample = 64;
+  double least_samples = 256;     // Of a member's batch.
+  double samples_a_flush = 8192;  // Of all the energy that may wait.
+
+  // A row is restless if it may move by this share of itself before the next flush, and to this
+  // energy.
+  double restless_move = 0.08;
+  double least_restless = 0.005;
+  double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
+  double leap = 0.25;        // and may have this one.
+  double least_strong = 10;  // The energy of a strong row. See settled.h.
+  double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
+  // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
+  // Patience keeps them below the second share of the read rows, and if it cannot, nothing waits.
+  double surprising_move = 0.08;
+  double most_surprises = 0.003;
+
+  // Open bins (open_bins.h). One opens with the first share of a round's changes. It closes once it
+  // has had under the second while the third share of the tensor's energy has changed.
+  size_t most_open_bins = 3;
+  double opening_share = 0.1;
+  double idle_share = 0.05;
+  double most_idle = 0.005;
+  // A flush reads an open bin again once it has the energy of so many flushes. It next does so when
+  // the bin has grown by the first factor, or by the second if that moved many rows.
+  double first_reading = 1.5;
+  double calm_growth = 2;
+  double restless_growth = 1.2;
+  double least_open_share =
+      0.15;  // From this share of a row on, its open cells speak for the rest.
+
+  // The rows that a round does not name are aligned once an entry of an open bin's row has moved by
+  // these shares of itself and of its column's norm, and by this energy.
+  double drift_to_align = 0.04;
+  double least_drift = 0.002;
+  double least_drift_energy = 4e-4;
+  // Such a row stays, so that a version changes few rows, unless it would move by this share of
+  // itself and by this energy. In a flush only the energy counts.
+  double tolerance = 0.005;
+  double least_move = 1e-6;
+  double least_open_energy = 1e-6;  // Fainter sums in an open bin are dropped.
+  // Those sums follow the other modes only column by column. Components that nearly coincide would
+  // magnify that error, so their differences get this ridge.
+  double aligning_ridge = 0.01;
+  double most_pull = 0.05;  // One round's rows may move an open bin's row by this share of it.
+
+  // Audits (audit.h). A row lags if it is off by the first share, and the second share of the read
+  // rows may.
+  double lag = 0.05;
+  double most_lagging = 0.01;
+  // A sample has about so many read rows, and at most one source in so many. If too many lag, one
+  // that is so many times as large decides.
+  double sampled_rows = 256;
+  double least_apart = 64;
+  double closer = 6;
+  double least_peer = 1e-4;  // Fainter rows count as zeros in the sums of their peers.
+  int most_passes = 6;
+  double audit_after = 0.005;  // The share of the tensor's energy that changes between audits.
+};
+
+inline constexpr UpdatePolicy kUpdatePolicy;
+
+}  // namespace tidecp::cp
