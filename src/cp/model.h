@@ -3,6 +3,7 @@
 // A CP model, spread over a team. Every function in cp/ that takes a Context is collective: all
 // members call it together. None does any I/O but through the team, or changes its arguments.
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -32,6 +33,10 @@ struct Context {
   Team& team;
   const partition::Placement& placement;
   Settings settings;
+
+  // A round may call this once, on all members or on none, when the rows that it will store are
+  // known and only one sum over the team is left. It is collective, and may be null.
+  const std::function<void(const factors::Rows&)>* before_last_sum = nullptr;
 };
 
 using ComponentId = uint64_t;
