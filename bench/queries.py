@@ -65,11 +65,15 @@ def trials_of(url: str) -> list[Trial]:
     hosts = list(cells)
     strangers = [f"{rng.randrange(1, 224)}.{rng.randrange(256)}.{i // 256}.{i % 256}" for i in range(9990)]
     by_traffic = rng.choices(hosts, list(cells.values()), k=21)
+    # The sampled hour's busiest host may be only a scan's victim.
+    leaders = ",".join(sorted(hosts, key=cells.__getitem__)[-20:])
+    totals = tidecp("query", "--url", url, "--dst", leaders, "--from", 0, "--group-by", "dst", "--csv")
+    busiest = max(csv.DictReader(io.StringIO(totals)), key=lambda row: int(row["cells"]))["dst"]
     has_few_cells = sum(cells.values()) < 10_000_000
     return [
         *(Trial("one destination", "dst", [it], ["src", "dst", "port", "hour"]) for it in rng.sample(hosts, 21)),
         *(Trial("one drawn by traffic, by source", "dst", [it], ["src"]) for it in by_traffic),
-        *(Trial("the busiest, by hour", "dst", [max(hosts, key=cells.__getitem__)], ["hour"]) for _ in range(5)),
+        *(Trial("the busiest, by hour", "dst", [busiest], ["hour"]) for _ in range(5)),
         *(Trial("one source", "src", [it], ["src", "dst", "port", "hour"]) for it in rng.sample(sources, 21)),
         *(Trial("10,000 of which 10 occur", "dst", strangers + rng.sample(hosts, 10), ["dst"]) for _ in range(5)),
         *(Trial("10,000 that all occur", "dst", rng.sample(hosts, 10_000), ["dst"]) for _ in range(5)),

@@ -4,7 +4,8 @@
 
 #include "query/boxes.h"
 #include "query/tally.h"
-#include "tensor/block.h"
+#include "tensor/binding.h"
+#include "tensor/column.h"
 
 namespace tidecp::query {
 
@@ -34,50 +35,32 @@ struct Sink {
 };
 
 // Takes one thread's cells of one run or file. Neighbours often share a row, which it then finds
-// without their keys. It borrows the sink.
+// without their keys. It borrows its arguments.
 class Collector {
  public:
-  Collector(const Sink& sink, int slot) : sink_(sink), slot_(slot) {}
+  // A run's blocks hold the labels' indexes, and a file's hold numbers that its binding translates.
+  Collector(const Sink& sink, int slot, std::span<const tensor::Labels> labels)
+      : sink_(sink), slot_(slot), labels_(labels) {}
+  Collector(const Sink& sink, int slot, const tensor::Binding& binding)
+      : sink_(sink), slot_(slot), labels_(binding.labels()), binding_(&binding) {}
 
-  // key_of(mode, index) gives a label's key, and count(i, total) adds a cell to a total.
-  void add(const tensor::Block& block, const tensor::Marks& cells, auto key_of, auto count) {
-    if (cells != tensor::Marks::first(block.size) || !has_one_row(block)) {
-      return cells.for_each([&](size_t i) {
-        if (Total* total = total_of(block, i, key_of)) count(i, *total);
-      });
-    }
-    std::array<Total, 4> lanes;  // An addition need not wait for the one before.
-    for (size_t i = 0; i < block.size; ++i) count(i, lanes[i % lanes.size()]);
-    if (Total* total = total_of(block, 0, key_of)) {
-      for (const Total& lane : lanes) total->add(lane);
-    }
-  }
+  // Adds the marked cells' new counts, and takes back their old ones, which null makes zeros.
+  void add(const tensor::Block& block, const tensor::Marks& cells, const tensor::Column* before,
+           const tensor::Column& after);
 
  private:
-  bool has_one_row(const tensor::Block& block) const {
-    tensor::Index differences = 0;
-    for (const uint8_t mode : sink_.needed) {
-      const auto& indexes = block.index[mode];
-      for (size_t i = 0; i < block.size; ++i) differences |= indexes[i] ^ indexes[0];
-    }
-    return differences == 0;
-  }
+  struct Changes;
 
-  Total* total_of(const tensor::Block& block, size_t i, auto key_of) {
-    bool is_new = std::exchange(is_first_, false);
-    for (const uint8_t mode : sink_.needed) {
-      const tensor::Index index = block.index[mode][i];
-      if (std::exchange(indexes_[mode], index + 1) == index + 1) continue;
-      cell_[mode] = key_of(mode, index);
-      is_new = true;
-    }
-    if (is_new) total_ = sink_.total_of(cell_, slot_);
-    return total_;
-  }
+  bool has_one_row(const tensor::Block& block) const;
+  void add_to_one_row(const tensor::Block& block, const tensor::Marks& cells, const Changes& changes);
+  void add_by_index(const tensor::Block& block, const tensor::Marks& cells, const Changes& changes);
+  Total* total_of(const tensor::Block& block, size_t i);
 
   const Sink& sink_;
   const int slot_;
-  bool is_first_ = true;
+  const std::span<const tensor::Labels> labels_;
+  const tensor::Binding* const binding_ = nullptr;
+  bool is_total_stale_ = true;
   std::array<tensor::Index, kMaxModes> indexes_{};  // The last cell's, counted from one.
   std::array<Key, kMaxModes> cell_;
   Total* total_ = nullptr;

@@ -38,20 +38,17 @@ void FileScan::select() {
 }
 
 void FileScan::read(std::span<const uint32_t> pages, int slot) const {
-  const tensor::Binding& binding = extent_.binding();
-  const auto key_of = [&](int mode, uint32_t number) {
-    return binding.labels()[mode][binding.indexes(mode)[number]];
-  };
   sealed::LazyKeys keys(reader_);
-  Collector collector(sink_, slot);
+  Collector collector(sink_, slot, extent_.binding());
   tensor::Block block{};
-  sealed::BlockCounts counts;
+  sealed::BlockCounts checked;
   reader_.read_pages(pages, [&](const sealed::Page& page) {
     for (size_t number = 0; number < page.blocks(); ++number) {
       const tensor::Marks passed = selection_->choose(page, number, sink_.needed, keys, block);
       if (passed.empty()) continue;
-      page.decode_counts(number, counts);
-      collector.add(block, passed, key_of, [&](size_t i, Total& it) { it.change(0, counts[i]); });
+      const tensor::Column& counts = page.counts(number);
+      if (counts.coding.style == tensor::Style::kDoubles) page.decode_counts(number, checked);
+      collector.add(block, passed, nullptr, counts);
     }
     return true;
   });

@@ -7,6 +7,12 @@
 
 namespace tidecp::query {
 
+// The same as a Total for small whole counts, which add up exactly as integers.
+struct Subtotal {
+  int64_t count = 0;
+  int64_t cells = 0;
+};
+
 // What some cells, or changes to them, come to.
 struct Total {
   Sum count;
@@ -16,6 +22,14 @@ struct Total {
     count.add(after);
     if (before != 0) count.add(-before);
     cells += (after != 0) - (before != 0);
+  }
+
+  // Each of the count's two parts is exact as a double.
+  void add(Subtotal other) {
+    const int64_t low = other.count % (int64_t{1} << 32);
+    count.add(static_cast<double>(low));
+    if (other.count != low) count.add(static_cast<double>(other.count - low));
+    cells += other.cells;
   }
 
   void add(const Total& other) {

@@ -58,10 +58,8 @@ void RunScan::read(Effort& effort) {
 
 void RunScan::read(const Step& step, int slot) const {
   const Run& run = *step.run;
-  const auto key_of = [&](int mode, Index index) { return labels_[mode][index]; };
-  Collector collector(sink_, slot);
+  Collector collector(sink_, slot, labels_);
   tensor::Block block{};
-  Run::Pieces pieces;
   for (size_t number = step.first_block; number < step.end_block; ++number) {
     const auto [least, greatest] = run.span_of(number);
     if (sources_ != nullptr && !sources_->may_allow(least, greatest)) continue;
@@ -71,9 +69,8 @@ void RunScan::read(const Step& step, int slot) const {
       run.decode(number, mode, block.index[mode]);
     });
     if (passed.empty()) continue;
-    run.decode_counts(number, passed, pieces);
-    collector.add(block, passed, key_of,
-                  [&](size_t i, Total& total) { total.change(pieces[i].before, pieces[i].after); });
+    const auto [before, after] = run.counts(number);
+    collector.add(block, passed, &before, after);
   }
 }
 

@@ -138,6 +138,30 @@ TEST(Scan, GivesWhatACountGives) {
   });
 }
 
+TEST(Scan, SumsCountsOfAnySizeByOneMode) {
+  for (const double unit : {1.0, 0.25, 0x1p20, 0x1p24 - 1, 0x1p31, 0x1p40}) {
+    std::mt19937_64 random(1);
+    tensor::CellStore store(3, tensor::Values::kCount);
+    Counts counts;
+    for (tensor::Stamp stamp = 1; stamp <= 3; ++stamp) {
+      tensor::Entries entries(3);
+      for (uint64_t i = 0; i < 1000; ++i) {
+        if (stamp > 1 && random() % 2 == 0) continue;
+        entries.append({{0, i / 300}, {0, i % 100}, {0, i / 100}}, stamp == 3 ? -unit : unit);
+      }
+      store.apply(entries, stamp);
+      tensor::add_counts(counts, entries);
+      if (stamp == 1) store.seal(sealed::written(store), stamp);
+    }
+    on_a_node([&](Env& env) {
+      for (const Query& query : {Query{}, Query{.group_by = {0}}, Query{.group_by = {1}}}) {
+        const std::vector all{Range()};
+        EXPECT_EQ(scanned(env, store, query, all), counted(counts, query, all)) << unit;
+      }
+    });
+  }
+}
+
 TEST(Scan, ReadsLittleOfAFileForARareDestination) {
   std::mt19937_64 random(1);
   tensor::CellStore store(4, tensor::Values::kCount);

@@ -95,8 +95,33 @@ void Groups::clear() {
 
 Tally::Tally(size_t width, Memory& memory, const Policy& policy)
     : width_(width), memory_(memory), policy_(policy) {
-  for (size_t slot = 0; slot < policy.slots(); ++slot) by_slot_.emplace_back(width, memory);
+  for (size_t slot = 0; slot < policy.slots(); ++slot) {
+ by_slot_.emplace_back(width, memory);
+ indexed_.push_back({Memory::Lease(memory)});
+}
   for (size_t shard = 0; shard < kShards; ++shard) shards_.emplace_back(width, memory);
+}
+
+std::span<Subtotal> Tally::by_index(int slot, const tensor::Labels& labels) {
+  Indexed& own = indexed_[slot];
+  if (!own.labels.agrees_with(labels)) move_indexed_to_groups(slot);
+  if (const size_t size = std::min(labels.size(), policy_.thread_rows); own.sums.size() < size) {
+    own.lease.resize(size * sizeof(Subtotal));
+    own.labels = labels;
+    own.sums.reserve(size);
+    own.sums.resize(size);
+  }
+  return own.sums;
+}
+
+void Tally::move_indexed_to_groups(int slot) {
+  Indexed& own = indexed_[slot];
+  const std::vector<Subtotal> sums = std::exchange(own.sums, {});
+  for (size_t index = 0; index < sums.size(); ++index) {
+    if (sums[index].count == 0 && sums[index].cells == 0) continue;
+    at(slot, std::array{own.labels[index]}).add(sums[index]);
+  }
+  own.lease.resize(0);
 }
 
 void Tally::hand_in(Groups& own) {
@@ -127,11 +152,14 @@ void Tally::add(const Page& page, Effort& effort) {
 }
 
 Result Tally::finish(std::optional<Order> order, Effort& effort) {
-  std::vector<Groups*> used;
-  for (Groups& own : by_slot_) {
-    if (own.rows().size() > 0) used.push_back(&own);
+  std::vector<int> used;
+  for (int slot = 0; slot < by_slot_.size(); ++slot) {
+    if (by_slot_[slot].rows().size() > 0 || !indexed_[slot].sums.empty()) used.push_back(slot);
   }
-  effort.for_each(used.size(), [&](size_t i, int /*slot*/) { hand_in(*used[i]); });
+  effort.for_each(used.size(), [&](size_t i, int /*slot*/) {
+    move_indexed_to_groups(used[i]);
+    hand_in(by_slot_[used[i]]);
+  });
   by_slot_.clear();
 
   Memory::Lease lease(memory_);

@@ -6,6 +6,7 @@
 #include "query/cores.h"
 #include "query/query.h"
 #include "query/result.h"
+#include "tensor/labels.h"
 
 namespace tidecp::query {
 
@@ -48,6 +49,10 @@ class Tally {
     return own.at(keys, Groups::hash_of(keys));
   }
 
+  // For rows of one key: the sums to add to for the first of these labels, by their indexes. They
+  // last until that slot's next call of this, which also ends what at() gave.
+  std::span<Subtotal> by_index(int slot, const tensor::Labels& labels);
+
   void add(const Page& page, Effort& effort);
 
   // The rows that have cells, in that order or else in any. It ends the tally.
@@ -61,12 +66,20 @@ class Tally {
     Shard(size_t width, Memory& memory) : groups(width, memory) {}
   };
 
+  struct Indexed {
+    Memory::Lease lease;
+    tensor::Labels labels;
+    std::vector<Subtotal> sums;
+  };
+
+  void move_indexed_to_groups(int slot);
   void hand_in(Groups& own);
 
   const size_t width_;
   Memory& memory_;
   const Policy& policy_;
   std::vector<Groups> by_slot_;
+  std::vector<Indexed> indexed_;  // By slot.
   std::deque<Shard> shards_;
   std::atomic<size_t> rows_ = 0;  // Of the shards.
 };

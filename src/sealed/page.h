@@ -54,15 +54,16 @@ class Page {
   void decode_counts(size_t block, BlockCounts& out) const;
   void decode_values(size_t block, tensor::Block& out) const;
 
+  // Only decode_counts() checks that counts in the style kDoubles are finite.
+  const tensor::Column& counts(size_t block) const {
+    return blocks_[block][directory_.summary.modes];
+  }
+
   // Throws whatever decoding all of the cells would.
   void check_cells() const;
 
  private:
   using Columns = std::array<tensor::Column, kMaxModes + 1>;
-
-  const tensor::Column& counts(size_t block) const {
-    return blocks_[block][directory_.summary.modes];
-  }
 
   const Directory& directory_;
   size_t number_ = 0;

@@ -104,6 +104,12 @@ class Run {
   std::span<Piece> decode(size_t block, Pieces& out) const;
   void decode_counts(size_t block, const Marks& marks, Pieces& out) const;  // Only those marked.
 
+  // The block's old counts and its new ones.
+  std::pair<Column, Column> counts(size_t block) const {
+    const Columns all = columns(block);
+    return {all.before, all.after};
+  }
+
   // The block's pieces whose count, old or new, may be this large or more.
   Marks may_reach(size_t block, uint32_t count) const;
 

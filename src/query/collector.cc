@@ -1,0 +1,113 @@
+#include "query/collector.h"
+
+namespace tidecp::query {
+namespace {
+
+using tensor::Block;
+using tensor::Column;
+using tensor::Index;
+using tensor::kBlockCells;
+using tensor::Marks;
+
+// Up to so many counts are quicker to pick out than a column is to decode.
+constexpr size_t kFewCells = 6;
+
+// Whether the counts are whole, and all of a block add up within 31 bits.
+bool is_small(const Column& counts) {
+  return counts.coding.style != tensor::Style::kDoubles && counts.coding.most() <= INT32_MAX / kBlockCells;
+}
+
+}  // namespace
+
+// What each cell of a block with small counts adds to a sum, and to the number of cells.
+struct Collector::Changes {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the block's cells are read.
+  Changes(const Column* before, const Column& after) {
+    after.numbers(reinterpret_cast<uint32_t*>(count.data()));
+    for (size_t i = 0; i < after.size; ++i) cells[i] = count[i] != 0;
+    if (before == nullptr) return;
+    alignas(64) std::array<uint32_t, kBlockCells> old;
+    before->numbers(old.data());
+    for (size_t i = 0; i < after.size; ++i) {
+      count[i] -= static_cast<int32_t>(old[i]);
+      cells[i] -= old[i] != 0;
+    }
+  }
+
+  alignas(64) std::array<int32_t, kBlockCells> count;
+  alignas(64) std::array<int32_t, kBlockCells> cells;
+};
+
+void Collector::add(const Block& block, const Marks& cells, const Column* before, const Column& after) {
+  if (before != nullptr && is_small(*before) && before->coding.most() == 0) before = nullptr;
+  if (cells.count() <= kFewCells) {
+    return cells.for_each([&](size_t i) {
+      if (Total* total = total_of(block, i)) total->change(before != nullptr ? before->count(i) : 0, after.count(i));
+    });
+  }
+  if (!sink_.boxes && is_small(after) && (before == nullptr || is_small(*before))) {
+    if (has_one_row(block)) return add_to_one_row(block, cells, {before, after});
+    if (sink_.needed.size() == 1) return add_by_index(block, cells, {before, after});
+  }
+  std::array<double, kBlockCells> olds{};
+  std::array<double, kBlockCells> news;
+  if (before != nullptr) before->counts(olds.data());
+  after.counts(news.data());
+  cells.for_each([&](size_t i) {
+    if (Total* total = total_of(block, i)) total->change(olds[i], news[i]);
+  });
+}
+
+bool Collector::has_one_row(const Block& block) const {
+  Index differences = 0;
+  for (const uint8_t mode : sink_.needed) {
+    const auto& indexes = block.index[mode];
+    for (size_t i = 0; i < block.size; ++i) differences |= indexes[i] ^ indexes[0];
+  }
+  return differences == 0;
+}
+
+void Collector::add_to_one_row(const Block& block, const Marks& cells, const Changes& changes) {
+  int32_t count = 0;
+  int32_t number = 0;
+  const auto add = [&](size_t i) {
+    count += changes.count[i];
+    number += changes.cells[i];
+  };
+  if (cells == Marks::first(block.size)) {
+    for (size_t i = 0; i < block.size; ++i) add(i);
+  } else {
+    cells.for_each(add);
+  }
+  total_of(block, cells.lowest())->add(Subtotal{count, number});
+}
+
+// Common labels arrive early, so most cells have a low index and need no key.
+void Collector::add_by_index(const Block& block, const Marks& cells, const Changes& changes) {
+  const uint8_t mode = sink_.needed.front();
+  const std::span<Subtotal> sums = sink_.tally.by_index(slot_, labels_[mode]);
+  is_total_stale_ = true;
+  const Index* const translated = binding_ != nullptr ? binding_->indexes(mode).data() : nullptr;
+  cells.for_each([&](size_t i) {
+    const Index number = block.index[mode][i];
+    const Index index = translated != nullptr ? translated[number] : number;
+    if (index >= sums.size()) [[unlikely]]
+      return total_of(block, i)->add(Subtotal{changes.count[i], changes.cells[i]});
+    sums[index].count += changes.count[i];
+    sums[index].cells += changes.cells[i];
+  });
+}
+
+Total* Collector::total_of(const Block& block, size_t i) {
+  bool is_new = std::exchange(is_total_stale_, false);
+  for (const uint8_t mode : sink_.needed) {
+    const Index number = block.index[mode][i];
+    if (std::exchange(indexes_[mode], number + 1) == number + 1) continue;
+    cell_[mode] = labels_[mode][binding_ != nullptr ? binding_->indexes(mode)[number] : number];
+    is_new = true;
+  }
+  if (is_new) total_ = sink_.total_of(cell_, slot_);
+  return total_;
+}
+
+}  // namespace tidecp::query
