@@ -27,7 +27,31 @@ So twice DuckDB's speed is met, in processor time, for one destination and for l
 Our times include HTTP and the parsing of the list, and DuckDB's include neither.
 
 **The roofline.** A page that is read safely costs 0.55 ns a cell, and one column 0.3 to decode. The busiest destination is in every page, and takes 1.7 ns a cell, twice that.
-Grouping takes 34 ns a cell, since each cell's keys are fetched and hashed. Sums by a file's own label numbers should take about 3. That was not built.
+Grouping takes 34 ns a cell, since each cell's keys are fetched and hashed. Sums by a file's own label numbers should take about 3. The next section has that.
+
+### Sums as integers
+
+Seed 103, four threads each, under a load of about 40. The old build, the new one and DuckDB ran in turn three times, both builds on one folder, and all answers agreed. Ranges of the medians, in ms:
+
+| Query | Processor before | After | DuckDB's | Elapsed before | After | DuckDB's |
+|---|---|---|---|---|---|---|
+| All cells, by port | 2,078 to 2,319 | 376 to 407 | 992 to 1,024 | 560 to 717 | 108 to 189 | 256 to 266 |
+| All cells, by hour | 199 to 224 | 90 to 111 | 209 to 232 | 53 to 67 | 28 to 52 | 57 to 59 |
+| The busiest, by hour | 116 to 130 | 104 to 122 | 227 to 241 | 32 to 43 | 30 to 43 | 58 to 66 |
+| One drawn by traffic, by source | 57 to 72 | 68 to 84 | 184 to 196 | 22 to 34 | 27 to 41 | 48 to 57 |
+| 10,000 that all occur | 390 to 526 | 457 to 512 | 951 to 970 | 116 to 173 | 132 to 181 | 241 to 256 |
+| One destination | 8 to 9 | 8 to 9 | 129 to 138 | 4 to 7 | 5 to 10 | 34 to 39 |
+
+- **A block's small whole counts are added as integers,** which is as exact as `Sum` and takes vectors. That is the gain by hour.
+- **A query grouped by one mode sums into an array by the label's index,** for the first 131,072 labels. That is the gain by port: 35 ns a cell became 6, and not the 3 that I expected.
+  It goes by the store's indexes, since sums by a file's own numbers would have to be hashed once for every file and thread.
+- **Up to six counts of a block are picked out singly,** and a column with one label is not decoded. Neither gain is larger than the noise. Without the second, sums by hour took 104 and 109 ms.
+- **The cost:** a thread clears up to 2 MB for its array. That may be why the fourth row is slower, though the machine's load rose through each round too.
+
+The busiest host stays at about twice DuckDB's speed, and this change hardly moved it. Copying, checking and opening the pages is about a third of its time, and decoding and comparing the one column another third.
+Only an order by destination would avoid both. Queries of the history do not take these paths.
+
+The benchmark used to take the busiest host of one hour. On this seed that was a port scan's victim, which is in few pages and took 13 ms. It now takes the busiest of all hours.
 
 ### A billion cells
 

@@ -40,11 +40,14 @@ void FileScan::select() {
 void FileScan::read(std::span<const uint32_t> pages, int slot) const {
   sealed::LazyKeys keys(reader_);
   Collector collector(sink_, slot, extent_.binding());
+  // A mode with one label, as time usually is, keeps the zeros that the block starts with.
   tensor::Block block{};
+  std::vector<uint8_t> varying = sink_.needed;
+  std::erase_if(varying, [&](uint8_t mode) { return reader_.directory().modes[mode].labels == 1; });
   sealed::BlockCounts checked;
   reader_.read_pages(pages, [&](const sealed::Page& page) {
     for (size_t number = 0; number < page.blocks(); ++number) {
-      const tensor::Marks passed = selection_->choose(page, number, sink_.needed, keys, block);
+      const tensor::Marks passed = selection_->choose(page, number, varying, keys, block);
       if (passed.empty()) continue;
       const tensor::Column& counts = page.counts(number);
       if (counts.coding.style == tensor::Style::kDoubles) page.decode_counts(number, checked);

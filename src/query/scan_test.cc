@@ -147,14 +147,14 @@ TEST(Scan, SumsCountsOfAnySizeByOneMode) {
       tensor::Entries entries(3);
       for (uint64_t i = 0; i < 1000; ++i) {
         if (stamp > 1 && random() % 2 == 0) continue;
-        entries.append({{0, i / 300}, {0, i % 100}, {0, i / 100}}, stamp == 3 ? -unit : unit);
+        entries.append({{0, i / 300}, {0, i % 300}, {0, 7}}, stamp == 3 ? -unit : unit);
       }
       store.apply(entries, stamp);
       tensor::add_counts(counts, entries);
       if (stamp == 1) store.seal(sealed::written(store), stamp);
     }
     on_a_node([&](Env& env) {
-      for (const Query& query : {Query{}, Query{.group_by = {0}}, Query{.group_by = {1}}}) {
+      for (const Query& query : {Query{}, Query{.group_by = {0}}, Query{.group_by = {1}}, Query{.group_by = {2}}}) {
         const std::vector all{Range()};
         EXPECT_EQ(scanned(env, store, query, all), counted(counts, query, all)) << unit;
       }
