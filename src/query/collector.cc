@@ -14,7 +14,8 @@ constexpr size_t kFewCells = 6;
 
 // Whether the counts are whole, and all of a block add up within 31 bits.
 bool is_small(const Column& counts) {
-  return counts.coding.style != tensor::Style::kDoubles && counts.coding.most() <= INT32_MAX / kBlockCells;
+  return counts.coding.style != tensor::Style::kDoubles &&
+         counts.coding.most() <= INT32_MAX / kBlockCells;
 }
 
 }  // namespace
@@ -38,11 +39,13 @@ struct Collector::Changes {
   alignas(64) std::array<int32_t, kBlockCells> cells;
 };
 
-void Collector::add(const Block& block, const Marks& cells, const Column* before, const Column& after) {
+void Collector::add(const Block& block, const Marks& cells, const Column* before,
+                    const Column& after) {
   if (before != nullptr && is_small(*before) && before->coding.most() == 0) before = nullptr;
   if (cells.count() <= kFewCells) {
     return cells.for_each([&](size_t i) {
-      if (Total* total = total_of(block, i)) total->change(before != nullptr ? before->count(i) : 0, after.count(i));
+      if (Total* total = total_of(block, i))
+        total->change(before != nullptr ? before->count(i) : 0, after.count(i));
     });
   }
   if (!sink_.boxes && is_small(after) && (before == nullptr || is_small(*before))) {

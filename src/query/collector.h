@@ -52,7 +52,8 @@ class Collector {
   struct Changes;
 
   bool has_one_row(const tensor::Block& block) const;
-  void add_to_one_row(const tensor::Block& block, const tensor::Marks& cells, const Changes& changes);
+  void add_to_one_row(const tensor::Block& block, const tensor::Marks& cells,
+                      const Changes& changes);
   void add_by_index(const tensor::Block& block, const tensor::Marks& cells, const Changes& changes);
   Total* total_of(const tensor::Block& block, size_t i);
 

@@ -154,7 +154,8 @@ TEST(Scan, SumsCountsOfAnySizeByOneMode) {
       if (stamp == 1) store.seal(sealed::written(store), stamp);
     }
     on_a_node([&](Env& env) {
-      for (const Query& query : {Query{}, Query{.group_by = {0}}, Query{.group_by = {1}}, Query{.group_by = {2}}}) {
+      for (const Query& query :
+           {Query{}, Query{.group_by = {0}}, Query{.group_by = {1}}, Query{.group_by = {2}}}) {
         const std::vector all{Range()};
         EXPECT_EQ(scanned(env, store, query, all), counted(counts, query, all)) << unit;
       }

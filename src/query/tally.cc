@@ -96,9 +96,9 @@ void Groups::clear() {
 Tally::Tally(size_t width, Memory& memory, const Policy& policy)
     : width_(width), memory_(memory), policy_(policy) {
   for (size_t slot = 0; slot < policy.slots(); ++slot) {
- by_slot_.emplace_back(width, memory);
- indexed_.push_back({Memory::Lease(memory)});
-}
+    by_slot_.emplace_back(width, memory);
+    indexed_.push_back({Memory::Lease(memory)});
+  }
   for (size_t shard = 0; shard < kShards; ++shard) shards_.emplace_back(width, memory);
 }
 
