@@ -10,13 +10,14 @@
 
 namespace tidecp::generator {
 
-// The first five are planted: each fills a block of sources, destinations and ports. The others
+// The first six are planted: each fills a block of sources, destinations and ports. The others
 // are noise.
 enum class Kind : uint8_t {
   kService,
   kPortScan,
   kHostScan,
   kBeacon,
+  kDistributedScan,
   kPoller,
   kProxy,
   kHeavyHost,
@@ -30,6 +31,14 @@ std::string_view kind_name(Kind kind);
 struct Overlap {
   uint64_t sources = 0;
   uint64_t destinations = 0;
+};
+
+struct Flow {
+  Key src;
+  Key dst;
+  uint16_t port = 0;
+  uint32_t count = 0;
+  uint32_t bin = 0;  // Of the stream, which sets it.
 };
 
 // One source of traffic. Each cell of a stream is sent by just one campaign.
@@ -60,6 +69,10 @@ struct Campaign {
   // The port on which each server is called by planted campaigns, and so never by noise. Servers
   // have the odd places among the destinations.
   std::shared_ptr<const std::vector<uint16_t>> served;
+
+  // Only in the scenario `hunt`: all that it sends in a bin, with one entry for each cell.
+  using Listing = std::vector<Flow> (*)(const Campaign& campaign, uint64_t bin);
+  Listing listing = nullptr;
 
   // Only in the classic stream.
   uint64_t lag_hours = 0;  // How old its flows are when they are sent.

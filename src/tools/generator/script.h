@@ -8,14 +8,6 @@
 
 namespace tidecp::generator {
 
-struct Flow {
-  Key src;
-  Key dst;
-  uint16_t port = 0;
-  uint32_t count = 0;
-  uint32_t bin = 0;  // Of the stream, which sets it.
-};
-
 // Numbers the cells that a campaign makes in one bin. Different numbers give different cells,
 // which is what lets a stream count its cells without storing them.
 class Cells {

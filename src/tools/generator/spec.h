@@ -13,6 +13,7 @@ enum class Scenario : uint8_t {
   kSpoofedFlood,
   kDeepBackfill,
   kFiveMinuteBins,
+  kHunt,
   kClassic,  // A simpler and kinder stream. Those below are variants of it.
   kSteady,
   kManyCampaigns,
@@ -23,9 +24,9 @@ enum class Scenario : uint8_t {
 
 constexpr bool is_classic(Scenario scenario) { return scenario >= Scenario::kClassic; }
 
-inline constexpr std::array<std::string_view, 12> kScenarioNames = {
+inline constexpr std::array<std::string_view, 13> kScenarioNames = {
     "standard",         "drift",        "hot-destination", "spoofed-flood",  "deep-backfill",
-    "five-minute-bins", "classic",      "steady",          "many-campaigns", "shifting-heavy-hosts",
+    "five-minute-bins", "hunt", "classic",      "steady",          "many-campaigns", "shifting-heavy-hosts",
     "backfill",         "one-off-flood"};
 
 // Names are as in "many-campaigns". The second throws kInvalid, listing them.

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "tools/generator/hunt_cast.h"
+
 namespace tidecp::generator {
 namespace {
 
@@ -51,7 +53,7 @@ constexpr uint64_t kFirstNamedResident = 15 << 20;
 constexpr uint64_t kFirstNamedRemote = 1 << 26;
 
 // The dice of a stream, by use.
-enum Use : uint8_t { kLasting, kPassing, kAttackers };
+enum Use : uint8_t { kLasting, kPassing, kAttackers, kHunt };
 
 template <size_t N>
 uint16_t one_of(const uint16_t (&choices)[N], Dice& dice) {  // NOLINT(*-avoid-c-arrays)
@@ -95,6 +97,7 @@ class Caster {
         add_attack(kAttacks[i], window, seed_[kAttackers][window][i]);
       }
     }
+    if (spec_.scenario == Scenario::kHunt) add_hunt();
     add_proxies();
     if (spec_.scenario == Scenario::kHotDestination) add_hot_destination();
     if (spec_.scenario == Scenario::kSpoofedFlood) add_flood();
@@ -271,6 +274,12 @@ class Caster {
                                attack.size};
       campaign.ports = {one_of({22, 23, 445, 1433, 3389, 5900}, dice)};
     }
+  }
+
+  void add_hunt() {
+    std::ranges::move(hunt_cast(spec_, {residents_.pool, 0, residents_.churn.fixed},
+                                {sites_.pool, 0, sites_.churn.fixed}, seed_[kHunt]),
+                      std::back_inserter(campaigns_));
   }
 
   Campaign& add_noise(Kind kind, Hosts sources, double cells) {

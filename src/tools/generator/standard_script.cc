@@ -17,6 +17,17 @@ constexpr Lateness kUsualLateness = {0.0125, {1, 1, 1, 1, 1, 2, 2, 5}};
 constexpr Lateness kBackfill = {0.36, {2, 3, 3, 4, 4, 5, 5, 6}};
 constexpr uint64_t kLongestLag = 6;
 
+class ListedCells : public Cells {
+ public:
+  explicit ListedCells(std::vector<Flow> flows) : flows_(std::move(flows)) {}
+
+  size_t size() const { return flows_.size(); }
+  Flow operator[](uint64_t cell) const override { return flows_[cell]; }
+
+ private:
+  std::vector<Flow> flows_;
+};
+
 class StandardScript : public Script {
  public:
   explicit StandardScript(const Spec& spec)
@@ -72,6 +83,12 @@ class StandardScript : public Script {
   // All that a campaign has for a bin, whenever it is sent.
   Lane whole(const Campaign& campaign, uint64_t bin) const {
     Lane lane{.campaign = &campaign, .bin = bin};
+    if (campaign.listing != nullptr) {
+      const auto cells = std::make_shared<ListedCells>(campaign.listing(campaign, bin));
+      lane.cells = cells;
+      lane.fresh = lane.entries = cells->size();
+      return lane;
+    }
     const uint64_t seconds = bin_seconds(spec_);
     const uint64_t block = BlockCells::size(campaign);
     if (campaign.period != 0) {
