@@ -3,14 +3,19 @@
 No destination of a scattered scan may be busy.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import pairwise
+from statistics import fmean, pvariance
 
 Fibre = tuple[int, int, int]  # A source, a destination and a port. A host is an IPv4 address, with its site above it.
 Cells = dict[Fibre, dict[int, int]]  # The flows in each bin.
-Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with a beacon's destination and port.
+Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with the lowest destination and port.
 EVERYDAY = {53, 80, 123, 443}
+WEB = {80, 443}
+SURE_BITS = 24
 MONITORING = {161, 4949, 5666, 6556, 9100, 9182, 10050, 12489}
 
 
@@ -45,18 +50,48 @@ def median(bins: dict[int, int]) -> int:
     return sorted(bins.values())[len(bins) // 2]
 
 
-def steady_bins(bins: dict[int, int]) -> int:
-    """0 if the fibre is not steady."""
+def pace(bins: dict[int, int], is_unbroken: bool = False) -> tuple[int, float]:
+    """The bins in which a fibre keeps its pace, or 0 if it has none, and the evidence of their counts."""
     level = median(bins)
-    tolerance = level / 4 + (level >= 4)
-    near = sum(abs(flows - level) <= tolerance for flows in bins.values())
+    tolerance = level / 4 + (level >= 4 or is_unbroken)
+    near = {hour: flows - level for hour, flows in bins.items() if abs(flows - level) <= tolerance}
     judged = len(bins) - (bins[max(bins)] < level - tolerance)
-    return near if near >= 3 and sum(bins.values()) >= 24 and near >= 0.75 * judged else 0
+    if len(near) < max(3, 0.75 * judged):
+        return 0, 0
+    squares = sum(off**2 for hour, off in near.items() if off > 0 or min(bins) < hour < max(bins))
+    return len(near), max(0, (len(near) - 1) * count_bits(level, squares / len(near)) - 2 * (judged - len(near)))
+
+
+def ratio_bits(ratio: float) -> float:
+    return math.copysign((ratio - 1 - math.log(ratio)) / 2 / math.log(2), 1 - ratio)
+
+
+def count_bits(level: float, variance: float) -> float:
+    return ratio_bits(max(variance, 0.25) / (level + (level / 4) ** 2))
+
+
+def evidence(bins: dict[int, int]) -> float | None:
+    """In bits. None if the fibre is not steady."""
+    if len(bins) < 3:
+        return None
+    gaps = [(later - earlier) / 3600 for earlier, later in pairwise(sorted(bins))]
+    mean, gap_bits = fmean(gaps), 0.0
+    if len(bins) >= 5 and mean >= 1.5:
+        gap_bits = max(0, (len(gaps) - 1) * ratio_bits((pvariance(gaps) + 0.1) / (mean * (mean - 1))))
+    is_unbroken = len(bins) >= 12 and max(gaps) <= 2
+    near, bits = pace(bins, is_unbroken)
+    if not near or not (sum(bins.values()) >= 24 or is_unbroken or gap_bits >= 5):
+        return None
+    return max(bits + gap_bits, SURE_BITS if near >= 48 else 0)
 
 
 def is_probe(bins: dict[int, int], port: int) -> bool:
-    is_poll = port in MONITORING and steady_bins(bins) >= 12 and median(bins) >= 4
+    is_poll = port in MONITORING and pace(bins)[0] >= 12 and median(bins) >= 4
     return sum(bins.values()) <= 8 * len(bins) and not is_poll
+
+
+def fresh_share(cells: Cells, fibres: list[Fibre]) -> float:
+    return sum(len(cells[it]) == 1 for it in fibres) / len(fibres)
 
 
 def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
@@ -74,11 +109,16 @@ def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
 
 def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
     found = []
-    for fan in grouped((it for it in own if is_probe(cells[it], it[2])), lambda it: it[2]):
+    probes = [it for it in own if is_probe(cells[it], it[2])]
+    for fan in grouped(probes, lambda it: it[2]):
         blocks = {block for block, hosts in Counter(it[1] >> 8 for it in fan).items() if hosts >= 64}
-        fresh = sum(len(cells[it]) == 1 for it in fan)
-        is_wide = len(fan) >= max(64, 0.75 * len(own))
-        if is_wide and fresh >= 0.8 * len(fan) and fan[0][2] not in EVERYDAY:
+        if fan[0][2] in WEB:
+            is_light = fresh_share(cells, fan) >= 0.9 and figures(cells, fan).flows <= 2 * len(fan)
+            is_scattered = is_light and sum(it[2] in WEB for it in probes) >= max(1024, 0.75 * len(own))
+        else:
+            is_light = fresh_share(cells, fan) >= 0.8 and fan[0][2] not in EVERYDAY
+            is_scattered = is_light and len(fan) >= max(64, 0.75 * len(own))
+        if is_scattered:
             others = [it for it in fan if it[1] >> 8 not in blocks]
             beside = {block + step for block in blocks for step in (-1, 1)}
             blocks |= {it[1] >> 8 for it in others} if len(others) >= 64 else beside
@@ -86,28 +126,126 @@ def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
     return found
 
 
-def callers(cells: Cells, fibres: list[Fibre]) -> set[Fibre]:
-    found = set()
+def shares(cells: Cells, own: list[Fibre]) -> dict[tuple[int, ...], list[Fibre]]:
+    """By target: a host, or a network with its size and a port."""
+    probes = [it for it in own if is_probe(cells[it], it[2])]
+    found: dict[tuple[int, ...], list[Fibre]] = {
+        (fan[0][1],): fan
+        for fan in grouped(probes, lambda it: it[1])
+        if len(fan) >= max(4, len(own) / 32) and fresh_share(cells, fan) >= 0.8
+    }
+    on_port = Counter(it[2] for it in own)
+    for fan in grouped(probes, lambda it: it[2]):
+        port = fan[0][2]
+        for bits, least in ((16, max(8, on_port[port] / 4)), (24, max(16, 0.9 * on_port[port]))):
+            networks = [network for network, hosts in Counter(it[1] >> bits for it in fan).items() if hosts >= least]
+            parts = {(network, bits, port): [it for it in fan if it[1] >> bits == network] for network in networks}
+            if parts := {target: part for target, part in parts.items() if fresh_share(cells, part) >= 0.8}:
+                found.update(parts.items())
+                break
+    return found
+
+
+def is_distributed(target: tuple[int, ...], parts: list[list[Fibre]]) -> bool:
+    is_host = len(target) == 1
+    labels = {it[2 if is_host else 1] for part in parts for it in part}
+    overlap = sum(map(len, parts)) / len(labels)
+    if len(parts) < 8 or max(map(len, parts)) > len(labels) / 2:
+        return False
+    if is_host:
+        return sum(port < 32768 for port in labels) >= 128 and overlap <= 4
+    if target[2] in EVERYDAY:
+        return len(labels) >= 128 and overlap <= 2
+    return len(labels) >= 128 and (overlap <= 4 or max(Counter(host >> 8 for host in labels).values()) >= 240)
+
+
+def summed(cells: Cells, fibres: list[Fibre]) -> dict[int, int]:
+    return sum((Counter(cells[it]) for it in fibres), Counter[int]())
+
+
+def steadiest_part(cells: Cells, group: list[Fibre]) -> list[Fibre]:
+    def merits(part: list[Fibre]) -> tuple[float, float]:
+        """How calm their sum is, and its evidence."""
+        if len(bins := summed(cells, part)) < 6:
+            return -math.inf, -math.inf
+        inner = [bins.get(hour, 0) for hour in range(min(bins) + 3600, max(bins), 3600)]
+        mean, variance = fmean(inner), pvariance(inner)
+        return -variance / mean, (len(inner) - 1) * count_bits(mean, variance) - len(part)
+
+    def steps(part: list[Fibre], among: list[Fibre]) -> list[list[Fibre]]:
+        return [[it for it in group if (it in part) != (it == changed)] for changed in among]
+
+    path = [group]
+    while len(path[-1]) > 1:
+        path.append(max(steps(path[-1], path[-1]), key=lambda it: merits(it)[0]))
+    best = max(path, key=lambda it: merits(it)[1])
+    while (step := max([best, *steps(best, group)], key=lambda it: merits(it)[1])) != best:
+        best = step
+    return best
+
+
+def moving(cells: Cells, lonely: list[Fibre]) -> list[Fibre]:
+    """Of one source's fibres on one port, to destinations that have at most four."""
+    flows = {it: sum(cells[it].values()) for it in lonely}
+    group = [it for it in lonely if len(cells[it]) >= 4 or flows[it] >= 8]
+    group = [it for it in group if not 8 <= len(cells[it]) <= (evidence(cells[it]) or 0)]
+    group = steadiest_part(cells, sorted(group, key=lambda it: (-flows[it], it))[:24])
+    bins = summed(cells, group)
+    if not 2 <= len(group) <= 12 or len(bins) < 6 or (evidence(bins) or 0) < 8:
+        return []
+    return sorted(group) if 2 * len(bins) > (max(bins) - min(bins)) / 3600 + 1 or len(bins) >= 2 * len(group) else []
+
+
+def site_seen(fibre: Fibre) -> int:
+    return site_of(fibre[0]) or site_of(fibre[1])
+
+
+def callers(cells: Cells, fibres: list[Fibre], may_move: Callable[[Fibre], bool]) -> dict[Fibre, list[Fibre]]:
+    """The fibres of each caller, by the lowest."""
+    found: dict[Fibre, list[Fibre]] = {}
+    lonely: list[Fibre] = []
     for calls in grouped(fibres, lambda it: (it[1], site_of(it[1]) or site_of(it[0]))):
-        steady = [it for it in calls if steady_bins(cells[it])]
-        is_rare = len(calls) - len(steady) <= 2 + len(steady) / 4
-        found |= {it for it in steady if is_rare or steady_bins(cells[it]) >= 48}
+        steady = {it: bits for it in calls if (bits := evidence(cells[it])) is not None}
+        excess = len(calls) - len(steady) - 2 - len(steady) / 4
+        bar = min(5 + 5 * math.log2(max(excess, 1)), SURE_BITS) if excess > 0 else 0
+        own = {it: [it] for it, bits in steady.items() if bits >= bar}
+        found |= own if bar < SURE_BITS or len(own) <= 1024 else {}
+        lonely += filter(may_move, calls if len(calls) <= 4 else [])
+    for fan in grouped(lonely, lambda it: (it[0], it[2], site_seen(it))):
+        if group := moving(cells, fan):
+            found = {it: own for it, own in found.items() if it not in group} | {group[0]: group}
     sweeps = [it for it in grouped(found, lambda it: it[:2]) if len(it) >= 8]
     sweeps += [it for it in grouped(found, lambda it: (it[0], it[1] >> 8, it[2])) if len(it) >= 8]
-    on_ports = grouped(found, lambda it: (it[0], it[2], site_of(it[0]) or site_of(it[1])))
-    sweeps += [it for it in on_ports if len(it) >= 64 and it[0][2] not in EVERYDAY]
-    return found.difference(*sweeps)
+    on_ports = grouped(found, lambda it: (it[0], it[2], site_seen(it)))
+    sweeps += [it for it in on_ports if len(it) >= (8 if it[0][2] in MONITORING else 64) and it[0][2] not in EVERYDAY]
+    return {it: found[it] for it in set(found).difference(*sweeps)}
 
 
 def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list[Fibre]]:
     """The fibres of each finding."""
     fibres = [it for it in cells if not is_good(it[0])]
+    small = {source for source, count in Counter(it[0] for it in fibres).items() if count <= 8192}
     found: dict[Subject, list[Fibre]] = {}
-    for own in grouped(fibres, lambda it: (it[0], site_of(it[0]) or site_of(it[1]))):
+    by_target = defaultdict(list)
+    for own in grouped(fibres, lambda it: (it[0], site_seen(it))):
         for rule in (port_scan, host_scan):
             if scan := rule(cells, own):
                 found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
-    steady = {it for it in callers(cells, fibres) if not is_good(it[1])}.difference(*found.values())
-    for flock in grouped(steady, lambda it: it[1:]):
-        found["beacon", flock[0][1], flock[0][2]] = flock
+        for target, part in shares(cells, own if own[0][0] in small else []).items():
+            by_target[target].append(part)
+
+    scanned = set[Fibre]().union(*found.values())
+    steady = callers(cells, fibres, lambda it: it[0] in small and not is_good(it[1]))
+    steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
+    for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):
+        for it in fan if fan[0][2] in (53, 123) and len(fan) >= 16 else []:
+            if (evidence(summed(cells, steady[it])) or 0) < SURE_BITS:
+                del steady[it]
+    for first, own in steady.items():
+        found.setdefault(("beacon", first[1], first[2]), []).extend(own)
+
+    for target, parts in by_target.items():
+        if is_distributed(target, parts):
+            scan = [it for part in parts for it in part]
+            found["distributed_scan", min(it[1] for it in scan), min(it[2] for it in scan)] = scan
     return found

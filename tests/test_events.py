@@ -148,7 +148,7 @@ def test_thousands_of_scanners_push_out_no_beacon(start_cluster: StartCluster) -
     assert feed.surveyed()["total"] == 1
     feed.send(scanners(0, 4500, 40))
     reply = feed.surveyed("offset=4400")
-    assert reply["kinds"] == {"port_scan": 4500, "host_scan": 0, "beacon": 1}
+    assert reply["kinds"] == {"port_scan": 4500, "host_scan": 0, "beacon": 1, "distributed_scan": 0}
     assert (len(reply["findings"]), "is_full" in reply) == (101, False)
     assert feed.client.get("/v1/findings/1")["ended"] is None
     assert [it["type"] for it in feed.client.events()] == ["opened"] * 4501
@@ -216,3 +216,48 @@ def test_no_id_is_used_again_after_a_restore(start_cluster: StartCluster) -> Non
     [grew] = feed.events(lost["id"], 1)
     assert (grew["type"], grew["finding"]["id"]) == ("grew", kept[0]["finding"]["id"])
     assert [it["id"] for it in feed.client.events()] == [kept[0]["id"], grew["id"]]
+
+
+def divided_sweep(sources: range) -> list[Row]:
+    return [(f"198.51.100.{it}", f"10.9.{it}.{host}", 22, 3, 1) for it in sources for host in range(50)]
+
+
+def test_a_distributed_scan_is_a_finding_like_any_other(start_cluster: StartCluster) -> None:
+    feed = Feed(cluster := start_cluster(3, rank=2))
+    url = cluster.urls[0]
+    feed.send(divided_sweep(range(100)))
+    [opened] = feed.events(0, 1)
+    feed.send(divided_sweep(range(100, 200)))
+    [grew] = feed.events(opened["id"], 1)
+    assert grew["new"]["counts"] == {"sources": 100, "destinations": 5000, "ports": 0}
+    assert "grew distributed_scan" in tidecp("events", "--url", url, "--kind", "distributed_scan")
+    [scan] = feed.surveyed("kind=distributed_scan&host=198.51.100.199&port=22")["findings"]
+    assert (scan["id"], feed.metric("findings", "distributed_scan")) == (opened["finding"]["id"], 1)
+    model = cluster.transport.request("POST", f"{url}/v1/decompose", '{"findings": true, "rank": 1}').json()
+    assert model["nonzeros"] == 10_000
+
+    tidecp("triage", scan["id"], "--url", url, "--status", "confirmed")
+    while_stopped(cluster, back_up)
+    while_stopped(cluster, restore)
+    resume(cluster)
+    [restored] = feed.surveyed()["findings"]
+    assert (restored["id"], restored["counts"], restored["status"]) == (scan["id"], scan["counts"], "confirmed")
+    tidecp("known-good", "--url", url, "--add", "198.51.100.0/24")
+    assert [it["cause"] for it in feed.events(grew["id"], 1)] == ["known_good"]
+
+
+def test_what_a_backfilled_history_has_comes_after_what_is_new(start_cluster: StartCluster) -> None:
+    feed = Feed(start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2))
+
+    def day(first: int) -> list[Row]:
+        agent = calls("10.0.0.1", hours=range(first, first + 24))
+        return agent + port_scan("198.51.100.1", "10.0.1.1", 200, first + 3)
+
+    def order() -> list[tuple[str, int | None]]:
+        return [(it["src"][0], it["seen_before"]) for it in feed.surveyed("kind=port_scan")["findings"]]
+
+    feed.send(day(168) + port_scan("198.51.100.2", "10.0.1.1", 40, 180))
+    assert order() == [("198.51.100.1", None), ("198.51.100.2", None)]
+    feed.send(day(0))
+    eventually("the new order", lambda: order() == [("198.51.100.2", None), ("198.51.100.1", START + 3 * 3600)])
+    assert [it["seen_before"] for it in feed.surveyed("kind=beacon")["findings"]] == [START]

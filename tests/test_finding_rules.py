@@ -2,7 +2,7 @@
 
 import json
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -80,6 +80,35 @@ class Traffic:
             for port in range(443, 443 + dice.choice([7, 8])):
                 self.call((monitor, target, port), range(12), 60)
 
+    def slow_beacon(self) -> None:
+        dice, target, period = self.dice, self.host(), self.dice.uniform(1, 5)
+        hours = {int(period * (call + dice.uniform(0, 0.4))) for call in range(dice.choice([4, 5, 8, 12]))}
+        self.call((self.source(), target, 443), sorted(hours), 1, dice.choice([1, 1, 2]))
+        for _ in range(dice.choice([0, 3, 4, 6, 30])):
+            self.call((self.source(), target, 443), [2])
+
+    def moving_beacon(self) -> None:
+        dice, source = self.dice, self.source()
+        targets = [self.host() for _ in range(dice.choice([2, 3, 8, 12, 13]))]
+        stay, calls = dice.choice([0, 0, 1, 3]), dice.choice([2, 12, 60])
+        for hour in range(dice.choice([5, 8, 24, 40])):
+            for _ in range(calls):
+                self.call((source, targets[hour // stay % len(targets)] if stay else dice.choice(targets), 443), [hour])
+        self.call((source, self.host(), 443), range(dice.choice([0, 5, 24])), 1, 50)
+        self.browse(source, dice.choice([0, 100]), [443])
+        for _ in range(dice.choice([0, 0, 3])):
+            self.call((self.source(), targets[0], 443), [2])
+
+    def distributed_scan(self) -> None:
+        dice, target, port = self.dice, self.host(), self.dice.choice([22, 443])
+        span, each = dice.choice([0, 0, 256, 1 << 16, 1 << 24]), dice.choice([3, 7, 16, 50])
+        ports = dice.choice([range(1, 200), range(1, 65536), range(40000, 65536)])
+        for _ in range(dice.choice([7, 12, 60])):
+            source = self.source()
+            for label in dice.sample(range(span) or ports, each):
+                self.call((source, target - target % span + label, port) if span else (source, target, label), [4])
+            self.browse(source, dice.choice([0, 0, 5, 200]), [443, 8080])
+
     def fill(self) -> Cells:
         for _ in range(200):
             self.browse(self.source(), 40, [53, 80, 443, 8080])
@@ -94,6 +123,14 @@ class Traffic:
             self.browse(self.host(), hosts, [23])
         for callers in [1200, 400, *self.dice.choices([1, 2, 5, 40], k=50)]:
             self.beacon(callers)
+        for _ in range(40):
+            self.slow_beacon()
+            self.moving_beacon()
+            self.distributed_scan()
+        for servers in (15, 16):
+            resolver = self.host()
+            for _ in range(servers):
+                self.call((resolver, self.host(), 53), range(self.dice.choice([4, 24])), 12)
         # These two are large enough to span tiles.
         self.scan_ports(self.host(), 300, [31, 64, 600])
         gateway = self.host()
@@ -113,13 +150,13 @@ def labels_of(finding: Json, mode: str) -> set[int]:
 
 
 def subject_of(finding: Json) -> Subject:
-    if finding["kind"] == "beacon":
-        return "beacon", min(labels_of(finding, "dst")), finding["port"][0]
+    if finding["kind"] in ("beacon", "distributed_scan"):
+        return finding["kind"], min(labels_of(finding, "dst")), finding["port"][0]
     return finding["kind"], min(labels_of(finding, "src")), 0
 
 
 def check(listed: list[Json], cells: Cells, expected: dict[Subject, list[Fibre]]) -> None:
-    assert sorted(map(subject_of, listed)) == sorted(expected)
+    assert Counter(map(subject_of, listed)) == Counter(list(expected))
     assert [it["score"] for it in listed] == sorted((it["score"] for it in listed), reverse=True)
     for finding in listed:
         truth = rules.figures(cells, expected[subject_of(finding)])
@@ -150,7 +187,9 @@ def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path:
         return eventually(path, lambda: it if (it := cluster.transport.get(url + path)).status == 200 else None).json()
 
     def listed(query: str = "") -> list[Json]:
-        return list(get(f"/v1/versions/latest/findings?top=1024&{query}")["findings"])
+        first = get(f"/v1/versions/latest/findings?top=1024&{query}")
+        rest = get(f"/v1/versions/latest/findings?top=1024&offset=1000&{query}")
+        return [*first["findings"], *rest["findings"]]
 
     def await_rules(expected: dict[Subject, list[Fibre]]) -> None:
         def holds() -> bool:
@@ -182,7 +221,13 @@ def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path:
     start(cluster.nodes)
     is_hidden = within(HIDDEN)
     rest = {subject: [it for it in fibres if not is_hidden(it[0])] for subject, fibres in expected.items()}
-    check(listed(f"hide={HIDDEN}"), cells, {subject: fibres for subject, fibres in rest.items() if fibres})
+    shown = listed(f"hide={HIDDEN}")
+    # To hide a part of a distributed scan changes only its sources.
+    crews = [sorted({it[0] for it in rest.pop(subject)}) for subject in expected if subject[0] == "distributed_scan"]
+    shown_crews = [sorted(labels_of(it, "src")) for it in shown if it["kind"] == "distributed_scan"]
+    assert sorted(shown_crews) == sorted(it for it in crews if len(it) >= 8) != []
+    others = [it for it in shown if it["kind"] != "distributed_scan"]
+    check(others, cells, {subject: fibres for subject, fibres in rest.items() if fibres})
 
     truths = {subject: rules.figures(cells, fibres) for subject, fibres in expected.items()}
     for fibres in expected.values():
@@ -252,7 +297,7 @@ def test_the_rules_keep_sites_apart(start_cluster: StartCluster, nodes: int, see
     eventually("a survey", lambda: page(0).get("surveyed_batches") == 4)
     listed = [it for offset in range(0, page(0)["total"], 1000) for it in page(offset)["findings"]]
     check(listed, cells, rules.findings(cells, lambda _: False))
-    assert {it["kind"] for it in listed} == {"beacon", "host_scan", "port_scan"}
+    assert {it["kind"] for it in listed} == {"beacon", "host_scan", "port_scan", "distributed_scan"}
 
 
 def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: StartCluster) -> None:

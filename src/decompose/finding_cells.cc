@@ -13,10 +13,12 @@ KeyRanges keys_of(std::span<const Key> listed, uint64_t count, const findings::K
 }
 
 query::Box box_of(const Finding& finding) {
-  return {keys_of(finding.src, finding.sources, finding.detail.hosts),
-          keys_of(finding.dst, finding.destinations, finding.detail.hosts),
-          keys_of(finding.port, finding.ports, finding.detail.ports),
-          KeyRanges({{finding.first_seen, finding.hours.back()}})};
+  const bool is_beacon = finding.kind == findings::Kind::kBeacon;
+  return {
+      keys_of(finding.src, finding.sources, is_beacon ? finding.detail.hosts : finding.scanners),
+      keys_of(finding.dst, finding.destinations, finding.detail.hosts),
+      keys_of(finding.port, finding.ports, finding.detail.ports),
+      KeyRanges({{finding.first_seen, finding.hours.back()}})};
 }
 
 double most_cells_of(const Finding& it) {

@@ -3,26 +3,29 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "findings/policy.h"
+#include "findings/precedent.h"
 #include "findings/scans.h"
 
 namespace tidecp::findings {
 namespace {
 
-// The evidence that a caller runs on a timer. A high count that stays level says more than a low
-// one.
-double strength(const Caller& caller) {
-  const double exactness = 1 - std::min(caller.wobble / kPolicy.steady_tolerance, 1.0) / 2;
-  return caller.steady_bins * std::log1p(caller.level) * exactness;
+using Member = Beacon::Member;
+
+uint64_t count_of(const KeySet& set) {
+  uint64_t keys = 0;
+  for (const auto& [first, last] : set.ranges()) keys += last.low - first.low + 1;
+  return keys;
 }
 
 // The newest bins in which any of them called, and the first.
-std::vector<Key> hours_of(std::span<const Caller> callers, uint64_t bin_seconds) {
+std::vector<Key> hours_of(std::span<const Member> members, uint64_t bin_seconds) {
   std::set<KeyRange> ranges;
   std::set<Key> hours;
-  for (const Caller& caller : callers) {
+  for (const Caller& caller : members | std::views::transform(&Member::caller)) {
     hours.insert({0, caller.first_bin});
     const std::vector<KeyRange> own = caller.bins.ranges();
     ranges.insert(own.begin(), own.end());
@@ -35,51 +38,93 @@ std::vector<Key> hours_of(std::span<const Caller> callers, uint64_t bin_seconds)
   return {hours.begin(), hours.end()};
 }
 
-// Sets all that follows from a beacon's callers, which are the strongest first. `sources` and
-// `flows` must be set, since there may be more callers.
-void sum_up(Finding& finding, std::span<const Caller> callers, const Detail& detail) {
-  const Caller& best = callers.front();
-  // Twelve flows a bin score 0.49 after 3 bins, and 0.88 after 24.
+// Sets all that follows from a beacon's members, which are the best first. `sources` and `flows`
+// must be set, since there may be more callers.
+void sum_up(Finding& finding, std::span<const Member> members) {
+  const Caller& best = members.front().caller;
+  // Most large flocks are fleets of agents. One of a thousand keeps about a third of its odds.
+  const double decades = std::log10(finding.sources);
   finding.score =
-      static_cast<float>((detail.is_rare ? 1 : 0.9) * strength(best) / (strength(best) + 8));
+      weighted(Kind::kBeacon, members.front().score, finding.weight / (1 + decades * decades / 5));
   finding.src.clear();
-  for (const Caller& caller : callers.first(std::min(callers.size(), kPolicy.listed_sources))) {
-    finding.src.push_back(caller.source);
-  }
-  set_hours(finding, hours_of(callers, detail.bin_seconds));
+  for (const Member& it : members | std::views::take(kPolicy.listed_sources))
+    finding.src.push_back(it.caller.source);
+  set_hours(finding, hours_of(members, finding.detail.bin_seconds));
+  const double period =
+      (best.last_bin - best.first_bin) / (count_of(best.bins) - 1.0) / finding.detail.bin_seconds;
+  const bool is_slow = period >= kPolicy.least_period && best.level < kPolicy.polls_in_bin;
   finding.reason = fmt::format(
-      "{} about {} flow{} a bin, give or take {:.0f}%, for {} bins. {}",
+      "{} about {} flow{} {}, give or take {:.0f}%, for {} bins. {}{}",
       finding.sources == 1 ? "Sent"
                            : grouped(finding.sources) + " steady callers. The steadiest sent",
-      grouped(best.level), best.level < 2 ? "" : "s", 100 * best.wobble, best.steady_bins,
-      detail.is_rare ? "Hardly anyone else calls this destination."
-                     : "The destination has other callers too.");
+      grouped(best.level), best.level < 2 ? "" : "s",
+      is_slow ? fmt::format("every {:.1f} bins", period) : "a bin", 100 * best.wobble,
+      best.steady_bins,
+      finding.detail.is_rare ? "Hardly anyone else calls this destination."
+                             : "The destination has other callers too.",
+      finding.destinations > 1 ? fmt::format(" It moves among {} addresses.", finding.destinations)
+                               : "");
 }
 
-Bytes pack(std::span<const Caller> callers) {
+void store(std::span<const Member> members, Finding& finding) {
   wire::Writer writer;
-  for (const Caller& caller : callers) writer.put(caller);
-  return writer.take();
+  for (const Member& it : members) {
+    writer.put(it.caller);
+    finding.caller_scores.push_back(it.score);
+  }
+  finding.detail.callers = writer.take();
 }
 
-std::vector<Caller> unpack(BytesView bytes) {
-  std::vector<Caller> callers;
-  for (wire::Reader reader(bytes); !reader.rest().empty();) {
-    callers.push_back(reader.get<Caller>());
+std::vector<Member> members_of(const Finding& finding) {
+  std::vector<Member> members;
+  for (wire::Reader reader(finding.detail.callers); !reader.rest().empty();) {
+    const bool has_score = members.size() < finding.caller_scores.size();
+    members.push_back(
+        {reader.get<Caller>(), has_score ? finding.caller_scores[members.size()] : finding.score});
   }
-  return callers;
+  return members;
+}
+
+// Its figures stay those of all sources, until a survey leaves the good ones out.
+bool hide_scanners(Finding& finding, const Networks& known_good) {
+  const size_t listed = std::erase_if(finding.src, [&](Key it) { return known_good.contains(it); });
+  const std::vector<KeyRange> left = known_good.left_of(finding.scanners.ranges());
+  finding.scanners.packed = KeySet::of(left, SIZE_MAX).packed;
+  finding.sources -= listed;
+  if (finding.scanners.is_exact) {
+    finding.src = keys_of(left, kPolicy.listed_sources);
+    finding.sources = count_of(finding.scanners);
+  }
+  return !left.empty() && finding.sources >= kPolicy.distributed_sources;
 }
 
 }  // namespace
 
+Calls Calls::of(const std::optional<Timer>& fibre) {
+  if (!fibre) return {.strangers = 1};
+  return {1, 0, fibre->bits >= kPolicy.sure_bits ? 1U : 0U,
+          static_cast<float>(std::ceil(fibre->bits))};
+}
+
 void Calls::add(const Calls& other) {
   steady += other.steady;
   strangers += other.strangers;
-  has_lasting |= other.has_lasting;
+  sure += other.sure;
+  most_bits = std::max(most_bits, other.most_bits);
 }
 
-bool Calls::is_rare() const {
-  return strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady;
+double Calls::bar() const {
+  const double excess = strangers - kPolicy.strangers - kPolicy.strangers_per_caller * steady;
+  if (excess <= 0) return 0;
+  return std::clamp(kPolicy.bits_of_first_stranger + kPolicy.bits_of_doubling * std::log2(excess),
+                    kPolicy.bits_of_first_stranger, kPolicy.sure_bits);
+}
+
+bool Calls::is_crowded() const { return bar() == kPolicy.sure_bits; }
+
+bool Verdict::admits(uint64_t circle, const Timer& timer) const {
+  const auto bar = bars.find(circle);
+  return bar != bars.end() && timer.bits >= bar->second;
 }
 
 void TargetCounts::add(const TargetCounts& other) {
@@ -87,15 +132,17 @@ void TargetCounts::add(const TargetCounts& other) {
   passed_over |= other.passed_over;
 }
 
-std::optional<Verdict> TargetCounts::judge() const {
+Verdict TargetCounts::judge() const {
   Verdict verdict;
   Calls all;
   for (const auto& [circle, calls] : by_circle) {
     all.add(calls);
-    if (calls.steady > 0 && calls.is_rare()) verdict.circles.insert(circle);
+    const bool is_service = calls.is_crowded() && calls.sure > kPolicy.most_sure_callers;
+    if (calls.steady > 0 && calls.most_bits >= calls.bar() && !is_service)
+      verdict.bars[circle] = calls.bar();
   }
-  verdict.is_rare = all.is_rare();
-  return all.has_lasting || !verdict.circles.empty() ? std::optional(verdict) : std::nullopt;
+  verdict.is_rare = all.bar() == 0;
+  return verdict;
 }
 
 void Flocks::add(const Flocks& other) {
@@ -103,36 +150,47 @@ void Flocks::add(const Flocks& other) {
     std::ranges::copy(callers, std::back_inserter(by_port[port]));
 }
 
+// Twelve flows a bin score 0.61 after 3 bins, and 0.82 after 24. A faster timer is easier to prove,
+// but no likelier to be an attack.
+Member Member::of(Timer timer, double bar) {
+  const double bits = std::min(timer.bits, kPolicy.most_scored_bits * timer.caller.steady_bins);
+  const double odds = (2 + bits * (bar > 0 ? 1 - bar / timer.bits / 2 : 1)) / 3;
+  const double score = kPolicy.best_beacon_score * odds / (odds + 1);
+  return {std::move(timer.caller), static_cast<float>(score), timer.bits >= kPolicy.sure_bits};
+}
+
 Finding describe(Beacon beacon, uint64_t bin_seconds) {
-  std::ranges::sort(beacon.callers, {},
-                    [](const Caller& it) { return std::pair(-strength(it), it.source); });
+  std::vector<Member>& members = beacon.members;
+  std::ranges::sort(members, {},
+                    [](const Member& it) { return std::pair(-it.score, it.caller.source); });
   Finding finding{.kind = Kind::kBeacon,
                   .dst = {beacon.destination},
                   .port = {beacon.port},
-                  .sources = beacon.callers.size(),
-                  .destinations = 1,
+                  .sources = members.size(),
+                  .destinations = 1 + beacon.other_destinations.size(),
                   .ports = 1};
+  std::ranges::copy(beacon.other_destinations, std::back_inserter(finding.dst));
   std::vector<Key> sources;
-  for (const Caller& caller : beacon.callers) {
-    finding.flows += caller.flows;
-    sources.push_back(caller.source);
+  for (const Member& it : members) {
+    finding.flows += it.caller.flows;
+    sources.push_back(it.caller.source);
   }
   std::ranges::sort(sources);
-  const size_t kept = std::min(sources.size(), kPolicy.kept_callers);
-  Detail detail{.hosts = sources.size() > kPolicy.listed_sources ? KeySet::of(sources) : KeySet(),
-                .ports = KeySet::of(finding.port),
-                .callers = pack(std::span(beacon.callers).first(kept)),
-                .is_rare = beacon.is_rare,
-                .bin_seconds = bin_seconds};
-  sum_up(finding, beacon.callers, detail);
-  finding.detail = std::move(detail);
+  finding.detail = {
+      .hosts = sources.size() > kPolicy.listed_sources ? KeySet::of(sources) : KeySet(),
+      .ports = KeySet::of(finding.port),
+      .is_rare = beacon.is_rare,
+      .bin_seconds = bin_seconds};
+  store(std::span(members).first(std::min(members.size(), kPolicy.kept_callers)), finding);
+  sum_up(finding, members);
   return finding;
 }
 
 bool hide(Finding& finding, const Networks& known_good) {
+  if (finding.kind == Kind::kDistributedScan) return hide_scanners(finding, known_good);
   if (finding.kind != Kind::kBeacon) return !known_good.contains(finding.src.front());
-  if (known_good.contains(finding.dst.front())) return false;
   const auto is_good = [&](Key host) { return known_good.contains(host); };
+  if (std::ranges::all_of(finding.dst, is_good)) return false;
   const Detail& detail = finding.detail;
   const std::vector<KeyRange> unlisted = detail.hosts.ranges();
   if (std::ranges::none_of(finding.src, is_good) &&
@@ -145,29 +203,34 @@ bool hide(Finding& finding, const Networks& known_good) {
     return !finding.src.empty() || (finding.sources > 0 && has_unlisted_left);
   }
 
-  std::vector<Caller> callers = unpack(detail.callers);
+  std::vector<Member> members = members_of(finding);
   const double flows_of_all = finding.flows;
-  const bool has_all = callers.size() == finding.sources;
-  finding.sources -= std::erase_if(callers, [&](const Caller& it) {
-    if (is_good(it.source)) finding.flows -= it.flows;
-    return is_good(it.source);
+  const bool has_all = members.size() == finding.sources;
+  finding.sources -= std::erase_if(members, [&](const Member& it) {
+    if (is_good(it.caller.source)) finding.flows -= it.caller.flows;
+    return is_good(it.caller.source);
   });
   // The model shows a beacon by the bulk of its flows.
   if (2 * finding.flows < flows_of_all) finding.components.clear();
   if (has_all) {
-    if (callers.empty()) return false;
-    Finding rest =
-        describe({finding.dst.front(), finding.port.front(), detail.is_rare, std::move(callers)},
-                 detail.bin_seconds);
+    if (members.empty()) return false;
+    Finding rest = describe({finding.dst.front(),
+                             finding.port.front(),
+                             detail.is_rare,
+                             std::move(members),
+                             {finding.dst.begin() + 1, finding.dst.end()}},
+                            detail.bin_seconds);
     rest.id = finding.id;
     rest.born = finding.born;
     rest.components = std::move(finding.components);
+    rest.seen_before = finding.seen_before;
+    set_weight(rest, finding.weight);
     finding = std::move(rest);
     return true;
   }
   // Of the weakest callers, only the addresses are known.
   finding.src.clear();
-  if (!callers.empty()) sum_up(finding, callers, detail);
+  if (!members.empty()) sum_up(finding, members);
   return has_unlisted_left;
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
-// A beacon is a destination and port with steady callers. Clients of an ordinary service can be as
-// steady, so what tells them apart is whether anyone else calls that destination.
+// A beacon is a destination and port with steady callers. Clients of an ordinary service can be
+// steady by chance, so the more others call a destination, the more evidence a caller needs.
 
 #include <map>
-#include <optional>
-#include <set>
 
+#include "findings/pace.h"
 #include "findings/packed.h"
 
 namespace tidecp::findings {
@@ -14,19 +13,27 @@ namespace tidecp::findings {
 // Some fibres to one destination.
 struct Calls {
   uint64_t steady = 0;
-  uint64_t strangers = 0;    // Those that are not steady.
-  bool has_lasting = false;  // One is steady enough for a popular destination.
+  uint64_t strangers = 0;  // Those that are not steady.
+  uint64_t sure = 0;       // Those that have evidence enough for any destination.
+  float most_bits = 0;     // Of a steady one, rounded up.
 
+  static Calls of(const std::optional<Timer>& fibre);
   void add(const Calls& other);
 
-  // Whether ordinary traffic leaves the destination alone.
-  bool is_rare() const;
+  // The evidence that a caller needs. It is zero if ordinary traffic leaves the destination alone.
+  double bar() const;
+
+  // Whether only a sure caller meets that.
+  bool is_crowded() const;
 };
 
-// Which steady callers of a destination meet the rule, besides those that last.
+// Which steady callers of a destination meet the rule.
 struct Verdict {
-  std::set<uint64_t> circles;  // Those whose callers all do.
-  bool is_rare = false;        // Among all its callers.
+  std::map<uint64_t, double> bars;  // For the circles that may have any.
+  bool is_rare = false;             // Among all its callers.
+
+  bool admits(uint64_t circle, const Timer& timer) const;
+  bool operator==(const Verdict&) const = default;
 };
 
 // What is counted about one destination. The counts of workers add.
@@ -35,24 +42,32 @@ struct TargetCounts {
   bool passed_over = false;             // By a worker that knows it to be popular.
 
   void add(const TargetCounts& other);
-
-  // Nothing if no caller meets the rule.
-  std::optional<Verdict> judge() const;
+  Verdict judge() const;
 };
 
 // The callers of one destination that meet the rule. Those of workers add.
 struct Flocks {
-  std::map<Key, std::vector<Caller>> by_port;
+  std::map<Key, std::vector<Timer>> by_port;
 
   void add(const Flocks& other);
 };
 
 // The same for one port.
 struct Beacon {
+  struct Member {
+    Caller caller;
+    float score = 0;
+    bool is_sure = false;
+
+    // The destination called for so many bits.
+    static Member of(Timer timer, double bar);
+  };
+
   Key destination;
   Key port;
   bool is_rare = false;
-  std::vector<Caller> callers;
+  std::vector<Member> members;
+  std::vector<Key> other_destinations;  // Of one that moves. They ascend from the first.
 };
 
 Finding describe(Beacon beacon, uint64_t bin_seconds);

@@ -18,28 +18,28 @@ size_t BusyHosts::spot_of(tensor::Index destination, uint64_t circle) const {
   return mix(circle << 32 | destination) & (shared_ - 1);
 }
 
-// Threads that race may lose a count, which is much cheaper than to prevent it.
 void BusyHosts::count(const tensor::Run& run, const tensor::Labels& sources) {
   tensor::Block block{};
   std::optional<tensor::Index> source;
   bool is_good = false;
   Key caller;
-  const bool reads_sources = !known_good_.empty() || shared_ > 0;
+  uint8_t bit = 0;
   for (size_t b = 0; b < run.blocks(); ++b) {
     run.read_ahead(b);
     run.decode(b, kDst, block.index[kDst]);
-    if (reads_sources) run.decode(b, kSrc, block.index[kSrc]);
+    run.decode(b, kSrc, block.index[kSrc]);
     for (size_t i = 0; i < run.block_size(b); ++i) {
-      if (reads_sources && std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i]) {
+      if (std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i]) {
         caller = sources[block.index[kSrc][i]];
         is_good = known_good_.contains(caller);
+        bit = 1 << hash(caller) % 8;
       }
       if (is_good) continue;
       const tensor::Index host = block.index[kDst][i];
       const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
-      const std::atomic_ref cells(cells_[spot_of(host, circle)]);
-      const uint8_t before = cells.load(std::memory_order_relaxed);
-      if (before < kPolicy.cells_of_busy_host) cells.store(before + 1, std::memory_order_relaxed);
+      const std::atomic_ref callers(callers_[spot_of(host, circle)]);
+      if ((callers.load(std::memory_order_relaxed) & bit) == 0)
+        callers.fetch_or(bit, std::memory_order_relaxed);
     }
   }
 }
@@ -58,10 +58,10 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
                           shared <= shared_ &&
                           (changes.empty() || changes.labels(kDst).agrees_with(destinations));
   if (!is_current) {
-    cells_.clear();
+    callers_.clear();
     shared_ = shared;
   }
-  cells_.resize(shared_ + destinations.size());
+  callers_.resize(shared_ + destinations.size());
   known_ = destinations;
   known_good_ = known_good;
   if (is_current) {
@@ -76,7 +76,7 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
 }
 
 bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
-  return cells_[spot_of(destination, circle)] == kPolicy.cells_of_busy_host;
+  return std::popcount(callers_[spot_of(destination, circle)]) >= kPolicy.callers_of_busy_host;
 }
 
 }  // namespace tidecp::findings

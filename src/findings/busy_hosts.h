@@ -8,9 +8,9 @@
 
 namespace tidecp::findings {
 
-// The destinations that many of a worker's cells name. A source that calls mostly those is a client
-// of some service, or a monitor, however many they are. Known-good sources do not count, and a
-// destination is busy only for the circle of callers that makes it so.
+// The destinations that many of a worker's sources call. A source that calls mostly those is a
+// client of some service, or a monitor, however many they are. Known-good sources do not count, and
+// a destination is busy only for the circle of callers that makes it so.
 class BusyHosts {
  public:
   // `changes` are those since the last call. It counts only them, unless much else has happened to
@@ -33,9 +33,9 @@ class BusyHosts {
   tensor::Labels known_;
   Networks known_good_ = Networks::of({});
   SiteWatch sources_;
-  // Up to the bar. The first `shared_` are of the circles of sites, under hashes, since a count for
-  // each could take as much memory as the cells. Then comes circle 0 of each destination.
-  std::vector<uint8_t> cells_;
+  // Each caller sets a bit. The first `shared_` are of the circles of sites, under hashes, since a
+  // byte for each could take as much memory as the cells. Then comes circle 0 of each destination.
+  std::vector<uint8_t> callers_;
   size_t shared_ = 0;
   uint64_t counted_ = 0;
 };

@@ -47,9 +47,10 @@ void CallerCounter::Intake::add(const Fibre& fibre) {
     source_is_sited_ = site_of(counter_.labels_[flows::kSrc][fibre.src]) != 0;
   if (source_is_sited_ && !counts.is_shared && site_of(counter_.labels_[kDst][fibre.dst]) == 0)
     counts.is_shared = true;
-  if (const std::optional<Caller> caller = steadiness(fibre, counter_.labels_[kHour])) {
+  if (const std::optional<Timer> timer =
+          timer_of(fibre, counter_.labels_[kHour], counter_.bin_seconds_)) {
     counts.steady.fetch_add(1, std::memory_order_relaxed);
-    if (is_lasting(*caller)) counts.has_lasting = true;
+    if (timer->bits >= kPolicy.sure_bits) counts.has_lasting = true;
     return;
   }
   Pending& pending = pending_[fibre.dst & (pending_.size() - 1)];
@@ -64,7 +65,7 @@ void CallerCounter::Intake::add(const Fibre& fibre) {
 
 Calls CallerCounter::calls(tensor::Index destination) const {
   const Counts& it = counts_[destination];
-  return {it.steady, it.strangers, it.has_lasting};
+  return {it.steady, it.strangers};
 }
 
 // If every worker had too many strangers for its steady callers, so would all of them together.
@@ -72,7 +73,7 @@ std::vector<Key> CallerCounter::suspects() const {
   std::vector<Key> keys;
   for (size_t index = 0; index < counts_.size(); ++index) {
     const Counts& it = counts_[index];
-    if (it.steady > 0 && (it.has_lasting || it.is_shared || calls(index).is_rare()))
+    if (it.steady > 0 && (it.has_lasting || it.is_shared || !calls(index).is_crowded()))
       keys.push_back(labels_[kDst][index]);
   }
   std::ranges::sort(keys);
@@ -82,7 +83,7 @@ std::vector<Key> CallerCounter::suspects() const {
 void CallerCounter::mark_popular(tensor::LabelSet& popular) const {
   for (size_t index = 0; index < counts_.size(); ++index) {
     const Counts& it = counts_[index];
-    if (it.hopeless >= kPolicy.strangers_of_popular && !Calls{it.steady, it.hopeless}.is_rare())
+    if (it.hopeless >= kPolicy.strangers_of_popular && Calls{it.steady, it.hopeless}.bar() > 0)
       popular.insert(index);
   }
 }

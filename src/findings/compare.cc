@@ -5,6 +5,7 @@
 
 #include "findings/beacons.h"
 #include "findings/growth.h"
+#include "findings/precedent.h"
 #include "findings/room.h"
 
 namespace tidecp::findings {
@@ -64,6 +65,11 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good.hosts()))
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
   if (!is_full) next.components = before.components;
+  // Only deep surveys read the history.
+  if (!is_full && is_of_one_source(next.kind)) {
+    next.seen_before = before.seen_before;
+    set_weight(next, before.weight);
+  }
   packed = Packed::of(next);
   if (!growth.empty()) candidate.growth = Blob(wire::encode(growth));
 }
@@ -165,6 +171,7 @@ void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& 
 }  // namespace
 
 bool Scope::contains(const Subject& subject) const {
+  if (subject.kind == Kind::kDistributedScan) return is_full();
   return subject.kind == Kind::kBeacon
              ? beacons && !std::ranges::binary_search(passed_over, subject.host)
              : !sources || std::ranges::binary_search(*sources, subject.host);

@@ -43,9 +43,12 @@ struct Pattern {
 
   // Zero if it does not show the finding.
   float match(const Finding& it) const {
-    return src.energy_of(it.src) *
-           (it.kind == Kind::kHostScan ? dst.wide() : dst.energy_of(it.dst)) *
-           (it.kind == Kind::kPortScan ? port.wide() : port.energy_of(it.port));
+    const bool is_distributed = it.kind == Kind::kDistributedScan;
+    const bool has_many_hosts =
+        is_distributed ? it.target.is_network() : it.kind == Kind::kHostScan;
+    const bool has_many_ports = is_distributed ? !has_many_hosts : it.kind == Kind::kPortScan;
+    return src.energy_of(it.src) * (has_many_hosts ? dst.wide() : dst.energy_of(it.dst)) *
+           (has_many_ports ? port.wide() : port.energy_of(it.port));
   }
 };
 

@@ -59,6 +59,7 @@ void Fan::add(const Fan& other) {
     own.hosts += spread.hosts;
     own.seen_once += spread.seen_once;
     own.busy += spread.busy;
+    own.flows += spread.flows;
   }
 }
 

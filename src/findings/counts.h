@@ -44,6 +44,7 @@ struct Fan {
     uint64_t hosts = 0;
     uint64_t seen_once = 0;  // Those that have a cell in just one bin.
     uint64_t busy = 0;       // Those that many others call.
+    double flows = 0;
   };
 
   uint64_t width = 0;  // Distinct labels.

@@ -15,14 +15,11 @@ enum class Depth : uint8_t {
 // where not to look.
 class DeepSurveyor {
  public:
-  explicit DeepSurveyor(uint64_t bin_seconds) : bin_seconds_(bin_seconds) {}
-
   // Collective. Only the root's `book` is read.
   Surveyed survey(Team& team, Depth depth, const tensor::CellStore& store, const Book& book,
                   const Terms& terms = {});
 
  private:
-  uint64_t bin_seconds_;
   tensor::Labels destinations_;  // Those that `popular_` is of.
   tensor::LabelSet popular_;
 };

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <numeric>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,8 +15,12 @@
 namespace tidecp::findings {
 
 // Records store the numbers, so a new kind goes at the end.
-enum class Kind : uint8_t { kPortScan, kHostScan, kBeacon };
-inline constexpr std::array<std::string_view, 3> kKindNames = {"port_scan", "host_scan", "beacon"};
+enum class Kind : uint8_t { kPortScan, kHostScan, kBeacon, kDistributedScan };
+inline constexpr std::array<std::string_view, 4> kKindNames = {"port_scan", "host_scan", "beacon",
+                                                               "distributed_scan"};
+
+// Whether its subject is its only source.
+constexpr bool is_of_one_source(Kind kind) { return kind <= Kind::kHostScan; }
 
 inline std::string_view name_of(Kind kind) { return kKindNames.at(static_cast<size_t>(kind)); }
 
@@ -35,12 +40,15 @@ struct ByKind {
   bool operator==(const ByKind&) const = default;
 };
 
-// Two findings with one subject are the same finding. A scan is known by its source, and a beacon
-// by its destination and port.
+// Two findings with one subject are the same finding. A scan is known by its source, a beacon by
+// its lowest destination and its port, and a distributed scan by its target.
 struct Subject {
   Kind kind = Kind::kPortScan;
   Key host;
-  Key port;  // Zero for a scan.
+  // Zero for a scan, unless its target is a network. That has `port.high` bits for its hosts.
+  Key port;
+
+  bool is_network() const { return port.high != 0; }
 
   friend auto operator<=>(const Subject&, const Subject&) = default;
 
@@ -103,7 +111,15 @@ struct Finding {
 
   Detail detail;
 
+  // Control records of format 5 have none of the fields below.
+  std::optional<uint64_t> seen_before;  // A bin of the history that has the same activity.
+  float weight = 1;                     // How new the activity is. See set_weight().
+  std::vector<float> caller_scores;     // Of a beacon: one for each of the detail's callers.
+  Subject target;                       // Of a distributed scan,
+  KeySet scanners;                      // and all of its sources.
+
   Subject subject() const {
+    if (kind == Kind::kDistributedScan) return target;
     return kind == Kind::kBeacon ? Subject{kind, dst.at(0), port.at(0)} : Subject{kind, src.at(0)};
   }
 
@@ -112,7 +128,10 @@ struct Finding {
 
 inline constexpr uint64_t kNetworkHosts = 256;
 
-// The first of the 256 addresses around a host: its /24, in IPv4.
-constexpr Key network_of(Key host) { return {host.high, host.low & ~(kNetworkHosts - 1)}; }
+// The first of the addresses that differ from a host's in so many bits. By default that is its
+// *block*, which is a /24 in IPv4.
+constexpr Key network_of(Key host, uint64_t host_bits = 8) {
+  return {host.high, host.low >> host_bits << host_bits};
+}
 
 }  // namespace tidecp::findings

@@ -116,6 +116,11 @@ void attach(const Details& details, std::span<Finding> findings) {
   for (size_t i = 0; i < details.size(); ++i) findings[i].detail.value = details[i];
 }
 
+void reduce(std::vector<Packed>& found) {
+  std::erase_if(found, [](const Packed& it) { return it.kind == Kind::kDistributedScan; });
+  for (Packed& it : found) it = packed_of(Update::of({.put = {{it}}}).put.front());
+}
+
 Update Update::of(const findings::Update& update) {
   Update old{update.extent.batches};
   for (const auto& put : update.put) {

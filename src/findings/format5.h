@@ -48,6 +48,9 @@ Details details_of(std::span<const Finding> findings);
 // Does nothing unless there is one for each.
 void attach(const Details& details, std::span<Finding> findings);
 
+// Leaves only what this format can hold of the findings.
+void reduce(std::vector<Packed>& found);
+
 struct Update {
   uint64_t batches = 0;
   std::vector<Finding> put;

@@ -46,16 +46,17 @@ Growth::Mode Growth::Mode::read(wire::Reader& reader) {
 }
 
 Growth Growth::between(const Finding& before, const Finding& now) {
-  const auto gain_in = [&](auto count, auto list, auto set) {
-    const auto of = [&](const Finding& it) {
-      return labels_of(it.*count, it.*list, it.detail.*set, it.detail.is_missing());
-    };
-    return gain(of(before), of(now));
+  // `hosts` is of one mode, and the other's list is then complete.
+  const auto modes_of = [](const Finding& it) {
+    const Detail& detail = it.detail;
+    const KeySet& sources = it.kind == Kind::kDistributedScan ? it.scanners : detail.hosts;
+    return std::array{labels_of(it.sources, it.src, sources, detail.is_missing()),
+                      labels_of(it.destinations, it.dst, detail.hosts, detail.is_missing()),
+                      labels_of(it.ports, it.port, detail.ports, detail.is_missing())};
   };
-  // The mode of the subject has one label, so `hosts` is read only for the other.
-  return {gain_in(&Finding::sources, &Finding::src, &Detail::hosts),
-          gain_in(&Finding::destinations, &Finding::dst, &Detail::hosts),
-          gain_in(&Finding::ports, &Finding::port, &Detail::ports)};
+  const std::array old = modes_of(before);
+  const std::array next = modes_of(now);
+  return {gain(old[0], next[0]), gain(old[1], next[1]), gain(old[2], next[2])};
 }
 
 }  // namespace tidecp::findings

@@ -62,7 +62,7 @@ TEST(Lookalikes, AKnownGoodScannerMakesNoHostBusy) {
   Traffic worm;
   for (uint32_t i = 0; i < 200; ++i) worm.add(kAttacker, ipv4(mix(i)), 445, 1);
   const Surveyed quick = quickly.survey(team, store, store.apply(worm.entries), {}, {}, terms);
-  const Surveyed full = DeepSurveyor(3600).survey(team, Depth::kFull, store, {}, terms);
+  const Surveyed full = DeepSurveyor().survey(team, Depth::kFull, store, {}, terms);
   EXPECT_THAT(kinds_of(quick.findings), ElementsAre(Kind::kHostScan));
   EXPECT_THAT(kinds_of(full.findings), ElementsAre(Kind::kHostScan));
 }
@@ -98,13 +98,13 @@ TEST(Lookalikes, OnlyAFibreThatAScanCountsIsNoBeacon) {
   const Surveyed full = full_survey(team, store);
   ASSERT_THAT(kinds_of(full.findings), ElementsAre(Kind::kHostScan, Kind::kBeacon));
   EXPECT_THAT(full.findings[1].unpack().dst, ElementsAre(ipv4(kBlock + 7)));
-  EXPECT_THAT(DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book_of(full)).findings,
+  EXPECT_THAT(DeepSurveyor().survey(team, Depth::kBeacons, store, book_of(full)).findings,
               ElementsAre(full.findings[1]));
 }
 
-// Under 48 bins the polls of the popular hosts do not count, so the other seven are beacons.
+// After 8 bins the polls of the popular hosts do not count, so the other seven are beacons.
 TEST(Lookalikes, ASurveyOfBeaconsAgreesWithAFullOneOnAMonitorOfPopularHosts) {
-  for (const uint64_t hours : {20, 50}) {
+  for (const uint64_t hours : {8, 50}) {
     Traffic traffic;
     sweep(traffic, kBlock, 10, 161, hours, 12);
     for (uint32_t client = 0; client < 60; ++client)
@@ -112,9 +112,9 @@ TEST(Lookalikes, ASurveyOfBeaconsAgreesWithAFullOneOnAMonitorOfPopularHosts) {
     traffic.add_calls(kAttacker, kVictim, {12, 12, 12});
     const tensor::CellStore store = traffic.store();
     SoloTeam team;
-    DeepSurveyor surveyor(3600);
+    DeepSurveyor surveyor;
     const Surveyed full = surveyor.survey(team, Depth::kFull, store, {});
-    EXPECT_EQ(full.findings.size(), hours < 48 ? 8 : 1);
+    EXPECT_EQ(full.findings.size(), hours == 8 ? 8 : 1);
     const Book book = book_of(full);
     const Surveyed beacons = surveyor.survey(team, Depth::kBeacons, store, book);
     const Update update = compare(book, beacons);

@@ -1,62 +1,134 @@
 #include "findings/pace.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <cmath>
+#include <numbers>
 
 #include "findings/policy.h"
 
 namespace tidecp::findings {
 namespace {
 
-// Nothing if the fibre does not keep a pace, with however few flows.
-std::optional<Caller> pace_of(const Fibre& fibre, const tensor::Labels& bins) {
-  Caller caller{.flows = fibre.flows(), .first_bin = ~uint64_t{0}};
-  absl::InlinedVector<double, 32> counts;
-  for (const Fibre::Cell& cell : fibre.cells) {
-    counts.push_back(cell.flows);
-    caller.first_bin = std::min(caller.first_bin, bins[cell.bin].low);
-    caller.last_bin = std::max(caller.last_bin, bins[cell.bin].low);
-  }
+// The logarithm of how much likelier a normal sample is under its own variance than under one that
+// is 1 / ratio times as large.
+double bits_of_ratio(double ratio) {
+  return std::copysign((ratio - 1 - std::log(ratio)) / 2 / std::numbers::ln2, 1 - ratio);
+}
 
+// The distances between the bins that have flows, in bins.
+struct Gaps {
+  double longest = 0;
+  double bits = 0;  // The evidence that they are a period. Bins at random have geometric gaps.
+};
+
+Gaps gaps_of(std::span<const Beat> beats, uint64_t bin_seconds) {
+  Gaps gaps;
+  double sum = 0;
+  double squares = 0;
+  for (size_t i = 1; i < beats.size(); ++i) {
+    const double gap = static_cast<double>(beats[i].bin - beats[i - 1].bin) / bin_seconds;
+    gaps.longest = std::max(gaps.longest, gap);
+    sum += gap;
+    squares += gap * gap;
+  }
+  const auto count = static_cast<double>(beats.size() - 1);
+  const double mean = sum / count;
+  if (beats.size() >= kPolicy.periodic_bins && mean >= kPolicy.least_period) {
+    const double variance = squares / count - mean * mean + kPolicy.variance_of_gaps;
+    gaps.bits = std::max((count - 1) * bits_of_ratio(variance / (mean * (mean - 1))), 0.0);
+  }
+  return gaps;
+}
+
+// Nothing if the counts keep no pace, with however few flows.
+std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
+  Caller caller{.first_bin = beats.front().bin, .last_bin = beats.back().bin};
+  absl::InlinedVector<double, 32> counts;
+  for (const Beat& beat : beats) {
+    counts.push_back(beat.flows);
+    caller.flows += beat.flows;
+  }
   std::ranges::nth_element(counts, counts.begin() + counts.size() / 2);
   const double level = counts[counts.size() / 2];
-  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 ? 1 : 0);
-  size_t judged = counts.size();
+  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 || is_unbroken ? 1 : 0);
+  // The last bin may still be filling.
+  const size_t judged = beats.size() - (beats.back().flows < level - tolerance ? 1 : 0);
   double distance = 0;
-  for (const Fibre::Cell& cell : fibre.cells) {
-    if (std::abs(cell.flows - level) <= tolerance) {
+  double squares = 0;
+  for (const Beat& beat : beats) {
+    if (const double off = std::abs(beat.flows - level); off <= tolerance) {
       ++caller.steady_bins;
-      distance += std::abs(cell.flows - level);
-    } else if (cell.flows < level && bins[cell.bin].low == caller.last_bin) {
-      --judged;  // It may still be filling.
+      distance += off;
+      squares += off * off;
     }
   }
-  if (caller.steady_bins < kPolicy.steady_bins ||
-      caller.steady_bins < kPolicy.steady_share * judged) {
-    return std::nullopt;
-  }
+  const double near = caller.steady_bins;
+  if (near < kPolicy.steady_bins || near < kPolicy.steady_share * judged) return std::nullopt;
   caller.level = static_cast<float>(level);
-  caller.wobble = static_cast<float>(distance / caller.steady_bins / level);
-  return caller;
+  caller.wobble = static_cast<float>(distance / near / level);
+  // A timer starts and stops in the middle of a bin, so to fall short there is no variance.
+  for (const Beat& end : {beats.front(), beats.back()}) {
+    if (const double short_by = level - end.flows; short_by > 0 && short_by <= tolerance)
+      squares -= short_by * short_by;
+  }
+  const double bits = (near - 1) * bits_of_counts(level, squares / near) -
+                      kPolicy.bits_of_stray_bin * (static_cast<double>(judged) - near);
+  return Timer{caller, std::max(bits, 0.0)};
 }
 
 }  // namespace
 
-std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins) {
-  if (fibre.cells.size() < kPolicy.steady_bins || fibre.flows() < kPolicy.steady_flows)
-    return std::nullopt;
-  return pace_of(fibre, bins);
+Beats beats_of(const Fibre& fibre, const tensor::Labels& bins) {
+  Beats beats;
+  for (const Fibre::Cell& cell : fibre.cells) beats.push_back({bins[cell.bin].low, cell.flows});
+  if (!std::ranges::is_sorted(beats, {}, &Beat::bin)) std::ranges::sort(beats, {}, &Beat::bin);
+  return beats;
 }
 
-bool is_lasting(const Caller& caller) { return caller.steady_bins >= kPolicy.popular_target_bins; }
+double bits_of_counts(double level, double variance) {
+  const double swing = kPolicy.swing_of_use * level;
+  return bits_of_ratio(std::max(variance, kPolicy.variance_of_counts) / (level + swing * swing));
+}
+
+std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds) {
+  if (beats.size() < kPolicy.steady_bins) return std::nullopt;
+  const Gaps gaps = gaps_of(beats, bin_seconds);
+  const bool is_unbroken = beats.size() >= kPolicy.unbroken_bins && gaps.longest <= 2;
+  std::optional<Timer> timer = pace_of(beats, is_unbroken);
+  if (!timer || !(timer->caller.flows >= kPolicy.steady_flows || is_unbroken ||
+                  gaps.bits >= kPolicy.periodic_bits)) {
+    return std::nullopt;
+  }
+  timer->bits += gaps.bits;
+  if (timer->caller.steady_bins >= kPolicy.lasting_bins)
+    timer->bits = std::max(timer->bits, kPolicy.sure_bits);
+  return timer;
+}
+
+std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins,
+                              uint64_t bin_seconds) {
+  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
+  return timer_of(beats_of(fibre, bins), bin_seconds);
+}
+
+KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds) {
+  std::vector<Key> bins;
+  bins.reserve(beats.size());
+  for (const Beat& beat : beats) bins.push_back({0, beat.bin / bin_seconds});
+  return KeySet::of(bins);
+}
+
+bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins) {
+  double flows = 0;
+  for (const Beat& beat : beats) flows += beat.flows;
+  if (flows > kPolicy.most_flows_per_cell * beats.size()) return false;
+  if (!kPolicy.is_monitoring(port)) return true;
+  const std::optional<Timer> polls = pace_of(beats, false);
+  return !polls || polls->caller.steady_bins < kPolicy.polled_bins_of(retained_bins) ||
+         polls->caller.level < kPolicy.polls_in_bin;
+}
 
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {
-  if (fibre.flows() > kPolicy.most_flows_per_cell * fibre.cells.size()) return false;
-  if (!kPolicy.is_monitoring(port)) return true;
-  const std::optional<Caller> caller = pace_of(fibre, bins);
-  return !caller || caller->steady_bins < kPolicy.polled_bins_of(retained_bins) ||
-         caller->level < kPolicy.polls_in_bin;
+  return is_probe(beats_of(fibre, bins), port, retained_bins);
 }
 
 }  // namespace tidecp::findings

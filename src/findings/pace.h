@@ -2,6 +2,8 @@
 
 // What the counts of one fibre say of it.
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 
 #include "findings/fibres.h"
@@ -9,14 +11,36 @@
 
 namespace tidecp::findings {
 
-// Nothing if the fibre is not steady. It leaves the caller's `source`, `bins` and `is_probe`
+// The flows of one bin, which starts at so many epoch seconds.
+struct Beat {
+  uint64_t bin = 0;
+  double flows = 0;
+};
+
+// Beats ascend by bin, and none is without flows.
+using Beats = absl::InlinedVector<Beat, 32>;
+Beats beats_of(const Fibre& fibre, const tensor::Labels& bins);
+
+// Calls that keep a pace.
+struct Timer {
+  Caller caller;
+  double bits = 0;  // The evidence that a timer makes them, and not ordinary use.
+};
+
+// Nothing if the calls are not steady. It leaves the caller's `source`, `bins` and `is_probe`
 // unset.
-std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins);
+std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds);
+std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins, uint64_t bin_seconds);
 
-// Whether a steady caller counts even if its destination is popular.
-bool is_lasting(const Caller& caller);
+// The evidence in each bin of counts that have this level and variance. It is negative if they vary
+// more than ordinary use does.
+double bits_of_counts(double level, double variance);
 
-// Whether it could be part of a host scan: it has few flows, and is not a monitor's.
+// For Caller::bins.
+KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds);
+
+// Whether it could be part of a scan: it has few flows, and is not a monitor's.
+bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins);
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins);
 
 }  // namespace tidecp::findings

@@ -9,8 +9,9 @@
 #include "findings/sites.h"
 #include "flows/address.h"
 
-// The bytes are, in this order: the subject's hosts, the ports, the components, the hosts at the
-// other end, and then all that no filter reads.
+// The bytes are, in this order: the near end, the ports, the components, the hosts at the
+// other end, and then all that no filter reads. The *near* end is the subject's host, with a
+// beacon's other addresses, or else a distributed scan's target and sources.
 
 namespace tidecp::findings {
 namespace {
@@ -18,7 +19,7 @@ namespace {
 constexpr Key kAnyHost = flows::ipv4(0);
 
 // A stored reason has the byte 0x80 + i in place of phrase i, so new ones go at the end.
-constexpr std::array<std::string_view, 17> kPhrases = {
+constexpr std::array<std::string_view, 22> kPhrases = {
     "Tried one port of ",
     "Tried ",
     " ports of one host, up to ",
@@ -35,7 +36,12 @@ constexpr std::array<std::string_view, 17> kPhrases = {
     " flows a bin, give or take ",
     "%, for ",
     " bins. Hardly anyone else calls this destination.",
-    " bins. The destination has other callers too."};
+    " bins. The destination has other callers too.",
+    " It moves among ",
+    " addresses.",
+    "Between them, the sources tried ",
+    " hosts in one network. None tried more than ",
+    " ports of one host. None tried more than "};
 
 std::string abbreviated(const std::string& reason) {
   static const auto codes = [] {
@@ -83,6 +89,13 @@ void visit_mode(wire::Reader& reader, Key near, Visit visit) {
 
 void skip(KeyRange /*run*/) {}
 
+template <class Visit>
+void visit_near_end(wire::Reader& reader, Kind kind, Visit visit) {
+  if (kind != Kind::kDistributedScan) return visit_runs(reader, kAnyHost, visit);
+  reader.get<Subject>();
+  visit_mode(reader, kAnyHost, visit);
+}
+
 // Bins are written in units of their greatest common divisor, which makes them consecutive.
 void put_hours(wire::Writer& writer, const Finding& finding) {
   uint64_t unit = finding.first_seen.low;
@@ -107,7 +120,12 @@ Bytes encode(const Finding& it) {
   const bool is_beacon = it.kind == Kind::kBeacon;
   const Detail& detail = it.detail;
   wire::Writer writer;
-  put_keys(writer, is_beacon ? it.dst : it.src, kAnyHost);
+  if (it.kind == Kind::kDistributedScan) {
+    writer.put(it.target);
+    put_mode(writer, it.src, it.scanners, kAnyHost);
+  } else {
+    put_keys(writer, is_beacon ? it.dst : it.src, kAnyHost);
+  }
   put_mode(writer, it.port, detail.ports, {});
   writer.put(it.components);
   put_mode(writer, is_beacon ? it.src : it.dst, detail.hosts, kAnyHost);
@@ -118,6 +136,9 @@ Bytes encode(const Finding& it) {
   writer.put(abbreviated(it.reason));
   writer.put(detail.targets);
   writer.put(detail.callers);
+  writer.put(it.caller_scores);
+  writer.put(it.weight);
+  writer.put(it.seen_before);
   return writer.take();
 }
 
@@ -134,9 +155,11 @@ Finding summary_of(Finding finding) {
   Detail& detail = finding.detail;
   shorten(is_beacon ? finding.src : finding.dst, detail.hosts);
   shorten(finding.port, detail.ports);
+  if (finding.kind == Kind::kDistributedScan) shorten(finding.src, finding.scanners);
   // Without the callers, to hide one cannot correct the figures.
   detail.hosts.is_exact &= detail.ports.is_exact && !is_beacon;
   detail.callers.clear();
+  finding.caller_scores.clear();
   if (detail.targets.size() > kPolicy.summary_target_bytes) detail.targets.clear();
   return finding;
 }
@@ -145,12 +168,13 @@ wire::Reader reader_of(const Packed& packed) {
   return wire::Reader((packed.whole.empty() ? packed.summary : packed.whole).view());
 }
 
-// Whether the subject's host, or one at the other end, is among these.
-bool names(const Packed& packed, const Networks& hosts, bool as_subject, bool at_other_end) {
+// Whether a host at the near end, or one at the other end, is among these.
+bool names(const Packed& packed, const Networks& hosts, bool at_near_end, bool at_other_end) {
   if (hosts.empty()) return false;
   bool found = false;
   wire::Reader reader = reader_of(packed);
-  visit_runs(reader, kAnyHost, [&](KeyRange run) { found |= as_subject && hosts.meets(run); });
+  visit_near_end(reader, packed.kind,
+                 [&](KeyRange run) { found |= at_near_end && hosts.meets(run); });
   if (found || !at_other_end) return found;
   visit_mode(reader, {}, skip);
   reader.get<std::vector<uint64_t>>();
@@ -173,7 +197,12 @@ Finding Packed::unpack() const {
   Finding it{.id = id, .born = born, .kind = kind, .score = score};
   Detail& detail = it.detail;
   wire::Reader reader = reader_of(*this);
-  (is_beacon ? it.dst : it.src) = get_keys(reader, kAnyHost);
+  if (kind == Kind::kDistributedScan) {
+    it.target = reader.get<Subject>();
+    get_mode(reader, it.src, it.scanners, kAnyHost);
+  } else {
+    (is_beacon ? it.dst : it.src) = get_keys(reader, kAnyHost);
+  }
   get_mode(reader, it.port, detail.ports, {});
   it.components = reader.get<std::vector<uint64_t>>();
   get_mode(reader, is_beacon ? it.src : it.dst, detail.hosts, kAnyHost);
@@ -185,13 +214,20 @@ Finding Packed::unpack() const {
   it.reason = spelt_out(reader.raw(reader.count()));
   detail.targets = reader.get<Bytes>();
   detail.callers = reader.get<Bytes>();
+  it.caller_scores = reader.get<std::vector<float>>();
+  it.weight = reader.get<float>();
+  it.seen_before = reader.get<std::optional<uint64_t>>();
   return it;
 }
 
 Subject Packed::subject() const {
   Subject subject{kind};
   wire::Reader reader(summary.view());
-  visit_runs(reader, kAnyHost, [&](KeyRange run) { subject.host = run.first; });
+  if (kind == Kind::kDistributedScan) return reader.get<Subject>();
+  bool is_first = true;
+  visit_runs(reader, kAnyHost, [&](KeyRange run) {
+    if (std::exchange(is_first, false)) subject.host = run.first;
+  });
   if (kind == Kind::kBeacon)
     visit_mode(reader, {}, [&](KeyRange run) { subject.port = run.first; });
   return subject;
@@ -206,14 +242,14 @@ bool Packed::has_source_among(const Networks& hosts) const {
 bool Packed::has_port(Key port) const {
   bool found = false;
   wire::Reader reader = reader_of(*this);
-  visit_runs(reader, kAnyHost, skip);
+  visit_near_end(reader, kind, skip);
   visit_mode(reader, {}, [&](KeyRange run) { found |= run.first <= port && port <= run.last; });
   return found;
 }
 
 std::vector<uint64_t> Packed::components() const {
   wire::Reader reader(summary.view());
-  visit_runs(reader, kAnyHost, skip);
+  visit_near_end(reader, kind, skip);
   visit_mode(reader, {}, skip);
   return reader.get<std::vector<uint64_t>>();
 }

@@ -28,7 +28,7 @@ struct Policy {
   double scattered_source_share = 0.75;
   double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
-  uint8_t cells_of_busy_host = 16;     // On one worker.
+  int callers_of_busy_host = 5;        // On one worker. They set bits of a byte by their hashes.
   double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
   // A repeated scan has the counts of a monitor, so only the port can speak for one: those of SNMP,
   // Munin, NRPE, Checkmk, Prometheus's exporters for Unix and Windows, Zabbix and NSClient++.
@@ -36,19 +36,84 @@ struct Policy {
   size_t polled_bins = 12;  // A fibre there is no probe if it keeps its pace for so long
   double polls_in_bin = 4;  // with so many flows.
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
+  // A browser also calls strangers on the web's ports, so a scan of those has higher bars.
+  uint64_t web_hosts = 1024;
+  double web_fresh_share = 0.9;
+  double web_busy_share = 0.25;
+  double most_flows_per_web_host = 2;
+
+  // Only a source with at most so many fibres is tried for the next rule, and for moving beacons.
+  size_t fibres_of_small_source = 8192;
+
+  // A source's share in a distributed scan is some ports of one host, or hosts of one network.
+  uint64_t ports_of_share = 4;
+  double victim_share = 1.0 / 32;  // Of the source's fibres.
+  struct Region {
+    uint64_t host_bits;
+    uint64_t least_hosts;
+    double least_share;  // Of the source's fibres on that port.
+  };
+  std::array<Region, 2> regions{{{16, 8, 0.25}, {24, 16, 0.9}}};
+  uint64_t distributed_sources = 8;
+  uint64_t distributed_targets = 128;
+  double overlap = 4;  // How often they may try a target on average.
+  double everyday_overlap = 2;
+  uint64_t hosts_of_full_block = 240;  // No service has so many, so any overlap is allowed.
 
   // A steady caller.
   size_t steady_bins = 3;
   double steady_flows = 24;
   double steady_tolerance = 0.25;  // Of the median count, plus one flow.
   double steady_share = 0.75;      // Of the bins in which it has flows.
+  size_t unbroken_bins = 12;       // With so many that nearly adjoin, any number of flows will do.
+  size_t periodic_bins = 5;        // Likewise if the gaps between so many
+  double least_period = 1.5;       // are this long on average,
+  double periodic_bits = 5;        // and so even.
 
-  // A beacon's destination has next to no other callers, or is called steadily for very long.
-  uint64_t strangers = 2;
+  // The evidence of a timer, in bits. Ordinary counts vary as a Poisson count does whose mean
+  // swings by this share. Bins cut a timer's calls, so less variance than below proves nothing.
+  double swing_of_use = 0.25;
+  double variance_of_counts = 0.25;
+  double variance_of_gaps = 0.1;
+  double bits_of_stray_bin = 2;  // These count against it.
+  double sure_bits = 24;         // They are enough whoever else calls the destination.
+  size_t lasting_bins = 48;      // A caller that keeps its pace for so long has them.
+
+  // Each doubling of a destination's strangers beyond those that are free calls for more evidence.
+  double strangers = 2;
   double strangers_per_caller = 0.25;
-  uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
-  size_t popular_target_bins = 48;
-  uint64_t steady_targets_of_sweep = 8;  // Of one source, on one host or in one network.
+  double bits_of_first_stranger = 5;
+  double bits_of_doubling = 5;
+  uint64_t strangers_of_popular = 6;         // With so many, only full surveys look at it again.
+  uint64_t most_sure_callers = 1024;         // A crowded destination with more is a service.
+  uint64_t steady_targets_of_sweep = 8;      // Of one source, on one host or in one network.
+  uint64_t steady_targets_of_resolver = 16;  // On the ports of DNS and NTP.
+
+  // A moving beacon.
+  size_t bins_of_address = 4;
+  double flows_of_address = 8;  // Either will do.
+  uint64_t most_fibres_of_address = 4;
+  size_t bins_of_own_timer = 8;
+  size_t most_candidate_addresses = 24;
+  size_t most_addresses = 12;
+  size_t moving_bins = 6;
+  double moving_bits = 8;
+
+  // A beacon's score follows its evidence up to this, so that the widest scans come first.
+  double best_beacon_score = 0.87;
+  double most_scored_bits = 2;  // For each bin.
+
+  // What is not new has its odds multiplied by one of these: by the first if the history has it,
+  // and by the second if it is a beacon that was there from the start.
+  double weight_of_usual = 0.05;
+  double weight_of_first = 0.25;
+  uint64_t look_back_seconds = 8UL * 86'400;
+  uint64_t reference_seconds = 86'400;
+  double onset_share = 0.2;      // A beacon is new if it began after this share of the known times.
+  size_t most_looked_up = 1024;  // Of the findings, in one survey,
+  Duration most_look_up_time = 10s;
+  size_t sources_looked_up = 8;
+  uint64_t labels_of_precedent = 64;
 
   // What a finding lists, and what its detail knows beyond that.
   size_t listed_sources = 1024;
@@ -115,6 +180,17 @@ struct Policy {
 
   bool is_monitoring(Key port) const { return std::ranges::count(monitoring_ports, port.low) > 0; }
   bool is_everyday(Key port) const { return std::ranges::count(everyday_ports, port.low) > 0; }
+
+  static bool is_web(Key port) { return port.low == 80 || port.low == 443; }
+
+  // A scattered scan has one port, or both of the web's, which then count as the first.
+  static Key family_of(Key port) { return is_web(port) ? Key{0, 80} : port; }
+
+  // The fewest hosts of such a scan. Resolvers and time servers call any number of strangers.
+  uint64_t scattered_hosts_on(Key port) const {
+    if (is_web(port)) return web_hosts;
+    return is_everyday(port) ? UINT64_MAX : scattered_hosts;
+  }
 
   // What takes the place of `polled_bins` if so many bins are retained, or with 0 all.
   size_t polled_bins_of(uint64_t retained) const {

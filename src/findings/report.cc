@@ -38,7 +38,8 @@ Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key>
 std::set<Key> listed_hosts(const Book& book, bool beacons) {
   std::set<Key> hosts;
   for (const Packed& it : book.current()) {
-    if ((it.kind == Kind::kBeacon) == beacons) hosts.insert(it.subject().host);
+    if (beacons ? it.kind == Kind::kBeacon : is_of_one_source(it.kind))
+      hosts.insert(it.subject().host);
   }
   return hosts;
 }

@@ -16,6 +16,7 @@ namespace tidecp::findings {
 struct Terms {
   KnownGood known_good;
   uint64_t retained_bins = 0;  // Or all.
+  uint64_t bin_seconds = 3600;
 };
 
 // The scans that some tiles show. Those of disjoint sources add up.
@@ -26,15 +27,18 @@ struct Scans {
   void add(Scans other);
 };
 
-// Something that adds up, for each of some hosts.
-template <class T>
-struct ByHost {
-  std::map<Key, T> values;
+// Something that adds up, for each of some names.
+template <class Name, class T>
+struct Sums {
+  std::map<Name, T> values;
 
-  void add(const ByHost& other) {
-    for (const auto& [host, value] : other.values) values[host].add(value);
+  void add(const Sums& other) {
+    for (const auto& [name, value] : other.values) values[name].add(value);
   }
 };
+
+template <class T>
+using ByHost = Sums<Key, T>;
 
 // Collective. The sum of every member's value, on the root. The root keeps it decoded, or it would
 // read and write all of it again for each member that it adds.

@@ -31,18 +31,34 @@ double most_flows_of_scanned_port(const Fan& fan, const Busiest& busiest) {
   return used > 0 && is_scan_left ? most : Targets::kAnyFlows;
 }
 
-bool is_scattered(Key port, const Fan::Spread& spread, uint64_t fibres_at_site) {
-  return spread.hosts >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
-         spread.hosts >= kPolicy.scattered_source_share * fibres_at_site &&
-         spread.seen_once >= kPolicy.scattered_fresh_share * spread.hosts &&
-         spread.busy <= kPolicy.scattered_busy_share * spread.hosts;
+// The hosts that a source probes at a site, on this port and those of its family.
+uint64_t hosts_of_family(Key port, uint64_t site, const SourceCounts& counts) {
+  const auto hosts_on = [&](uint64_t number) -> uint64_t {
+    const auto fan = counts.by_port.find({0, number});
+    if (fan == counts.by_port.end() || !fan->second.by_site.contains(site)) return 0;
+    return fan->second.by_site.at(site).hosts;
+  };
+  return Policy::is_web(port) ? hosts_on(80) + hosts_on(443) : hosts_on(port.low);
+}
+
+bool is_scattered(Key port, uint64_t site, const SourceCounts& counts) {
+  const Fan::Spread& spread = counts.by_port.at(port).by_site.at(site);
+  const bool is_web = Policy::is_web(port);
+  const uint64_t hosts = hosts_of_family(port, site, counts);
+  return hosts >= kPolicy.scattered_hosts_on(port) &&
+         hosts >= kPolicy.scattered_source_share * counts.fibres_by_site.at(site) &&
+         spread.seen_once >=
+             (is_web ? kPolicy.web_fresh_share : kPolicy.scattered_fresh_share) * spread.hosts &&
+         spread.busy <=
+             (is_web ? kPolicy.web_busy_share : kPolicy.scattered_busy_share) * spread.hosts &&
+         (!is_web || spread.flows <= kPolicy.most_flows_per_web_host * spread.hosts);
 }
 
 Targets::Sweep sweep_of(Key source, Key port, const Fan& fan, const SourceCounts& counts) {
   // For each site where the probes are scattered, the hosts outside its dense networks.
   std::map<uint64_t, uint64_t> outside;
   for (const auto& [site, spread] : fan.by_site) {
-    if (is_scattered(port, spread, counts.fibres_by_site.at(site))) outside[site] = spread.hosts;
+    if (is_scattered(port, site, counts)) outside[site] = spread.hosts;
   }
   Targets::Sweep sweep;
   for (const auto& [network, hosts] : fan.by_network) {
@@ -69,19 +85,12 @@ std::vector<Key> pivots_of(const std::map<Key, Fan>& fans) {
   return pivots;
 }
 
-std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
-  keys = keys.first(std::min(keys.size(), most));
-  return {keys.begin(), keys.end()};
-}
-
 Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vector<Key> hosts,
                  std::vector<Key> ports, const Targets& targets) {
   Fan all;
   for (const auto& [pivot, fan] : fans) all.add(fan);
-  // 20 targets score 0.39, a thousand 0.8, and 65,535 score 0.88.
-  const double decades = std::log10(std::max<double>(all.width, 10) / 10);
   Finding finding{.kind = kind,
-                  .score = static_cast<float>(decades / (decades + 0.5)),
+                  .score = score_of_scan(all.width),
                   .src = {source},
                   .dst = first_of(hosts, kPolicy.listed_hosts),
                   .port = first_of(ports, kPolicy.listed_ports),
@@ -129,6 +138,16 @@ Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
 }
 
 }  // namespace
+
+float score_of_scan(uint64_t targets) {
+  const double decades = std::log10(std::max<double>(targets, 10) / 10);
+  return static_cast<float>(decades / (decades + 0.5));
+}
+
+std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
+  keys = keys.first(std::min(keys.size(), most));
+  return {keys.begin(), keys.end()};
+}
 
 std::string grouped(double number) { return fmt::to_string(fmt::group_digits(uint64_t(number))); }
 

@@ -11,6 +11,11 @@ Targets judge(Key source, const Tally& tally);
 // The port scan and the host scan, if any. The tally is of the targets that judge() chose.
 std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally);
 
+// 20 targets score 0.38, a thousand 0.8, and 65,535 score 0.88.
+float score_of_scan(uint64_t targets);
+
+std::vector<Key> first_of(std::span<const Key> keys, size_t most);
+
 // A number with commas between its thousands, for a reason.
 std::string grouped(double number);
 

@@ -17,7 +17,8 @@ void Screen::add(const Fibre& fibre) {
   if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;
   destination_ = fibre.dst;
   is_wide_ |= ++ports_ >= kPolicy.ports_of_quiet_source;
-  ports_by_site_.add(may_span_sites_ ? site_of(labels_[flows::kDst][fibre.dst]) : 0, fibre.port);
+  ports_by_site_.add(may_span_sites_ ? site_of(labels_[flows::kDst][fibre.dst]) : 0,
+                     Policy::family_of(labels_[flows::kPort][fibre.port]).low);
   if (!crowds_.contains(fibre.dst)) return;
 
   const uint64_t spot =
@@ -30,9 +31,8 @@ void Screen::add(const Fibre& fibre) {
 Screen::Result Screen::finish() {
   bool scatters = false;
   ports_by_site_.for_each([&](uint64_t /*site*/, const Majority& port) {
-    scatters |= port.votes >= kPolicy.scattered_hosts &&
-                port.may_have(kPolicy.scattered_source_share) &&
-                !kPolicy.is_everyday(labels_[flows::kPort][port.leader]);
+    scatters |= port.votes >= kPolicy.scattered_hosts_on({0, port.leader}) &&
+                port.may_have(kPolicy.scattered_source_share);
   });
   const Result result{fibres_,
                       is_wide_ || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network)};

@@ -94,7 +94,7 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
       const Key host = labels_[kDst][fibre.dst];
       destinations.add(i, {host, {}});
       networks.add(i, {network_of(host), labels_[kPort][fibre.port]});
-      ports[i].add(site_of(part.source, host), fibre.port);
+      ports[i].add(site_of(part.source, host), Policy::family_of(labels_[kPort][fibre.port]).low);
       return true;
     });
   });
@@ -109,10 +109,12 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
   }
   for (const Majorities& of_tile : ports) {
     of_tile.for_each([&](uint64_t site, const Majority& port) {
-      if (port.may_have(kPolicy.scattered_source_share) &&
-          !kPolicy.is_everyday(labels_[kPort][port.leader])) {
-        targets.ports[labels_[kPort][port.leader]].add_site(part.source, site);
-      }
+      const Key leader{0, port.leader};
+      if (!port.may_have(kPolicy.scattered_source_share) ||
+          kPolicy.scattered_hosts_on(leader) == UINT64_MAX)
+        return;
+      targets.ports[leader].add_site(part.source, site);
+      if (Policy::is_web(leader)) targets.ports[{0, 443}].add_site(part.source, site);
     });
   }
   return targets;
@@ -151,6 +153,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
       add(fan, fibre, host, hosts);
       Fan::Spread& spread = fan.by_site[site];
       ++spread.hosts;
+      spread.flows += fibre.flows();
       spread.seen_once += fibre.cells.size() == 1;
       spread.busy += busy_.contains(fibre.dst, circle_of(part.source, host));
       if (targets.ports.at(port).networks.contains(network_of(host)))

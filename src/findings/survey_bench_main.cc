@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
 
   using findings::Depth;
   findings::QuickSurveyor quickly;
-  findings::DeepSurveyor deeply(3600);
+  findings::DeepSurveyor deeply;
   const auto time = [](const auto& survey) {
     const std::clock_t start = std::clock();
     survey();

@@ -56,7 +56,7 @@ TEST(Survey, TakesNeitherARepeatedScanNorAMonitorForManyBeacons) {
 
 TEST(Survey, FindsASweepInsideABusySource) {
   Traffic traffic;
-  for (uint32_t i = 0; i < 20'000; ++i) traffic.add(kAttacker, ipv4(mix(i)), 443, 0);
+  for (uint32_t i = 0; i < 20'000; ++i) traffic.add(kAttacker, ipv4(mix(i)), 443, 0, 1 + i % 5);
   EXPECT_THAT(traffic.survey(), IsEmpty());
   for (uint32_t host = 1; host < 255; ++host)
     traffic.add(kAttacker, ipv4(0x0a010100 + host), 22, 0);
@@ -157,7 +157,7 @@ TEST(Survey, CountsEveryListedScanAgainInTurn) {
   SoloTeam team;
   Book book = book_of(full_survey(team, traffic.store()));
   const tensor::CellStore empty = Traffic().store();
-  const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, empty, book);
+  const Surveyed beacons = DeepSurveyor().survey(team, Depth::kBeacons, empty, book);
   QuickSurveyor surveyor;
   for (const size_t left : {10, 0}) {
     book.apply(compare(book, surveyor.survey(team, empty, {}, book, beacons)), 2);
@@ -211,7 +211,7 @@ TEST(Survey, KnowsAMonitorOneOfWhoseHostsIsKnownGood) {
   for (uint32_t i = 0; i < 8; ++i) traffic.add_calls(kAttacker, ipv4(0x0a010100 + i), {12, 12, 12});
   SoloTeam team;
   const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{ipv4(0x0a010100)}))};
-  EXPECT_THAT(DeepSurveyor(3600).survey(team, Depth::kFull, traffic.store(), {}, terms).findings,
+  EXPECT_THAT(DeepSurveyor().survey(team, Depth::kFull, traffic.store(), {}, terms).findings,
               IsEmpty());
 }
 
@@ -222,7 +222,7 @@ TEST(Survey, CountsKnownGoodSourcesForNothing) {
   SoloTeam team;
   const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{kAttacker}))};
   for (const Depth depth : {Depth::kFull, Depth::kBeacons}) {
-    const Surveyed surveyed = DeepSurveyor(3600).survey(team, depth, traffic.store(), {}, terms);
+    const Surveyed surveyed = DeepSurveyor().survey(team, depth, traffic.store(), {}, terms);
     ASSERT_EQ(surveyed.findings.size(), 1);
     EXPECT_EQ(surveyed.findings[0].kind, Kind::kBeacon);
   }
@@ -255,10 +255,11 @@ TEST(Survey, HidesTheComponentWithTheCallerThatMadeIt) {
   }
 }
 
-TEST(Survey, ListsAPollerOfAPopularServerOnlyAfterTwoDays) {
+TEST(Survey, ListsARoughPollerOfAPopularServerOnlyAfterTwoDays) {
   Traffic traffic;
   for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(i)), kAttacker, 443, i % 8);
-  for (uint64_t hour = 0; hour < 47; ++hour) traffic.add(kVictim, kAttacker, 8443, hour, 12);
+  for (uint64_t hour = 0; hour < 47; ++hour)
+    traffic.add(kVictim, kAttacker, 8443, hour, 8 + 4 * (hour % 3));
   EXPECT_THAT(traffic.survey(), IsEmpty());
   traffic.add(kVictim, kAttacker, 8443, 47, 12);
   const std::vector<Finding> found = traffic.survey();
@@ -305,7 +306,7 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       store.recut(ranges[team.seat()]);
       const Surveyed full = full_survey(team, store);
       const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});
-      const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book);
+      const Surveyed beacons = DeepSurveyor().survey(team, Depth::kBeacons, store, book);
       const Surveyed recount = QuickSurveyor().survey(team, store, {}, book, beacons);
       if (!team.is_root()) return;
       EXPECT_EQ(sorted(findings_of(full)), whole) << seed;
@@ -341,7 +342,7 @@ TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
 // popular.
 TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
   SoloTeam team;
-  DeepSurveyor surveyor(3600);
+  DeepSurveyor surveyor;
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   for (uint64_t hour = 0; hour < 8; ++hour) {
     Traffic traffic;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cmath>
+
 #include "base/wire.h"
 #include "findings/counts.h"
 #include "findings/policy.h"
@@ -12,7 +14,8 @@ namespace {
 
 // The fewest fibres of a sweep.
 uint64_t bar_of(const Ray& ray) {
-  if (ray.kind != Ray::Kind::kPort) return kPolicy.steady_targets_of_sweep;
+  if (ray.kind != Ray::Kind::kPort || kPolicy.is_monitoring(ray.port))
+    return kPolicy.steady_targets_of_sweep;
   return kPolicy.is_everyday(ray.port) ? UINT64_MAX : kPolicy.scattered_hosts;
 }
 
@@ -50,10 +53,11 @@ template <class Test>
 std::set<Key> drop_callers_if(std::vector<Beacon>& beacons, Test test) {
   std::set<Key> destinations;
   for (Beacon& beacon : beacons) {
-    if (std::erase_if(beacon.callers, [&](const Caller& it) { return test(beacon, it); }) > 0)
+    if (std::erase_if(beacon.members,
+                      [&](const Beacon::Member& it) { return test(beacon, it.caller); }) > 0)
       destinations.insert(beacon.destination);
   }
-  std::erase_if(beacons, [](const Beacon& it) { return it.callers.empty(); });
+  std::erase_if(beacons, [](const Beacon& it) { return it.members.empty(); });
   return destinations;
 }
 
@@ -61,7 +65,7 @@ std::set<Key> drop_callers_if(std::vector<Beacon>& beacons, Test test) {
 RayWidths widths_of(std::span<const Beacon> beacons) {
   absl::flat_hash_map<Key, std::vector<const Beacon*>> by_source;
   for (const Beacon& beacon : beacons) {
-    for (const Caller& caller : beacon.callers) by_source[caller.source].push_back(&beacon);
+    for (const Beacon::Member& it : beacon.members) by_source[it.caller.source].push_back(&beacon);
   }
   RayWidths rays;
   for (const auto& [source, called] : by_source) {
@@ -84,8 +88,8 @@ std::array<Ray, 3> rays_of(Key source, Key destination, Key port) {
 std::set<Ray> rays_across_hosts(std::span<const Beacon> beacons) {
   std::set<Ray> rays;
   for (const Beacon& beacon : beacons) {
-    for (const Caller& caller : beacon.callers) {
-      for (const Ray& ray : rays_of(caller.source, beacon.destination, beacon.port)) {
+    for (const Beacon::Member& it : beacon.members) {
+      for (const Ray& ray : rays_of(it.caller.source, beacon.destination, beacon.port)) {
         if (ray.kind != Ray::Kind::kHost && bar_of(ray) != UINT64_MAX) rays.insert(ray);
       }
     }
@@ -119,6 +123,26 @@ void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> sc
       return reaches.try_emplace(it.second, *it.second).first->second.has(beacon, caller);
     });
   });
+}
+
+void weigh_crowds(std::vector<Beacon>& beacons) {
+  const auto ray_of = [](const Beacon& beacon, const Beacon::Member& it) {
+    return rays_of(it.caller.source, beacon.destination, beacon.port).back();
+  };
+  std::map<Ray, uint64_t> widths;
+  for (const Beacon& beacon : beacons) {
+    for (const Beacon::Member& it : beacon.members) ++widths[ray_of(beacon, it)];
+  }
+  for (Beacon& beacon : beacons) {
+    const bool may_resolve = kPolicy.is_everyday(beacon.port) && !Policy::is_web(beacon.port);
+    std::erase_if(beacon.members, [&](const Beacon::Member& it) {
+      return may_resolve && !it.is_sure &&
+             widths[ray_of(beacon, it)] >= kPolicy.steady_targets_of_resolver;
+    });
+    for (Beacon::Member& it : beacon.members)
+      it.score /= static_cast<float>(1 + std::log2(widths[ray_of(beacon, it)]) / 8);
+  }
+  std::erase_if(beacons, [](const Beacon& it) { return it.members.empty(); });
 }
 
 }  // namespace tidecp::findings

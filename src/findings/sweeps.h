@@ -40,4 +40,8 @@ std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacon
 // The same for the sweeps that these callers make, and for the fibres that one of `scans` counts.
 void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> scans);
 
+// The more beacons a source has on one port, the likelier it is a resolver or a proxy, and the less
+// each scores. A resolver keeps only its sure ones.
+void weigh_crowds(std::vector<Beacon>& beacons);
+
 }  // namespace tidecp::findings

@@ -44,7 +44,7 @@ inline Book book_of(const Surveyed& surveyed) {
 }
 
 inline Surveyed full_survey(Team& team, const tensor::CellStore& store) {
-  return DeepSurveyor(3600).survey(team, Depth::kFull, store, {});
+  return DeepSurveyor().survey(team, Depth::kFull, store, {});
 }
 
 struct Traffic {
@@ -79,7 +79,7 @@ struct Traffic {
 
   std::vector<Finding> survey(const Terms& terms = {}) const {
     SoloTeam team;
-    return findings_of(DeepSurveyor(3600).survey(team, Depth::kFull, store(), {}, terms));
+    return findings_of(DeepSurveyor().survey(team, Depth::kFull, store(), {}, terms));
   }
 };
 

@@ -14,6 +14,7 @@ constexpr size_t kCellsPerCounter = 8;
 
 // A scattered scan is wide, so a sample of its cells shows it. Those of busy hosts say nothing.
 constexpr uint64_t kSampleOneIn = 8;
+constexpr uint64_t kWebSampleOneIn = 64;
 constexpr uint8_t kSampledTrip = 10;
 
 // Only its upper half is well mixed.
@@ -32,10 +33,10 @@ bool Tripwire::counts_up(uint64_t spot) {
 
 // Counts a sampled cell. A source that has filled its counter, even before that was halved, cannot
 // be compared with its port.
-bool Tripwire::is_scattering(uint64_t source, uint64_t port) {
+bool Tripwire::is_scattering(uint64_t source, Key port, bool may_be_scanned) {
   const uint8_t of_source = samples_.add(source);
-  if (kPolicy.is_everyday({0, port})) return false;
-  const uint8_t of_port = samples_.add(mix(source + port + 1));
+  if (!may_be_scanned) return false;
+  const uint8_t of_port = samples_.add(mix(source + Policy::family_of(port).low + 1));
   return of_port >= kSampledTrip && of_source < 127 &&
          of_port >= kPolicy.scattered_source_share * of_source;
 }
@@ -69,8 +70,11 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
       const Key source = has_sites ? labels[kSrc][cell[kSrc]] : Key();
       const Key host = has_sites ? labels[kDst][cell[kDst]] : Key();
       if (!(knows_busy && busy_.contains(cell[kDst], circle_of(source, host)))) {
-        trips |= is_scattering(mix(~(site_of(source, host) << 32 | cell[kSrc])),
-                               labels[kPort][cell[kPort]].low);
+        const uint64_t caller = mix(~(site_of(source, host) << 32 | cell[kSrc]));
+        const Key port = labels[kPort][cell[kPort]];
+        trips |= is_scattering(caller, port, !kPolicy.is_everyday(port));
+        if ((spots[i] >> 24) % kWebSampleOneIn == 0)
+          trips |= is_scattering(mix(caller), port, Policy::is_web(port));
       }
     }
     if (trips) tripped.insert(labels[kSrc][cell[kSrc]]);

@@ -31,7 +31,7 @@ class Tripwire {
 
  private:
   bool counts_up(uint64_t spot);
-  bool is_scattering(uint64_t source, uint64_t port);
+  bool is_scattering(uint64_t source, Key port, bool may_be_scanned);
   void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels,
              absl::flat_hash_set<Key>& tripped);
 

@@ -20,7 +20,9 @@ json::array cut_lists(const Finding& finding, size_t top) {
 
 // Whether filters know all that a finding counted.
 bool filters_are_exact(const Finding& finding) {
-  return finding.detail.hosts.is_exact && finding.sources <= findings::kPolicy.kept_callers;
+  return finding.detail.hosts.is_exact && finding.scanners.is_exact &&
+         (finding.kind != findings::Kind::kBeacon ||
+          finding.sources <= findings::kPolicy.kept_callers);
 }
 
 void add_case(json::object& item, const findings::Case& it) {
@@ -61,6 +63,8 @@ json::object FindingWriter::listed(const Finding& finding) const {
                     {"hours", labels(flows::kHour, finding.hours)},
                     {"first_seen", finding.first_seen.low},
                     {"last_seen", finding.hours.back().low}};
+  if (version == nullptr || version->is_of_level6)
+    item["seen_before"] = finding.seen_before ? json::value(*finding.seen_before) : json::value();
   if (!finding.detail.is_missing()) {
     item["cut"] = cut_lists(finding, top);
     item["filters_exact"] = filters_are_exact(finding);

@@ -29,9 +29,10 @@ std::optional<findings::Networks> hosts_of(const Call& call, const flows::Sites&
 
 bool names_any(const Finding& finding, const findings::Networks& hosts) {
   const auto has = [&](Key host) { return hosts.contains(host); };
+  const auto meets = [&](findings::KeyRange it) { return hosts.meets(it); };
   return std::ranges::any_of(finding.src, has) || std::ranges::any_of(finding.dst, has) ||
-         std::ranges::any_of(finding.detail.hosts.ranges(),
-                             [&](findings::KeyRange it) { return hosts.meets(it); });
+         std::ranges::any_of(finding.detail.hosts.ranges(), meets) ||
+         std::ranges::any_of(finding.scanners.ranges(), meets);
 }
 
 }  // namespace
@@ -83,7 +84,7 @@ std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) 
     return std::nullopt;
   }
   if (!findings::may_hide(finding, hidden_)) return Passed{finding.score, &finding};
-  if (hidden_.contains(finding.subject().host)) return std::nullopt;
+  if (findings::is_of_one_source(finding.kind)) return std::nullopt;
   Finding rest = finding.unpack();
   if (!findings::hide(rest, hidden_) || (hosts_ && !names_any(rest, *hosts_))) return std::nullopt;
   return Passed{rest.score, &finding};

@@ -71,6 +71,7 @@ void get_findings(const Services& services, Call& call) {
                      {"kinds", kinds_json(by_kind)},
                      {"next", offset + limit < total ? json::value(offset + limit) : json::value()},
                      {"findings", std::move(list)}};
+  if (!info.is_of_level6) reply["kinds"].as_object().erase("distributed_scan");
   if (extent.unlisted.total() > 0) reply["unlisted"] = kinds_json(extent.unlisted);
   if (extent.unlisted.total() > 0 ||
       (extent.is_of_format5 && listed >= findings::format5::kMostCurrent)) {

@@ -9,6 +9,7 @@ void SurveyJobs::collect() {
 void SurveyJobs::describe(Situation& now) {
   const ledger::Published* latest = shop_.attempt.state().latest();
   now.surveys = surveys_.state();
+  now.surveys.history = shop_.attempt.state().history.next_serial;
   now.surveys.has_published = latest != nullptr && latest->attempt == shop_.attempt.number;
 }
 

@@ -58,6 +58,7 @@ void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
     // That format cannot say that a finding was dropped, so none is.
     now.most_current = findings::format5::kMostCurrent;
     now.may_drop = false;
+    findings::format5::reduce(surveyed.findings);
   }
   findings::Update update = findings::compare(*book, std::move(surveyed), now);
   const findings::Extent before = book->extent();

@@ -45,7 +45,8 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
     quick_.at -= quick_interval(now.workers);
     full_.at -= kPolicy.least_full_rest;
   }
-  if (std::exchange(stamp_, now.stamp) != now.stamp) note_change();
+  const uint64_t stamp = now.stamp + mix(now.surveys.history);
+  if (std::exchange(stamp_, stamp) != stamp) note_change();
   if (now.surveys.quick_running) return {};
   if (const std::optional<Depth> depth = choose_deep(now)) {
     beacons_ = {now.now, false};

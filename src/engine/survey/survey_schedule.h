@@ -21,6 +21,7 @@ struct SurveyState {
   Deep deep = Deep::kNone;         // One that is done waits for a quick one to record it.
   bool has_suspects_left = false;  // The last quick survey had no room for them.
   uint64_t listed = 0;             // The findings, as of that survey.
+  uint64_t history = 0;            // It changes with the history, which may change the scores.
   bool has_published = false;      // This attempt has.
 };
 

@@ -11,16 +11,18 @@ namespace {
 struct Proposal {
   std::vector<findings::KnownGood::Rule> known_good;
   uint64_t retained_bins = 0;
+  uint64_t bin_seconds = 0;
 };
 
 // Collective. Another worker's ledger may be behind the root's.
 findings::Terms agree_on_terms(Team& team, const Proposal& own) {
   const Proposal agreed = team.agree(own);
-  return {findings::KnownGood(agreed.known_good), agreed.retained_bins};
+  return {findings::KnownGood(agreed.known_good), agreed.retained_bins, agreed.bin_seconds};
 }
 
 Proposal proposal_of(const Attempt& attempt) {
-  return {known_good(attempt), attempt.state().retention.bins};
+  return {known_good(attempt), attempt.state().retention.bins,
+          attempt.settings.schema.bin_seconds()};
 }
 
 // The cells of the bins that are still filling, as if they had just arrived. A small share has time
@@ -50,13 +52,14 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
 void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
                          const Share& share) {
   const ledger::State& state = attempt.state();
-  if (!deeply_)
-    deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
   quickly_->note_deep_start();
   auto survey = [depth, book = state.findings.book, proposal = proposal_of(attempt),
-                 batches = covered_batches(state), store = share.store,
-                 surveyor = deeply_](const Attempt&, Team& team) {
+                 batches = covered_batches(state), store = share.store, known = past_,
+                 surveyor = deeply_](const Attempt& attempt, Team& team) {
     Deep deep{surveyor->survey(team, depth, store, *book, agree_on_terms(team, proposal)), batches};
+    Past past = *known;
+    past.learn(attempt, team, store, deep.surveyed);
+    deep.past = Shared(std::move(past));
     // The next survey must not start while any worker still uses its surveyor.
     team.gather(true);
     return deep;
@@ -68,6 +71,7 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
   if (state().deep != SurveyState::Deep::kDone) return std::nullopt;
   const Duration took = deep_->took();
   Deep deep = std::exchange(deep_, {})->take(attempt);
+  past_ = deep.past;
   if (took > 1s && attempt.self() == attempt.workers->front()) {
     spdlog::info("a survey of {} took {:.1f} s",
                  deep.surveyed.scope.is_full() ? "all cells" : "beacons", to_seconds(took));
@@ -77,14 +81,14 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
 
 void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Share& share) {
   const ledger::State& state = attempt.state();
-  auto survey = [deep = take_deep(attempt), book = state.findings.book,
+  std::optional<Deep> finished = take_deep(attempt);
+  auto survey = [deep = std::move(finished), past = past_, book = state.findings.book,
                  proposal = proposal_of(attempt), store = share.store, window = share.window_start,
                  changes = std::exchange(changes_, {}), is_first = !std::exchange(has_begun_, true),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
-    findings::Circumstances now{
-        .batches = deep ? deep->batches : 0,
-        .window_start = window.value_or(Key()),
-        .retained_seconds = proposal.retained_bins * attempt.settings.schema.bin_seconds()};
+    findings::Circumstances now{.batches = deep ? deep->batches : 0,
+                                .window_start = window.value_or(Key()),
+                                .retained_seconds = proposal.retained_bins * proposal.bin_seconds};
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       now.oldest_bin = by_time.begin()->first;
     const findings::Terms terms = agree_on_terms(team, proposal);
@@ -95,6 +99,7 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
                          deep ? std::optional(std::move(deep->surveyed)) : std::nullopt, terms);
     team.gather(true);
     Outcome outcome{surveyor->has_suspects_left()};
+    past->weigh(surveyed.findings);
     try {
       if (team.is_root()) record_findings(attempt, std::move(surveyed), std::move(now));
     } catch (const Error& error) {

@@ -2,6 +2,7 @@
 
 #include "engine/attempt/job.h"
 #include "engine/attempt/share.h"
+#include "engine/survey/past.h"
 #include "engine/survey/survey_schedule.h"
 #include "findings/quick_survey.h"
 
@@ -24,6 +25,7 @@ class Surveys {
   struct Deep {
     findings::Surveyed surveyed;
     uint64_t batches = 0;
+    Shared<Past> past;
   };
 
   struct Outcome {
@@ -38,7 +40,8 @@ class Surveys {
 
   ChangeList changes_;  // Since the last quick survey began.
   std::shared_ptr<findings::QuickSurveyor> quickly_ = std::make_shared<findings::QuickSurveyor>();
-  std::shared_ptr<findings::DeepSurveyor> deeply_;
+  std::shared_ptr<findings::DeepSurveyor> deeply_ = std::make_shared<findings::DeepSurveyor>();
+  Shared<Past> past_;
   std::optional<Job<Outcome>> quick_;
   std::optional<Job<Deep>> deep_;
   bool has_begun_ = false;  // With its first quick survey.

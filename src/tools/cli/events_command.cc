@@ -67,7 +67,8 @@ void add_events_command(CLI::App& app) {
       app.add_subcommand("events", "Print which findings have opened, grown or ended, in order");
   options->client.add_to(*command)->required();
   command->add_option("--after", options->after, "Only those after the event with this id");
-  command->add_option("--kind", options->kind, "Only port_scan, host_scan or beacon");
+  command->add_option("--kind", options->kind,
+                      "Only port_scan, host_scan, distributed_scan or beacon");
   command->add_option("--host", options->hosts, "Only those that name these hosts or networks")
       ->delimiter(',');
   command->add_flag("--follow", options->follow, "Go on printing events as they come");

@@ -138,7 +138,8 @@ void add_findings_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("findings", "List scans and beacons, best first");
   options->client.add_to(*command)->required();
   command->add_option("--version", options->version, "The version to read")->capture_default_str();
-  command->add_option("--kind", options->kind, "Only port_scan, host_scan or beacon");
+  command->add_option("--kind", options->kind,
+                      "Only port_scan, host_scan, distributed_scan or beacon");
   command->add_option("--status", options->status, "Only these statuses, such as new,confirmed");
   command->add_option("--owner", options->owner, "Only this analyst's");
   command->add_option("--since", options->since, "Only those first listed after this version");

@@ -32,9 +32,9 @@ json::object labels_of(const Event& event) {
                       {"finding", plain(finding.at("id"))},
                       {"kind", kind}};
   if (kind == "port_scan" || kind == "host_scan") labels["src"] = joined(finding.at("src"));
-  if (kind == "beacon") {
-    for (const char* mode : {"dst", "port"}) labels[mode] = joined(finding.at(mode));
-  }
+  const auto add_first = [&](const char* mode) { labels[mode] = plain(finding.at(mode).at(0)); };
+  if (kind == "beacon") std::ranges::for_each(std::array{"dst", "port"}, add_first);
+  if (kind == "distributed_scan") add_first(finding.at("counts").at("ports") == 1 ? "port" : "dst");
   return labels;
 }
 

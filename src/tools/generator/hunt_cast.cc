@@ -197,24 +197,29 @@ class HuntCaster {
   }
 
   void add_harmless_timers() {
-    for (int i = 0; i < 2; ++i) add_timer({always("resolver"), strangers(80), 53, between(120, 900)});
+    for (int i = 0; i < 2; ++i)
+      add_timer({always("resolver"), strangers(80), 53, between(120, 900)});
     for (int i = 0; i < 20; ++i) add_timer({always("agent"), strangers(1), 443, between(30, 900)});
     for (int i = 0; i < 10; ++i)
       add_timer({always("updater"), strangers(1), 443, between(2, 4) * kHourSeconds});
     for (int i = 0; i < 5; ++i) {
       add_timer({always("pool-client"), strangers(4), one_of({123, 443}), between(64, 600),
-                timed_flows<Choice::kRandom>});
+                 timed_flows<Choice::kRandom>});
     }
-    add_clients({always("web-proxy"), outsiders(1), {sites_.pool, 0, std::min(sites_.count, 8000UL)},
-                2000});
+    add_clients({always("web-proxy"),
+                 outsiders(1),
+                 {sites_.pool, 0, std::min(sites_.count, 8000UL)},
+                 2000});
   }
 
   void add_daily_routines() {
     const auto routine = [&](std::string_view name) { return during(Kind::kPoller, name, 2); };
     for (int i = 0; i < 3; ++i) {
       add_divided({routine("audit"), outsiders(1), resident(), ports_from(1, between(1000, 4000))});
-      add_divided({routine("inventory"), outsiders(1),
-                  {Pool::kInside, dice_.below(256) << 16, between(500, 4000)}, {445}});
+      add_divided({routine("inventory"),
+                   outsiders(1),
+                   {Pool::kInside, dice_.below(256) << 16, between(500, 4000)},
+                   {445}});
     }
     add_divided({routine("crawler"), outsiders(1), strangers(5000), {443}});
     add_divided({routine("passive-ftp"), outsiders(100), resident(), ports_from(50'000, 1000)});
@@ -233,14 +238,17 @@ class HuntCaster {
     }
     // No other campaign has this port.
     for (uint64_t i = 0; i < 3; ++i) {
-      add_timer({beacon("busy-server", 18), {sites_.pool, (3 * day_ + i) % sites_.count, 1}, 4443,
-                between(60, 350)});
+      add_timer({beacon("busy-server", 18),
+                 {sites_.pool, (3 * day_ + i) % sites_.count, 1},
+                 4443,
+                 between(60, 350)});
     }
     for (int i = 0; i < 3; ++i) {
       for (const Campaign::Listing listing :
            {timed_flows<Choice::kInTurn>, timed_flows<Choice::kRandom>,
             timed_flows<Choice::kByTheHour>}) {
-        add_timer({beacon("moving", 12), strangers(between(2, 8)), port(), between(60, 600), listing});
+        add_timer(
+            {beacon("moving", 12), strangers(between(2, 8)), port(), between(60, 600), listing});
       }
     }
     for (int i = 0; i < 6; ++i)
@@ -249,16 +257,24 @@ class HuntCaster {
 
   void add_scans() {
     for (int i = 0; i < 4; ++i) {
-      add_divided({during(Kind::kHostScan, "web", between(4, 12)), outsiders(1), strangers(30'000),
-                  {one_of({80, 443})}});
+      add_divided({during(Kind::kHostScan, "web", between(4, 12)),
+                   outsiders(1),
+                   strangers(30'000),
+                   {one_of({80, 443})}});
+      add_divided({during(Kind::kHostScan, "some-hosts", between(1, 12)),
+                   outsiders(1),
+                   {Pool::kInside, dice_.below(256) << 16, between(100, 3000)},
+                   {one_of({22, 443, 445})}});
       add_divided({during(Kind::kPortScan, "some-ports", between(1, 12)), outsiders(1), resident(),
-                  ports_from(1, between(100, 3000))});
+                   ports_from(1, between(100, 3000))});
     }
     for (int i = 0; i < 6; ++i) {
-      add_divided({during(Kind::kDistributedScan, "of-a-network", between(2, 12)), outsiders(200),
-                  network(200UL * 50), {one_of({22, 23, 443, 445, 3389})}});
+      add_divided({during(Kind::kDistributedScan, "of-a-network", between(2, 12)),
+                   outsiders(200),
+                   network(200UL * 50),
+                   {one_of({22, 23, 443, 445, 3389})}});
       add_divided({during(Kind::kDistributedScan, "of-a-host", between(1, 12)), outsiders(100),
-                  resident(), ports_from(1, between(500, 1900))});
+                   resident(), ports_from(1, between(500, 1900))});
     }
   }
 

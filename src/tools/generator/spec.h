@@ -24,10 +24,19 @@ enum class Scenario : uint8_t {
 
 constexpr bool is_classic(Scenario scenario) { return scenario >= Scenario::kClassic; }
 
-inline constexpr std::array<std::string_view, 13> kScenarioNames = {
-    "standard",         "drift",        "hot-destination", "spoofed-flood",  "deep-backfill",
-    "five-minute-bins", "hunt", "classic",      "steady",          "many-campaigns", "shifting-heavy-hosts",
-    "backfill",         "one-off-flood"};
+inline constexpr std::array<std::string_view, 13> kScenarioNames = {"standard",
+                                                                    "drift",
+                                                                    "hot-destination",
+                                                                    "spoofed-flood",
+                                                                    "deep-backfill",
+                                                                    "five-minute-bins",
+                                                                    "hunt",
+                                                                    "classic",
+                                                                    "steady",
+                                                                    "many-campaigns",
+                                                                    "shifting-heavy-hosts",
+                                                                    "backfill",
+                                                                    "one-off-flood"};
 
 // Names are as in "many-campaigns". The second throws kInvalid, listing them.
 std::string_view scenario_name(Scenario scenario);

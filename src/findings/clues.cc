@@ -1,0 +1,148 @@
+#include "findings/clues.h"
+
+#include <bit>
+
+#include "findings/moving.h"
+
+namespace tidecp::findings {
+
+using flows::kDst;
+using flows::kPort;
+using flows::kSrc;
+
+void Tracks::add(const Tracks& other) {
+  std::ranges::copy(other.all, std::back_inserter(all));
+  is_large |= other.is_large || all.size() > kPolicy.fibres_of_small_source;
+  if (is_large) all = std::vector<Track>();
+}
+
+Clues clues_of(Key source, const Tracks& tracks, const Terms& terms) {
+  std::vector<Track> doubtful;
+  const bool has_scopes = terms.known_good.has_scopes(source);
+  if (has_scopes) {
+    std::ranges::copy_if(tracks.all, std::back_inserter(doubtful), [&](const Track& it) {
+      return !terms.known_good.covers(source, it.destination, it.port);
+    });
+  }
+  const std::vector<Track>& all = has_scopes ? doubtful : tracks.all;
+  return {moving_candidates(source, all, terms.bin_seconds),
+          shares_of(source, all, terms.retained_bins)};
+}
+
+void ClueFinder::add(const Fibre& fibre) {
+  if (fibres_.size() > kPolicy.fibres_of_small_source) return;
+  fibres_.push_back(fibre);
+  cells_.insert(cells_.end(), fibre.cells.begin(), fibre.cells.end());
+}
+
+// The cells have moved since their fibres were added.
+void ClueFinder::link_cells() {
+  size_t first = 0;
+  for (Fibre& fibre : fibres_) {
+    fibre.cells = std::span(cells_).subspan(first, fibre.cells.size());
+    first += fibre.cells.size();
+  }
+}
+
+void ClueFinder::clear() {
+  fibres_.clear();
+  cells_.clear();
+  hosts_.clear();
+}
+
+bool ClueFinder::is_address(const Fibre& fibre) const {
+  return may_be_moving(fibre.cells.size(), fibre.flows()) &&
+         !busy_.contains(fibre.dst, circle_of(labels_[kSrc][fibre.src], labels_[kDst][fibre.dst]));
+}
+
+bool ClueFinder::may_move() {
+  bool has_pair = false;
+  for (const Fibre& fibre : fibres_) has_pair |= is_address(fibre) && by_port_[fibre.port]++ > 0;
+  for (const Fibre& fibre : fibres_) by_port_[fibre.port] = 0;
+  return has_pair;
+}
+
+bool ClueFinder::may_span_sites() const {
+  return site_of(labels_[kSrc][fibres_.front().src]) == 0 &&
+         std::ranges::any_of(hosts_,
+                             [&](Key it) { return site_of(it) != site_of(hosts_.front()); });
+}
+
+bool ClueFinder::may_share_a_host() const {
+  const size_t least =
+      std::max<size_t>(kPolicy.ports_of_share, kPolicy.victim_share * fibres_.size());
+  size_t once = 0;
+  for (size_t i = 0, first = 0; i < fibres_.size(); ++i) {
+    if (fibres_[i].dst != fibres_[first].dst) {
+      first = i;
+      once = 0;
+    }
+    once += fibres_[i].cells.size() == 1;
+    if (i - first + 1 >= least && once >= kPolicy.scattered_fresh_share * least) return true;
+  }
+  return false;
+}
+
+// It counts under hashes of port and network, and a collision only costs time.
+bool ClueFinder::may_share_a_network() {
+  for (const Fibre& fibre : fibres_) ++by_port_[fibre.port];
+  bool is_dense = false;
+  for (const Policy::Region& region : kPolicy.regions) {
+    by_network_.assign(std::bit_ceil(2 * fibres_.size()), 0);
+    for (size_t i = 0; i < fibres_.size(); ++i) {
+      const uint16_t on_port = by_port_[fibres_[i].port];
+      if (fibres_[i].cells.size() > 1 || on_port < region.least_hosts) continue;
+      const uint64_t spot = hash(network_of(hosts_[i], region.host_bits), fibres_[i].port);
+      is_dense |= ++by_network_[spot & (by_network_.size() - 1)] >=
+                  kPolicy.scattered_fresh_share *
+                      std::max<double>(region.least_hosts, region.least_share * on_port);
+    }
+  }
+  for (const Fibre& fibre : fibres_) by_port_[fibre.port] = 0;
+  return is_dense;
+}
+
+Tracks ClueFinder::tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const {
+  Tracks tracks;
+  for (const Fibre& fibre : fibres_) {
+    if (!is_wanted(fibre)) continue;
+    const Key host = labels_[kDst][fibre.dst];
+    const Beats beats = beats_of(fibre, labels_[flows::kHour]);
+    tracks.all.push_back({host,
+                          labels_[kPort][fibre.port],
+                          busy_.contains(fibre.dst, circle_of(labels_[kSrc][fibre.src], host)),
+                          {beats.begin(), beats.end()}});
+  }
+  return tracks;
+}
+
+Clues ClueFinder::take_clues() {
+  Clues clues;
+  if (fibres_.size() > 1 && fibres_.size() <= kPolicy.fibres_of_small_source) {
+    link_cells();
+    for (const Fibre& fibre : fibres_) hosts_.push_back(labels_[kDst][fibre.dst]);
+    const Key source = labels_[kSrc][fibres_.front().src];
+    const bool may_share = may_share_a_host() || may_share_a_network() || may_span_sites() ||
+                           terms_.known_good.has_scopes(source);
+    if (may_share || may_move()) {
+      clues = clues_of(source, tracks([&](const Fibre& it) { return may_share || is_address(it); }),
+                       terms_);
+    }
+    if (!may_share) clues.shares.clear();
+  }
+  clear();
+  return clues;
+}
+
+// Fibres lie at random in a source's positions, so twice its share shows that it is large.
+Tracks ClueFinder::take_tracks(double share) {
+  const double most = std::min<double>(kPolicy.fibres_of_small_source,
+                                       2 * share * kPolicy.fibres_of_small_source + 64);
+  link_cells();
+  Tracks taken = fibres_.size() > most ? Tracks{.is_large = true}
+                                       : tracks([](const Fibre& /*fibre*/) { return true; });
+  clear();
+  return taken;
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,64 @@
+#pragma once
+
+// What a small source shows of attacks that cannot be judged from its own cells: moving beacons
+// depend on who else calls their addresses, and distributed scans on other sources.
+
+#include "findings/busy_hosts.h"
+#include "findings/distributed.h"
+#include "findings/report.h"
+
+namespace tidecp::findings {
+
+struct Clues {
+  std::vector<Track> moving;  // See moving_candidates().
+  Shares shares;
+
+  bool empty() const { return moving.empty() && shares.empty(); }
+};
+
+// The fibres of a source that lie in some of its tiles. Those of different tiles add up.
+struct Tracks {
+  std::vector<Track> all;
+  bool is_large = false;  // The source has too many to give clues, and so none is kept.
+
+  void add(const Tracks& other);
+};
+
+Clues clues_of(Key source, const Tracks& tracks, const Terms& terms);
+
+// Takes one source's fibres in a tile after another's, on one thread. It borrows its arguments.
+class ClueFinder {
+ public:
+  ClueFinder(std::span<const tensor::Labels> labels, const BusyHosts& busy, const Terms& terms)
+      : labels_(labels), busy_(busy), terms_(terms), by_port_(labels[flows::kPort].size()) {}
+
+  // Takes the source's next fibre, in their order.
+  void add(const Fibre& fibre);
+
+  // Each of these ends a source. The first is for one that lies wholly in the tile, and costs
+  // little if it has no clues. The second is for one of whose positions the tile has this share.
+  Clues take_clues();
+  Tracks take_tracks(double share);
+
+ private:
+  bool may_move();
+  bool may_share_a_host() const;
+  bool may_share_a_network();
+  bool may_span_sites() const;
+  Tracks tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const;
+  bool is_address(const Fibre& fibre) const;
+  void link_cells();
+  void clear();
+
+  std::span<const tensor::Labels> labels_;
+  const BusyHosts& busy_;
+  const Terms& terms_;
+
+  std::vector<Fibre> fibres_;  // At most one more than a small source has.
+  std::vector<Fibre::Cell> cells_;
+  std::vector<Key> hosts_;         // The destinations of those fibres.
+  std::vector<uint16_t> by_port_;  // Counters that are all zero between calls.
+  std::vector<uint16_t> by_network_;
+};
+
+}  // namespace tidecp::findings

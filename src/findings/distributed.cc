@@ -1,0 +1,180 @@
+#include "findings/distributed.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "findings/report.h"
+#include "findings/scans.h"
+#include "findings/sites.h"
+
+namespace tidecp::findings {
+namespace {
+
+using Group = std::vector<const Track*>;
+
+bool is_share(const Group& probes, uint64_t least, double least_of_others) {
+  const auto once = std::ranges::count(probes, 1, [](const Track* it) { return it->beats.size(); });
+  return probes.size() >= least && probes.size() >= least_of_others &&
+         once >= kPolicy.scattered_fresh_share * probes.size();
+}
+
+Probes probes_of(Key source, const Group& tracks, Key Track::* label) {
+  Probes probes{.sources = {source}, .fibres = tracks.size(), .most_of_one = tracks.size()};
+  for (const Track* track : tracks) {
+    probes.labels.push_back(track->*label);
+    probes.flows += track->flows();
+    for (const Beat& beat : track->beats) probes.bins.push_back({0, beat.bin});
+  }
+  make_distinct(probes.labels);
+  make_distinct(probes.bins);
+  probes.bins.shrink_to_fit();
+  return probes;
+}
+
+// The probes are those among a source's `fibres` on one port. The narrowest networks go first.
+void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares) {
+  for (const Policy::Region& region : kPolicy.regions) {
+    std::map<Key, Group> by_network;
+    for (const Track* track : probes)
+      by_network[network_of(track->destination, region.host_bits)].push_back(track);
+    const size_t before = shares.size();
+    for (const auto& [network, own] : by_network) {
+      if (!is_share(own, region.least_hosts, region.least_share * fibres)) continue;
+      shares[{Kind::kDistributedScan, network, {region.host_bits, own.front()->port.low}}] =
+          probes_of(source, own, &Track::destination);
+    }
+    if (shares.size() > before) return;
+  }
+}
+
+void add_site(Key source, const Group& tracks, uint64_t retained_bins, Shares& shares) {
+  std::map<Key, Group> by_host;
+  std::map<Key, Group> by_port;
+  std::map<Key, size_t> fibres_by_port;
+  for (const Track* track : tracks) {
+    ++fibres_by_port[track->port];
+    if (!is_probe(track->beats, track->port, retained_bins)) continue;
+    by_host[track->destination].push_back(track);
+    by_port[track->port].push_back(track);
+  }
+  for (const auto& [host, own] : by_host) {
+    if (is_share(own, kPolicy.ports_of_share, kPolicy.victim_share * tracks.size()))
+      shares[{Kind::kDistributedScan, host}] = probes_of(source, own, &Track::port);
+  }
+  for (const auto& [port, own] : by_port) add_networks(source, own, fibres_by_port[port], shares);
+}
+
+// How many sources have a share in each target.
+struct Crews {
+  std::map<Subject, uint64_t> sizes;
+
+  void add(const Crews& other) {
+    for (const auto& [target, size] : other.sizes) sizes[target] += size;
+  }
+};
+
+// This costs one sort, where to add them in turn would copy the lists for each.
+Probes joined(std::span<const Probes* const> parts) {
+  Probes all;
+  for (const auto list : {&Probes::sources, &Probes::labels, &Probes::bins}) {
+    for (const Probes* part : parts) std::ranges::copy(part->*list, std::back_inserter(all.*list));
+    make_distinct(all.*list);
+  }
+  for (const Probes* part : parts) {
+    all.fibres += part->fibres;
+    all.most_of_one = std::max(all.most_of_one, part->most_of_one);
+    all.flows += part->flows;
+  }
+  return all;
+}
+
+bool fills_a_block(std::span<const Key> hosts) {
+  std::map<Key, uint64_t> by_block;
+  return std::ranges::any_of(
+      hosts, [&](Key it) { return ++by_block[network_of(it)] >= kPolicy.hosts_of_full_block; });
+}
+
+// Clients of one service all call the same hosts and ports. A scan's sources avoid each other's.
+bool is_divided(const Subject& target, const Probes& probes) {
+  const bool is_everyday = target.is_network() && kPolicy.is_everyday(target.port);
+  return probes.fibres <=
+         (is_everyday ? kPolicy.everyday_overlap : kPolicy.overlap) * probes.labels.size();
+}
+
+bool is_scan(const Subject& target, const Probes& probes) {
+  const std::span<const Key> labels = probes.labels;
+  if (2 * probes.most_of_one > labels.size()) return false;
+  if (!target.is_network()) {
+    const size_t low =
+        std::ranges::lower_bound(labels, Key{0, kPolicy.first_reply_port}) - labels.begin();
+    return low >= kPolicy.distributed_targets && is_divided(target, probes);
+  }
+  return labels.size() >= kPolicy.distributed_targets &&
+         (is_divided(target, probes) ||
+          (!kPolicy.is_everyday(target.port) && fills_a_block(labels)));
+}
+
+Finding describe(const Subject& target, const Probes& probes) {
+  const std::vector<Key> fixed{target.is_network() ? Key{0, target.port.low} : target.host};
+  const std::vector<Key>& hosts = target.is_network() ? probes.labels : fixed;
+  const std::vector<Key>& ports = target.is_network() ? fixed : probes.labels;
+  Finding finding{.kind = Kind::kDistributedScan,
+                  .score = score_of_scan(probes.labels.size()),
+                  .src = first_of(probes.sources, kPolicy.listed_sources),
+                  .dst = first_of(hosts, kPolicy.listed_hosts),
+                  .port = first_of(ports, kPolicy.listed_ports),
+                  .sources = probes.sources.size(),
+                  .destinations = hosts.size(),
+                  .ports = ports.size(),
+                  .flows = probes.flows,
+                  .detail = {.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)},
+                  .target = target,
+                  .scanners = KeySet::of(probes.sources)};
+  set_hours(finding, probes.bins);
+  const std::string targets = grouped(probes.labels.size());
+  finding.reason =
+      fmt::format("Between them, the sources tried {}. None tried more than {}.",
+                  target.is_network() ? fmt::format("one port of {} hosts in one network", targets)
+                                      : fmt::format("{} ports of one host", targets),
+                  grouped(probes.most_of_one));
+  return finding;
+}
+
+}  // namespace
+
+void Probes::add(const Probes& other) {
+  *this = joined(std::array<const Probes*, 2>{this, &other});
+}
+
+Shares shares_of(Key source, std::span<const Track> tracks, uint64_t retained_bins) {
+  std::map<uint64_t, Group> by_site;
+  for (const Track& track : tracks) by_site[site_of(source, track.destination)].push_back(&track);
+  Shares shares;
+  for (const Group& own : std::views::values(by_site)) add_site(source, own, retained_bins, shares);
+  return shares;
+}
+
+std::vector<Packed> distributed_scans(Team& team, std::span<const Shares* const> shares) {
+  std::map<Subject, std::vector<const Probes*>> by_target;
+  for (const Shares* of_source : shares) {
+    for (const auto& [target, probes] : *of_source) by_target[target].push_back(&probes);
+  }
+  Crews crews;
+  for (const auto& [target, parts] : by_target) crews.sizes[target] = parts.size();
+  std::vector<Subject> wanted;
+  for (const auto& [target, size] : sum(team, crews).sizes) {
+    if (size >= kPolicy.distributed_sources) wanted.push_back(target);
+  }
+  Sums<Subject, Probes> mine;
+  for (const Subject& target : team.agree(wanted)) {
+    if (by_target.contains(target)) mine.values[target] = joined(by_target.at(target));
+  }
+  std::vector<Packed> scans;
+  for (const auto& [target, probes] : sum(team, mine).values) {
+    if (is_scan(target, probes)) scans.push_back(Packed::of(describe(target, probes)));
+  }
+  return scans;
+}
+
+}  // namespace tidecp::findings

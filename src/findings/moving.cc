@@ -1,0 +1,168 @@
+#include "findings/moving.h"
+
+#include <cmath>
+#include <map>
+#include <ranges>
+
+#include "findings/sites.h"
+
+namespace tidecp::findings {
+namespace {
+
+using Group = std::vector<const Track*>;
+
+// A fibre that is plainly a timer by itself is a beacon of its own.
+bool is_candidate(const Track& track, uint64_t bin_seconds) {
+  if (track.is_busy || !may_be_moving(track.beats.size(), track.flows())) return false;
+  if (track.beats.size() < kPolicy.bins_of_own_timer) return true;
+  const std::optional<Timer> own = timer_of(track.beats, bin_seconds);
+  return !own || own->bits < static_cast<double>(track.beats.size());
+}
+
+// The candidates with the most flows on each port, at each site.
+std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t bin_seconds) {
+  std::map<std::pair<Key, uint64_t>, Group> by_port;
+  for (const Track& track : tracks) {
+    if (is_candidate(track, bin_seconds))
+      by_port[{track.port, site_of(source, track.destination)}].push_back(&track);
+  }
+  std::vector<Group> groups;
+  for (Group& group : std::views::values(by_port)) {
+    std::ranges::sort(group, {},
+                      [](const Track* it) { return std::pair(-it->flows(), it->destination); });
+    group.resize(std::min(group.size(), kPolicy.most_candidate_addresses));
+    if (group.size() > 1) groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+Beats sum_of(const Group& group) {
+  std::map<uint64_t, double> by_bin;
+  for (const Track* track : group) {
+    for (const Beat& beat : track->beats) by_bin[beat.bin] += beat.flows;
+  }
+  Beats sum;
+  for (const auto& [bin, flows] : by_bin) sum.push_back({bin, flows});
+  return sum;
+}
+
+// Adds a track's flows, or with a sign of -1 takes them out.
+Beats changed(const Beats& sum, const Track& track, double sign) {
+  Beats next;
+  auto own = track.beats.begin();
+  for (Beat beat : sum) {
+    while (own != track.beats.end() && own->bin < beat.bin) next.push_back(*own++);
+    if (own != track.beats.end() && own->bin == beat.bin) beat.flows += sign * own++->flows;
+    if (beat.flows > 0) next.push_back(beat);
+  }
+  next.insert(next.end(), own, track.beats.end());
+  return next;
+}
+
+// Of the counts in all bins between the first and the last, with flows or not.
+struct Moments {
+  double bins = 0;
+  double mean = 0;
+  double variance = 0;
+};
+
+// Some of a group's tracks, and how good a timer their sum is by some measure.
+class Choice {
+ public:
+  using Measure = double (*)(const Moments&, size_t tracks);
+
+  Choice(Group group, uint64_t bin_seconds)
+      : chosen_(std::move(group)), sum_(sum_of(chosen_)), bin_seconds_(bin_seconds) {}
+
+  const Group& chosen() const { return chosen_; }
+  double merit(Measure measure) const { return merit_of(sum_, chosen_.size(), measure); }
+
+  // The best of the choices that differ from this in one of these tracks.
+  Choice best_step(const Group& tracks, Measure measure) const {
+    const auto sign = [&](const Track* it) { return std::ranges::count(chosen_, it) > 0 ? -1 : 1; };
+    std::vector<double> merits;
+    for (const Track* it : tracks)
+      merits.push_back(merit_of(changed(sum_, *it, sign(it)), chosen_.size() + sign(it), measure));
+    const Track* best = tracks[std::ranges::max_element(merits) - merits.begin()];
+    Choice next = *this;
+    next.sum_ = changed(sum_, *best, sign(best));
+    if (std::erase(next.chosen_, best) == 0) next.chosen_.push_back(best);
+    return next;
+  }
+
+ private:
+  double merit_of(const Beats& sum, size_t tracks, Measure measure) const {
+    if (sum.size() < kPolicy.moving_bins) return -HUGE_VAL;
+    const double bins = static_cast<double>(sum.back().bin - sum.front().bin) / bin_seconds_ - 1;
+    double flows = 0;
+    double squares = 0;
+    for (const Beat& beat : std::span(sum).subspan(1, sum.size() - 2)) {
+      flows += beat.flows;
+      squares += beat.flows * beat.flows;
+    }
+    return measure({bins, flows / bins, (squares * bins - flows * flows) / (bins * bins)}, tracks);
+  }
+
+  Group chosen_;
+  Beats sum_;
+  uint64_t bin_seconds_;
+};
+
+// It takes out the most erratic track again and again, and then improves the best of those choices
+// a track at a time. Each track must add a bit of evidence.
+Group steadiest_part(const Group& group, uint64_t bin_seconds) {
+  const Choice::Measure calm = [](const Moments& it, size_t) { return -it.variance / it.mean; };
+  const Choice::Measure bits = [](const Moments& it, size_t tracks) {
+    return (it.bins - 1) * bits_of_counts(it.mean, it.variance) - static_cast<double>(tracks);
+  };
+  Choice best(group, bin_seconds);
+  for (Choice rest = best; rest.chosen().size() > 1 && std::isfinite(rest.merit(calm));) {
+    rest = rest.best_step(rest.chosen(), calm);
+    if (rest.merit(bits) > best.merit(bits)) best = rest;
+  }
+  for (Choice next = best.best_step(group, bits); next.merit(bits) > best.merit(bits);)
+    best = std::exchange(next, next.best_step(group, bits));
+  return best.chosen();
+}
+
+std::optional<MovingTimer> timer_among(const Group& candidates, uint64_t bin_seconds) {
+  const Group group = steadiest_part(candidates, bin_seconds);
+  if (group.size() < 2 || group.size() > kPolicy.most_addresses) return std::nullopt;
+  const Beats sum = sum_of(group);
+  const std::optional<Timer> timer = timer_of(sum, bin_seconds);
+  if (!timer || sum.size() < kPolicy.moving_bins || timer->bits < kPolicy.moving_bits)
+    return std::nullopt;
+  // A few large transfers at odd times are no timer, however alike they are.
+  const uint64_t span = (sum.back().bin - sum.front().bin) / bin_seconds + 1;
+  if (2 * sum.size() <= span && sum.size() < 2 * group.size()) return std::nullopt;
+  MovingTimer moving{{}, group.front()->port, *timer};
+  for (const Track* track : group) moving.destinations.push_back(track->destination);
+  std::ranges::sort(moving.destinations);
+  moving.timer.caller.bins = bins_of(sum, bin_seconds);
+  moving.timer.caller.is_probe = false;
+  return moving;
+}
+
+}  // namespace
+
+std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
+                                     uint64_t bin_seconds) {
+  std::vector<Track> candidates;
+  for (const Group& group : groups_of(source, tracks, bin_seconds)) {
+    if (!timer_among(group, bin_seconds)) continue;
+    for (const Track* track : group) candidates.push_back(*track);
+  }
+  return candidates;
+}
+
+std::vector<MovingTimer> moving_timers(Key source, std::span<const Track> candidates,
+                                       uint64_t bin_seconds) {
+  std::vector<MovingTimer> timers;
+  for (const Group& group : groups_of(source, candidates, bin_seconds)) {
+    if (std::optional<MovingTimer> moving = timer_among(group, bin_seconds))
+      timers.emplace_back(*std::move(moving)).timer.caller.source = source;
+  }
+  return timers;
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "findings/pace.h"
+
+namespace tidecp::findings {
+
+// A fibre of some source, by its keys, as it can be sent to another worker.
+struct Track {
+  Key destination;
+  Key port;
+  bool is_busy = false;  // Its destination is, on the worker that has the fibre.
+  std::vector<Beat> beats;
+
+  double flows() const {
+    double sum = 0;
+    for (const Beat& beat : beats) sum += beat.flows;
+    return sum;
+  }
+};
+
+}  // namespace tidecp::findings
