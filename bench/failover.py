@@ -4,7 +4,7 @@
 
 A fault is `kill` or `freeze`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that node.
 A frozen process is as silent as a machine that has lost power. The stream is `tidecp bench`, which sends to the
-survivors and audits the result. The nodes come back before the next fault.
+survivors and audits the result. The nodes come back before the next fault. Unknown flags go to every node.
 """
 
 import argparse
@@ -110,11 +110,11 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=300_000)
     parser.add_argument("--seconds", type=int, default=20, help="of the stream, for each fault")
     parser.add_argument("--dir", type=Path, help="an empty folder, which is kept")
-    options = parser.parse_args()
+    options, node_flags = parser.parse_known_args()
     each = options.rate * options.seconds
     hours = (options.preload + each * len(options.faults)) // options.hour_entries + 1
     stream = ["--entries", hours * options.hour_entries, "--hours", hours]
-    flags = ["--threads", options.threads, *(["--zones", ZONES] if options.zones else [])]
+    flags = ["--threads", options.threads, *(["--zones", ZONES] if options.zones else []), *node_flags]
     with (
         tempfile.TemporaryDirectory() as folder,
         closing(Cluster(options.server, options.dir or Path(folder), options.nodes, flags, Transport())) as cluster,

@@ -4,6 +4,7 @@
 
 Each cluster has a window of 24 hours and gets the same stream, in order, so only the stored hours differ. The last hour
 is sent slowly while freshness is timed. Failover and restart last until a new batch is in a version.
+The clusters run side by side and fail in turn, so that whatever else the machine does falls on both.
 """
 
 import argparse
@@ -14,7 +15,8 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
@@ -24,12 +26,14 @@ from promises.record import Json
 from promises.transport import Transport
 
 WINDOW = 24
+LAST_HOURS = 0.8
 
 
 class Run:
     def __init__(self, options: argparse.Namespace, cluster: Cluster) -> None:
         self.options, self.cluster = options, cluster
         self.hours = options.hours
+        self.hour = 0  # The start of the newest, once it is loaded.
         self.seqs = itertools.count()
 
     def generate(self, first_hour: float, end_hour: float, *flags: object) -> subprocess.Popen[bytes]:
@@ -43,12 +47,12 @@ class Run:
         reply = self.cluster.transport.get(self.cluster.running()[-1].url + "/v1/versions/latest?covers=false")
         return reply.json() if reply.status == 200 else {"version": 0, "window_start": None}
 
-    def round_trip(self, hour: int) -> float:
+    def round_trip(self) -> float:
         began = time.monotonic()
         url = f"{self.cluster.running()[0].url}/v1/batches/probe/{next(self.seqs)}"
 
         def send() -> int | None:
-            reply = self.cluster.transport.request("PUT", url, f"src,dst,port,ts\n10.0.0.1,10.0.0.2,1,{hour}\n")
+            reply = self.cluster.transport.request("PUT", url, f"src,dst,port,ts\n10.0.0.1,10.0.0.2,1,{self.hour}\n")
             return int(reply.json()["version"]) if reply.status == 200 else None
 
         version = eventually("an acknowledgement", send, pause=0.01)
@@ -62,11 +66,11 @@ class Run:
             sizes.append(sum(node.disk_bytes() for node in self.cluster.nodes))
             time.sleep(2)
 
-    def outage(self, hour: int, *, of_all: bool) -> float:
+    def outage(self, *, of_all: bool) -> float:
         victims = list(self.cluster.nodes) if of_all else [self.cluster.leader()]
         kill(victims)
         start(victims if of_all else [])
-        seconds = self.round_trip(hour)
+        seconds = self.round_trip()
         start([] if of_all else victims)
         self.cluster.await_repair()
         return seconds
@@ -78,28 +82,30 @@ class Run:
             subprocess.run(argv, check=True, capture_output=True)
             return next(len(it) for path in Path(folder).iterdir() if b"founding" in (it := path.read_bytes())[:64])
 
-    def measure(self) -> Json:
-        ends = [*range(0, self.hours, self.options.step), self.hours - 0.8]
+    def load(self) -> Json:
+        ends = [*range(0, self.hours, self.options.step), self.hours - LAST_HOURS]
         for first, end in itertools.pairwise(ends):
             assert self.generate(first, end).wait() == 0
         self.settle()
-        hour = self.latest()["window_start"] + 3600 * (WINDOW - 1)
+        self.hour = self.latest()["window_start"] + 3600 * (WINDOW - 1)
         status = self.cluster.describe()
-        figures = {
+        return {
             "history": status["history"],
             "disk_bytes": sum(node.disk_bytes() for node in self.cluster.nodes),
             "memory_mb": statistics.mean(node["memory_bytes"] for node in status["nodes"]) / 1e6,
             "ledger_bytes": self.ledger_bytes(),
         }
-        feed, waits = self.generate(ends[-1], self.hours, "--rate", self.options.hour_entries // 25), []
+
+    def freshness(self) -> list[float]:
+        feed, waits = self.generate(self.hours - LAST_HOURS, self.hours, "--rate", self.options.hour_entries // 80), []
         while feed.poll() is None:
-            waits.append(self.round_trip(hour))
-        return figures | {
-            "freshness_p50": statistics.median(waits),
-            "freshness_p99": statistics.quantiles(waits, n=100, method="inclusive")[-1],
-            "failover": sorted(round(self.outage(hour, of_all=False), 2) for _ in range(5)),
-            "restart": sorted(round(self.outage(hour, of_all=True), 2) for _ in range(5)),
-        }
+            waits.append(self.round_trip())
+        return waits
+
+
+def compare(name: str, by_run: list[list[float]]) -> None:
+    shown = (f"mean {statistics.mean(it):.2f} s, {min(it):.2f} to {max(it):.2f}" for it in by_run)
+    print(f"{name}:", "; ".join(shown), flush=True)
 
 
 def main() -> None:
@@ -110,19 +116,24 @@ def main() -> None:
     parser.add_argument("--hours", type=int, default=745, help="of the stream")
     parser.add_argument("--hour-entries", type=int, default=50_000)
     parser.add_argument("--step", type=int, default=24, help="hours sent at a time")
+    parser.add_argument("--repeats", type=int, default=20, help="of each outage")
     options = parser.parse_args()
-    runs = []
-    for bins in options.bins:
-        flags = ("--threads", 1, "--retain-hours", WINDOW, "--history-hours", WINDOW + bins)
-        with (
-            tempfile.TemporaryDirectory() as folder,
-            closing(Cluster(options.binary, Path(folder), options.nodes, flags, Transport())) as cluster,
-        ):
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        runs = []
+        for bins in options.bins:
+            flags = ("--threads", 1, "--retain-hours", WINDOW, "--history-hours", WINDOW + bins)
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            cluster = stack.enter_context(closing(Cluster(options.binary, folder, options.nodes, flags, Transport())))
             cluster.up()
-            runs.append(Run(options, cluster).measure())
-            print(json.dumps({"bins": bins} | runs[-1]), flush=True)
-    if cells := runs[-1]["history"]["cells"] - runs[0]["history"]["cells"]:
-        print(f"{(runs[-1]['disk_bytes'] - runs[0]['disk_bytes']) / cells:.2f} bytes on disk for each further cell")
+            runs.append(Run(options, cluster))
+        sizes = list(pool.map(Run.load, runs))
+        print(*map(json.dumps, sizes), sep="\n")
+        if cells := sizes[-1]["history"]["cells"] - sizes[0]["history"]["cells"]:
+            print(f"{(sizes[-1]['disk_bytes'] - sizes[0]['disk_bytes']) / cells:.2f} bytes for each further cell")
+        compare("freshness", list(pool.map(Run.freshness, runs)))
+        for name, of_all in (("failover", False), ("restart", True)):
+            turns = [[run.outage(of_all=of_all) for run in runs] for _ in range(options.repeats)]
+            compare(name, [list(it) for it in zip(*turns, strict=True)])
 
 
 if __name__ == "__main__":
