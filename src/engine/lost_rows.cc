@@ -72,9 +72,7 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
 void gather_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
                   const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
                   const std::optional<Remembered>& known, Share& share) {
-  const Bytes summary = team.broadcast(
-      team.reduce(known ? wire::encode(*known) : Bytes(),
-                  [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  const Bytes summary = from_any(team, known ? wire::encode(*known) : Bytes());
   double missing_tiles = 0;
   cp::Legacy legacy;
   if (!summary.empty()) {

@@ -7,6 +7,7 @@
 #include "cluster/ledger/ranges.h"
 #include "engine/lost_rows.h"
 #include "engine/replay.h"
+#include "engine/save/deferral.h"
 #include "engine/save/restore.h"
 #include "engine/save/stretch.h"
 
@@ -49,14 +50,39 @@ std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, const ledge
   return std::nullopt;
 }
 
+// Collective. The regions to restore before the first version.
+std::vector<ledger::Region> needed_now(const Attempt& attempt, Team& team, const ledger::Catalog& saved,
+                                       const ledger::Region& adopted, bool any_is_lost, Share& share) {
+  double is_deferring = share.old_periods.has_cold() ? 1 : 0;
+  if (!any_is_lost) team.sum({&is_deferring, 1});
+  if (!any_is_lost && is_deferring == 0) return {};
+  const uint64_t warm = attempt.site.options.files.warm_stripes * team.size();
+  const ledger::StripeNumber since = share.through - std::min(share.through, warm);
+  return share.old_periods.defer_cold(team, adopted, std::min(since, saved.saved_through));
+}
+
+// Collective. Whether the cells pass the check without those that are deferred. If not, it restores
+// those too: a lost tile may have been the only one to get a late row.
+bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published, Share& share) {
+  if (!share.old_periods.has_cold()) return false;
+  const CellTotals found = share.old_periods.total(team, share.store);
+  const auto counts = locked(attempt.env(), [&] { return attempt.state().batches.counts; });
+  if (team.agree(have_same_cells(published, found, attempt.settings, counts))) return true;
+  DeferredCells(attempt, share.old_periods.deferred(), share.store.blank()).give_to(share);
+  share.old_periods.end_deferral();
+  return false;
+}
+
 // Collective. Checks the cells before any version can rest on them.
 void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& latest,
-                     const ledger::Catalog& saved, bool ahead, const Share& share) {
+                     const ledger::Catalog& saved, bool ahead, Share& share) {
   std::optional<CellTotals> totals{
       {static_cast<int64_t>(latest.nonzeros), latest.cell_digest, latest.energy}};
+  if (may_defer(attempt, team, *totals, share)) return;
   if (ahead)
     totals = team.agree(team.is_root() ? totals_saved_ahead(attempt, saved, share) : totals);
   if (totals) check_cells(attempt, team, *totals, share.store);
+  count_old_periods(attempt, team, share);
 }
 
 // Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
@@ -177,11 +203,13 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
                              survived ? std::optional(share.remembered()) : remembered,
                              plan.survivors.size() > 0};
+  const std::vector<ledger::Region> needed = needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
   Times took;
   const auto restore = [&](size_t task) {
     if (task == 1) {
-      took.cells =
-          restore_cells(attempt, saved.checkpoints, {share.window(), adopted}, share.store);
+      const Restored restored = restore_cells(attempt, saved.checkpoints, needed, share.store.blank());
+      for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
+      took.cells = restored.took;
       return;
     }
     recover_model(attempt, team, *latest, remains, share);
@@ -194,7 +222,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   }
   if (ahead) share.model = cp::distrust(share.model);
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
-  share.lacks_files = any_lacks_files(attempt, team, share);
+  share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);
   if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
   return share;
 }

@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "engine/attempt/delivery.h"
 #include "engine/attempt/tasks.h"
+#include "engine/save/deferral.h"
 
 namespace tidecp::engine {
 namespace {
@@ -28,7 +29,7 @@ void store_replayed(const Attempt& attempt, const Stretch& stretch,
   parallel_for(entries.size(),
                [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
   // Some of the restored cells have that stamp already, and stamps must not fall.
-  tensor::Cells changes = share.store.apply(entries, share.through);
+  tensor::Cells changes = apply_entries(attempt, entries, share.through, share);
   share.store.compact(10 * changes.pieces());
   if (share.model.watch && stretch.after >= share.checked_through) {
     share.unchecked.push(std::move(changes));

@@ -6,6 +6,12 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kHoldLife = 5s;
 
+// Null for a moment after a recovery, while the share lacks some old cells.
+std::shared_ptr<const engine::Share> whole_share(const engine::Worker& worker) {
+  auto share = worker.published_share();
+  return share && share->old_periods.defers_any() ? nullptr : share;
+}
+
 }  // namespace
 
 bool owns(const partition::Placement& placement, NodeId node, std::span<const Range> ranges) {
@@ -47,13 +53,13 @@ void CellSource::await_version(Version version) const {
 CellSource::SharePointer CellSource::await_latest_share(std::span<const Range> ranges) const {
   const NodeId self = site_.rpc.self();
   const auto is_settled = [&] {
-    const SharePointer share = worker_.published_share();
+    const SharePointer share = whole_share(worker_);
     return !owns(*site_.ledger.state().latest()->placement, self, ranges) || share;
   };
   if (!site_.ledger.wait_until(site_.rpc.env().now() + kPatience, is_settled)) {
     throw Error(Code::kUnavailable, "node {} is still rebuilding these cells", self);
   }
-  SharePointer share = worker_.published_share();
+  SharePointer share = whole_share(worker_);
   if (!share || !owns(*share->placement, self, ranges)) {
     throw Error(Code::kUnavailable, "these cells have just moved to another node");
   }
@@ -65,7 +71,7 @@ CellSource::SharePointer CellSource::take(uint64_t hold, Version version,
   await_version(version);
   SharePointer share = holds_.contains(hold) ? holds_.at(hold).shares[version] : nullptr;
   end_hold(hold);
-  if (!share && version == site_.ledger.state().latest_version()) share = worker_.published_share();
+  if (!share && version == site_.ledger.state().latest_version()) share = whole_share(worker_);
   return share && owns(*share->placement, site_.rpc.self(), ranges) ? share : nullptr;
 }
 
@@ -74,7 +80,7 @@ void CellSource::end_hold(uint64_t hold) { holds_.erase(hold); }
 Version CellSource::begin_hold(const HoldCells& request) {
   await_version(request.version);
   const Version latest = site_.ledger.state().latest_version();
-  holds_[request.hold] = {site_.rpc.env().now() + kHoldLife, {{latest, worker_.published_share()}}};
+  holds_[request.hold] = {site_.rpc.env().now() + kHoldLife, {{latest, whole_share(worker_)}}};
   if (!std::exchange(is_keeping_, true)) site_.rpc.env().spawn([this] { keep_shares(); });
   return latest;
 }
@@ -84,7 +90,7 @@ void CellSource::keep_shares() {
   const ledger::State& state = site_.ledger.state();
   while (!holds_.empty()) {
     const Version latest = state.latest_version();
-    for (auto& [id, hold] : holds_) hold.shares.try_emplace(latest, worker_.published_share());
+    for (auto& [id, hold] : holds_) hold.shares.try_emplace(latest, whole_share(worker_));
     site_.ledger.wait_until(env.now() + 1s, [&] { return state.latest_version() != latest; });
     std::erase_if(holds_, [now = env.now()](const auto& it) { return it.second.end < now; });
   }

@@ -15,9 +15,17 @@ CellTotals CellTotals::operator+(const CellTotals& other) const {
   return {nonzeros + other.nonzeros, digest + other.digest, energy + other.energy};
 }
 
+CellTotals CellTotals::operator-(const CellTotals& other) const {
+  return {nonzeros - other.nonzeros, digest - other.digest, energy - other.energy};
+}
+
 CellTotals CellTotals::of_team(Team& team, const tensor::CellStore& store) {
+  return of_team(team, of(store));
+}
+
+CellTotals CellTotals::of_team(Team& team, const CellTotals& mine) {
   CellTotals sum;
-  for (const CellTotals& part : team.gather(of(store))) sum = sum + part;
+  for (const CellTotals& part : team.gather(mine)) sum = sum + part;
   return sum;
 }
 

@@ -15,8 +15,10 @@ struct CellTotals {
   static CellTotals of(const tensor::CellStore& store);
   // Collective. Only the root's result means anything.
   static CellTotals of_team(Team& team, const tensor::CellStore& store);
+  static CellTotals of_team(Team& team, const CellTotals& mine);
 
   CellTotals operator+(const CellTotals& other) const;
+  CellTotals operator-(const CellTotals& other) const;
 };
 
 // Whether the cells that were `found` can be the published ones, as far as that can be told for

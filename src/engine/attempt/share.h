@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/version.h"
 #include "cp/model.h"
+#include "engine/attempt/old_periods.h"
 #include "engine/attempt/site.h"
 #include "tensor/cell_store.h"
 
@@ -31,7 +32,9 @@ struct Share {
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
   // Set on all workers after a recovery, while any reads some of its files from other nodes.
+  // The stores may then even lack old periods, so nothing may take them for the tensor.
   bool lacks_files = false;
+  OldPeriods old_periods;
   cp::Model model;
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.

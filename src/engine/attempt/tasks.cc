@@ -6,6 +6,11 @@
 
 namespace tidecp::engine {
 
+Bytes from_any(Team& team, Bytes mine) {
+  const auto first = [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; };
+  return team.broadcast(team.reduce(std::move(mine), first));
+}
+
 void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority) {
   env.locked([&] {
     const std::unique_ptr<Signal> ended = env.make_signal();

@@ -4,9 +4,13 @@
 
 #include <span>
 
+#include "base/team.h"
 #include "env/env.h"
 
 namespace tidecp::engine {
+
+// Collective. Of the members' bytes, the first that are not empty.
+Bytes from_any(Team& team, Bytes mine);
 
 // Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
 void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority);

@@ -19,6 +19,11 @@ struct FilePolicy {
   // of another's file than this, for each of its labels, holds them in memory.
   double least_cells_per_label = 0.5;
 
+  // A recovery leaves old periods for after its first version once a worker's files have so many
+  // labels in all. It takes at once those that have had entries in so many stripes for each worker.
+  uint64_t least_deferred_labels = 1'000'000;
+  uint64_t warm_stripes = 32;
+
   // A local copy is fetched, and mended, in chunks of this size.
   size_t chunk_bytes = 256 << 10;
 

@@ -1,6 +1,7 @@
 #include "engine/jobs/saves.h"
 
 #include "engine/save/checkpoint.h"
+#include "engine/save/deferral.h"
 
 namespace tidecp::engine {
 
@@ -42,6 +43,7 @@ bool Saves::swap_files() {
       shop_.attempt.saved_files().swap_in(checkpoints, shop_.share.window(), shop_.share.store) ? 1
                                                                                                 : 0;
   shop_.team.sum({&swapped, 1});
+  count_old_periods(shop_.attempt, shop_.team, shop_.share);
   return swapped > 0;
 }
 

@@ -3,6 +3,7 @@
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
+#include "engine/save/deferral.h"
 
 namespace tidecp::engine {
 namespace {
@@ -17,7 +18,7 @@ void tally_store(const Share& share, Tally& tally) {
   tally.load = total_load(loads);
   tally.tiles = loads.size();
   tally.unsealed = share.store.unsealed();
-  tally.cells = CellTotals::of(share.store);
+  tally.cells = CellTotals::of(share.store) + share.old_periods.deferred_totals();
   for (const partition::TileLoad& load : loads) {
     tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
     tally.largest_tile.arriving = std::max(tally.largest_tile.arriving, load.arriving);
@@ -131,7 +132,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  tensor::Cells changes = share_.store.apply(entries, step.through);
+  tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
   // A large tensor leaves it to the flushes to read old cells.

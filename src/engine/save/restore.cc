@@ -38,59 +38,87 @@ Head read_head(const Attempt& attempt, const Checkpoint& checkpoint) {
 // What one task restores at a time, into a store of its own.
 struct Portion {
   const Saved& saved;
+  size_t of_region;
   Region region;
   tensor::CellStore cells;
   Duration done_after{};
 };
 
-// Tiles that share a list of keys stay together, or each task would read that list.
-std::vector<Portion> divide(std::span<const Saved> checkpoints, const Region& region,
-                            const tensor::CellStore& store) {
+// Tiles that share a list of keys stay together, or each task would read that list. The bins that
+// are not sealed take longest, so they come first.
+std::vector<Portion> divide(std::span<const Saved> checkpoints, std::span<const Region> regions,
+                            const tensor::CellStore& blank) {
   std::vector<Portion> portions;
-  for (const Saved& saved : checkpoints | std::views::reverse) {
-    if (saved.checkpoint.overlay || saved.current.empty()) continue;
-    const size_t sharing = saved.checkpoint.tiles_sharing_keys;
-    const size_t step = sharing > 0 ? sharing : region.ranges.size();
-    for (size_t first = 0; first < region.ranges.size(); first += step) {
-      const auto some = tensor::slice(region.ranges, first, step);
-      portions.push_back({saved, {region.times, {some.begin(), some.end()}}, store.blank()});
+  for (const bool is_sealed : {false, true}) {
+    for (const Saved& saved : checkpoints | std::views::reverse) {
+      if (saved.checkpoint.overlay || saved.checkpoint.is_sealed() != is_sealed) continue;
+      for (size_t i = 0; i < regions.size(); ++i) {
+        const auto& [times, ranges] = regions[i];
+        if (saved.current.empty() || !times.meets(saved.checkpoint.times)) continue;
+        const size_t sharing = saved.checkpoint.tiles_sharing_keys;
+        const size_t step = sharing > 0 ? sharing : ranges.size();
+        for (size_t first = 0; first < ranges.size(); first += step) {
+          const auto some = tensor::slice(ranges, first, step);
+          portions.push_back({saved, i, {times, {some.begin(), some.end()}}, blank});
+        }
+      }
     }
   }
   return portions;
 }
 
-void restore(const Attempt& attempt, const Saved& saved, const Region& region,
-             tensor::CellStore& store) {
-  if (saved.checkpoint.is_sealed()) return attempt.saved_files().attach(saved, region, store);
-  adopt_cells(locate_cells({&saved, 1}, region), reader(attempt), store);
+void restore(const Attempt& attempt, Portion& portion) {
+  if (portion.saved.checkpoint.is_sealed()) {
+    return attempt.saved_files().attach(portion.saved, portion.region, portion.cells);
+  }
+  adopt_cells(locate_cells({&portion.saved, 1}, portion.region), reader(attempt), portion.cells);
+}
+
+// A segment of an overlay has all periods of its tile, so several regions share one reading of it.
+void restore_overlay(const Attempt& attempt, const Saved& overlay, std::span<const Region> regions,
+                     std::span<tensor::CellStore> stores) {
+  std::map<SegmentPlace, Bytes> known;
+  const auto read_once = [&](std::span<const SegmentPlace> segments) {
+    if (regions.size() == 1) return reader(attempt)(segments);
+    std::vector<SegmentPlace> unknown(segments.begin(), segments.end());
+    std::erase_if(unknown, [&](const SegmentPlace& place) { return known.contains(place); });
+    std::vector<Bytes> bytes = unknown.empty() ? std::vector<Bytes>() : reader(attempt)(unknown);
+    for (size_t i = 0; i < unknown.size(); ++i) known[unknown[i]] = std::move(bytes[i]);
+    bytes.clear();
+    for (const SegmentPlace& place : segments) bytes.push_back(known[place]);
+    return bytes;
+  };
+  for (size_t i = 0; i < regions.size(); ++i) {
+    adopt_cells(locate_cells({&overlay, 1}, regions[i]), read_once, stores[i]);
+  }
 }
 
 }  // namespace
 
-RestoreTimes restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints,
-                           const Region& region, tensor::CellStore& store) {
-  std::vector<Portion> portions = divide(checkpoints, region, store);
-  if (portions.empty()) return {};
+Restored restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints,
+                       std::span<const Region> regions, const tensor::CellStore& blank) {
+  std::vector<Portion> portions = divide(checkpoints, regions, blank);
   const Time began = attempt.env().now();
   std::atomic<size_t> next = 0;
   const auto restore_all = [&](size_t /*task*/) {
     for (size_t i = next++; i < portions.size(); i = next++) {
-      restore(attempt, portions[i].saved, portions[i].region, portions[i].cells);
+      restore(attempt, portions[i]);
       portions[i].done_after = attempt.env().now() - began;
     }
   };
   run_together(attempt.env(), std::min(kTasks, portions.size()), restore_all, Priority::kNormal);
-  RestoreTimes took;
-  for (const Portion& portion : portions) {
-    store.join(portion.cells);
+  Restored restored{std::vector(regions.size(), blank)};
+  auto& [stores, took] = restored;
+  for (const Portion& portion : std::exchange(portions, {})) {
+    stores[portion.of_region].join(portion.cells);
     Duration& longest = portion.saved.checkpoint.is_sealed() ? took.files : took.bins;
     longest = std::max(longest, portion.done_after);
   }
   for (const Saved& saved : checkpoints) {
-    if (saved.checkpoint.overlay) restore(attempt, saved, region, store);
+    if (saved.checkpoint.overlay) restore_overlay(attempt, saved, regions, stores);
   }
   took.all = attempt.env().now() - began;
-  return took;
+  return restored;
 }
 
 cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,

@@ -14,10 +14,15 @@ struct RestoreTimes {
   Duration all{};
 };
 
-// Gives the store what the checkpoints hold of a region, whose ranges are tiles that it has no
-// cells in. Sealed cells stay in their files, which need not be on this node's disk.
-RestoreTimes restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                           const ledger::Region& region, tensor::CellStore& store);
+struct Restored {
+  std::vector<tensor::CellStore> by_region;
+  RestoreTimes took;
+};
+
+// What the checkpoints hold of each region, in a copy of the `blank` store. Sealed cells stay in
+// their files, which need not be on this node's disk.
+Restored restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
+                       std::span<const ledger::Region> regions, const tensor::CellStore& blank);
 
 // The model with its rows in `ranges`, which ascend. The checkpoint may be one with no writers.
 cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkpoint,

@@ -1,0 +1,150 @@
+#include "engine/attempt/old_periods.h"
+
+#include <numeric>
+
+#include "base/parallel.h"
+#include "engine/attempt/tasks.h"
+
+namespace tidecp::engine {
+namespace {
+
+using ledger::Region;
+using tensor::CellStore;
+using tensor::Times;
+
+// It reads no cell, unless some lie together with those of other times.
+CellTotals totals_in(const CellStore& store, size_t place, Times times) {
+  const tensor::Tile& whole = store.tiles()[place];
+  const auto slabs = whole.slabs_meeting(times);
+  const tensor::Tile tile{.slabs = {slabs.begin(), slabs.end()},
+                          .extents = whole.extents_meeting(times)};
+  if (std::ranges::all_of(slabs, [&](const auto& it) { return times.contains(it->times); }) &&
+      std::ranges::all_of(tile.extents, [&](const auto& it) { return times.contains(it->times()); })) {
+    return {tile.nonzeros(), tile.digest(), tile.energy()};
+  }
+  const tensor::Cells cells = store.cells_of(place, times);
+  return {cells.nonzeros(), cells.digest(), cells.energy()};
+}
+
+CellTotals totals_in(const CellStore& store, Times times) {
+  std::vector<CellTotals> by_tile(store.tiles().size());
+  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) { by_tile[i] = totals_in(store, i, times); });
+  return std::accumulate(by_tile.begin(), by_tile.end(), CellTotals());
+}
+
+}  // namespace
+
+void OldPeriods::count(Team& team, std::span<const Times> times, const CellStore& store,
+                       ledger::StripeNumber through) {
+  check(!defers_any(), "whole periods are counted");
+  using Totals = std::vector<CellTotals>;
+  Totals totals(times.size());
+  std::ranges::transform(times, totals.begin(), [&](Times it) { return totals_in(store, it); });
+  const auto add = [](const Bytes& earlier, const Bytes& later) {
+    auto sums = wire::decode<Totals>(earlier);
+    const auto more = wire::decode<Totals>(later);
+    std::ranges::transform(sums, more, sums.begin(), std::plus());
+    return wire::encode(sums);
+  };
+  if (!times.empty()) totals = wire::decode<Totals>(team.broadcast(team.reduce(wire::encode(totals), add)));
+
+  const std::vector<Period> before = std::exchange(periods_, {});
+  for (size_t i = 0; i < std::min(times.size(), totals.size()); ++i) {
+    Period& period = periods_.emplace_back(times[i], totals[i]);
+    for (const Period& old : before) {
+      if (old.times.meets(period.times)) period.changed_in = std::max(period.changed_in, old.changed_in);
+    }
+  }
+  counted_through_ = through;
+}
+
+// A new member has no periods. A count needs no new version, so a survivor's may be the last but one.
+void OldPeriods::learn_from_others(Team& team) {
+  const Bytes bytes = from_any(team, periods_.empty() ? Bytes() : wire::encode(periods_));
+  if (bytes.empty()) return;
+  const auto known = wire::decode<std::vector<Period>>(bytes);
+  if (std::ranges::equal(known, periods_, {}, &Period::times, &Period::times)) return;
+  if (defers_any()) throw Error(Code::kCorrupt, "the workers have deferred different periods");
+  periods_.clear();
+  for (const Period& period : known) periods_.emplace_back(period.times, period.totals);
+}
+
+std::vector<Region> OldPeriods::defer_cold(Team& team, const Region& adopted, ledger::StripeNumber since) {
+  learn_from_others(team);
+  std::vector<double> changers(periods_.size());
+  std::ranges::transform(periods_, changers.begin(), [&](const Period& period) {
+    return period.changed_in > std::min(since, counted_through_) ? 1 : 0;
+  });
+  if (!periods_.empty()) team.sum(changers);
+
+  std::vector<Region> needed{adopted};
+  std::vector<Region> warmed;  // An earlier recovery has deferred these.
+  for (size_t i = 0; i < periods_.size(); ++i) {
+    Period& period = periods_[i];
+    period.is_cold = changers[i] == 0 && adopted.times.contains(period.times);
+    if (period.is_cold) {
+      needed = ledger::without(needed, {period.times});
+      std::ranges::copy(adopted.ranges, std::back_inserter(period.deferred));
+      std::ranges::sort(period.deferred);
+    } else if (!period.deferred.empty()) {
+      warmed.push_back({period.times, std::exchange(period.deferred, {})});
+    }
+  }
+  std::ranges::move(warmed, std::back_inserter(needed));
+  return needed;
+}
+
+CellTotals OldPeriods::total(Team& team, const CellStore& store) {
+  deferred_totals_ = {};
+  for (const Period& period : periods_) {
+    if (!period.is_cold) continue;
+    if (team.is_root()) deferred_totals_ = deferred_totals_ + period.totals;
+    deferred_totals_ = deferred_totals_ - totals_in(store, period.times);
+  }
+  return CellTotals::of_team(team, CellTotals::of(store) + deferred_totals_);
+}
+
+std::vector<Region> OldPeriods::note_entries(std::span<const tensor::Entries> entries,
+                                             ledger::StripeNumber through) {
+  if (periods_.empty()) return {};
+  const Key last = periods_.back().times.last;
+  const auto end_of = [](const Period& period) { return period.times.last; };
+  for (const tensor::Entries& part : entries) {
+    for (const Key time : part.keys.back()) {
+      if (time > last) continue;
+      Period& period = *std::ranges::lower_bound(periods_, time, {}, end_of);
+      if (period.times.contains(time)) period.changed_in = through;
+    }
+  }
+  std::vector<Region> named;
+  for (const Period& period : periods_) {
+    if (period.changed_in == through && !period.deferred.empty()) named.push_back({period.times, period.deferred});
+  }
+  return named;
+}
+
+std::vector<Region> OldPeriods::deferred() const {
+  std::vector<Region> regions;
+  for (const Period& period : periods_) {
+    if (!period.deferred.empty()) regions.push_back({period.times, period.deferred});
+  }
+  return regions;
+}
+
+void OldPeriods::join(Times times, const CellStore& cells, CellStore& store) {
+  const auto period = std::ranges::find(periods_, times, &Period::times);
+  check(period != periods_.end(), "only a period is deferred");
+  if (std::exchange(period->deferred, {}).empty()) return;
+  store.join(cells);
+  deferred_totals_ = deferred_totals_ - CellTotals::of(cells);
+}
+
+bool OldPeriods::has_cold() const { return std::ranges::any_of(periods_, &Period::is_cold); }
+
+void OldPeriods::end_deferral() {
+  check(!defers_any(), "all that was deferred is joined");
+  for (Period& period : periods_) period.is_cold = false;
+  deferred_totals_ = {};
+}
+
+}  // namespace tidecp::engine

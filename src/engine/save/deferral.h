@@ -1,0 +1,30 @@
+#pragma once
+
+// Between a share's OldPeriods and the checkpoints.
+
+#include "engine/attempt/share.h"
+
+namespace tidecp::engine {
+
+// Collective, for a share that is whole. Counts the sealed periods, if their files have so many
+// labels that a recovery should defer them.
+void count_old_periods(const Attempt& attempt, Team& team, Share& share);
+
+// The cells of some deferred regions, read apart from the share.
+class DeferredCells {
+ public:
+  DeferredCells(const Attempt& attempt, std::vector<ledger::Region> regions,
+                const tensor::CellStore& blank);
+
+  void give_to(Share& share) const;
+
+ private:
+  std::vector<ledger::Region> regions_;
+  std::vector<tensor::CellStore> cells_;
+};
+
+// Adds the entries to the share's cells, after any deferred ones of their times.
+tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entries> entries,
+                            ledger::StripeNumber through, Share& share);
+
+}  // namespace tidecp::engine
