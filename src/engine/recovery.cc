@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "cluster/ledger/ranges.h"
+#include "engine/jobs/workshop.h"
 #include "engine/lost_rows.h"
 #include "engine/replay.h"
 #include "engine/save/deferral.h"
@@ -15,6 +16,8 @@ namespace tidecp::engine {
 namespace {
 
 using partition::Placement;
+
+constexpr uint32_t kSendingJob = UINT32_MAX;  // The rounds number theirs from 1.
 
 struct Plan {
   fragments::NodeSet survivors;
@@ -48,6 +51,25 @@ std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, const ledge
     return restore_totals(attempt, checkpoint);
   }
   return std::nullopt;
+}
+
+// Collective. A worker may have a new backup, and new holders of its coded rows. They get what they
+// lack while the cells are restored. Rows that a refresh must solve again are not worth sending.
+std::optional<Job<bool>> send_rows(const Attempt& attempt, const ledger::Published& latest,
+                                   const fragments::NodeSet& survivors, const cp::Model& model) {
+  if (!model.summary.accounts.trusted() || cp::is_inherited(model.summary)) return std::nullopt;
+  return locked(attempt.env(), [&] {
+    versions::Holder& holder = attempt.site.holder;
+    if (survivors.contains(attempt.self())) {
+      holder.coded().resume(attempt.row_code, attempt.heirs->size(), {latest.version, latest.attempt, attempt.self()},
+                            holder.find(latest.version, latest.attempt, attempt.self()), survivors);
+    }
+    const auto send = [rows = model.rows](const Attempt& same, Team& team) {
+      send_ahead(same, team, rows);
+      return true;
+    };
+    return Job<bool>(attempt, kSendingJob, send, Priority::kNormal);
+  });
 }
 
 // Collective. The regions to restore before the first version.
@@ -205,6 +227,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
                              plan.survivors.size() > 0};
   const std::vector<ledger::Region> needed = needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
   Times took;
+  std::optional<Job<bool>> sending;
   const auto restore = [&](size_t task) {
     if (task == 1) {
       const Restored restored = restore_cells(attempt, saved.checkpoints, needed, share.store.blank());
@@ -213,6 +236,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
       return;
     }
     recover_model(attempt, team, *latest, remains, share);
+    sending = send_rows(attempt, *latest, plan.survivors, share.model);
     if (!lost.empty()) drop_changes_in({.ranges = lost}, attempt, share);
     took.rows = attempt.env().now() - started_at;
   };
@@ -224,6 +248,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
   share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);
   if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
+  if (sending) attempt.env().locked([&] { sending->take(attempt); });
   return share;
 }
 

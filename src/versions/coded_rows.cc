@@ -24,37 +24,65 @@ struct Parcel {
   std::vector<uint64_t> retired;  // No later patch builds on these.
   fragments::Shape shape;
   fragments::Fragment fragment;
+  bool follows_attempt = false;  // The base is of an earlier one, so a new holder lacks it.
 };
 
 struct ReadChain {
   static constexpr net::MessageKind kKind = 100;
   static constexpr Lane kLane = Lane::kBulk;
-  struct Reply {
-    fragments::Shape shape;
-    uint64_t serial = 0;                       // Of the last patch.
-    std::vector<fragments::Fragment> patches;  // The newest comes first.
-  };
+  using Reply = std::vector<Parcel>;  // The newest comes first.
 
   Holding share;
 };
 
-factors::Rows decode_chains(std::vector<ReadChain::Reply> chains) {
-  const ReadChain::Reply& first = chains.front();
-  for (const ReadChain::Reply& chain : chains) {
-    if (chain.serial != first.serial || chain.patches.size() != first.patches.size() ||
-        chain.shape.k != chains.size()) {
+// The fragments that some holders have sent of one share's chain.
+class Gathered {
+ public:
+  explicit Gathered(size_t usual_k) : usual_k_(usual_k) {}
+
+  void add(ReadChain::Reply chain) {
+    if (chain.empty() || chain.front().serial != newest_.value_or(chain.front().serial)) {
       throw Error(Code::kCorrupt, "the fragments of some rows do not belong together");
     }
+    newest_ = chain.front().serial;
+    for (Parcel& parcel : chain) {
+      Patch& patch = patches_.try_emplace(parcel.serial, parcel.base, parcel.shape).first->second;
+      if (patch.fragments.size() < patch.shape.k) patch.fragments.push_back(std::move(parcel.fragment));
+    }
   }
-  factors::Rows rows;
-  for (size_t patch = first.patches.size(); patch-- > 0;) {
-    std::vector<fragments::Fragment> some;
-    some.reserve(chains.size());
-    for (ReadChain::Reply& chain : chains) some.push_back(std::move(chain.patches[patch]));
-    rows = rows.patched(wire::decode<factors::Rows::Patch>(fragments::decode(first.shape, some)));
+
+  // At least so many more holders must answer.
+  size_t lacking() const {
+    if (patches_.empty()) return usual_k_;
+    size_t most = patches_.begin()->second.base ? 1 : 0;
+    for (const Patch& patch : std::views::values(patches_)) {
+      most = std::max(most, patch.shape.k - patch.fragments.size());
+    }
+    return most;
   }
-  return rows;
-}
+
+  factors::Rows decode() {
+    factors::Rows rows;
+    std::optional<uint64_t> last;
+    for (auto& [serial, patch] : patches_) {
+      if (patch.base != std::exchange(last, serial)) throw Error(Code::kCorrupt, "the patches of some rows make no chain");
+      const auto fragments = std::exchange(patch.fragments, {});
+      rows = rows.patched(wire::decode<factors::Rows::Patch>(fragments::decode(patch.shape, fragments)));
+    }
+    return rows;
+  }
+
+ private:
+  struct Patch {
+    std::optional<uint64_t> base;
+    fragments::Shape shape;
+    std::vector<fragments::Fragment> fragments;
+  };
+
+  const size_t usual_k_;
+  std::optional<uint64_t> newest_;
+  std::map<uint64_t, Patch> patches_;  // By serial, so the oldest comes first.
+};
 
 }  // namespace
 
@@ -80,10 +108,10 @@ CodedRows::CodedRows(net::Rpc& rpc, Policy policy) : rpc_(rpc), env_(rpc.env()),
     const auto found = chains_.find(request.share);
     if (found == chains_.end()) throw Error(Code::kGone, "no fragments of those rows are held");
     const Chain chain = found->second;
-    ReadChain::Reply reply{chain->parcel.shape, chain->parcel.serial};
+    ReadChain::Reply reply;
     env_.unlocked([&] {
       for (const Link* link = chain.get(); link != nullptr; link = link->base.get()) {
-        reply.patches.push_back(link->parcel.fragment);
+        reply.push_back(link->parcel);
       }
     });
     return reply;
@@ -107,6 +135,7 @@ void CodedRows::stage(Team& team, const RowCode& code, Version version, const fa
   env_.locked([&] {
     Stream& stream = streams_[code.attempt];
     stream.sent[staged->serial] = stream.staged = staged;
+    (staged_[{version, code.attempt, rpc_.self()}] = *staged).rows = {};
   });
 }
 
@@ -120,6 +149,33 @@ void CodedRows::send_ahead(Team& team, const RowCode& code, const factors::Rows&
     Stream& stream = streams_[code.attempt];
     stream.sent[ahead->serial] = stream.ahead.emplace_back(ahead);
   });
+}
+
+void CodedRows::resume(const RowCode& code, size_t workers, const Holding& own,
+                       const std::optional<factors::Rows>& rows, const fragments::NodeSet& survivors) {
+  if (code.k == 0) return;
+  Stream& stream = streams_[code.attempt];
+  for (const NodeId owner : survivors.list()) {
+    const auto held = chains_.find({own.version, own.attempt, owner});
+    if (held != chains_.end()) stream.received[{owner, held->second->parcel.serial}] = held->second;
+  }
+  const auto staged = staged_.find(own);
+  if (staged == staged_.end()) return;
+  Base base = staged->second;
+  stream.sent[base.serial] = {};  // Unless it is used, the first patch retires it.
+  // The owner and its backup are two of that minority.
+  const size_t spare = std::max<size_t>(largest_minority(workers), 2) - 2;
+  std::vector<RowCode> codes = *base.codes;
+  for (RowCode& old : codes) {
+    std::erase_if(old.holders, [&](NodeId node) {
+      return !survivors.contains(node) || !std::ranges::binary_search(code.holders, node);
+    });
+    if (!rows || old.holders.size() < old.k + spare) return;
+  }
+  spdlog::debug("its coded rows build on those of version {}", own.version);
+  base.rows = rows.value_or(factors::Rows());
+  base.codes = std::make_shared<const std::vector<RowCode>>(std::move(codes));
+  stream.sent[base.serial] = stream.staged = std::make_shared<const Base>(base);
 }
 
 CodedRows::SharedBase CodedRows::nearest_base(uint64_t attempt, const factors::Rows& rows) {
@@ -155,6 +211,13 @@ CodedRows::SharedBase CodedRows::deal(Team& team, const RowCode& code,
   if (base != nullptr) {
     parcel.base = base->serial;
     next.patch_bytes = base->patch_bytes + std::exchange(next.first_bytes, base->first_bytes);
+    parcel.follows_attempt = base->codes->back().attempt != code.attempt;
+    next.codes = base->codes;
+  }
+  if (base == nullptr || parcel.follows_attempt) {
+    std::vector<RowCode> codes = next.codes ? *next.codes : std::vector<RowCode>();
+    codes.push_back(code);
+    next.codes = std::make_shared<const std::vector<RowCode>>(std::move(codes));
   }
 
   std::vector<Bytes> outgoing(team.size());
@@ -184,7 +247,7 @@ void CodedRows::receive(const Team& team, uint64_t attempt, std::optional<Versio
     auto& received = streams_[attempt].received;
     for (auto& [owner, parcel] : parcels) {
       const auto base = received.find({owner, parcel.base.value_or(0)});
-      if (parcel.base && base == received.end()) {
+      if (parcel.base && !parcel.follows_attempt && base == received.end()) {
         throw Error(Code::kCorrupt, "node {} sent a patch on rows that it never sent", owner);
       }
       const auto chain = std::make_shared<const Link>(
@@ -193,6 +256,10 @@ void CodedRows::receive(const Team& team, uint64_t attempt, std::optional<Versio
       received[{owner, chain->parcel.serial}] = chain;
       if (version) chains_[{*version, attempt, owner}] = chain;
     }
+    // An owner that sends nothing has this node for its backup, and needs no chain from before.
+    std::erase_if(received, [&](const auto& it) {
+      return !std::ranges::binary_search(parcels, it.first.first, {}, [](const auto& from) { return from.first; });
+    });
   });
 }
 
@@ -203,15 +270,13 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   std::set<NodeId> awaited(location.workers->begin(), location.workers->end());
   awaited.erase(owner);
   awaited.erase(location.backup_of(owner).value_or(owner));
-  std::vector<ReadChain::Reply> chains;
   net::Calls<ReadChain> calls(rpc_);
-  size_t needed =
-      std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes));
-  for (std::optional<Time> asked_at; chains.size() < needed;) {
-    if (chains.size() + awaited.size() < needed) return std::nullopt;
+  Gathered gathered(std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes)));
+  for (std::optional<Time> asked_at; gathered.lacking() > 0;) {
+    if (awaited.size() < gathered.lacking()) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);
     const bool is_hopeless =
-        chains.size() + hoped_for < needed && asked_at && env_.now() > *asked_at + kPoll;
+        hoped_for < gathered.lacking() && asked_at && env_.now() > *asked_at + kPoll;
     if (is_hopeless || env_.now() >= deadline || (location.is_unwanted && location.is_unwanted())) {
       throw Error(Code::kUnavailable, "too few holders of node {}'s rows of version {} answered",
                   owner, location.version);
@@ -225,11 +290,11 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
     auto answer = calls.next(env_.now() + kPoll);
     if (!answer || (answer->error && answer->error->code() == Code::kBusy)) continue;
     if (awaited.erase(answer->from) > 0 && answer->reply) {
-      needed = chains.emplace_back(*std::move(answer->reply)).shape.k;
+      gathered.add(*std::move(answer->reply));
     }
   }
   spdlog::debug("rebuilding the rows of node {} from their fragments", owner);
-  return unlocked(env_, [&] { return decode_chains(std::move(chains)); });
+  return unlocked(env_, [&] { return gathered.decode(); });
 }
 
 void CodedRows::keep_only(uint64_t current, absl::FunctionRef<bool(Version, uint64_t)> wanted) {
@@ -239,8 +304,9 @@ void CodedRows::keep_only(uint64_t current, absl::FunctionRef<bool(Version, uint
     std::erase_if(stream.ahead,
                   [&](const SharedBase& one) { return env_.now() > one->sent_at + kAheadKept; });
   }
-  std::erase_if(chains_,
-                [&](const auto& one) { return !wanted(one.first.version, one.first.attempt); });
+  const auto is_unwanted = [&](const auto& one) { return !wanted(one.first.version, one.first.attempt); };
+  std::erase_if(chains_, is_unwanted);
+  std::erase_if(staged_, is_unwanted);
 }
 
 }  // namespace tidecp::versions

@@ -4,6 +4,7 @@
 
 #include "base/team.h"
 #include "factors/rows.h"
+#include "fragments/node_set.h"
 #include "net/rpc.h"
 #include "versions/location.h"
 
@@ -41,6 +42,12 @@ class CodedRows {
   void stage(Team& team, const RowCode& code, Version version, const factors::Rows& rows);
   void send_ahead(Team& team, const RowCode& code, const factors::Rows& rows);
 
+  // Lets a new attempt's first patch build on the rows of a version from before it, if the survivors
+  // hold so many of their fragments that any minority of its `workers` may still fail. Every
+  // survivor calls it before any worker stages. `rows` are this node's of that version, if held.
+  void resume(const RowCode& code, size_t workers, const Holding& own,
+              const std::optional<factors::Rows>& rows, const fragments::NodeSet& survivors);
+
   // Asks the version's workers for their fragments. Returns nothing if too few have one. Throws
   // kUnavailable at the deadline, or as soon as those that are not away cannot have enough.
   std::optional<factors::Rows> rebuild(const Location& location, NodeId owner, Time deadline,
@@ -60,6 +67,7 @@ class CodedRows {
     uint64_t first_bytes = 0;  // Of the rows that began the chain,
     uint64_t patch_bytes = 0;  // and of the patches since.
     Time sent_at;
+    std::shared_ptr<const std::vector<RowCode>> codes;  // Of the chain's patches, oldest first.
   };
   using SharedBase = std::shared_ptr<const Base>;
 
@@ -85,6 +93,7 @@ class CodedRows {
   uint64_t current_attempt_ = 0;
   std::map<uint64_t, Stream> streams_;  // By attempt.
   std::map<Holding, Chain> chains_;
+  std::map<Holding, Base> staged_;  // Of this node's versions, without their rows.
 };
 
 }  // namespace tidecp::versions
