@@ -45,7 +45,6 @@ struct Probe {
   Prober::Outlook outlook;                       // In an echo, its sender's.
   wire::Added<std::optional<Duration>> sent_at;  // By the prober's clock. The echo repeats it.
   wire::Added<Bytes> padding;
-  wire::Added<std::optional<NodeId>> bypass;  // Set while the prober itself sees loss on the link.
 };
 
 // Follows a probe that went unanswered, on another connection.
@@ -79,7 +78,6 @@ Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
     : rpc_(rpc), ask_company_(std::move(company)) {
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
     if (!probe.is_echo) {
-      if (probe.bypass.value) share_bypass(from, *probe.bypass.value);
       return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_, .sent_at = probe.sent_at});
     }
     const auto link = links_.find(from);
@@ -225,8 +223,7 @@ void Prober::probe_forever() {
       }
       rpc_.send(peer, Probe{.is_echo = false,
                             .sent_at = {rpc_.env().now().time_since_epoch()},
-                            .padding = {padding},
-                            .bypass = {link.lossy.any() ? link.bypass : std::nullopt}});
+                            .padding = {padding}});
     }
     update_outlook();
     vouch();
@@ -311,18 +308,6 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
          !has(lossy.peers_outlook.troubled, helper);
 }
 
-// Answers take the link until this end goes round it too, and it may have sent too little to know.
-void Prober::share_bypass(NodeId peer, NodeId helper) {
-  if (is_fully_probed() || helper == rpc_.self() || helper == peer || !has(company_.voters, helper)) return;
-  follow(peer);
-  const auto link = links_.find(peer);
-  if (link == links_.end() || link->second.bypass) return;
-  link->second.bypass = link->second.peers_bypass = helper;
-  link->second.unanswered = 0;
-  spdlog::info("going round the lossy link to node {} by way of node {}, as that does", peer, helper);
-  bypass_lossy_links();
-}
-
 // A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are
 // the nodes that the peer samples, since both of their links are then measured.
 void Prober::bypass_lossy_links() {
@@ -331,7 +316,7 @@ void Prober::bypass_lossy_links() {
     const bool is_lossy =
         link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss && !is_detoured(peer);
     if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
-      link.bypass = link.peers_bypass = std::nullopt;
+      link.bypass.reset();
       continue;
     }
     std::vector<NodeId> helpers = sample_of(peer, company_.voters);
@@ -339,7 +324,6 @@ void Prober::bypass_lossy_links() {
     std::ranges::copy(sample_of(rpc_.self(), company_.voters), std::back_inserter(helpers));
     std::erase_if(helpers,
                   [&](NodeId helper) { return helper == peer || !can_help(helper, link); });
-    if (link.peers_bypass) helpers.push_back(*link.peers_bypass);
     if (std::ranges::count(helpers, link.bypass) == 0) {
       link.bypass = helpers.empty() ? std::nullopt : std::optional(helpers.front());
       if (!link.bypass) continue;

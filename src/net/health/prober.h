@@ -88,7 +88,6 @@ class Prober {
     int followed_for = 0;  // Rounds for which it is probed beside the sample, to measure its loss.
     int measured = 0;      // Rounds in which that was done.
     std::optional<NodeId> bypass;  // The helper by which all else goes round it.
-    std::optional<NodeId> peers_bypass;  // The one by which the peer's probe came round it.
     bool jammed = false;           // A packet would not get through, and no probe has since.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
@@ -115,7 +114,6 @@ class Prober {
   void follow(NodeId peer);
   bool is_detoured(NodeId peer) const;
   bool can_help(NodeId helper, const Link& lossy) const;
-  void share_bypass(NodeId peer, NodeId helper);
   void bypass_lossy_links();
   void update_outlook();
   void vouch();
