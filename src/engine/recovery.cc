@@ -41,6 +41,22 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   return team.agree(plan);
 }
 
+Share first_share(const Attempt& attempt, const Team& team) {
+  Share share(attempt.settings, attempt.atom);
+  share.placement = Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
+  share.store.recut(ranges_of(*share.placement, attempt.self()));
+  share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
+  return share;
+}
+
+std::vector<Range> lost_ranges(const Placement& placement, const fragments::NodeSet& survivors) {
+  std::vector<Range> lost;
+  for (size_t tile = 0; tile < placement.size(); ++tile) {
+    if (!survivors.contains(placement.owner(tile))) lost.push_back(placement.range(tile));
+  }
+  return lost;
+}
+
 // What the cells came to that were saved ahead of any version, if the save says.
 std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, const ledger::Catalog& saved,
                                              const Share& share) {
@@ -187,26 +203,14 @@ partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileL
 
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept, const std::optional<Remembered>& remembered) {
-  if (!latest) {
-    Share share(attempt.settings, attempt.atom);
-    share.placement =
-        Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
-    share.store.recut(ranges_of(*share.placement, attempt.self()));
-    share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
-    return share;
-  }
-
+  if (!latest) return first_share(attempt, team);
   const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
   const bool survived = kept.has_value();
   Share share = survived ? *std::move(kept) : Share(attempt.settings, attempt.atom);
   share.placement = Shared(latest->placement->edited(plan.edits));
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);
-  std::vector<Range> lost;
-  for (size_t tile = 0; tile < latest->placement->size(); ++tile) {
-    if (plan.survivors.contains(latest->placement->owner(tile))) continue;
-    lost.push_back(latest->placement->range(tile));
-  }
+  const std::vector<Range> lost = lost_ranges(*latest->placement, plan.survivors);
   const std::vector<Range> adopted = ledger::intersection(owned, lost);
 
   const auto saved = locked(attempt.env(), [&] {

@@ -156,5 +156,41 @@ TEST_F(QueryPages, EachNextLastsAMinuteFromItsOwnPage) {
   EXPECT_EQ(resume(2), Code::kGone);
 }
 
+class DeferredPeriods : public Scenario, public testing::WithParamInterface<int> {};
+
+// The second node fails just as the first version is out, when the heirs still lack old cells.
+TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
+  Plan plan = calm_plan(5);
+  plan.seed = GetParam();
+  plan.pause = 300ms;
+  plan.network.latency = 5ms;
+  plan.options.engine.least_log_bytes = 30'000;
+  plan.options.engine.least_checkpoint_bytes = 20;
+  plan.options.engine.files = tiny_files();
+  found(plan);
+  clients().start();
+  world().run_for(80s);
+  Analyst analyst;
+  int asking = 0;
+  const Time end = world().now() + 5s;
+  for (; asking < 4; ++asking) {
+    world().spawn([&] {
+      for (; world().now() < end; world().run_for(5ms)) analyst.ask(cluster());
+      --asking;
+    });
+  }
+  for (const NodeId node : {GetParam(), 4}) {
+    const ledger::AttemptNumber attempt = state().work.attempt;
+    cluster().stop(node);
+    EXPECT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 1ms));
+  }
+  ASSERT_TRUE(world().run_until([&] { return asking == 0; }, 120s));
+  EXPECT_GT(cluster().marks()["restored the old periods of the lost tiles in s"], 0);
+  EXPECT_GT(analyst.answered(), 0);
+  analyst.check(clients().history(), cluster().marks());
+  for (const NodeId node : {GetParam(), 4}) cluster().start(node);
+}
+INSTANTIATE_TEST_SUITE_P(FirstVictims, DeferredPeriods, testing::Values(0, 2));
+
 }  // namespace
 }  // namespace tidecp::simulation

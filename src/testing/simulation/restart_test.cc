@@ -68,6 +68,33 @@ TEST_F(Restarts, AKilledProcessIsNotWaitedForAndASilentLeaderNoLongerThanAnother
   EXPECT_LT(time_to_leave_out(cluster().leader().value(), false), 2700ms);
 }
 
+// After one failure the coded rows build on the old fragments. After two, those are too few.
+TEST_F(Restarts, TheFirstVersionAfterAFailureOutlivesAMinorityOfItsWorkers) {
+  found(9);
+  for (const NodeId lost : {1, 2}) {
+    const auto resumed = [&] { return cluster().marks()["its coded rows build on those of version"]; };
+    const uint64_t resumed_before = resumed();
+    for (NodeId node = 9 - lost; node < 9; ++node) cluster().stop(node);
+    const auto is_out = [&] { return state().latest()->workers->size() == 9 - lost; };
+    ASSERT_TRUE(world().run_until(is_out, 30s));
+    EXPECT_EQ(resumed() - resumed_before, lost == 1 ? 8 : 0);
+    const Version version = state().latest_version();
+    world().run_for(100ms);
+    for (const NodeId node : {1, 2, 3}) cluster().stop(node);
+    for (const NodeId node : {1, 2, 3}) {
+      sim::Drive::Image files = drive(node).save();
+      std::erase_if(files, [](const auto& file) { return file.first.starts_with("model-"); });
+      drive(node).restore(files);
+      cluster().start(node);
+    }
+    world().run_for(4s);
+    EXPECT_TRUE(clients().read_factors(0, version));
+    for (NodeId node = 9 - lost; node < 9; ++node) cluster().start(node);
+    demand_convergence(cluster(), clients());
+  }
+  EXPECT_EQ(cluster().marks()["some rows are lost, so a full refresh solves them again"], 0);
+}
+
 TEST_F(Restarts, NodesThatAllStopTogetherDoNotWaitForEachOther) {
   found(5);
   for (NodeId node = 0; node < 5; ++node) cluster().terminate(node);

@@ -77,6 +77,20 @@ TEST_F(Sealed, ARestartOfAllFetchesNoFile) {
               sealed_objects().contains(*before.rbegin()));
 }
 
+// Rows come up to three bins late.
+TEST_F(Sealed, TheFirstVersionAfterAFailureNeedsOnlyTheFilesThatGetLateRows) {
+  stream(3, 1, 0);
+  ASSERT_TRUE(world().run_until([&] { return sealed_objects().size() >= 20; }, 600s, 100ms));
+  const size_t before = copies_on(0).size();
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  cluster().stop(2);
+  ASSERT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 100us));
+  EXPECT_LE(copies_on(0).size(), before + 6);
+  ASSERT_TRUE(world().run_until([&] { return copy_jobs() > 0; }, 30s));
+  EXPECT_GE(copies_on(0).size(), before + 12);
+  cluster().start(2);
+}
+
 TEST_F(Sealed, EveryLocalCopyMayBeEmpty) {
   stream_and_rest(3);
   restart_all([](Bytes& copy) { copy.clear(); });
