@@ -43,7 +43,8 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
 
 Share first_share(const Attempt& attempt, const Team& team) {
   Share share(attempt.settings, attempt.atom);
-  share.placement = Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
+  share.placement =
+      Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
   share.store.recut(ranges_of(*share.placement, attempt.self()));
   share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
   return share;
@@ -77,7 +78,8 @@ std::optional<Job<bool>> send_rows(const Attempt& attempt, const ledger::Publish
   return locked(attempt.env(), [&] {
     versions::Holder& holder = attempt.site.holder;
     if (survivors.contains(attempt.self())) {
-      holder.coded().resume(attempt.row_code, attempt.heirs->size(), {latest.version, latest.attempt, attempt.self()},
+      holder.coded().resume(attempt.row_code, attempt.heirs->size(),
+                            {latest.version, latest.attempt, attempt.self()},
                             holder.find(latest.version, latest.attempt, attempt.self()), survivors);
     }
     const auto send = [rows = model.rows](const Attempt& same, Team& team) {
@@ -89,8 +91,9 @@ std::optional<Job<bool>> send_rows(const Attempt& attempt, const ledger::Publish
 }
 
 // Collective. The regions to restore before the first version.
-std::vector<ledger::Region> needed_now(const Attempt& attempt, Team& team, const ledger::Catalog& saved,
-                                       const ledger::Region& adopted, bool any_is_lost, Share& share) {
+std::vector<ledger::Region> needed_now(const Attempt& attempt, Team& team,
+                                       const ledger::Catalog& saved, const ledger::Region& adopted,
+                                       bool any_is_lost, Share& share) {
   double is_deferring = share.old_periods.has_cold() ? 1 : 0;
   if (!any_is_lost) team.sum({&is_deferring, 1});
   if (!any_is_lost && is_deferring == 0) return {};
@@ -229,12 +232,14 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
                              survived ? std::optional(share.remembered()) : remembered,
                              plan.survivors.size() > 0};
-  const std::vector<ledger::Region> needed = needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
+  const std::vector<ledger::Region> needed =
+      needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
   Times took;
   std::optional<Job<bool>> sending;
   const auto restore = [&](size_t task) {
     if (task == 1) {
-      const Restored restored = restore_cells(attempt, saved.checkpoints, needed, share.store.blank());
+      const Restored restored =
+          restore_cells(attempt, saved.checkpoints, needed, share.store.blank());
       for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
       took.cells = restored.took;
       return;

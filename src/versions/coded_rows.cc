@@ -47,7 +47,8 @@ class Gathered {
     newest_ = chain.front().serial;
     for (Parcel& parcel : chain) {
       Patch& patch = patches_.try_emplace(parcel.serial, parcel.base, parcel.shape).first->second;
-      if (patch.fragments.size() < patch.shape.k) patch.fragments.push_back(std::move(parcel.fragment));
+      if (patch.fragments.size() < patch.shape.k)
+        patch.fragments.push_back(std::move(parcel.fragment));
     }
   }
 
@@ -65,9 +66,11 @@ class Gathered {
     factors::Rows rows;
     std::optional<uint64_t> last;
     for (auto& [serial, patch] : patches_) {
-      if (patch.base != std::exchange(last, serial)) throw Error(Code::kCorrupt, "the patches of some rows make no chain");
+      if (patch.base != std::exchange(last, serial))
+        throw Error(Code::kCorrupt, "the patches of some rows make no chain");
       const auto fragments = std::exchange(patch.fragments, {});
-      rows = rows.patched(wire::decode<factors::Rows::Patch>(fragments::decode(patch.shape, fragments)));
+      rows = rows.patched(
+          wire::decode<factors::Rows::Patch>(fragments::decode(patch.shape, fragments)));
     }
     return rows;
   }
@@ -152,7 +155,8 @@ void CodedRows::send_ahead(Team& team, const RowCode& code, const factors::Rows&
 }
 
 void CodedRows::resume(const RowCode& code, size_t workers, const Holding& own,
-                       const std::optional<factors::Rows>& rows, const fragments::NodeSet& survivors) {
+                       const std::optional<factors::Rows>& rows,
+                       const fragments::NodeSet& survivors) {
   if (code.k == 0) return;
   Stream& stream = streams_[code.attempt];
   for (const NodeId owner : survivors.list()) {
@@ -258,7 +262,8 @@ void CodedRows::receive(const Team& team, uint64_t attempt, std::optional<Versio
     }
     // An owner that sends nothing has this node for its backup, and needs no chain from before.
     std::erase_if(received, [&](const auto& it) {
-      return !std::ranges::binary_search(parcels, it.first.first, {}, [](const auto& from) { return from.first; });
+      return !std::ranges::binary_search(parcels, it.first.first, {},
+                                         [](const auto& from) { return from.first; });
     });
   });
 }
@@ -271,7 +276,8 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   awaited.erase(owner);
   awaited.erase(location.backup_of(owner).value_or(owner));
   net::Calls<ReadChain> calls(rpc_);
-  Gathered gathered(std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes)));
+  Gathered gathered(
+      std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes)));
   for (std::optional<Time> asked_at; gathered.lacking() > 0;) {
     if (awaited.size() < gathered.lacking()) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);
@@ -304,7 +310,9 @@ void CodedRows::keep_only(uint64_t current, absl::FunctionRef<bool(Version, uint
     std::erase_if(stream.ahead,
                   [&](const SharedBase& one) { return env_.now() > one->sent_at + kAheadKept; });
   }
-  const auto is_unwanted = [&](const auto& one) { return !wanted(one.first.version, one.first.attempt); };
+  const auto is_unwanted = [&](const auto& one) {
+    return !wanted(one.first.version, one.first.attempt);
+  };
   std::erase_if(chains_, is_unwanted);
   std::erase_if(staged_, is_unwanted);
 }

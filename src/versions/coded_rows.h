@@ -42,9 +42,10 @@ class CodedRows {
   void stage(Team& team, const RowCode& code, Version version, const factors::Rows& rows);
   void send_ahead(Team& team, const RowCode& code, const factors::Rows& rows);
 
-  // Lets a new attempt's first patch build on the rows of a version from before it, if the survivors
-  // hold so many of their fragments that any minority of its `workers` may still fail. Every
-  // survivor calls it before any worker stages. `rows` are this node's of that version, if held.
+  // Lets a new attempt's first patch build on the rows of a version from before it, if the
+  // survivors hold so many of their fragments that any minority of its `workers` may still fail.
+  // Every survivor calls it before any worker stages. `rows` are this node's of that version, if
+  // held.
   void resume(const RowCode& code, size_t workers, const Holding& own,
               const std::optional<factors::Rows>& rows, const fragments::NodeSet& survivors);
 

@@ -19,7 +19,8 @@ CellTotals totals_in(const CellStore& store, size_t place, Times times) {
   const tensor::Tile tile{.slabs = {slabs.begin(), slabs.end()},
                           .extents = whole.extents_meeting(times)};
   if (std::ranges::all_of(slabs, [&](const auto& it) { return times.contains(it->times); }) &&
-      std::ranges::all_of(tile.extents, [&](const auto& it) { return times.contains(it->times()); })) {
+      std::ranges::all_of(tile.extents,
+                          [&](const auto& it) { return times.contains(it->times()); })) {
     return {tile.nonzeros(), tile.digest(), tile.energy()};
   }
   const tensor::Cells cells = store.cells_of(place, times);
@@ -28,7 +29,8 @@ CellTotals totals_in(const CellStore& store, size_t place, Times times) {
 
 CellTotals totals_in(const CellStore& store, Times times) {
   std::vector<CellTotals> by_tile(store.tiles().size());
-  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) { by_tile[i] = totals_in(store, i, times); });
+  parallel_for(by_tile.size(),
+               [&](size_t i, int /*slot*/) { by_tile[i] = totals_in(store, i, times); });
   return std::accumulate(by_tile.begin(), by_tile.end(), CellTotals());
 }
 
@@ -46,19 +48,22 @@ void OldPeriods::count(Team& team, std::span<const Times> times, const CellStore
     std::ranges::transform(sums, more, sums.begin(), std::plus());
     return wire::encode(sums);
   };
-  if (!times.empty()) totals = wire::decode<Totals>(team.broadcast(team.reduce(wire::encode(totals), add)));
+  if (!times.empty())
+    totals = wire::decode<Totals>(team.broadcast(team.reduce(wire::encode(totals), add)));
 
   const std::vector<Period> before = std::exchange(periods_, {});
   for (size_t i = 0; i < std::min(times.size(), totals.size()); ++i) {
     Period& period = periods_.emplace_back(times[i], totals[i]);
     for (const Period& old : before) {
-      if (old.times.meets(period.times)) period.changed_in = std::max(period.changed_in, old.changed_in);
+      if (old.times.meets(period.times))
+        period.changed_in = std::max(period.changed_in, old.changed_in);
     }
   }
   counted_through_ = through;
 }
 
-// A new member has no periods. A count needs no new version, so a survivor's may be the last but one.
+// A new member has no periods. A count needs no new version, so a survivor's may be the last but
+// one.
 void OldPeriods::learn_from_others(Team& team) {
   const Bytes bytes = from_any(team, periods_.empty() ? Bytes() : wire::encode(periods_));
   if (bytes.empty()) return;
@@ -69,7 +74,8 @@ void OldPeriods::learn_from_others(Team& team) {
   for (const Period& period : known) periods_.emplace_back(period.times, period.totals);
 }
 
-std::vector<Region> OldPeriods::defer_cold(Team& team, const Region& adopted, ledger::StripeNumber since) {
+std::vector<Region> OldPeriods::defer_cold(Team& team, const Region& adopted,
+                                           ledger::StripeNumber since) {
   learn_from_others(team);
   std::vector<double> changers(periods_.size());
   std::ranges::transform(periods_, changers.begin(), [&](const Period& period) {
@@ -118,7 +124,8 @@ std::vector<Region> OldPeriods::note_entries(std::span<const tensor::Entries> en
   }
   std::vector<Region> named;
   for (const Period& period : periods_) {
-    if (period.changed_in == through && !period.deferred.empty()) named.push_back({period.times, period.deferred});
+    if (period.changed_in == through && !period.deferred.empty())
+      named.push_back({period.times, period.deferred});
   }
   return named;
 }

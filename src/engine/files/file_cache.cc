@@ -190,6 +190,14 @@ std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& 
   });
 }
 
+std::shared_ptr<const sealed::Reader> FileCache::open_to_keep(const ledger::SealedFile& file) {
+  auto reader = open(file);
+  Need keys{open_cached(file)};
+  add_keys_and_directory(*reader, *keys.file, keys.chunks);
+  fetch(keys, [] {});
+  return reader;
+}
+
 void FileCache::report_damage(const std::string& stem, const Error& cause) {
   env_.locked([&] {
     Entry& entry = entries_.at(stem);

@@ -40,6 +40,7 @@ class FileCache final : public FileSource {
                                      absl::FunctionRef<void()> insist);
 
   std::shared_ptr<const sealed::Reader> open(const ledger::SealedFile& file) override;
+  std::shared_ptr<const sealed::Reader> open_to_keep(const ledger::SealedFile& file) override;
   ledger::SealedFile name_of(const tensor::Extent& extent) const override;
 
   // Brings to this node's disk all that a pass over these tiles reads, as far as there is room.

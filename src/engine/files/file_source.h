@@ -15,6 +15,11 @@ class FileSource {
   // All who hold a file share one reader, and its object stays in the cluster while they do.
   virtual std::shared_ptr<const sealed::Reader> open(const ledger::SealedFile& file) = 0;
 
+  // The same for a file that will be copied here. Its keys come now, so that they travel only once.
+  virtual std::shared_ptr<const sealed::Reader> open_to_keep(const ledger::SealedFile& file) {
+    return open(file);
+  }
+
   // What another node needs to open the extent's file.
   virtual ledger::SealedFile name_of(const tensor::Extent& extent) const = 0;
 };

@@ -11,12 +11,13 @@ void FileCopies::describe(Situation& now) {
 
 bool FileCopies::before_round(const Step& step) {
   if (step.start_copy && shop_.share.old_periods.has_cold()) {
-    shop_.start(restoring_, [regions = shop_.share.old_periods.deferred(),
-                             blank = shop_.share.store.blank()](const Attempt& attempt, Team& team) {
-      DeferredCells cells(attempt, regions, blank);
-      team.gather(true);  // So that the root is the last to be done.
-      return cells;
-    });
+    shop_.start(restoring_,
+                [regions = shop_.share.old_periods.deferred(), blank = shop_.share.store.blank()](
+                    const Attempt& attempt, Team& team) {
+                  DeferredCells cells(attempt, regions, blank);
+                  team.gather(true);  // So that the root is the last to be done.
+                  return cells;
+                });
   } else if (step.start_copy) {
     shop_.start(job_, [tiles = shop_.share.store.tiles()](const Attempt& attempt, Team& team) {
       attempt.site.files.copy(tiles, [&] { attempt.insist_on_current(); });
@@ -44,7 +45,8 @@ void FileCopies::join_deferred() {
   const CellTotals published = CellTotals::of(share.store) + share.old_periods.deferred_totals();
   check_cells(shop_.attempt, shop_.team, CellTotals::of_team(shop_.team, published), share.store);
   share.old_periods.end_deferral();
-  if (shop_.team.is_root()) spdlog::info("restored the old periods of the lost tiles in {:.1f} s", to_seconds(took));
+  if (shop_.team.is_root())
+    spdlog::info("restored the old periods of the lost tiles in {:.1f} s", to_seconds(took));
 }
 
 }  // namespace tidecp::engine

@@ -16,12 +16,15 @@ std::vector<tensor::Times> times_to_count(const Attempt& attempt, tensor::Times 
   for (const ledger::Saved& saved : attempt.state().catalog.checkpoints) {
     for (const ledger::SealedFile& file : saved.checkpoint.files) labels += file.labels;
   }
-  if (labels < attempt.site.options.files.least_deferred_labels * attempt.workers->size()) return {};
+  if (labels < attempt.site.options.files.least_deferred_labels * attempt.workers->size())
+    return {};
   std::vector<Period> periods = periods_of(attempt.state());
-  std::erase_if(periods, [&](const Period& it) { return !it.is_sealed || !it.times.meets(window); });
+  std::erase_if(periods,
+                [&](const Period& it) { return !it.is_sealed || !it.times.meets(window); });
   std::vector<tensor::Times> groups;
   for (size_t i = 0; i < periods.size(); ++i) {
-    if (i % (periods.size() / kMostPeriods + 1) == 0) groups.push_back(overlap(periods[i].times, window));
+    if (i % (periods.size() / kMostPeriods + 1) == 0)
+      groups.push_back(overlap(periods[i].times, window));
     groups.back().last = periods[i].times.last;
   }
   return groups;
@@ -32,7 +35,8 @@ std::vector<tensor::Times> times_to_count(const Attempt& attempt, tensor::Times 
 void count_old_periods(const Attempt& attempt, Team& team, Share& share) {
   if (team.size() == 1) return;  // A lone worker has no heir.
   std::vector<tensor::Times> times;
-  if (team.is_root()) times = locked(attempt.env(), [&] { return times_to_count(attempt, share.window()); });
+  if (team.is_root())
+    times = locked(attempt.env(), [&] { return times_to_count(attempt, share.window()); });
   share.old_periods.count(team, team.agree(times), share.store, share.through);
 }
 

@@ -28,7 +28,9 @@ net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
 
 engine::FilePolicy tiny_files() {
   return {.format = {.page_cells = 16, .index_part_pages = 16, .index_bytes = 0},
-          .least_cells = 1, .least_deferred_labels = 0, .warm_stripes = 0,
+          .least_cells = 1,
+          .least_deferred_labels = 0,
+          .warm_stripes = 0,
           .chunk_bytes = 256};
 }
 

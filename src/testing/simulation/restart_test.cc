@@ -72,7 +72,9 @@ TEST_F(Restarts, AKilledProcessIsNotWaitedForAndASilentLeaderNoLongerThanAnother
 TEST_F(Restarts, TheFirstVersionAfterAFailureOutlivesAMinorityOfItsWorkers) {
   found(9);
   for (const NodeId lost : {1, 2}) {
-    const auto resumed = [&] { return cluster().marks()["its coded rows build on those of version"]; };
+    const auto resumed = [&] {
+      return cluster().marks()["its coded rows build on those of version"];
+    };
     const uint64_t resumed_before = resumed();
     for (NodeId node = 9 - lost; node < 9; ++node) cluster().stop(node);
     const auto is_out = [&] { return state().latest()->workers->size() == 9 - lost; };
