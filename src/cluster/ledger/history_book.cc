@@ -116,6 +116,12 @@ uint64_t HistoryBook::wanted_start(const State& state) const {
   return span ? start_of(state.seconds_in(state.retention.stored_bins())) : 0;
 }
 
+bool HistoryBook::awaits_version(const State& state) const {
+  if (!span || state.latest() == nullptr || state.retention.window_is_short) return false;
+  const uint64_t window = state.latest()->figures.window_start.value_or(Key()).low;
+  return std::min(wanted_start(state), window) > span->start;
+}
+
 // Where the newest so many seconds start. None stand for all.
 uint64_t HistoryBook::start_of(uint64_t seconds) const {
   return seconds == 0 ? 0 : span->traffic_end - std::min(seconds, span->traffic_end);

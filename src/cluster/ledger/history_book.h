@@ -89,6 +89,7 @@ struct HistoryBook {
 
   // The first time that retention calls for. The span's start follows it as versions are published.
   uint64_t wanted_start(const State& state) const;
+  bool awaits_version(const State& state) const;  // Only a version moves its start there.
 
   // Whether rows of those times would go to the history.
   bool takes(tensor::Times times) const;

@@ -53,7 +53,7 @@ Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
 
 bool does_work(const Step& step, const Share& share) {
   return step.finish_copy || step.start_copy || step.swap_files || step.start_checkpoint ||
-         step.start_verify || step.start_survey.any() || step.show_findings || step.start_flush ||
+         step.start_verify || step.start_survey.any() || step.republish || step.start_flush ||
          step.finish_flush || step.reading || step.replay_refresh || step.finish_refresh ||
          step.window_check || step.start_refresh || step.through > share.through ||
          step.finish_rebalance || step.start_rebalance;
@@ -143,7 +143,8 @@ void Conductor::plan_background(const Situation& now, const Precedence& rules, S
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
   step.start_verify = now.verify_seed;
-  step.show_findings = state.findings.book->awaits_version(state.latest_version());
+  step.republish = state.findings.book->awaits_version(state.latest_version()) ||
+                   state.history.awaits_version(state);
 }
 
 void Conductor::plan_flush(const Situation& now, Step& step) {

@@ -22,7 +22,7 @@ struct Step {
   SurveyStart start_survey;
   bool start_copy = false;  // Copy the files that workers lack to their disks, in a job.
   bool finish_copy = false;
-  bool show_findings = false;          // Publish a version, even if only the findings are new.
+  bool republish = false;              // Publish a version, even if only the ledger has news.
   bool start_flush = false;            // Solve the rows for the changes that wait, in a job.
   bool finish_flush = false;           // Wait for that job, and add its step to the model.
   std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.

@@ -19,7 +19,7 @@ bool SurveyJobs::before_round(const Step& step) {
       surveys_.start(shop_.attempt, ++shop_.jobs_started, step.start_survey, shop_.share);
     });
   }
-  return step.show_findings;
+  return step.republish;
 }
 
 void SurveyJobs::note_changes(const tensor::Cells& changes) {
