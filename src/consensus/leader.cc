@@ -101,6 +101,8 @@ bool Leader::step() {
   if (done_) return false;
   advance();
   replica_.has_own_tail = replica_.has_own_tail || established();
+  has_seated_majority_ = has_seated_majority_ ||
+                         (established() && agreed([](const Peer&) { return 1; }, kOnlySound) > 0);
   const bool beats = now >= wake_at();
   const bool heartbeat =
       beats && (now >= heartbeat_at_ + timing_.heartbeat || confirmed_beat_ < beat_);
@@ -140,14 +142,14 @@ bool Leader::step() {
 // log the best, so it would only be elected again.
 bool Leader::keeps_its_quorum() const {
   if (agreed([this](const Peer& peer) { return is_responsive(peer); }, 0) > 0) return true;
-  const bool is_patient = replica_.soundness != Soundness::kSound;
+  const bool is_patient = replica_.soundness != Soundness::kSound || established();
   const size_t responsive =
       std::ranges::count_if(replica_.log.members(), [&](const Member& member) {
         if (!member.voter) return false;
         const Peer& peer = peers_.at(member.id);
         return is_responsive(peer) || (is_patient && replica_.now < peer.heard + timing_.patience);
       });
-  return !established() && responsive > count_voters(replica_.log.members()) / 2 &&
+  return !has_seated_majority() && responsive > count_voters(replica_.log.members()) / 2 &&
          replica_.now < elected_at_ + kPatiencesToSeat * timing_.patience;
 }
 

@@ -23,6 +23,10 @@ class Leader {
   // needed any longer.
   bool established() const { return replica_.commit >= first_index_ && !mandate_ && !done_; }
 
+  // Whether a majority has also said that it is sound. Until then, another election would again
+  // need every voter.
+  bool has_seated_majority() const { return has_seated_majority_; }
+
   // These need established(), and throw kBusy or kInvalid without effect.
   Index propose(Bytes record);
   Index change_members(Members members);
@@ -83,6 +87,7 @@ class Leader {
   std::map<NodeId, Peer> peers_;
   Index newest_welcome_ = 0;
 
+  bool has_seated_majority_ = false;
   bool done_ = false;  // It steps down at its next step.
 
   // Boots that are not sound add up to every voter only if all were alive at one moment. So they

@@ -153,7 +153,8 @@ void Relay::send_copies(const Members& members, NodeId to, const Any& message, s
 }
 
 void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
-  const bool waits = !raft.caught_up() || (raft.leading() && !raft.leading()->established());
+  const bool waits =
+      !raft.caught_up() || (raft.leading() && !raft.leading()->has_seated_majority());
   if (waiting_since_ && !waits) {
     for (Contact& contact : contacts_) contact = {contact.asked_round_at};
   }
