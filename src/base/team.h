@@ -36,6 +36,12 @@ class Team {
   // Sends outgoing[s] to seat s, and returns what each seat sent here. Empty parts cost nothing.
   virtual std::vector<Bytes> exchange(std::vector<Bytes> outgoing) = 0;
 
+  // The same where all members know that only these seats, which ascend, have parts to send.
+  virtual std::vector<Bytes> scatter(std::vector<Bytes> outgoing,
+                                     std::span<const size_t> /*senders*/) {
+    return exchange(std::move(outgoing));
+  }
+
   // For callers that merge what they relay: the legs to take, in order. Local.
   virtual std::vector<Hop> hops() const;
 

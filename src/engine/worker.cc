@@ -67,7 +67,10 @@ std::shared_ptr<const Share> Worker::published_share() const {
 void Worker::recall_latest() {
   const ledger::Published* latest = site_.ledger.state().latest();
   if (latest == nullptr) return;
-  const ModelLog::Name name{latest->version, latest->attempt, latest->through, latest->figures.fit};
+  const ledger::Figures& figures = latest->figures;
+  const ModelLog::Name name{
+      latest->version, latest->attempt, latest->through,
+      figures.was_staged_early.value ? ModelLog::kFitOfEarlyRows : figures.fit};
   std::optional<ModelLog::Entry> entry = site_.model_log.find(name);
   if (!entry) return;
   spdlog::info("found its rows of version {} on the disk", name.version);

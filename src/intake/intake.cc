@@ -187,11 +187,9 @@ NodeId Intake::choose_writer(const Batch& batch) const {
   if (workers.size() <= writers || (large && !rpc_.topology().is_sparse(workers.size()))) {
     return rpc_.self();
   }
-  // The nodes at the end of the list are leaves of the teams' trees, so they have time to spare.
   const size_t first = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
   for (size_t turn = first; turn < first + writers; ++turn) {
-    const size_t from_end = turn % writers * (workers.size() / 2 / writers + 1) % workers.size();
-    const NodeId writer = workers[workers.size() - 1 - from_end];
+    const NodeId writer = workers[rpc_.topology().seat_of_writer(turn % writers, workers.size())];
     if (!rpc_.is_unreachable(writer)) return writer;
   }
   return rpc_.self();

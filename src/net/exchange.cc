@@ -40,6 +40,12 @@ std::vector<Bytes> take_all(std::vector<wire::Writer> writers) {
   return bundles;
 }
 
+std::vector<size_t> seats_between(size_t first, size_t end) {
+  std::vector<size_t> seats(end - first);
+  std::iota(seats.begin(), seats.end(), first);
+  return seats;
+}
+
 }  // namespace
 
 std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
@@ -66,8 +72,7 @@ std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
 }
 
 std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoing) {
-  std::vector<size_t> everyone(outgoing.size());
-  std::iota(everyone.begin(), everyone.end(), 0);
+  const std::vector<size_t> everyone = seats_between(0, outgoing.size());
   return hop(mailbox, everyone, std::move(outgoing), everyone);
 }
 
@@ -113,6 +118,47 @@ std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hop
   }
   std::vector<Bytes> parts = mailbox.receive(direct_step, senders);
   for (size_t i = 0; i < parts.size(); ++i) incoming[senders[i]] = std::move(parts[i]);
+  return incoming;
+}
+
+std::vector<Bytes> scatter_directly(Mailbox& mailbox, std::vector<Bytes> outgoing,
+                                    std::span<const size_t> senders) {
+  std::vector<Bytes> incoming(outgoing.size());
+  const bool sends = std::ranges::binary_search(senders, mailbox.seat());
+  std::vector<Bytes> parts =
+      hop(mailbox, seats_between(0, sends ? incoming.size() : 0), std::move(outgoing), senders);
+  for (size_t i = 0; i < parts.size(); ++i) incoming[senders[i]] = std::move(parts[i]);
+  return incoming;
+}
+
+std::vector<Bytes> scatter_by_rows(Mailbox& mailbox, const Lattice& grid,
+                                   std::vector<Bytes> outgoing, std::span<const size_t> senders) {
+  const size_t self = mailbox.seat();
+  const size_t seats = outgoing.size();
+  const std::vector<size_t> dealers = grid.dealers();
+  const bool sends = std::ranges::binary_search(senders, self);
+  const std::span dealer(&dealers[grid.row_of(self)], 1);
+  const bool deals = dealer[0] == self;
+
+  std::vector<wire::Writer> by_row(sends ? dealers.size() : 0);
+  for (size_t to = 0; sends && to < seats; ++to) {
+    const Bytes part = std::move(outgoing[to]);
+    if (!part.empty()) by_row[grid.row_of(to)].put(Item{self, to, part});
+  }
+  std::vector<Bytes> bundles = take_all(std::move(by_row));
+  const auto receivers = std::span(dealers).first(bundles.size());
+  bundles = hop(mailbox, receivers, std::move(bundles), senders.first(deals ? senders.size() : 0));
+
+  const size_t first = grid.row_of(self) * grid.row_length();
+  const auto row = seats_between(first, deals ? std::min(first + grid.row_length(), seats) : first);
+  std::vector<wire::Writer> by_seat(row.size());
+  for_each_item(std::exchange(bundles, {}), seats, [&](const Item& item) {
+    if (item.to - first >= row.size()) throw Error(Code::kCorrupt, "wrong relay");
+    by_seat[item.to - first].put(item);
+  });
+  std::vector<Bytes> incoming(seats);
+  for_each_item(hop(mailbox, row, take_all(std::move(by_seat)), dealer), seats,
+                [&](const Item& item) { incoming[item.from] = item.bytes; });
   return incoming;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Two ways to do Team::exchange. All members must choose the same one.
+// Two ways to do Team::exchange, and two for Team::scatter. All members must choose the same one.
 
 #include "net/mailbox.h"
 
@@ -17,5 +17,14 @@ std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoi
 // still goes directly, and only a notice of it takes the hops.
 std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hops,
                                       std::vector<Bytes> outgoing, size_t large_bytes);
+
+// One hop, and a message from each sender to every other seat.
+std::vector<Bytes> scatter_directly(Mailbox& mailbox, std::vector<Bytes> outgoing,
+                                    std::span<const size_t> senders);
+
+// Two hops. Each sender bundles its parts for a row of the grid, whose dealer passes them on, so
+// any other seat gets one message and sends none.
+std::vector<Bytes> scatter_by_rows(Mailbox& mailbox, const Lattice& grid,
+                                   std::vector<Bytes> outgoing, std::span<const size_t> senders);
 
 }  // namespace tidecp::net

@@ -30,6 +30,10 @@ std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& m
     for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, topology.lattice(size, lane));
     for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, Lattice(size));  // For requests.
   }
+  for (const size_t peer : topology.scatter_peers(seat, size)) {
+    rpc.env().network().dial(members[peer], Lane::kRound);
+    ways.emplace(members[peer], Lane::kRound);
+  }
   // Bulk data then goes directly, so every link is in use.
   if (!topology.is_sparse(size)) {
     for (const NodeId member : members) ways.emplace(member, Lane::kBulk);
@@ -55,6 +59,13 @@ std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   if (topology_.is_direct(size())) return exchange_directly(*mailbox_, std::move(outgoing));
   return exchange_by_relays(*mailbox_, hops_, std::move(outgoing),
                             topology_.large_part_bytes(size()));
+}
+
+std::vector<Bytes> PeerTeam::scatter(std::vector<Bytes> outgoing, std::span<const size_t> senders) {
+  check(outgoing.size() == size(), "a scatter has a part for each seat");
+  if (!topology_.are_few(senders.size(), size())) return exchange(std::move(outgoing));
+  if (!topology_.is_wide(size())) return scatter_directly(*mailbox_, std::move(outgoing), senders);
+  return scatter_by_rows(*mailbox_, Lattice(size()), std::move(outgoing), senders);
 }
 
 // A refresh's rows are many, so they travel only once wherever all may be connected.
@@ -84,6 +95,7 @@ Bytes PeerTeam::broadcast(Bytes value) {
   return value;
 }
 
+uint64_t PeerTeam::calls() const { return mailbox_->next_step(); }
 void PeerTeam::abandon() { mailbox_->abandon(); }
 bool PeerTeam::abandoned() const { return mailbox_->ended(); }
 std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }

@@ -34,11 +34,15 @@ class PeerTeam final : public Team {
   ~PeerTeam() override;
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
+  std::vector<Bytes> scatter(std::vector<Bytes> outgoing, std::span<const size_t> senders) override;
   std::vector<Hop> hops() const override;
   std::vector<Bytes> exchange_with(std::span<const size_t> receivers, std::vector<Bytes> parts,
                                    std::span<const size_t> senders) override;
   Bytes reduce(Bytes mine, Merge merge) override;
   Bytes broadcast(Bytes value) override;
+
+  // How many calls of one hop, or of the tree, it has made. All members count alike.
+  uint64_t calls() const;
 
   // Any task may use the rest, under the lock.
 

@@ -106,6 +106,21 @@ Job every_call(size_t most_bytes) {
   };
 }
 
+Job scatter_from_one_in(size_t gap) {
+  return [gap](Env& /*env*/, PeerTeam& team) {
+    std::vector<Bytes> outgoing(team.size());
+    std::vector<Bytes> expected(team.size());
+    std::vector<size_t> senders;
+    for (size_t seat = 0; seat < team.size(); ++seat) {
+      if (team.seat() % gap == 1) outgoing[seat] = part(team.seat(), seat, 100);
+      if (seat % gap != 1) continue;
+      expected[seat] = part(seat, team.seat(), 100);
+      senders.push_back(seat);
+    }
+    EXPECT_TRUE(team.scatter(std::move(outgoing), senders) == expected);
+  };
+}
+
 // Never ends by itself. Seat `slow` computes for `delay` before each sum.
 Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
   return [=](Env& env, PeerTeam& team) {
@@ -118,12 +133,15 @@ Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
 
 TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
   for (const Topology& topology : {Topology{.most_direct = kMaxNodes}, Topology{.most_direct = 0},
-                                   Topology{.most_direct = 0, .most_connected = 0, .fan_out = 2}}) {
+                                   Topology{.most_direct = 0, .most_connected = 0, .fan_out = 2},
+                                   Topology{.most_direct = 0, .most_watched = 0}}) {
     for (NodeId size = 1; size <= 40; ++size) {
       Cluster cluster(size, size, {}, topology);
       const auto& round = cluster.start(every_call(20'000));
       const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
+      const auto& delivery = cluster.start(scatter_from_one_in(5));
       cluster.world.run_for(1s);
+      ASSERT_TRUE(std::ranges::all_of(delivery, succeeded)) << size;
       ASSERT_TRUE(std::ranges::all_of(round, succeeded)) << size;
       ASSERT_TRUE(std::ranges::all_of(refresh, succeeded)) << size;
     }
@@ -211,6 +229,14 @@ TEST(Teams, AThousandMembersSendAboutTwentyMessagesEach) {
   cluster.world.run_for(1s);
   EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
   EXPECT_LE(cluster.world.fabric().sent_messages(), 1001 * 21);
+}
+
+TEST(Teams, AFewScatterToAThousandInTwoMessagesForEach) {
+  Cluster cluster(1, 1001);
+  const auto& outcomes = cluster.start(scatter_from_one_in(32));
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  EXPECT_LE(cluster.world.fabric().sent_messages(), 1001 * 2);
 }
 
 TEST(Teams, ALargeParcelIsPacedOverASlowLink) {

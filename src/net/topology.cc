@@ -51,8 +51,38 @@ std::vector<Hop> Lattice::hops(size_t seat) const {
   return hops;
 }
 
+// They lie in different columns, and the root is spared.
+std::vector<size_t> Lattice::dealers() const {
+  std::vector<size_t> seats;
+  for (size_t first = 0; first < seats_; first += row_length())
+    seats.push_back(first + (seats.size() + 1) % std::min(row_length(), seats_ - first));
+  return seats;
+}
+
 size_t Topology::writers(size_t workers) const {
   return std::max(least_writers, Lattice(workers).row_length());
+}
+
+// The last seats are leaves of the teams' trees, so they have time to spare.
+size_t Topology::seat_of_writer(size_t number, size_t workers) const {
+  return workers - 1 - number * (workers / 2 / writers(workers) + 1) % workers;
+}
+
+std::vector<size_t> Topology::scatter_peers(size_t seat, size_t members) const {
+  if (!is_wide(members)) return {};
+  const Lattice grid(members);
+  const std::vector<size_t> dealers = grid.dealers();
+  const size_t dealer = dealers[grid.row_of(seat)];
+  std::vector peers{dealer};
+  for (size_t other = 0; seat == dealer && other < members; ++other) {
+    if (grid.row_of(other) == grid.row_of(seat)) peers.push_back(other);
+  }
+  for (size_t number = 0; number < writers(members); ++number) {
+    const size_t writer = seat_of_writer(number, members);
+    if (seat == dealer) peers.push_back(writer);
+    if (seat == writer) peers.insert(peers.end(), dealers.begin(), dealers.end());
+  }
+  return peers;
 }
 
 // Each further dimension trades messages for bytes. Rounds have the smaller parts.

@@ -33,6 +33,9 @@ class Lattice {
   // the second.
   size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * row_length()); }
 
+  // For each row, the seat in it that passes on what a few senders scatter.
+  std::vector<size_t> dealers() const;
+
   // The legs of the way from `seat` to all others.
   std::vector<Hop> hops(size_t seat) const;
 
@@ -79,6 +82,13 @@ struct Topology {
 
   // How many of the workers write the stripes of small batches, so that fragments stay large.
   size_t writers(size_t workers) const;
+  size_t seat_of_writer(size_t number, size_t workers) const;  // If they are not all.
+
+  // Whether so many senders do better with a way of their own than with an exchange.
+  bool are_few(size_t senders, size_t members) const { return senders <= 2 * writers(members); }
+
+  // In a wide team, the seats that one talks to when the writers scatter their stripes.
+  std::vector<size_t> scatter_peers(size_t seat, size_t members) const;
 
   // For a team that works on this lane.
   Lattice lattice(size_t members, Lane lane) const;

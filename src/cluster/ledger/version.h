@@ -25,8 +25,9 @@ struct Figures {
   uint64_t cell_digest = 0;
   double fit = 0;
   bool fit_is_exact = false;
-  std::optional<Key> window_start;  // The first time that is modelled.
-  double energy = 0;                // The sum of the squares of the cells' values.
+  std::optional<Key> window_start;     // The first time that is modelled.
+  double energy = 0;                   // The sum of the squares of the cells' values.
+  wire::Added<bool> was_staged_early;  // The workers logged their rows before they knew the fit.
 };
 
 struct Retired {

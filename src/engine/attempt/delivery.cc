@@ -1,6 +1,7 @@
 #include "engine/attempt/delivery.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/parallel.h"
 #include "intake/stripe_format.h"
@@ -64,18 +65,19 @@ std::vector<Fetched> fetch_stripes(const Attempt& attempt, std::span<const Strip
 }
 
 // The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
-std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
-                                       StripeNumber through) {
+RoundStripes fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
+                               StripeNumber through) {
   attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
   std::vector<StripeNumber> own;
+  std::set<size_t> readers;
   for (StripeNumber number = after + 1; number <= through; ++number) {
     const NodeId writer = attempt.state().catalog.stripe(number).writer;
     const NodeId in_turn = team.members()[number % team.size()];
-    if ((attempt.state().is_worker(writer) ? writer : in_turn) == attempt.self()) {
-      own.push_back(number);
-    }
+    const NodeId reader = attempt.state().is_worker(writer) ? writer : in_turn;
+    if (reader == attempt.self()) own.push_back(number);
+    readers.insert(team.seat_of(reader));
   }
-  return fetch_stripes(attempt, own);
+  return {fetch_stripes(attempt, own), {readers.begin(), readers.end()}};
 }
 
 uint64_t reading_cost(const ledger::Stripe& stripe) {
@@ -99,7 +101,8 @@ void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber th
 }
 
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent) {
+                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent,
+                 std::span<const size_t> readers) {
   std::vector<BytesView> batches;
   for (const Fetched& fetched : own) {
     if (fetched.stripe) {
@@ -140,14 +143,17 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
     if (!outgoing[seat].empty()) sent[team.members()[seat]] = outgoing[seat];
   }
   outgoing[team.seat()] = {};
-  std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));
+  const std::vector<Bytes> incoming = readers.empty() ? team.exchange(std::move(outgoing))
+                                                      : team.scatter(std::move(outgoing), readers);
+  std::ranges::move(decode_all(incoming), std::back_inserter(mine));
   std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
   return {std::move(mine), std::move(sent)};
 }
 
-std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, std::span<const Fetched> own,
+std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, const RoundStripes& stripes,
                                    const Shared<partition::Placement>& placement,
                                    std::optional<Key> window_start, bool is_logged) {
+  const auto& [own, readers] = stripes;
   if (team.size() == 1) return deliver(team, own, window_start, attempt.atom, {}).entries;
   DeliveryLog::Round round{.window_start = window_start, .placement = placement};
   for (const Fetched& fetched : own) {
@@ -156,7 +162,7 @@ std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, std::span
     round.stripes[fetched.number] = fetched.stripe->receipt.id;
   }
   const auto owner = [&](Position at) { return team.seat_of(placement->owner_at(at)); };
-  Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged);
+  Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged, readers);
   round.parts = std::move(delivery.sent);
   if (is_logged) attempt.env().locked([&] { attempt.site.delivery_log.add(std::move(round)); });
   return std::move(delivery.entries);

@@ -40,19 +40,26 @@ struct Fetched {
 std::vector<Fetched> fetch_stripes(const Attempt& attempt,
                                    std::span<const ledger::StripeNumber> numbers);
 
+struct RoundStripes {
+  std::vector<Fetched> own;
+  std::vector<size_t> readers;  // The seats that have any, ascending.
+};
+
 // This member's part of the admitted stripes after `after` up to `through`. Needs the lock.
-std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
-                                       ledger::StripeNumber after, ledger::StripeNumber through);
+RoundStripes fetch_own_stripes(const Attempt& attempt, const Team& team, ledger::StripeNumber after,
+                               ledger::StripeNumber through);
 
 // Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
-// before `window_start`. A team of one that wants them all needs no `seat_at`.
+// before `window_start`. A team of one that wants them all needs no `seat_at`. If given, `readers`
+// are the only seats that have stripes.
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent = false);
+                 Atom atom, std::optional<SeatAt> seat_at, bool returns_sent = false,
+                 std::span<const size_t> readers = {});
 
 // Collective. Delivers a round's stripes to the owners in `placement`. If the round `is_logged`,
 // the DeliveryLog gets what this member sent.
 std::vector<tensor::Entries> deliver_round(const Attempt& attempt, Team& team,
-                                           std::span<const Fetched> own,
+                                           const RoundStripes& stripes,
                                            const Shared<partition::Placement>& placement,
                                            std::optional<Key> window_start, bool is_logged);
 

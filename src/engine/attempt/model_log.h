@@ -19,6 +19,9 @@ struct Remembered {
 // Use it under the node's lock. It lives as long as the node.
 class ModelLog {
  public:
+  // No model has it. Only one staging of those with the same stripes can be an early one.
+  static constexpr double kFitOfEarlyRows = 2;
+
   // Tells apart the stagings of one version, of which only the last can have been published.
   struct Name {
     Version version = 0;

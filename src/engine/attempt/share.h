@@ -27,7 +27,10 @@ struct Share {
   Share(const ledger::Settings& settings, Atom atom);
 
   tensor::Times window() const { return {.first = window_start.value_or(Key())}; }
-  Remembered remembered() const { return {model.summary, cp::Legacy::of(model), checked_through}; }
+  std::optional<Remembered> remembered() const {
+    if (has_old_summary) return std::nullopt;
+    return Remembered{model.summary, cp::Legacy::of(model), checked_through};
+  }
 
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
@@ -36,6 +39,7 @@ struct Share {
   bool lacks_files = false;
   OldPeriods old_periods;
   cp::Model model;
+  bool has_old_summary = false;  // It was kept before its round's end, so only the rows are new.
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.
   // The changes that the model's watch has yet to see. They are of the stripes after the second.

@@ -93,6 +93,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     step.start_rebalance = rebalances_.take_start(tallies_);
   }
 
+  step.may_stage_early = state.roster.protocol() >= kLevel6 && !step.finish_rebalance;
+
   const bool checks = rules.is_closed() && step.check != cp::Check::kNone;
   return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
                                                                      : std::nullopt;
@@ -316,14 +318,14 @@ void Conductor::note_checkpoint(SaveOutcome outcome, Duration took) {
   if (!is_recorded(outcome)) next_checkpoint_ = saved_at_ + kAfterFailedSave;
 }
 
-bool Conductor::publish(const Share& share) {
+bool Conductor::publish(const Share& share, bool was_staged_early) {
   const ledger::State& state = attempt_.state();
   if (cp::need(share.model.summary) == cp::Need::kRefreshNow) return false;
   const partition::Placement before =
       state.latest() != nullptr ? *state.latest()->placement : partition::Placement();
-  const ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
-                                       before.edits_to(*share.placement),
-                                       figures_of(share, tallies_)}};
+  ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
+                                 before.edits_to(*share.placement), figures_of(share, tallies_)}};
+  request.publication.figures.was_staged_early = {was_staged_early};
   const bool is_first = state.latest() != nullptr && state.latest()->attempt != attempt_.number;
   attempt_.site.ledger.petition(request, [&] { return !state.accepts(request.publication); });
   attempt_.insist_on_current();

@@ -62,7 +62,7 @@ class Conductor {
 
   // Publishes the staged share if the gate is open and it covers the last admission. Returns only
   // once the outcome is known, because rows must never be staged again under a published name.
-  bool publish(const Share& share);
+  bool publish(const Share& share, bool was_staged_early);
 
  private:
   bool should_open_window(const Situation& now) const;

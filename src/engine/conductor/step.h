@@ -34,6 +34,7 @@ struct Step {
   partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
   bool cells_only = false;                // It leaves the model to the next refresh.
+  bool may_stage_early = false;           // It may stage its rows before its last sum.
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
   cp::Check check = cp::Check::kNone;  // If the step leaves the gate closed beside a refresh.

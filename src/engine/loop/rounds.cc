@@ -11,7 +11,7 @@ namespace {
 // Merging runs may rewrite this many cells for each that a round changed.
 constexpr size_t kCompactionRatio = 10;
 
-constexpr Duration kLogPatience = 2s;
+constexpr uint64_t kCallsInASum = 2;
 
 void tally_store(const Share& share, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
@@ -37,6 +37,7 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
     : shop_{attempt, team, progress, std::move(share)} {}
 
 void Rounds::run() {
+  share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
   const std::vector<double> paces =
       team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
@@ -75,14 +76,23 @@ void Rounds::take(const Step& step, bool is_first) {
   Tally tally;
   for (JobKind* kind : kinds_) changed |= kind->before_round(step);
   const size_t pieces = has_round ? absorb(step, tally) : 0;
-  for (JobKind* kind : kinds_) changed |= kind->after_round(step);
-  changed |= refreshes_.check_gate(step.check, mix(step.through));
+  bool changed_later = false;
+  for (JobKind* kind : kinds_) changed_later |= kind->after_round(step);
+  changed_later |= refreshes_.check_gate(step.check, mix(step.through));
+  changed |= changed_later;
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
-  if (changed && !shop_.gate_closed()) stage(step.version);
-  tally_store(share_, tally);
+  std::optional<Early> early = std::exchange(early_, {});
+  if (changed_later || (early && early->calls != team_.calls())) early.reset();
+  if (early) {
+    check(share_.model.rows.records_beyond(early->rows) == 0,
+          "a round stores the rows that it announced");
+    staging_.confirm_early(step.version);
+  } else if (changed && !shop_.gate_closed()) {
+    staging_.stage(step.version);
+  }
   note_share();
-  std::vector<Tally> tallies = team_.gather(tally);
+  std::vector<Tally> tallies = early ? std::move(early->tallies) : gather(tally);
   env_.locked([&] {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
@@ -94,10 +104,16 @@ void Rounds::take(const Step& step, bool is_first) {
     if (!team_.is_root()) return;
     note_evenness(tallies, progress_.evenness);
     shop_.conductor.note(step, std::move(tallies));
-    if (changed || unpublished_) unpublished_ = !shop_.conductor.publish(share_);
+    if (changed || unpublished_)
+      unpublished_ = !shop_.conductor.publish(share_, staging_.was_early());
   });
 
-  if (share_.store.compact(kCompactionRatio * pieces) > 0) keep(step.version);
+  if (share_.store.compact(kCompactionRatio * pieces) > 0) staging_.keep(step.version);
+}
+
+std::vector<Tally> Rounds::gather(Tally tally) {
+  tally_store(share_, tally);
+  return team_.gather(tally);
 }
 
 void Rounds::note_share() {
@@ -119,10 +135,10 @@ void Rounds::note_share() {
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
-  std::vector<Fetched> stripes = locked(
+  RoundStripes stripes = locked(
       env_, [&] { return fetch_own_stripes(attempt_, team_, share_.through, step.through); });
   uint64_t routed = 0;
-  for (const Fetched& fetched : stripes) routed += fetched.stripe->entries;
+  for (const Fetched& fetched : stripes.own) routed += fetched.stripe->entries;
   // No recovery in a load is quick, and a load needs the disk.
   std::vector<tensor::Entries> entries =
       deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
@@ -135,21 +151,10 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
-  // A large tensor leaves it to the flushes to read old cells.
-  std::optional<tensor::Cells> all;
-  if (!share_.lacks_files && !cp::may_lag(shop_.context(), share_.model))
-    all = share_.store.cells();
-  const cp::Accounts before = share_.model.summary.accounts;
-  share_.model = step.cells_only || !before.trusted()
-                     ? cp::distrust(share_.model)
-                     : cp::absorb(shop_.context(), share_.model, changes, all ? &*all : nullptr);
-  // The model of a running refresh will take these changes in, and a new doubt would void it.
-  if (!before.trusted() && refreshes_.is_running())
-    share_.model.summary.accounts.now.doubts = before.now.doubts;
   if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
-
   for (JobKind* kind : kinds_) kind->note_changes(changes);
+  update_model(step, changes, tally);
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
@@ -158,33 +163,24 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   return changes.pieces();
 }
 
-// Collective. Puts the rows on two nodes and their fragments on the others, and keeps the share to
-// fall back on should this version be published.
-void Rounds::stage(Version version) {
-  keep(version);
-  attempt_.site.holder.coded().stage(team_, attempt_.row_code, version, share_.model.rows);
-  env_.locked([&] {
-    const cp::Summary& summary = share_.model.summary;
-    ModelLog::Entry entry{{version, attempt_.number, share_.through, cp::describe(summary).fit}};
-    entry.rows = share_.model.rows;
-    if (team_.is_root()) entry.rest = share_.remembered();
-    const bool log_keeps_pace = attempt_.site.model_log.await_written(env_.now());
-    attempt_.site.model_log.add(std::move(entry));
-    attempt_.site.holder.stage(version, attempt_.number, share_.model.rows, attempt_.backup(),
-                               [&] { return attempt_.abandoned() || team_.abandoned(); });
-    // Only the log brings these rows and their components' ids through a crash of all that hold
-    // them. One disk that hangs must not stop a whole team, though.
-    if (attempt_.backup() || attempt_.is_spared()) {
-      if (log_keeps_pace) attempt_.site.model_log.await_written(env_.now() + kLogPatience);
-      return;
-    }
-    while (!attempt_.site.model_log.await_written(env_.now() + 100ms)) attempt_.insist_on_current();
-  });
-}
-
-void Rounds::keep(Version version) {
-  auto snapshot = std::make_shared<const Share>(share_);
-  env_.locked([&] { progress_.staged[{version, attempt_.number}].swap(snapshot); });
+// All of the share but its model must be that of the new version already.
+void Rounds::update_model(const Step& step, const tensor::Cells& changes, const Tally& tally) {
+  const std::function stage_early = [&](const factors::Rows& rows) {
+    staging_.stage_early(step.version, rows);
+    early_ = {rows, gather(tally), team_.calls() + kCallsInASum};
+  };
+  cp::Context context = shop_.context();
+  if (team_.size() > 1 && step.may_stage_early) context.before_last_sum = &stage_early;
+  // A large tensor leaves it to the flushes to read old cells.
+  std::optional<tensor::Cells> all;
+  if (!share_.lacks_files && !cp::may_lag(context, share_.model)) all = share_.store.cells();
+  const cp::Accounts before = share_.model.summary.accounts;
+  share_.model = step.cells_only || !before.trusted()
+                     ? cp::distrust(share_.model)
+                     : cp::absorb(context, share_.model, changes, all ? &*all : nullptr);
+  // The model of a running refresh will take these changes in, and a new doubt would void it.
+  if (!before.trusted() && refreshes_.is_running())
+    share_.model.summary.accounts.now.doubts = before.now.doubts;
 }
 
 }  // namespace tidecp::engine

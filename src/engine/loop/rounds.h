@@ -5,6 +5,7 @@
 #include "engine/jobs/survey_jobs.h"
 #include "engine/jobs/verifications.h"
 #include "engine/jobs/window_moves.h"
+#include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
 
 namespace tidecp::engine {
@@ -19,12 +20,19 @@ class Rounds {
   [[noreturn]] void run();
 
  private:
+  // What a round has staged before its last sum.
+  struct Early {
+    factors::Rows rows;
+    std::vector<Tally> tallies;
+    uint64_t calls;  // Of the team, once that sum is done. Any further call may change some rows.
+  };
+
   Step await_step();
   void take(const Step& step, bool is_first);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
-  void stage(Version version);
-  void keep(Version version);
+  void update_model(const Step& step, const tensor::Cells& changes, const Tally& tally);
+  std::vector<Tally> gather(Tally tally);
 
   Workshop shop_;
   const Attempt& attempt_ = shop_.attempt;
@@ -34,6 +42,8 @@ class Rounds {
   Share& share_ = shop_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
   DeadLabels dead_labels_;
+  Staging staging_{shop_};
+  std::optional<Early> early_;
 
   Saves saves_{shop_};
   SurveyJobs surveys_{shop_};
