@@ -119,7 +119,7 @@ void PackWriter::code(const std::vector<KeptModel>& models, tensor::Times times,
     uint64_t found = 0;
     for (size_t i = 0; i < draft.files.size(); ++i) {
       const sealed::Reader reader(objects_.open(extents[first_file + i]), draft.listing.files[i]);
-      sealed::verify(reader);
+      sealed::verify_checksums(reader);
       found += sealed::totals_in(reader, Range()).nonzeros;
     }
     if (found != total(draft.listing.cells)) throw Error(Code::kCorrupt, "a new pack lacks cells");

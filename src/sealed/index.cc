@@ -48,13 +48,16 @@ IndexBuilder::IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes
 void IndexBuilder::add(uint32_t page, std::span<const uint32_t> numbers) {
   const uint32_t labels = end_bucket_ * kBucketLabels - listed_;
   fresh_.resize(numbers.size());
-  size_t wanted = 0;
-  for (const uint32_t first = listed_; const uint32_t number : numbers) {
-    fresh_[wanted] = number;
-    wanted += number - first < labels;
+  if (listed_ > 0 || end_bucket_ < buckets_.size()) {
+    size_t wanted = 0;
+    for (const uint32_t first = listed_; const uint32_t number : numbers) {
+      fresh_[wanted] = number;
+      wanted += number - first < labels;
+    }
+    numbers = tensor::slice(fresh_, 0, wanted);
   }
   size_t count = 0;
-  for (const uint32_t number : tensor::slice(fresh_, 0, wanted)) {
+  for (const uint32_t number : numbers) {
     fresh_[count] = number;
     count += std::exchange(next_pages_[number], page + 1) <= page;
   }

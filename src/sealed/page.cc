@@ -1,5 +1,7 @@
 #include "sealed/page.h"
 
+#include <numeric>
+
 #include "tensor/block_kernels.h"
 #include "tensor/entries.h"
 #include "tensor/hashing.h"
@@ -11,24 +13,41 @@ namespace {
 using tensor::Coding;
 using tensor::Column;
 using tensor::kBlockCells;
+using tensor::Labels;
 using tensor::Style;
+using tensor::Table;
 
 static_assert(sizeof(Coding) == 8, "pages store a coding as it lies in memory");
 
-// Whether steps or patches are smaller depends on the data, so it tries both.
-Coding encode_smallest(std::span<const uint32_t> numbers, uint8_t* packed) {
-  const Coding steps = tensor::encode_numbers(numbers, Style::kSteps, packed);
-  std::array<uint8_t, tensor::kMostColumnBytes> other;
-  const Coding patched = tensor::encode_numbers(numbers, Style::kPatched, other.data());
-  if (steps.bytes(numbers.size()) < patched.bytes(numbers.size())) return steps;
-  std::copy_n(other.begin(), patched.bytes(numbers.size()), packed);
-  return patched;
+void check_decodes_to(std::span<const uint32_t> numbers, Coding coding, const uint8_t* packed) {
+  alignas(64) std::array<uint32_t, kBlockCells> decoded;
+  Column{coding, packed, numbers.size()}.numbers(decoded.data());
+  check(std::memcmp(decoded.data(), numbers.data(), numbers.size_bytes()) == 0,
+        "a column decodes to the numbers that were encoded");
+}
+
+// Whether steps or patches are smaller depends on the data, so it tries both unless they ascend.
+Coding encode_smallest(std::span<const uint32_t> numbers, bool ascend, uint8_t* packed) {
+  Coding coding = tensor::encode_numbers(numbers, Style::kSteps, packed);
+  if (!ascend && coding.width > 0) {
+    std::array<uint8_t, tensor::kMostColumnBytes> other;
+    const Coding patched = tensor::encode_numbers(numbers, Style::kPatched, other.data());
+    if (patched.bytes(numbers.size()) <= coding.bytes(numbers.size())) {
+      coding = patched;
+      std::copy_n(other.begin(), patched.bytes(numbers.size()), packed);
+    }
+  }
+  check_decodes_to(numbers, coding, packed);
+  return coding;
 }
 
 Coding encode_counts(std::span<const double> counts, uint8_t* packed) {
-  std::array<uint32_t, kBlockCells> whole;
-  if (!tensor::to_whole(counts, whole.data())) return tensor::encode_doubles(counts, packed);
-  return tensor::encode_numbers(tensor::slice(whole, 0, counts.size()), Style::kPatched, packed);
+  std::array<uint32_t, kBlockCells> room;
+  if (!tensor::to_whole(counts, room.data())) return tensor::encode_doubles(counts, packed);
+  const std::span whole = tensor::slice(room, 0, counts.size());
+  const Coding coding = tensor::encode_numbers(whole, Style::kPatched, packed);
+  check_decodes_to(whole, coding, packed);
+  return coding;
 }
 
 // Whether decoding the column stays within its bytes, of which it may have `room`.
@@ -47,16 +66,20 @@ bool is_sound(const Column& column, size_t room, bool has_counts) {
 }  // namespace
 
 Bytes encode_page(const tensor::Table& table) {
+  constexpr size_t kUsualBytesPerCell = 6;
   Bytes page;
-  std::array<uint8_t, tensor::kMostColumnBytes> packed;
+  page.reserve(kUsualBytesPerCell * table.size());
+  std::array<uint8_t, tensor::kMostColumnBytes> packed{};
   for (size_t first = 0; first < table.size(); first += kBlockCells) {
     const size_t size = std::min(kBlockCells, table.size() - first);
     const size_t codings = page.size();
     page.resize(codings + (table.modes + 1) * sizeof(Coding));
+    bool ascend = true;
     for (int k = 0; k <= table.modes; ++k) {
       const Coding coding = k < table.modes
-                                ? encode_smallest({&table.index[k][first], size}, packed.data())
+                                ? encode_smallest({&table.index[k][first], size}, ascend, packed.data())
                                 : encode_counts({&table.after[first], size}, packed.data());
+      ascend &= coding.width == 0;
       std::memcpy(&page[codings + k * sizeof coding], &coding, sizeof coding);
       page.append(reinterpret_cast<const char*>(packed.data()), coding.bytes(size));
     }
@@ -73,26 +96,62 @@ Totaller::Totaller(std::span<const tensor::Labels> labels, tensor::Values values
 }
 
 Totals Totaller::operator()(const tensor::Table& table) const {
-  std::vector<uint64_t> names(table.size());
+  tensor::Buffer<uint64_t> names(table.size(), 0);
   for (int mode = 0; mode < table.modes; ++mode) {
-    for (size_t i = 0; i < names.size(); ++i) names[i] += terms_[mode][table.index[mode][i]];
+    const uint64_t* const terms = terms_[mode].data();
+    std::ranges::transform(names, table.index[mode], names.begin(),
+                           [&](uint64_t name, uint32_t number) { return name + terms[number]; });
   }
   Totals totals{table.size(),
                 tensor::digest_changes(names, table.before.data(), table.after.data())};
   const tensor::ValueTable& value = tensor::ValueTable::of(values_);
-  for (const double count : table.after) totals.energy += value(count) * value(count);
+  const auto square = [&](uint32_t count) {
+    return count < tensor::ValueTable::kSize ? value.squares()[count] : std::pow(value(count), 2);
+  };
+  tensor::Buffer<uint32_t> whole(table.size());
+  if (tensor::to_whole(table.after, whole.data())) {
+    totals.energy = std::transform_reduce(whole.begin(), whole.end(), 0.0, std::plus(), square);
+  } else {
+    for (const double count : table.after) totals.energy += std::pow(value(count), 2);
+  }
   return totals;
 }
 
-std::vector<Position> positions_of(const tensor::Table& table,
-                                   std::span<const tensor::Labels> labels, Atom atom) {
-  std::vector<std::vector<Key>> keys(table.modes, std::vector<Key>(table.size()));
-  for (int mode = 0; mode < table.modes; ++mode) {
-    labels[mode].gather(table.index[mode], keys[mode].data());
+// This is cell_position(), a column at a time.
+tensor::Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels,
+                                      Atom atom) {
+  tensor::Buffer<Position> positions(table.size(), 0);
+  std::array<Key, 256> room;
+  for (size_t first = 0; first < table.size(); first += room.size()) {
+    const std::span keys = tensor::slice(room, 0, table.size() - first);
+    for (int mode = 1; mode < table.modes - (atom == Atom::kFibre); ++mode) {
+      labels[mode].gather(tensor::slice(table.index[mode], first, keys.size()), keys.data());
+      if (mode + 1 == table.modes) std::ranges::transform(keys, keys.begin(), segment_of);
+      tensor::chain_hashes(keys, &positions[first]);
+    }
   }
-  std::vector<Position> positions(table.size());
-  tensor::hash_positions(keys, atom, 0, positions);
+  tensor::for_each_group(std::span(table.index[0]), [&](size_t first, size_t end) {
+    const Position slice = row_position(0, labels[0][table.index[0][first]]);
+    for (size_t i = first; i < end; ++i) positions[i] = slice | (positions[i] & ~kSliceMask);
+  });
   return positions;
+}
+
+// Only the cells of the first and the last slice need their positions.
+Range range_of(const Table& cells, std::span<const Labels> labels, Atom atom) {
+  const std::span sources(cells.index[0]);
+  const auto slice_at = [&](size_t row) { return row_position(0, labels[0][sources[row]]); };
+  Range slices{~Position{0}, 0};
+  tensor::for_each_group(sources, [&](size_t first, size_t /*end*/) {
+    slices = {std::min(slices.first, slice_at(first)), std::max(slices.last, slice_at(first))};
+  });
+  Table ends(cells.modes);
+  tensor::for_each_group(sources, [&](size_t first, size_t end) {
+    if (slice_at(first) == slices.first || slice_at(first) == slices.last)
+      ends.append(cells, first, end);
+  });
+  const auto [least, greatest] = std::ranges::minmax(positions_of(ends, labels, atom));
+  return {least, greatest};
 }
 
 void Page::open(size_t number, BytesView bytes) {

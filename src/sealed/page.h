@@ -13,7 +13,7 @@ namespace tidecp::sealed {
 
 using BlockCounts = std::array<double, tensor::kBlockCells>;
 
-// It takes the table's new counts.
+// It takes the table's new counts, and checks that each column decodes to what it was given.
 Bytes encode_page(const tensor::Table& table);
 
 // Sums up pages. It hashes each label once, and not for each cell.
@@ -29,9 +29,12 @@ class Totaller {
   tensor::Values values_;
 };
 
-// The position of each row.
-std::vector<Position> positions_of(const tensor::Table& table,
+// The position of each row. The rows of a source are adjacent.
+tensor::Buffer<Position> positions_of(const tensor::Table& table,
                                    std::span<const tensor::Labels> labels, Atom atom);
+
+// From the least position of a sorted table's cells to the greatest.
+Range range_of(const tensor::Table& cells, std::span<const tensor::Labels> labels, Atom atom);
 
 // A view of one page at a time. Bytes that would give no valid cell make it throw kCorrupt. It
 // borrows the directory, and is for one thread.
@@ -46,6 +49,9 @@ class Page {
   const PageEntry& entry() const { return directory_.pages[number_]; }
   size_t blocks() const { return blocks_.size(); }
   size_t block_size(size_t block) const { return blocks_[block][0].size; }
+
+  // Whether all cells of a block have one label in that mode.
+  bool is_uniform(size_t block, int mode) const { return blocks_[block][mode].coding.width == 0; }
 
   // Sets the size of `out`, and its indexes in one mode or in all to the labels' numbers.
   void decode_numbers(size_t block, int mode, tensor::Block& out) const;

@@ -62,23 +62,6 @@ void decode(const Page& page, Table& table) {
   }
 }
 
-// Only the cells of the first and the last slice need their positions.
-Range range_of(const Table& cells, std::span<const Labels> labels, Atom atom) {
-  const std::span sources(cells.index[0]);
-  const auto slice_at = [&](size_t row) { return row_position(0, labels[0][sources[row]]); };
-  Range slices{~Position{0}, 0};
-  tensor::for_each_streak(sources, [&](size_t first, size_t /*end*/) {
-    slices = {std::min(slices.first, slice_at(first)), std::max(slices.last, slice_at(first))};
-  });
-  Table ends(cells.modes);
-  tensor::for_each_streak(sources, [&](size_t first, size_t end) {
-    if (slice_at(first) == slices.first || slice_at(first) == slices.last)
-      ends.append(cells, first, end);
-  });
-  const auto [least, greatest] = std::ranges::minmax(positions_of(ends, labels, atom));
-  return {least, greatest};
-}
-
 void verify_cells(const Table& cells, const PageEntry& entry, const Summary& summary,
                   std::span<const Labels> labels, const Totaller& totals_of) {
   require(cells.ascends(), "has cells out of order");
@@ -97,6 +80,25 @@ void verify_cells(const Table& cells, const PageEntry& entry, const Summary& sum
 }
 
 }  // namespace
+
+void verify_checksums(const Reader& reader) {
+  constexpr uint64_t kReadBytes = 8 << 20;
+  std::vector<Part> parts;
+  for (const PageEntry& page : reader.directory().pages) parts.push_back(page.part);
+  for (const Mode& mode : reader.directory().modes) {
+    for (const KeysEntry& keys : mode.keys) parts.push_back(keys.part);
+    for (const IndexEntry& index : mode.index) parts.push_back(index.part);
+  }
+  uint64_t start = 0;
+  Bytes bytes;
+  for (const Part& part : parts) {
+    if (part.end() > start + bytes.size()) {
+      start = part.offset;
+      bytes = reader.file()->read(start, std::max<uint64_t>(kReadBytes, part.bytes));
+    }
+    part.expect(BytesView(bytes).substr(part.offset - start, part.bytes), "part");
+  }
+}
 
 void verify(const Reader& reader) {
   const int modes = reader.summary().modes;

@@ -20,10 +20,13 @@ struct Policy {
 
   // An index that would take more memory than this is made in several passes over the pages.
   size_t index_bytes = size_t{64} << 20;
+
+  // All threads together hold this much of unpacked cells, unless one slice of a tile needs more.
+  size_t unpacked_bytes = size_t{192} << 20;
 };
 
 // Replaces the file's contents by the store's nonzeros of those times. It does not sync. It works
-// on all threads. Each holds the pages of one tile, and one slice unpacked.
+// on all threads. Each holds the pages of two tiles.
 // Throws what the file throws, or a file under the store.
 Identity write_file(File& file, const tensor::CellStore& store, tensor::Times times = {},
                     const Policy& policy = {});

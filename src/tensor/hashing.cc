@@ -19,13 +19,16 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* __restrict h
   for (size_t i = 0; i < keys.size(); ++i) hashes[i] += hash(keys[i], seed);
 }
 
+void chain_hashes(std::span<const Key> keys, uint64_t* __restrict hashes) {
+  for (size_t i = 0; i < keys.size(); ++i) hashes[i] = hash(keys[i], hashes[i]);
+}
+
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions) {
   Position* __restrict const out = positions.data();
   std::ranges::fill(positions, 0);
   for (size_t mode = 1; mode + 1 < columns.size(); ++mode) {
-    const Key* const keys = columns[mode].data() + first;
-    for (size_t i = 0; i < positions.size(); ++i) out[i] = hash(keys[i], out[i]);
+    HWY_NAMESPACE::chain_hashes({columns[mode].data() + first, positions.size()}, out);
   }
   if (atom == Atom::kSegment) {
     const Key* const keys = columns.back().data() + first;
@@ -112,6 +115,7 @@ namespace tidecp::tensor {
 
 HWY_EXPORT(hash_keys);
 HWY_EXPORT(add_hashes);
+HWY_EXPORT(chain_hashes);
 HWY_EXPORT(hash_positions);
 HWY_EXPORT(hash_cells);
 HWY_EXPORT(list_unlike);
@@ -124,6 +128,10 @@ void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
 
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
   HWY_DYNAMIC_DISPATCH(add_hashes)(keys, seed, hashes);
+}
+
+void chain_hashes(std::span<const Key> keys, uint64_t* hashes) {
+  HWY_DYNAMIC_DISPATCH(chain_hashes)(keys, hashes);
 }
 
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,

@@ -14,6 +14,9 @@ namespace tidecp::tensor {
 void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 
+// Replaces hashes[i] by hash(keys[i], hashes[i]).
+void chain_hashes(std::span<const Key> keys, uint64_t* hashes);
+
 // Sets positions[i] to the cell_position() of the keys at `first` + i in these columns.
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions);

@@ -36,6 +36,16 @@ void for_each_streak(std::span<Item> items, Visit visit) {
   }
 }
 
+// The same where equal items are all adjacent, which lets it skip over a long series.
+template <class Item, class Visit>
+void for_each_group(std::span<Item> items, Visit visit) {
+  for (size_t first = 0, end = 0; first < items.size(); first = end) {
+    const auto is_same = [&](size_t i) { return items[i] == items[first]; };
+    end = is_same(items.size() - 1) ? items.size() : first_failing(first, items.size(), is_same);
+    visit(first, end);
+  }
+}
+
 // At most `size` items from `first` on.
 template <class Range>
 auto slice(Range&& items, size_t first, size_t size) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <numeric>
+
 #include "tensor/binding.h"
 #include "tensor/block_kernels.h"
 #include "tensor/loops.h"
@@ -210,6 +212,25 @@ void Run::decode_counts(size_t block, const Marks& marks, Pieces& out) const {
     out[i].before = before[i];
     out[i].after = after[i];
   });
+}
+
+int32_t Run::decode_births(size_t block, Births& out) const {
+  const auto add_nonzeros = [&](const Column& counts, int32_t sign) {
+    if (counts.coding.style == Style::kDoubles) {
+      for (size_t i = 0; i < counts.size; ++i) out[i] += counts.count(i) != 0 ? sign : 0;
+    } else if (counts.coding.base > 0) {
+      for (int32_t& birth : out) birth += sign;
+    } else if (counts.coding.width > 0) {
+      alignas(64) std::array<uint32_t, kBlockCells> whole;
+      counts.numbers(whole.data());
+      for (size_t i = 0; i < counts.size; ++i) out[i] += whole[i] != 0 ? sign : 0;
+    }
+  };
+  const Columns column = columns(block);
+  out.fill(0);
+  add_nonzeros(column.after, 1);
+  add_nonzeros(column.before, -1);
+  return std::accumulate(out.begin(), out.begin() + block_size(block), 0);
 }
 
 Marks Run::may_reach(size_t block, uint32_t count) const {

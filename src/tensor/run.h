@@ -110,6 +110,10 @@ class Run {
     return {all.before, all.after};
   }
 
+  // Sets what each piece adds to the number of nonzeros, and returns the sum.
+  using Births = std::array<int32_t, kBlockCells>;
+  int32_t decode_births(size_t block, Births& out) const;
+
   // The block's pieces whose count, old or new, may be this large or more.
   Marks may_reach(size_t block, uint32_t count) const;
 

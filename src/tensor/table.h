@@ -48,6 +48,9 @@ Buffer<uint32_t> sort_and_join(const Table& in, Table& out);
 // The same for some of the rows, which ascend.
 Buffer<uint32_t> sort_and_join(const Table& in, std::span<const uint32_t> rows, Table& out);
 
+// The same, but a cell ends with the new count of its last piece, whatever the old counts are.
+void sort_keeping_last(const Table& in, Table& out);
+
 // The numbers from zero on, sorted by group and then by themselves.
 class Groups {
  public:

@@ -124,7 +124,9 @@ void sort_rows(const Table& table, std::span<uint32_t> rows, uint8_t* ties) {
   }
 }
 
-Buffer<uint32_t> sort_and_join(const Table& in, Buffer<uint32_t> rows, Table& out) {
+// kExtended(count, before, after) is as in Piece.
+template <auto kExtended = Piece::extended>
+Buffer<uint32_t> sort_and_join_rows(const Table& in, Buffer<uint32_t> rows, Table& out) {
   Buffer<uint8_t> ties(rows.size());
   sort_rows(in, rows, ties.data());
   Buffer<uint32_t> repeats(rows.size());
@@ -135,7 +137,7 @@ Buffer<uint32_t> sort_and_join(const Table& in, Buffer<uint32_t> rows, Table& ou
   out.gather(in, rows);
   for (size_t i = 0; i < repeated; ++i) {
     double& after = out.after[places[i]];
-    after = Piece::extended(after, in.before[repeats[i]], in.after[repeats[i]]);
+    after = kExtended(after, in.before[repeats[i]], in.after[repeats[i]]);
   }
   return rows;
 }
@@ -145,13 +147,19 @@ Buffer<uint32_t> sort_and_join(const Table& in, Buffer<uint32_t> rows, Table& ou
 Buffer<uint32_t> sort_and_join(const Table& in, Table& out) {
   Buffer<uint32_t> rows(in.size());
   std::iota(rows.begin(), rows.end(), 0);
-  return sort_and_join(in, std::move(rows), out);
+  return sort_and_join_rows(in, std::move(rows), out);
 }
 
 Buffer<uint32_t> sort_and_join(const Table& in, std::span<const uint32_t> rows, Table& out) {
   Buffer<uint32_t> copied(rows.size());
   std::ranges::copy(rows, copied.begin());
-  return sort_and_join(in, std::move(copied), out);
+  return sort_and_join_rows(in, std::move(copied), out);
+}
+
+void sort_keeping_last(const Table& in, Table& out) {
+  Buffer<uint32_t> rows(in.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  sort_and_join_rows<[](double, double, double after) { return after; }>(in, std::move(rows), out);
 }
 
 std::span<Piece> sort_and_join(std::span<Piece> pieces) {

@@ -59,7 +59,7 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
     // The coded copy is the one that counts, and the local one may have rotted on its way there.
     hold.coded = site.objects.open(extents.at(0));
     const sealed::Reader coded(hold.coded, draft->identity);
-    sealed::verify(coded);
+    sealed::verify_checksums(coded);
     mine = {attempt.self(), draft->identity, extents[0], count_labels(coded)};
     hold.local = site.files.open(*mine);
     tensor::CellStore(share.store).seal(hold.local, share.through);  // This compares the digests.
