@@ -7,6 +7,25 @@
 #include "tensor/table.h"
 
 namespace tidecp::tensor {
+namespace {
+
+LabelSet set_of(std::span<const Index> indexes, size_t labels) {
+  LabelSet set(labels);
+  for (const Index index : indexes) {
+    if (index < labels) set.insert(index);
+  }
+  return set;
+}
+
+}  // namespace
+
+template <class Number>
+NumberFinder<Number>::NumberFinder(std::span<const Index> indexes, size_t labels)
+    : labels_(labels), named_(set_of(indexes, labels)), numbers_(named_.size()) {
+  for (size_t number = 0; number < indexes.size(); ++number) {
+    if (indexes[number] < labels) numbers_[named_.before(indexes[number])] = number;
+  }
+}
 
 Binding::Binding(std::shared_ptr<const CellFile> file, Stamp stamp, std::vector<Labels> labels,
                  Indexes indexes)
@@ -37,7 +56,28 @@ size_t Binding::bytes() const {
   constexpr size_t kDirectoryBytesPerPage = 80;
   size_t sum = sizeof *this + kDirectoryBytesPerPage * file_->page_count();
   for (const Buffer<Index>& indexes : indexes_) sum += indexes.size() * sizeof(Index);
-  return sum;
+  const std::scoped_lock lock(mutex_);
+  return sum + (inverse_.sources ? inverse_.sources->bytes() : 0) +
+         (inverse_.seconds ? inverse_.seconds->bytes() : 0);
+}
+
+Binding::Inverse Binding::inverse(size_t cells) const {
+  constexpr size_t kLabelsForLookUp = 1000;
+  const std::scoped_lock lock(mutex_);
+  looked_up_ += cells;
+  if (!inverse_.sources) {
+    inverse_.sources = std::make_shared<NumberFinder<uint32_t>>(indexes_[0], labels_[0].size());
+  }
+  if (!inverse_.seconds && kLabelsForLookUp * looked_up_ > indexes_[1].size()) {
+    inverse_.seconds = std::make_shared<NumberFinder<uint16_t>>(indexes_[1], labels_[1].size());
+  }
+  return inverse_;
+}
+
+void Binding::forget_inverse() const {
+  const std::scoped_lock lock(mutex_);
+  inverse_ = {};
+  looked_up_ = 0;
 }
 
 std::vector<Key> Binding::times() const {

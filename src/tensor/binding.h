@@ -5,9 +5,30 @@
 
 #include "tensor/block.h"
 #include "tensor/cell_file.h"
+#include "tensor/label_set.h"
 #include "tensor/labels.h"
 
 namespace tidecp::tensor {
+
+// Gives a file's number for an index of one mode, or as many of its low bits as `Number` has.
+template <class Number>
+class NumberFinder {
+ public:
+  // `indexes` go by number. Those that are not below `labels` are absent.
+  NumberFinder(std::span<const Index> indexes, size_t labels);
+
+  std::optional<Number> find(Index index) const {
+    if (index >= labels_ || !named_.labels().contains(index)) return std::nullopt;
+    return numbers_[named_.before(index)];
+  }
+
+  size_t bytes() const { return labels_ * 3 / 8 + numbers_.size() * sizeof(Number); }
+
+ private:
+  size_t labels_;
+  Subset named_;
+  Buffer<Number> numbers_;
+};
 
 // Ties a file's numbers to the indexes of some labels, in four bytes a label. A number that none of
 // the binding's extents names may have Dictionary::kAbsent. Any thread may use it.
@@ -38,6 +59,17 @@ class Binding {
   // Replaces each number by its index.
   void translate(int mode, std::span<uint32_t> numbers) const;
 
+  // What it takes to look for so many more cells in the file. The second mode has far more labels,
+  // so its finder is null until look-ups have cost as much as making it would.
+  struct Inverse {
+    std::shared_ptr<const NumberFinder<uint32_t>> sources;
+    std::shared_ptr<const NumberFinder<uint16_t>> seconds;
+  };
+  Inverse inverse(size_t cells) const;
+
+  // Frees those, since a bin stops getting late rows.
+  void forget_inverse() const;
+
   // The labels that some of the file's cells name, which `find` works out unless the last call was
   // for cells with the same totals.
   std::shared_ptr<const Named> named_by(Totals cells, absl::FunctionRef<Named()> find) const;
@@ -50,7 +82,9 @@ class Binding {
   uint64_t nonzeros_ = 0;
   std::array<bool, kMaxModes> has_absent_{};
 
-  mutable std::mutex mutex_;  // Guards the two below. It is not held during a read.
+  mutable std::mutex mutex_;  // Guards the rest. It is not held during a read.
+  mutable Inverse inverse_;
+  mutable size_t looked_up_ = 0;
   mutable Totals naming_;
   mutable std::shared_ptr<const Named> named_;
 };

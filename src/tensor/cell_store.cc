@@ -21,7 +21,7 @@ SlabPointer renumbered(const Slab& slab,
   auto copy = std::make_shared<Slab>(slab);
   copy->truncate(0);
   for (const RunPointer& run : slab.runs()) {
-    const bool can_wait = !run->kind().has_filter() && !run->is_renumbered();
+    const bool can_wait = run->kind().role == Run::Role::kSealed && !run->is_renumbered();
     copy->add(can_wait ? std::make_shared<const Run>(run, modes)
                        : renumber(*run, run->kind(), *modes));
   }
@@ -86,8 +86,12 @@ double CellStore::energy() const { return sum(&Tile::energy); }
 
 uint64_t CellStore::digest() const { return sum(&Tile::digest); }
 
+size_t CellStore::cached_bytes() const {
+  return sum([](const Tile& tile) { return tile.counts.bytes(); });
+}
+
 size_t CellStore::bytes() const {
-  size_t bytes = sum([](const Tile& tile) { return tile.sum(&Slab::bytes); });
+  size_t bytes = cached_bytes() + sum([](const Tile& tile) { return tile.sum(&Slab::bytes); });
   for (const Extents& of_file : by_binding(extents())) {
     bytes += of_file[0]->binding().bytes();
     for (const ExtentPointer& extent : of_file) bytes += extent->bytes();

@@ -48,6 +48,11 @@ class CellStore {
   Cells apply(std::span<const Entries> batches, Stamp stamp = 0);
   Cells apply(const Entries& batch, Stamp stamp = 0) { return apply({&batch, 1}, stamp); }
 
+  // Lets apply() keep about this much memory for the counts of the open bin. It then takes half as
+  // long. At first there is none, which suits a store that gets few entries.
+  void set_cache_bytes(size_t bytes) { cache_bytes_ = bytes; }
+  size_t cached_bytes() const;
+
   // Merges the runs that most need it, and starts no merge once it has rewritten `budget_cells`.
   // Returns how many it rewrote. Call it after each apply(), with some ten times the entries.
   size_t compact(size_t budget_cells);
@@ -142,7 +147,7 @@ class CellStore {
 
   int64_t nonzeros() const;
   double energy() const;
-  size_t bytes() const;  // Of memory, with the dictionaries.
+  size_t bytes() const;  // Of memory, with the dictionaries and the cache.
 
   // While counts are whole, the sum of the digests of all that was applied.
   uint64_t digest() const;
@@ -153,7 +158,7 @@ class CellStore {
  private:
   template <class Figure>
   auto sum(Figure figure) const {
-    std::invoke_result_t<Figure, const Tile&> total = 0;
+    std::decay_t<std::invoke_result_t<Figure, const Tile&>> total = 0;
     for (const Tile& tile : tiles_) total += std::invoke(figure, tile);
     return total;
   }
@@ -178,6 +183,7 @@ class CellStore {
   Atom atom_;
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
+  size_t cache_bytes_ = 0;
 
   // When every label was last known to be live: how many there were, and how many pieces.
   std::optional<std::pair<size_t, size_t>> last_live_;

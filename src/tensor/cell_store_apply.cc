@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kChunkEntries = 16384;
 constexpr size_t kChunksAhead = 2;
+constexpr double kCacheExcess = 1.25;
 
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {
@@ -143,6 +144,9 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
   std::vector<Labels> labels = this->labels();
   std::vector<Runs> changes(tiles_.size());
   std::vector<Tile> tiles = tiles_;  // A look-up in a file may fail.
+  // Tiles share the cache by their arrivals. Those shift, so their tables may come to more.
+  const double all_arriving = 1 + entries + arrival_decay(true) * sum(&Tile::arriving);
+  const bool has_too_much = cached_bytes() > kCacheExcess * cache_bytes_;
   parallel_if_large(entries, tiles.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles[i];
     Table table(modes());
@@ -151,8 +155,10 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
     tile.note_arrivals(table.size(), [&](uint64_t random) {
       return position_of(table.cell(random % table.size()), labels, atom_);
     });
+    const size_t cache_bytes = cache_bytes_ * std::min(1.0, tile.arriving / all_arriving);
+    if (has_too_much && tile.counts.bytes() > cache_bytes) tile.counts.drop();
     const Run::Kind kind{modes(), values_, Run::Role::kYoung, stamp};
-    changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels.back());
+    changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes);
   });
   tiles_ = std::move(tiles);
   Runs all;

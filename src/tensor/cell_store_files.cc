@@ -113,6 +113,7 @@ void CellStore::seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times wi
   if (!window.meets(file->summary().times)) return;
   const Times times = overlap(window, file->summary().times);
   const std::vector<Range> ranges = coalesced(file->summary().tiles);
+  for (const Extents& of_file : by_binding(extents())) of_file[0]->binding().forget_inverse();
   CellStore filed = blank();
   const auto has_file = [&](const Tile& blank) {
     const Extents& held = tiles_[tile_at(tiles_, blank.range.first)].extents;

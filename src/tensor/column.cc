@@ -187,14 +187,19 @@ uint32_t number_at(const Column& column, size_t i) {
   return low + ((word >> i % 64 & 1) * high << coding.low);
 }
 
-Marks equal_to(const Column& column, uint32_t number) {
-  alignas(64) Numbers numbers;
-  decode_numbers(column, numbers.data());
+Marks numbers_like(const Numbers& numbers, uint32_t mask, uint32_t wanted) {
   const Tag d;
   Marks marks;
   for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
-    mark(marks, i, hn::Eq(hn::LoadU(d, &numbers[i]), hn::Set(d, number)));
+    mark(marks, i, hn::Eq(hn::LoadU(d, &numbers[i]) & hn::Set(d, mask), hn::Set(d, wanted)));
   }
+  return marks;
+}
+
+Marks equal_to(const Column& column, uint32_t number) {
+  alignas(64) Numbers numbers;
+  decode_numbers(column, numbers.data());
+  Marks marks = HWY_NAMESPACE::numbers_like(numbers, ~0U, number);
   marks &= Marks::first(column.size);
   return marks;
 }
@@ -210,6 +215,11 @@ HWY_EXPORT(decode_numbers);
 HWY_EXPORT(decode_counts);
 HWY_EXPORT(number_at);
 HWY_EXPORT(equal_to);
+HWY_EXPORT(numbers_like);
+
+Marks numbers_like(const std::array<uint32_t, kBlockCells>& numbers, uint32_t mask, uint32_t wanted) {
+  return HWY_DYNAMIC_DISPATCH(numbers_like)(numbers, mask, wanted);
+}
 
 Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* packed) {
   return HWY_DYNAMIC_DISPATCH(encode_numbers)(numbers, style, packed);

@@ -26,6 +26,7 @@ struct Merge {
   std::vector<Slab> divided;
   Runs segments;
 
+  bool is_of_tier() const { return role < Role::kOpen; }
   const Slab& from() const { return *tile->slabs[slab]; }
   std::span<const RunPointer> runs() const {
     return slice(from().runs(), first, from().runs().size() - spared - first);
@@ -35,6 +36,7 @@ struct Merge {
 // A merged run has the stamp of its newest change. If sealing took in the late rows that came after
 // a bin was saved, all of its cells would count as changed, and be saved again.
 size_t count_late_runs(const Slab& slab) {
+  if (!slab.fresh().empty()) return 0;
   const std::span young = slab.young();
   double room = kStorePolicy.spared_share * slab.pieces();
   size_t late = 0;
@@ -45,21 +47,38 @@ size_t count_late_runs(const Slab& slab) {
   return late;
 }
 
+// The oldest of the runs from `first` to before `end` that is small beside the later ones.
+std::optional<Merge> due_tier(Tile& tile, size_t slab, size_t first, size_t end, Role role) {
+  const StorePolicy& policy = kStorePolicy;
+  const Runs& runs = tile.slabs[slab]->runs();
+  std::optional<Merge> tier;
+  double later = 0;
+  for (size_t i = end; i-- > first;) {
+    const size_t size = std::max(runs[i]->size(), policy.least_run_pieces);
+    const bool is_lazy = role == Role::kFresh && size >= policy.large_fresh_pieces;
+    const double need = later / ((is_lazy ? policy.fresh_tier_ratio : policy.tier_ratio) * size);
+    if (need >= 1) tier = {&tile, slab, i, role, need, runs.size() - end};
+    later += size;
+  }
+  return tier;
+}
+
 std::optional<Merge> due_in(Tile& tile, size_t number) {
   const StorePolicy& policy = kStorePolicy;
   const Slab& slab = *tile.slabs[number];
   if (tile.cancels(slab)) return Merge{&tile, number, 0, Role::kOpen, 1};
-  std::optional<Merge> tier;
+  const size_t fresh = tile.rounds - slab.busy_at > policy.fresh_rounds ? 0 : slab.fresh().size();
+  const size_t end = slab.runs().size() - fresh;
+  std::optional<Merge> tier = due_tier(tile, number, end, end + fresh, Role::kFresh);
+  if (!tier) tier = due_tier(tile, number, slab.base().size(), end, Role::kYoung);
+  if (fresh > 0 && !tile.is_busy(slab)) return tier;
   double young = 0;
-  for (size_t i = slab.runs().size(); i-- > slab.base().size();) {
-    const size_t size = std::max(slab.runs()[i]->size(), policy.least_run_pieces);
-    const double need = young / (policy.tier_ratio * size);
-    if (need >= 1) tier = {&tile, number, i, Role::kYoung, need};
-    young += size;
+  for (const RunPointer& run : slab.young().first(slab.young().size() - fresh)) {
+    young += std::max(run->size(), policy.least_run_pieces);
   }
   const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
   if (!tile.is_busy(slab)) {
-    const bool is_unsealed = std::ranges::any_of(slab.base(), [](const RunPointer& run) {
+    const bool is_unsealed = !slab.fresh().empty() || std::ranges::any_of(slab.base(), [](const RunPointer& run) {
       return run->kind().has_filter() || run->is_renumbered();
     });
     const double need = std::max<double>(is_unsealed, share / policy.quiet_young_share);
@@ -68,7 +87,7 @@ std::optional<Merge> due_in(Tile& tile, size_t number) {
   }
   const double draw = static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-52 - 1;
   const double need = share / (policy.busy_young_share * (1 + policy.stagger * draw));
-  return need >= 1 ? Merge{&tile, number, 0, Role::kOpen, need} : tier;
+  return need >= 1 ? Merge{&tile, number, 0, Role::kOpen, need, fresh} : tier;
 }
 
 std::vector<Tuple> segment_bounds(std::span<const RunPointer> runs) {
@@ -88,12 +107,12 @@ std::vector<Tuple> segment_bounds(std::span<const RunPointer> runs) {
 
 void plan(Merge& merge, const Labels& times) {
   const Slab& slab = merge.from();
-  if (merge.role != Role::kYoung && slab.times.first != slab.times.last) {
+  if (!merge.is_of_tier() && slab.times.first != slab.times.last) {
     const size_t least = least_divided_cells(merge.tile->sum(&Slab::pieces));
     if (slab.pieces() >= 2 * least) merge.groups = group_times(slab.nonzeros_by_time(times), least);
   }
   if (merge.groups.size() > 1) merge.spared = 0;
-  const bool is_cut = merge.role != Role::kYoung && merge.groups.size() < 2;
+  const bool is_cut = !merge.is_of_tier() && merge.groups.size() < 2;
   merge.bounds = is_cut ? segment_bounds(merge.runs()) : std::vector{Tuple{}, kAfterAllCells};
   merge.segments.resize(merge.bounds.size() - 1);
 }
@@ -132,7 +151,7 @@ size_t compact(std::span<Tile* const> tiles, std::span<const Labels> labels, siz
   }
   // Those of young runs are small, and a large one would use up the budget.
   std::ranges::stable_sort(merges, std::greater(), [](const Merge& merge) {
-    return std::pair(merge.role == Role::kYoung, merge.need);
+    return std::pair(merge.is_of_tier(), merge.need);
   });
   size_t spent = 0;
   size_t chosen = 0;

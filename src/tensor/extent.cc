@@ -7,6 +7,7 @@
 #include "tensor/dictionary.h"
 #include "tensor/digest.h"
 #include "tensor/loops.h"
+#include "tensor/page_search.h"
 #include "tensor/run_builder.h"
 
 namespace tidecp::tensor {
@@ -17,34 +18,6 @@ bool covers(Range outer, Range inner) {
 }
 
 bool meet(Range a, Range b) { return a.first <= b.last && b.first <= a.last; }
-
-// Sets the old counts of those of these ascending rows that the page has.
-void look_up_in(const Run& page, std::span<const uint32_t> rows, Table& table) {
-  const auto source_of = [&](uint32_t row) { return table.index[0][row]; };
-  const auto second_of = [&](uint32_t row) { return table.index[1][row]; };
-  const auto cell_of = [&](uint32_t row) { return table.cell(row); };
-  std::array<Index, kBlockCells> sources;
-  std::array<Index, kBlockCells> seconds;
-  Run::Pieces pieces;
-  for (size_t block = 0; block < page.blocks(); ++block) {
-    page.decode(block, 0, sources);
-    bool has_seconds = false;
-    bool has_pieces = false;
-    for_each_streak(slice(sources, 0, page.block_size(block)), [&](size_t first, size_t end) {
-      const auto wanted = std::ranges::equal_range(rows, sources[first], {}, source_of);
-      if (wanted.empty()) return;
-      if (!std::exchange(has_seconds, true)) page.decode(block, 1, seconds);
-      for (size_t i = first; i < end; ++i) {
-        if (!std::ranges::binary_search(wanted, seconds[i], {}, second_of)) continue;
-        if (!std::exchange(has_pieces, true)) page.decode(block, pieces);
-        const auto row = std::ranges::lower_bound(wanted, pieces[i].cell, precedes, cell_of);
-        if (row != wanted.end() && cell_of(*row) == pieces[i].cell) {
-          table.before[*row] = pieces[i].after;
-        }
-      }
-    });
-  }
-}
 
 }  // namespace
 
@@ -211,10 +184,12 @@ Runs Extent::load(Range within) const {
 
 void Extent::look_up(std::span<const uint32_t> rows, Table& table) const {
   const std::vector<Labels>& labels = binding_->labels();
+  if (rows.empty()) return;
+  PageSearch search(*binding_, rows.size());
   std::vector<std::pair<uint32_t, uint32_t>> wanted;  // Pages, each with a row.
   for (const uint32_t row : rows) {
     const Tuple cell = table.cell(row);
-    bool is_known = true;
+    bool is_known = search.may_have(cell);
     for (int mode = 0; mode < table.modes; ++mode) is_known &= cell[mode] < labels[mode].size();
     if (!is_known || !times_.contains(labels.back()[cell[table.modes - 1]])) continue;
     const Position position = position_of(cell, labels, file()->summary().atom);
@@ -230,7 +205,7 @@ void Extent::look_up(std::span<const uint32_t> rows, Table& table) const {
   read_pages(numbers, [&](size_t number, const Run& page) {
     of_page.clear();
     for (; next != wanted.end() && next->first == number; ++next) of_page.push_back(next->second);
-    look_up_in(Run(page, *binding_), of_page, table);
+    search.look_up(page, of_page, table);
   });
 }
 

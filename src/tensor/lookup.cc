@@ -11,18 +11,18 @@ namespace tidecp::tensor {
 
 class Lookup {
  public:
-  explicit Lookup(Table& table)
+  // It leaves alone the rows that are `found`.
+  Lookup(Table& table, Buffer<uint8_t> found)
       : table_(table),
         hashes_(table.size()),
         bits_(table.size()),
-        found_(table.size()),
+        found_(std::move(found)),
         likely_(table.size() + 16),
         heads_(table.size()),
         blocks_(table.size()) {
     std::array<const Index*, kMaxModes> columns{};
     for (int mode = 0; mode < table.modes; ++mode) columns[mode] = table.index[mode].data();
     hash_cells(slice(columns, 0, table.modes), hashes_, bits_.data());
-    std::ranges::fill(found_, 0);
   }
 
   // Runs must come newest first.
@@ -156,8 +156,21 @@ class Lookup {
 void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
              Table& table) {
   if (runs.empty() && extents.empty()) return;
-  Lookup lookup(table);
+  Lookup lookup(table, Buffer<uint8_t>(table.size(), 0));
   for (size_t i = runs.size(); i-- > 0;) lookup.search(*runs[i]);
+  if (!extents.empty()) lookup.search(extents);
+}
+
+void look_up(CountTable& counts, std::span<const RunPointer> runs,
+             std::span<const ExtentPointer> extents, Table& table) {
+  Buffer<uint8_t> found;
+  counts.find(table, found);
+  if (counts.is_complete) runs = {};
+  if (runs.empty() && extents.empty()) return;
+  Lookup lookup(table, std::move(found));
+  for (size_t i = runs.size(); i-- > 0;) {
+    if (runs[i]->kind().role != Run::Role::kFresh) lookup.search(*runs[i]);
+  }
   if (!extents.empty()) lookup.search(extents);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tensor/count_table.h"
 #include "tensor/extent.h"
 
 namespace tidecp::tensor {
@@ -9,5 +10,9 @@ namespace tidecp::tensor {
 // as they are.
 void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
              Table& table);
+
+// The same where a CountTable has the cells of the fresh runs. Its set() must follow.
+void look_up(CountTable& counts, std::span<const RunPointer> runs,
+             std::span<const ExtentPointer> extents, Table& table);
 
 }  // namespace tidecp::tensor

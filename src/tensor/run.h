@@ -27,6 +27,7 @@ class Run {
   // filter lets look_up() skip most of the cells that the run lacks.
   enum class Role : uint8_t {
     kPassing,  // Not kept in a store.
+    kFresh,    // Its cells are looked up in a CountTable, unless that has gone.
     kYoung,    // Has a filter.
     kOpen,     // Tight, with a filter.
     kSealed,   // Tight.

@@ -7,6 +7,11 @@
 #include "tensor/run_builder.h"
 
 namespace tidecp::tensor {
+namespace {
+
+bool is_fresh(const RunPointer& run) { return run->kind().role == Run::Role::kFresh; }
+
+}  // namespace
 
 void Slab::Totals::add(const Run& run) {
   nonzeros += run.nonzeros();
@@ -40,7 +45,19 @@ void Slab::truncate(size_t runs) {
   for (const RunPointer& run : runs_) totals_.add(*run);
 }
 
+std::span<const RunPointer> Slab::fresh() const {
+  return {std::find_if_not(runs_.rbegin(), runs_.rend(), is_fresh).base(), runs_.end()};
+}
+
+void Slab::merge_fresh() {
+  const Runs late(std::ranges::find_if(runs_, is_fresh), runs_.end());
+  if (late.empty()) return;
+  truncate(runs_.size() - late.size());
+  add(merge(late, late[0]->kind().as(Run::Role::kYoung, newest_stamp(late)), count_pieces(late)));
+}
+
 void Slab::join(const Slab& other) {
+  ticket = 0;
   times = {std::min(times.first, other.times.first), std::max(times.last, other.times.last)};
   digest += other.digest;
   busy_at = std::max(busy_at, other.busy_at);

@@ -16,10 +16,14 @@ class Slab {
   Times times;           // No cell lies outside them.
   uint64_t digest = 0;   // The sum of cell_digest() over the cells.
   uint64_t busy_at = 0;  // The last of its tile's rounds in which it was busy.
+  uint64_t ticket = 0;   // See CountCache.
 
   const Runs& runs() const { return runs_; }  // Oldest first.
   std::span<const RunPointer> base() const { return std::span(runs_).first(based_); }
   std::span<const RunPointer> young() const { return std::span(runs_).subspan(based_); }
+
+  // The newest of the young runs, as far back as all are fresh.
+  std::span<const RunPointer> fresh() const;
 
   // The first run that has a later stamp, and all after it.
   std::span<const RunPointer> since(Stamp stamp) const;
@@ -38,6 +42,9 @@ class Slab {
 
   // Leaves only the oldest runs.
   void truncate(size_t runs);
+
+  // Merges all runs from the oldest fresh one on into one with a filter.
+  void merge_fresh();
 
   // Takes on the cells of another slab. It has none of them yet.
   void join(const Slab& other);

@@ -20,6 +20,7 @@ struct Options {
   uint64_t retained_bins = 8;
   int reports = 4;
   uint64_t scattered_times = 0;
+  size_t cache_mb = 640;
 };
 
 // Adds the time that `work` takes to `seconds`.
@@ -147,6 +148,7 @@ void run(const Options& options) {
   const generator::Stream stream(options.stream);
   time_intake(stream);
   CellStore store = empty_store(options.tiles);
+  store.set_cache_bytes(options.cache_mb << 20);
   fill(store, stream, options);
 
   double decode = 0;
@@ -188,6 +190,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--tiles", options.tiles)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.add_option("--cache-mb", options.cache_mb, "For the counts of the open bin");
   app.add_option("--hours", options.stream.hours);
   app.add_option("--retain", options.retained_bins, "Time bins kept");
   app.add_option("--reports", options.reports, "Lines of figures");

@@ -31,6 +31,20 @@ struct StorePolicy {
   // A young run is merged with the later ones when they are this many times its size.
   double tier_ratio = 7;
 
+  // No look-up searches a fresh run, so from this size on those are merged at the higher ratio.
+  size_t large_fresh_pieces = 2048;
+  double fresh_tier_ratio = 23;
+
+  // A quiet slab with fresh runs is left unmerged for so many rounds, since a save may seal it.
+  size_t fresh_rounds = 96;
+
+  // A slab gets a CountTable in a round that brings it this many cells, and this share of those
+  // that it has. The table holds the first multiple of its cells, or the second of the last bin's.
+  size_t least_counted_cells = 64;
+  double least_counted_share = 1.0 / 2000;
+  double table_growth = 3;
+  double table_margin = 1.2;
+
   // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
   size_t least_run_pieces = 64;
   size_t least_base_pieces = 1024;

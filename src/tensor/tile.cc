@@ -225,6 +225,7 @@ void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Ra
 void Tile::join(const Tile& part) {
   inherit_arrivals(part.arriving, part.recent, range);
   rounds = std::max(rounds, part.rounds);
+  if (counts.bytes() == 0) counts = part.counts;
   extents.insert(extents.end(), part.extents.begin(), part.extents.end());
   std::vector<SlabPointer> all;
   const auto first_time = [](const SlabPointer& slab) { return slab->times.first; };

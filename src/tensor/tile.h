@@ -6,6 +6,7 @@
 #include "base/key.h"
 #include "tensor/cells.h"
 #include "tensor/digest.h"
+#include "tensor/count_cache.h"
 #include "tensor/extent.h"
 #include "tensor/slab.h"
 #include "tensor/store_policy.h"
@@ -27,6 +28,7 @@ struct Tile {
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
   std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
   Extents extents;               // They share no cell.
+  CountCache counts;
 
   // Those of the slabs. Where runs share a cell, the older comes first.
   Runs unsealed_runs() const;
@@ -69,8 +71,9 @@ struct Tile {
 
   // Adds to or sets the counts of a table's cells, whose order is
   // any. `names` are theirs, as in cell_digest(). Returns the new runs, of which some may be null.
+  // A new CountTable may take `cache_bytes`.
   Runs change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
-              const Labels& times);
+              std::span<const Labels> labels, size_t cache_bytes = 0);
 
   // Sets the counts of the cells of a slab that has only a base.
   void set(Change how, Slab slab, std::span<const Labels> labels);

@@ -4,6 +4,7 @@
 #include "tensor/hashing.h"
 #include "tensor/lookup.h"
 #include "tensor/run_builder.h"
+#include "tensor/packing.h"
 #include "tensor/store_policy.h"
 #include "tensor/tile.h"
 
@@ -55,12 +56,52 @@ std::pair<std::vector<uint32_t>, Groups> route(std::vector<SlabPointer>& slabs, 
   return {named.values, Groups(times.expanded(), named.values.size())};
 }
 
+// The cells of the tile's last bin before this time.
+size_t cells_before(const Tile& tile, Key time) {
+  std::map<Key, int64_t> bins;
+  for (const SlabPointer& slab : tile.slabs) {
+    if (slab->times.first == slab->times.last) bins[slab->times.last] += slab->nonzeros();
+  }
+  for (const ExtentPointer& it : tile.extents) {
+    if (it->times().first == it->times().last) bins[it->times().last] += it->nonzeros();
+  }
+  const auto next = bins.lower_bound(time);
+  return next == bins.begin() ? 0 : std::max<int64_t>(std::prev(next)->second, 0);
+}
+
+// A slot has only some bits for a count.
+bool are_mostly_small(std::span<const double> counts) {
+  constexpr uint32_t kLarge = 1 << 8;
+  Buffer<uint32_t> whole(counts.size());
+  return to_whole(counts, whole.data()) &&
+         32 * std::ranges::count_if(whole, [](uint32_t it) { return it >= kLarge; }) <= whole.size();
+}
+
+// Gives the tile's table to its busiest slab, if that is worth one. `added` are this round's cells.
+CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
+                           std::span<const Labels> labels, size_t bytes) {
+  const StorePolicy& policy = kStorePolicy;
+  const auto still_needs_it = [&](const SlabPointer& other) {
+    return tile.counts.serves(*other) && tile.rounds - other->busy_at <= 1;
+  };
+  if (bytes == 0 || slab.times.first != slab.times.last ||
+      slab.pieces() + added.size() < policy.least_slab_cells ||
+      added.size() < policy.least_counted_cells + policy.least_counted_share * slab.pieces() ||
+      std::ranges::any_of(tile.slabs, still_needs_it) || !are_mostly_small(added.after)) {
+    return nullptr;
+  }
+  const size_t wanted = std::max(policy.table_growth * (slab.pieces() + 2 * added.size()),
+                                 policy.table_margin * cells_before(tile, slab.times.first));
+  return tile.counts.start(slab, added.size(), labels,
+                           std::min(wanted, bytes / CountTable::kBytesPerCell));
+}
+
 }  // namespace
 
 Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
-                  const Labels& times) {
+                  std::span<const Labels> labels, size_t cache_bytes) {
   if (table.size() == 0) return {};
-  const auto [named, rows] = route(slabs, table, times);
+  const auto [named, rows] = route(slabs, table, labels.back());
   size_t most = 0;
   for (size_t i = 0; i < named.size(); ++i) most = std::max(most, rows[i].size());
   rounds += how == Change::kAdd;
@@ -71,12 +112,22 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   for (size_t i = 0; i < named.size(); ++i) {
     auto slab = std::make_shared<Slab>(*slabs[named[i]]);
     const Buffer<uint32_t> order = sort_and_join(table, rows[i], sorted);
-    look_up(slab->runs(), how == Change::kSetAbove ? Extents() : extents_meeting(slab->times),
-            sorted);
+    const bool is_busy = rows[i].size() >= kStorePolicy.busy_share * most;
+    CountTable* counted = counts.claim(*slab, sorted.size(), labels);
+    if (counted == nullptr && rows[i].size() == most) {
+      counted = start_counting(*this, *slab, sorted, labels, cache_bytes);
+    }
+    // A few late rows can afford to search every fresh run.
+    if (counted == nullptr && is_busy) slab->merge_fresh();
+    const Extents beneath = how == Change::kSetAbove ? Extents() : extents_meeting(slab->times);
+    counted != nullptr ? look_up(*counted, slab->runs(), beneath, sorted)
+                       : look_up(slab->runs(), beneath, sorted);
     if (how == Change::kAdd) {
       std::ranges::transform(sorted.before, sorted.after, sorted.after.begin(), Piece::sum);
-      if (rows[i].size() >= kStorePolicy.busy_share * most) slab->busy_at = rounds;
+      if (is_busy) slab->busy_at = rounds;
     }
+    if (counted != nullptr) counted->set(sorted);
+    kind.role = counted != nullptr || !slab->fresh().empty() ? Run::Role::kFresh : Run::Role::kYoung;
     sorted_names.resize(order.size());
     gather(names.data(), order, sorted_names.data());
     slab->digest += digest_changes(sorted_names, sorted.before.data(), sorted.after.data());
@@ -102,7 +153,7 @@ void Tile::set(Change how, Slab slab, std::span<const Labels> labels) {
   for (const RunPointer& run : slab.runs()) {
     const Run::Kind kind = run->kind().as(Run::Role::kYoung, run->kind().stamp);
     const auto set_table = [&](const Table& table) {
-      change(how, table, names_of(table, labels), kind, labels.back());
+      change(how, table, names_of(table, labels), kind, labels);
     };
     run->for_each_table(set_table, std::max(kLeastBlocks, run->blocks() / kMostTables));
   }

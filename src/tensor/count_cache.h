@@ -1,0 +1,30 @@
+#pragma once
+
+#include "tensor/count_table.h"
+#include "tensor/slab.h"
+
+namespace tidecp::tensor {
+
+// A tile's CountTable, which serves one slab at a time. It has every cell of that slab's fresh
+// runs, so those need no filters and few merges. A value, like the tile.
+class CountCache {
+ public:
+  size_t bytes() const { return table_ ? table_->bytes() : 0; }
+  bool serves(const Slab& slab) const { return table_ && slab.ticket == ticket_; }
+
+  // The table in which to look up so many cells of the slab, and then set them. It is null unless
+  // it served the slab until now and has room.
+  CountTable* claim(Slab& slab, size_t cells, std::span<const Labels> labels);
+
+  // The same, but it starts a table of up to `capacity` cells in place of the last. It is null if
+  // that is too small. If it cannot take in all of the slab's runs, it merges the fresh ones.
+  CountTable* start(Slab& slab, size_t cells, std::span<const Labels> labels, size_t capacity);
+
+  void drop();
+
+ private:
+  std::shared_ptr<CountTable> table_;
+  CountTable::Ticket ticket_ = 0;
+};
+
+}  // namespace tidecp::tensor
