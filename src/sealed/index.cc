@@ -10,6 +10,8 @@ namespace {
 
 using tensor::kBlockCells;
 
+constexpr size_t kLineMentions = 32;  // So many fill a cache line.
+
 void write_series(wire::Writer& writer, std::span<const uint32_t> numbers) {
   std::array<uint8_t, tensor::kMostColumnBytes> packed;
   for (size_t first = 0; first < numbers.size(); first += kBlockCells) {
@@ -39,9 +41,9 @@ std::vector<uint32_t> read_series(wire::Reader& reader, size_t size) {
 }  // namespace
 
 IndexBuilder::IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes)
-    : part_pages_(part_pages),
+    : labels_(labels), part_pages_(part_pages),
       budget_bytes_(budget_bytes),
-      next_pages_(labels),
+      in_page_(labels / 64 + 1),
       buckets_(tensor::divide_up(labels, kBucketLabels)),
       end_bucket_(buckets_.size()) {}
 
@@ -57,18 +59,23 @@ void IndexBuilder::add(uint32_t page, std::span<const uint32_t> numbers) {
     numbers = tensor::slice(fresh_, 0, wanted);
   }
   size_t count = 0;
-  for (const uint32_t number : numbers) {
-    fresh_[count] = number;
-    count += std::exchange(next_pages_[number], page + 1) <= page;
+  uint32_t* const fresh = fresh_.data();
+  for (uint64_t* const in_page = in_page_.data(); const uint32_t number : numbers) {
+    fresh[count] = number;
+    uint64_t& word = in_page[number / 64];
+    count += ~word >> number % 64 & 1;
+    word |= uint64_t{1} << number % 64;
   }
   for (const uint32_t number : tensor::slice(fresh_, 0, count)) {
+    in_page_[number / 64] = 0;
     auto& [mentions, last_page] = buckets_[number / kBucketLabels];
     const size_t room = mentions.capacity();
+    if (mentions.size() + kLineMentions < room) __builtin_prefetch(mentions.data() + mentions.size() + kLineMentions, 1);
     uint32_t step = page - std::exchange(last_page, page);
     for (; step >= kLongStep; step -= kLongStep) mentions.push_back({0, kLongStep});
     mentions.push_back(
         {static_cast<uint16_t>(number % kBucketLabels), static_cast<uint16_t>(step)});
-    gathered_bytes_ += (mentions.capacity() - room) * sizeof(Mention);
+    if (mentions.capacity() != room) gathered_bytes_ += (mentions.capacity() - room) * sizeof(Mention);
   }
   while (gathered_bytes_ > budget_bytes_ && end_bucket_ > listed_ / kBucketLabels + 1) {
     const Bucket dropped = std::exchange(buckets_[--end_bucket_], {});
@@ -96,7 +103,7 @@ void IndexBuilder::end_pass(Store store, std::vector<IndexEntry>& entries) {
     for (uint32_t next = 0; const uint32_t page : pages)
       skips_.push_back(page - std::exchange(next, page + 1));
     sizes_.push_back(pages.size());
-    if (++listed_ < next_pages_.size() && skips_.size() < part_pages_) return;
+    if (++listed_ < labels_ && skips_.size() < part_pages_) return;
     wire::Writer writer;
     write_series(writer, sizes_);
     write_series(writer, skips_);
@@ -106,9 +113,8 @@ void IndexBuilder::end_pass(Store store, std::vector<IndexEntry>& entries) {
   };
   for (size_t bucket = listed_ / kBucketLabels; bucket < end_bucket_; ++bucket) {
     std::exchange(buckets_[bucket], {})
-        .for_each_label(std::min<size_t>(kBucketLabels, next_pages_.size() - listed_), list);
+        .for_each_label(std::min<size_t>(kBucketLabels, labels_ - listed_), list);
   }
-  std::fill(next_pages_.begin() + listed_, next_pages_.end(), 0);
   end_bucket_ = buckets_.size();
   gathered_bytes_ = 0;
 }

@@ -19,7 +19,7 @@ class IndexBuilder {
   // A part ends once it lists `part_pages`.
   IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes);
 
-  bool needs_pass() const { return listed_ < next_pages_.size(); }
+  bool needs_pass() const { return listed_ < labels_; }
 
   // Pages come in order. A number may come more than once.
   void add(uint32_t page, std::span<const uint32_t> numbers);
@@ -49,9 +49,10 @@ class IndexBuilder {
                         absl::FunctionRef<void(std::span<const uint32_t>)> visitor) const;
   };
 
+  const size_t labels_;
   const size_t part_pages_;
   const size_t budget_bytes_;
-  std::vector<uint32_t> next_pages_;  // For each label, one past the last page that named it.
+  std::vector<uint64_t> in_page_;  // A bit for each label, which is set only within add().
   std::vector<Bucket> buckets_;
   uint32_t listed_ = 0;  // The pass gathers the labels from this one
   size_t end_bucket_;    // to before this bucket.

@@ -16,8 +16,8 @@ using tensor::Index;
 using tensor::Labels;
 
 // How many nonzeros name each label of a mode.
-Buffer<int64_t> count_by_label(const tensor::Cells& cells, int mode) {
-  Buffer<int64_t> counts(cells.labels(mode).size(), 0);
+Buffer<uint32_t> count_by_label(const tensor::Cells& cells, int mode) {
+  Buffer<uint32_t> counts(cells.labels(mode).size(), 0);
   std::array<Index, tensor::kBlockCells> indexes;
   tensor::Run::Births births;
   const auto count = [&](const tensor::Run& run) {
@@ -41,16 +41,15 @@ Buffer<int64_t> count_by_label(const tensor::Cells& cells, int mode) {
 struct Label {
   Key key;
   Index index;     // In the store.
-  uint32_t cells;  // It stops at the largest number that fits.
+  uint32_t cells;
 };
 
 // The labels that some cell names, in the order of their keys. `cells` are by index.
-std::vector<Label> list_labels(const Labels& keys, std::span<const int64_t> cells) {
+std::vector<Label> list_labels(const Labels& keys, std::span<const uint32_t> cells) {
   std::vector<Label> labels;
   labels.reserve(cells.size() - std::ranges::count(cells, 0));
   for (Index index = 0; index < keys.size(); ++index) {
-    if (cells[index] <= 0) continue;
-    labels.emplace_back(keys[index], index, std::min<int64_t>(cells[index], UINT32_MAX));
+    if (cells[index] > 0) labels.push_back({keys[index], index, cells[index]});
   }
   boost::sort::pdqsort_branchless(labels.begin(), labels.end(), [](const Label& a, const Label& b) {
     return (__uint128_t{a.key.high} << 64 | a.key.low) < (__uint128_t{b.key.high} << 64 | b.key.low);
@@ -77,6 +76,7 @@ Buffer<uint32_t> arrange_in_tiers(std::span<const Label> labels, size_t growth) 
 
 Numbering::Numbering(const tensor::Cells& cells, size_t tier_growth)
     : keys(cells.modes()), numbers(cells.modes()) {
+  if (cells.pieces() > UINT32_MAX) throw Error(Code::kTooLarge, "a file has under 2^32 cells");
   parallel_for(cells.modes(), [&](size_t mode, int /*slot*/) {
     const Labels& labels = cells.labels()[mode];
     const std::vector named = list_labels(labels, count_by_label(cells, static_cast<int>(mode)));
@@ -93,7 +93,6 @@ Numbering::Numbering(const tensor::Cells& cells, size_t tier_growth)
     }
     keys[mode] = Labels(in_order);
   });
-  totals_of.emplace(keys, cells.values());
 }
 
 }  // namespace tidecp::sealed

@@ -14,7 +14,6 @@ struct Numbering {
 
   std::vector<tensor::Labels> keys;                    // By number.
   std::vector<tensor::Buffer<tensor::Index>> numbers;  // By the store's index.
-  std::optional<Totaller> totals_of;
 };
 
 }  // namespace tidecp::sealed

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "tensor/block_kernels.h"
+#include "tensor/digest.h"
 #include "tensor/entries.h"
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
@@ -87,24 +88,11 @@ Bytes encode_page(const tensor::Table& table) {
   return page;
 }
 
-Totaller::Totaller(std::span<const tensor::Labels> labels, tensor::Values values)
-    : values_(values) {
-  for (size_t mode = 0; mode < labels.size(); ++mode) {
-    tensor::Buffer<uint64_t>& terms = terms_.emplace_back(labels[mode].size());
-    for (size_t i = 0; i < terms.size(); ++i) terms[i] = tensor::digest_term(mode, labels[mode][i]);
-  }
-}
-
-Totals Totaller::operator()(const tensor::Table& table) const {
-  tensor::Buffer<uint64_t> names(table.size(), 0);
-  for (int mode = 0; mode < table.modes; ++mode) {
-    const uint64_t* const terms = terms_[mode].data();
-    std::ranges::transform(names, table.index[mode], names.begin(),
-                           [&](uint64_t name, uint32_t number) { return name + terms[number]; });
-  }
+Totals totals_of(const Table& table, std::span<const Labels> labels, tensor::Values values) {
+  const tensor::Buffer<uint64_t> names = tensor::names_of(table, labels);
   Totals totals{table.size(),
                 tensor::digest_changes(names, table.before.data(), table.after.data())};
-  const tensor::ValueTable& value = tensor::ValueTable::of(values_);
+  const tensor::ValueTable& value = tensor::ValueTable::of(values);
   const auto square = [&](uint32_t count) {
     return count < tensor::ValueTable::kSize ? value.squares()[count] : std::pow(value(count), 2);
   };

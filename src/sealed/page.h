@@ -16,18 +16,8 @@ using BlockCounts = std::array<double, tensor::kBlockCells>;
 // It takes the table's new counts, and checks that each column decodes to what it was given.
 Bytes encode_page(const tensor::Table& table);
 
-// Sums up pages. It hashes each label once, and not for each cell.
-class Totaller {
- public:
-  Totaller(std::span<const tensor::Labels> labels, tensor::Values values);
-
-  // The table's old counts are zeros.
-  Totals operator()(const tensor::Table& table) const;
-
- private:
-  std::vector<tensor::Buffer<uint64_t>> terms_;  // By mode and number, as in tensor::digest_term().
-  tensor::Values values_;
-};
+// The table's old counts are zeros.
+Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels, tensor::Values values);
 
 // The position of each row. The rows of a source are adjacent.
 tensor::Buffer<Position> positions_of(const tensor::Table& table,

@@ -115,8 +115,8 @@ std::vector<Pager::Source*> Pager::list_sources(const tensor::Cells& tile) {
 void Pager::unpack_band(const tensor::Cells& tile, Sources sources) {
   size_t pieces = 0;
   for (Source* source : sources) source->end = std::exchange(pieces, pieces + source->pieces);
-  check(pieces <= UINT32_MAX, "a slice of a tile has under 2^32 pieces");
   band_.clear();
+  band_.reserve(pieces > band_pieces_ ? pieces : std::min(std::bit_ceil(pieces), band_pieces_));
   band_.resize(pieces);
   const Range range{sources.front()->slice, sources.back()->slice | ~kSliceMask};
   for_each_run(tile, range, [&](const Run& run) { unpack_run(run, range); });
@@ -235,7 +235,7 @@ void Pager::divide_slice(Sources sources) {
 }
 
 void Pager::add_page(const Table& cells, Range range) {
-  pages_.push_back({encode_page(cells), range, (*numbering_.totals_of)(cells)});
+  pages_.push_back({encode_page(cells), range, totals_of(cells, numbering_.keys, summary_.values)});
   pages_.back().bytes.shrink_to_fit();
 }
 

@@ -63,7 +63,7 @@ void decode(const Page& page, Table& table) {
 }
 
 void verify_cells(const Table& cells, const PageEntry& entry, const Summary& summary,
-                  std::span<const Labels> labels, const Totaller& totals_of) {
+                  std::span<const Labels> labels) {
   require(cells.ascends(), "has cells out of order");
   require(std::ranges::count(cells.after, 0) == 0, "has a cell with no count");
   const auto [least, greatest] = range_of(cells, labels, summary.atom);
@@ -73,7 +73,7 @@ void verify_cells(const Table& cells, const PageEntry& entry, const Summary& sum
 
   // Another machine's logarithms may differ in their last digit.
   constexpr double kEnergyTolerance = 1e-9;
-  const Totals found = totals_of(cells);
+  const Totals found = totals_of(cells, labels, summary.values);
   require(found.digest == entry.totals.digest &&
               std::abs(found.energy - entry.totals.energy) <= kEnergyTolerance * found.energy,
           "has cells that differ from their page's totals");
@@ -110,11 +110,10 @@ void verify(const Reader& reader) {
     unseen.push_back(sum_of_index(reader, mode));
     next_page.emplace_back(labels.back().size());
   }
-  const Totaller totals_of(labels, reader.summary().values);
   Table cells(modes);
   reader.read_pages(reader.pages_meeting({}), [&](const Page& page) {
     decode(page, cells);
-    verify_cells(cells, page.entry(), reader.summary(), labels, totals_of);
+    verify_cells(cells, page.entry(), reader.summary(), labels);
     for (int mode = 0; mode < modes; ++mode) {
       for (const uint32_t number : cells.index[mode]) {
         const bool is_new =

@@ -19,7 +19,7 @@ struct Policy {
   size_t index_part_pages = 8192;
 
   // An index that would take more memory than this is made in several passes over the pages.
-  size_t index_bytes = size_t{64} << 20;
+  size_t index_bytes = size_t{160} << 20;
 
   // All threads together hold this much of unpacked cells, unless one slice of a tile needs more.
   size_t unpacked_bytes = size_t{192} << 20;

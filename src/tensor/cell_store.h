@@ -48,9 +48,9 @@ class CellStore {
   Cells apply(std::span<const Entries> batches, Stamp stamp = 0);
   Cells apply(const Entries& batch, Stamp stamp = 0) { return apply({&batch, 1}, stamp); }
 
-  // Lets apply() keep about this much memory for the counts of the open bin. It then takes half as
-  // long. At first there is none, which suits a store that gets few entries.
-  void set_cache_bytes(size_t bytes) { cache_bytes_ = bytes; }
+  // Lets apply() keep about this much memory for the counts of the open bin. At first
+  // there is none, which suits a store that gets few entries.
+  void set_cache_bytes(double bytes) { cache_bytes_ = std::min(bytes, kStorePolicy.most_cache_bytes); }
   size_t cached_bytes() const;
 
   // Merges the runs that most need it, and starts no merge once it has rewritten `budget_cells`.

@@ -11,6 +11,48 @@ constexpr size_t kChunkEntries = 16384;
 constexpr size_t kChunksAhead = 2;
 constexpr double kCacheExcess = 1.25;
 
+// Finds the tiles of positions, mostly by their leading bits alone.
+class TileFinder {
+ public:
+  // It borrows the tiles, and will be asked for so many positions.
+  TileFinder(std::span<const Tile> tiles, size_t positions)
+      : tiles_(tiles),
+        shift_(64 - std::clamp<int>(std::bit_width(positions / 16), 1, kMostBits)),
+        by_prefix_(size_t{1} << (64 - shift_), kSeveral) {
+    const Position rest = (Position{1} << shift_) - 1;
+    for (uint32_t tile = 0; tile < tiles.size(); ++tile) {
+      const Range range = tiles[tile].range;
+      const size_t first = (range.first >> shift_) + ((range.first & rest) != 0);
+      const size_t end = (range.last >> shift_) + ((range.last & rest) == rest);
+      for (size_t prefix = first; prefix < end; ++prefix) by_prefix_[prefix] = tile;
+    }
+  }
+
+  size_t size() const { return tiles_.size(); }
+
+  // Throws as tile_at() does.
+  Buffer<uint32_t> find(std::span<const Position> positions) const {
+    Buffer<uint32_t> numbers(positions.size());
+    Buffer<uint32_t> unsure(positions.size());
+    size_t count = 0;
+    const int shift = shift_;
+    for (uint32_t i = 0; i < positions.size(); ++i) {
+      unsure[count] = i;
+      count += (numbers[i] = by_prefix_[positions[i] >> shift]) == kSeveral;
+    }
+    for (const uint32_t i : slice(unsure, 0, count)) numbers[i] = tile_at(tiles_, positions[i]);
+    return numbers;
+  }
+
+ private:
+  static constexpr int kMostBits = 12;
+  static constexpr uint32_t kSeveral = UINT32_MAX;  // No one tile has all positions of the prefix.
+
+  const std::span<const Tile> tiles_;
+  const int shift_;
+  std::vector<uint32_t> by_prefix_;
+};
+
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {
   const Entries* batch;
@@ -25,10 +67,10 @@ struct Chunk {
 
   std::span<const Key> keys(int mode) const { return slice(batch->keys[mode], first, size); }
 
-  void group(std::span<const Range> ranges, Atom atom);
+  void group(const TileFinder& tiles, Atom atom);
 
   // Leaves Dictionary::kAbsent for the keys that are new.
-  void locate(std::span<const Range> ranges, Atom atom,
+  void locate(const TileFinder& tiles, Atom atom,
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
 
   void add_absent(int mode, Dictionary& dictionary);
@@ -45,33 +87,19 @@ struct Chunk {
   }
 };
 
-void Chunk::group(std::span<const Range> ranges, Atom atom) {
+void Chunk::group(const TileFinder& tiles, Atom atom) {
   Buffer<Position> positions(size);
   hash_positions(batch->keys, atom, first, positions);
-  Buffer<uint32_t> numbers(size);
-  std::ranges::fill(numbers, 0);
-  // The binary searches all take each step together, so that none waits for its last.
-  for (size_t left = ranges.size(); left > 1; left -= left / 2) {
-    const uint32_t half = left / 2;
-    for (size_t i = 0; i < size; ++i) {
-      numbers[i] +=
-          __builtin_unpredictable(ranges[numbers[i] + half].first <= positions[i]) ? half : 0;
-    }
-  }
-  for (size_t i = 0; i < size; ++i) {
-    if (ranges[numbers[i]].contains(positions[i])) continue;
-    throw Error(Code::kInvalid, "no tile here holds position {:#x}", positions[i]);
-  }
-  order.emplace(numbers, ranges.size());
+  order.emplace(tiles.find(positions), tiles.size());
 }
 
-void Chunk::locate(std::span<const Range> ranges, Atom atom,
+void Chunk::locate(const TileFinder& tiles, Atom atom,
                    std::span<const std::shared_ptr<Dictionary>> dictionaries) {
   const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
     out.resize(size);
     gather(column, order->all(), out.data());
   };
-  group(ranges, atom);
+  group(tiles, atom);
   Buffer<uint64_t> hashes(size);
   hash_keys(keys(0), 0, hashes.data());
   Buffer<Index> found(size);
@@ -131,10 +159,9 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
   for (const Chunk& chunk : chunks) entries += chunk.size;
   if (entries > 0 && tiles_.empty()) throw Error(Code::kInvalid, "there is no tile here");
 
-  std::vector<Range> ranges(tiles_.size());
-  std::ranges::transform(tiles_, ranges.begin(), &Tile::range);
+  const TileFinder finder(tiles_, entries);
   parallel_if_large(entries, chunks.size(), [&](size_t i, int /*slot*/) {
-    chunks[i].locate(ranges, atom_, dictionaries_);
+    chunks[i].locate(finder, atom_, dictionaries_);
   });
   // New keys get the same indexes, whatever the threads do.
   parallel_if_large(entries / 64, modes(), [&](size_t mode, int /*slot*/) {

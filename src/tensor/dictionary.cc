@@ -51,6 +51,11 @@ namespace {
 // Each step of a lookup misses the cache, so this many take each step together.
 constexpr size_t kGroup = 512;
 
+constexpr int kSmallBits = 16;
+constexpr size_t kLeastLabelsForSmallKeys = 1024;
+
+bool is_small(Key key) { return key < Key{0, 1 << kSmallBits}; }
+
 }  // namespace
 
 size_t Dictionary::Slots::first_free(uint64_t hash) const {
@@ -69,27 +74,48 @@ Index Dictionary::search(Key key, uint64_t hash) const {
   return kAbsent;
 }
 
-void Dictionary::find(std::span<const Key> keys, std::span<Index> indexes) const {
-  const std::shared_lock lock(mutex_);
-  if (labels_.size() == 0) return void(std::ranges::fill(indexes, kAbsent));
+void Dictionary::find_hashed(std::span<const Key> keys, std::span<Index> found) const {
   const auto last = static_cast<Index>(labels_.size() - 1);
   std::array<uint64_t, kGroup> hashes;
   std::array<uint16_t, kGroup> unsure;
+  hash_keys(keys, secret_seed(), hashes.data());
+  HWY_DYNAMIC_DISPATCH(guess_indexes)(slots_, slice(hashes, 0, keys.size()), found.data());
+  for (Index& index : found) labels_.prefetch(index = std::min(index, last));
+  size_t count = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    unsure[count] = i;
+    count += !labels_.is_short_key(found[i], keys[i]);
+  }
+  for (const size_t i : slice(unsure, 0, count)) labels_.prefetch_rest(found[i]);
+  for (const size_t i : slice(unsure, 0, count)) {
+    if (labels_[found[i]] != keys[i]) found[i] = search(keys[i], hashes[i]);
+  }
+}
+
+// Times are mostly equal and ports are small, so neither needs hashing.
+void Dictionary::find_group(std::span<const Key> keys, std::span<Index> found) const {
+  const bool are_alike = keys.front() == keys.back() && keys.front() == keys[keys.size() / 2];
+  if (!are_alike && (by_small_key_.empty() || !is_small(keys[0]))) return find_hashed(keys, found);
+  std::array<uint32_t, kGroup + 16> others;
+  const size_t count = list_unlike(keys, keys[0], are_alike ? 0 : kSmallBits, found.data(), others.data());
+  if (are_alike) {
+    find_hashed(keys.first(1), found.first(1));
+    std::ranges::fill(found, Index{found[0]});
+  } else {
+    for (Index& index : found) index = by_small_key_[static_cast<uint16_t>(index)];
+  }
+  thread_local std::array<Key, kGroup> other_keys;
+  std::array<Index, kGroup> indexes;
+  for (size_t i = 0; i < count; ++i) other_keys[i] = keys[others[i]];
+  find_hashed(slice(other_keys, 0, count), slice(indexes, 0, count));
+  for (size_t i = 0; i < count; ++i) found[others[i]] = indexes[i];
+}
+
+void Dictionary::find(std::span<const Key> keys, std::span<Index> indexes) const {
+  const std::shared_lock lock(mutex_);
+  if (labels_.size() == 0) return void(std::ranges::fill(indexes, kAbsent));
   for (size_t first = 0; first < keys.size(); first += kGroup) {
-    const auto group = slice(keys, first, kGroup);
-    const auto found = slice(indexes, first, group.size());
-    hash_keys(group, secret_seed(), hashes.data());
-    HWY_DYNAMIC_DISPATCH(guess_indexes)(slots_, slice(hashes, 0, group.size()), found.data());
-    for (Index& index : found) labels_.prefetch(index = std::min(index, last));
-    size_t count = 0;
-    for (size_t i = 0; i < group.size(); ++i) {
-      unsure[count] = i;
-      count += !labels_.is_short_key(found[i], group[i]);
-    }
-    for (const size_t i : slice(unsure, 0, count)) labels_.prefetch_rest(found[i]);
-    for (const size_t i : slice(unsure, 0, count)) {
-      if (labels_[found[i]] != group[i]) found[i] = search(group[i], hashes[i]);
-    }
+    find_group(slice(keys, first, kGroup), slice(indexes.first(keys.size()), first, kGroup));
   }
 }
 
@@ -107,6 +133,13 @@ void Dictionary::add_new(std::span<const Key> keys, std::span<Index> indexes) {
       if (index != kAbsent) continue;
       slots_.insert(hashes[i], index = labels_.size());
       labels_.push_back(group[i]);
+      if (!by_small_key_.empty() && is_small(group[i])) by_small_key_[group[i].low] = index;
+    }
+    if (by_small_key_.empty() && labels_.size() >= kLeastLabelsForSmallKeys && is_small(labels_[0])) {
+      by_small_key_.assign(1 << kSmallBits, kAbsent);
+      for (Index index = 0; index < labels_.size(); ++index) {
+        if (is_small(labels_[index])) by_small_key_[labels_[index].low] = index;
+      }
     }
   }
 }
@@ -163,7 +196,7 @@ Labels Dictionary::labels() const {
 
 size_t Dictionary::bytes() const {
   const std::shared_lock lock(mutex_);
-  return labels_.bytes() + slots_.table.size() * sizeof(Index);
+  return labels_.bytes() + (slots_.table.size() + by_small_key_.size()) * sizeof(Index);
 }
 
 }  // namespace tidecp::tensor

@@ -51,6 +51,9 @@ class Dictionary {
   size_t bytes() const;
 
  private:
+  // Each takes at most one group of keys.
+  void find_hashed(std::span<const Key> keys, std::span<Index> found) const;
+  void find_group(std::span<const Key> keys, std::span<Index> found) const;
   Index search(Key key, uint64_t hash) const;
   void add_new(std::span<const Key> keys, std::span<Index> indexes);
   void make_room(size_t labels);
@@ -58,6 +61,7 @@ class Dictionary {
   mutable std::shared_mutex mutex_;
   Labels labels_;
   Slots slots_;
+  Buffer<Index> by_small_key_;  // The indexes of keys below 2^16 again, if there are many such.
 };
 
 }  // namespace tidecp::tensor

@@ -17,6 +17,11 @@ Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels) {
   for (int mode = 0; mode < table.modes; ++mode) {
     for (size_t first = 0; first < table.size(); first += keys.size()) {
       const auto indexes = slice(table.index[mode], first, keys.size());
+      if (frame_of(indexes).width == 0) {
+        const uint64_t term = hash(labels[mode][indexes[0]], mode);
+        for (uint64_t& name : slice(names, first, indexes.size())) name += term;
+        continue;
+      }
       labels[mode].gather(indexes, keys.data());
       add_hashes(slice(keys, 0, indexes.size()), mode, &names[first]);
     }

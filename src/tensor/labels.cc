@@ -32,6 +32,7 @@ void Labels::push_back(Key key) {
 }
 
 void Labels::gather(std::span<const uint32_t> indexes, Key* keys) const {
+  for (const uint32_t index : indexes) prefetch(index);
   uint32_t longs = 0;
   for (size_t i = 0; i < indexes.size(); ++i) {
     const auto [low, high] = codes_.data[indexes[i]];

@@ -44,6 +44,7 @@ struct StorePolicy {
   double least_counted_share = 1.0 / 2000;
   double table_growth = 3;
   double table_margin = 1.2;
+  double most_cache_bytes = 640 << 20;  // For all tables of a store.
 
   // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
   size_t least_run_pieces = 64;

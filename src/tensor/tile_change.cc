@@ -1,5 +1,10 @@
 // How cells enter a tile, and leave it when they expire.
 
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <numeric>
+
 #include "tensor/digest.h"
 #include "tensor/hashing.h"
 #include "tensor/lookup.h"
@@ -39,21 +44,40 @@ void open_slabs(std::vector<SlabPointer>& slabs, const std::map<Key, size_t>& ce
   }
 }
 
-// The slabs that a table's rows lie in, and the rows of each.
-std::pair<std::vector<uint32_t>, Groups> route(std::vector<SlabPointer>& slabs, const Table& table,
-                                               const Labels& labels) {
-  Distinct times(table.index[table.modes - 1]);
-  std::map<Key, size_t> cells;
-  for (size_t i = 0; i < times.values.size(); ++i) {
-    const Key time = labels[times.values[i]];
-    const size_t at = slab_from(slabs, time);
-    if (at == slabs.size() || !slabs[at]->times.contains(time)) cells[time] = times.counts[i];
+// By the slabs that a table's rows lie in, the rows of each.
+std::map<size_t, Buffer<uint32_t>> route(std::vector<SlabPointer>& slabs, const Table& table,
+                                         const Labels& labels) {
+  struct Bin {
+    size_t cells = 0;
+    Buffer<uint32_t>* rows = nullptr;
+  };
+  absl::flat_hash_map<Index, Bin> bins;
+  const std::span times(table.index[table.modes - 1]);
+  std::vector<uint32_t> ends;
+  for_each_streak(times, [&](size_t first, size_t end) {
+    bins[times[first]].cells += end - first;
+    ends.push_back(end);
+  });
+  std::map<Key, size_t> homeless;
+  for (const auto& [index, bin] : bins) {
+    const size_t at = slab_from(slabs, labels[index]);
+    if (at == slabs.size() || !slabs[at]->times.contains(labels[index])) {
+      homeless[labels[index]] = bin.cells;
+    }
   }
-  open_slabs(slabs, cells);
-  for (uint32_t& time : times.values) time = slab_from(slabs, labels[time]);
-  Distinct named(times.values);
-  std::ranges::copy(named.places, times.values.begin());
-  return {named.values, Groups(times.expanded(), named.values.size())};
+  open_slabs(slabs, homeless);
+  std::map<size_t, Buffer<uint32_t>> by_slab;
+  for (auto& [index, bin] : bins) {
+    bin.rows = &by_slab[slab_from(slabs, labels[index])];
+    bin.rows->reserve(bin.cells);
+  }
+  for (uint32_t first = 0; const uint32_t end : ends) {
+    Buffer<uint32_t>& rows = *bins[times[first]].rows;
+    rows.resize(rows.size() + end - first);
+    std::iota(rows.end() - (end - first), rows.end(), first);
+    first = end;
+  }
+  return by_slab;
 }
 
 // The cells of the tile's last bin before this time.
@@ -101,20 +125,20 @@ CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
 Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
                   std::span<const Labels> labels, size_t cache_bytes) {
   if (table.size() == 0) return {};
-  const auto [named, rows] = route(slabs, table, labels.back());
+  const std::map by_slab = route(slabs, table, labels.back());
   size_t most = 0;
-  for (size_t i = 0; i < named.size(); ++i) most = std::max(most, rows[i].size());
+  for (const auto& [number, rows] : by_slab) most = std::max(most, rows.size());
   rounds += how == Change::kAdd;
 
   Runs changes;
   Table sorted(table.modes);
   Buffer<uint64_t> sorted_names;
-  for (size_t i = 0; i < named.size(); ++i) {
-    auto slab = std::make_shared<Slab>(*slabs[named[i]]);
-    const Buffer<uint32_t> order = sort_and_join(table, rows[i], sorted);
-    const bool is_busy = rows[i].size() >= kStorePolicy.busy_share * most;
+  for (const auto& [number, rows] : by_slab) {
+    auto slab = std::make_shared<Slab>(*slabs[number]);
+    const Buffer<uint32_t> order = sort_and_join(table, rows, sorted);
+    const bool is_busy = rows.size() >= kStorePolicy.busy_share * most;
     CountTable* counted = counts.claim(*slab, sorted.size(), labels);
-    if (counted == nullptr && rows[i].size() == most) {
+    if (counted == nullptr && rows.size() == most) {
       counted = start_counting(*this, *slab, sorted, labels, cache_bytes);
     }
     // A few late rows can afford to search every fresh run.
@@ -133,7 +157,7 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
     slab->digest += digest_changes(sorted_names, sorted.before.data(), sorted.after.data());
     if (how == Change::kAdd) sorted.drop_unchanged(/*keep_zeros=*/true);
     slab->add(changes.emplace_back(build_run(kind, sorted)));
-    slabs[named[i]] = std::move(slab);
+    slabs[number] = std::move(slab);
   }
   return changes;
 }
