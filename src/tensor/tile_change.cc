@@ -9,6 +9,7 @@
 #include "tensor/hashing.h"
 #include "tensor/lookup.h"
 #include "tensor/run_builder.h"
+#include "tensor/loops.h"
 #include "tensor/packing.h"
 #include "tensor/store_policy.h"
 #include "tensor/tile.h"
