@@ -50,7 +50,7 @@ class CellStore {
 
   // Lets apply() keep about this much memory for the counts of the open bin. At first
   // there is none, which suits a store that gets few entries.
-  void set_cache_bytes(double bytes) { cache_bytes_ = std::min(bytes, kStorePolicy.most_cache_bytes); }
+  void set_cache_bytes(double bytes) { cache_bytes_ = bytes; }
   size_t cached_bytes() const;
 
   // Merges the runs that most need it, and starts no merge once it has rewritten `budget_cells`.
@@ -183,7 +183,7 @@ class CellStore {
   Atom atom_;
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
-  size_t cache_bytes_ = 0;
+  double cache_bytes_ = 0;
 
   // When every label was last known to be live: how many there were, and how many pieces.
   std::optional<std::pair<size_t, size_t>> last_live_;

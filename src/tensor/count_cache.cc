@@ -12,18 +12,11 @@ CountTable* CountCache::claim(Slab& slab, size_t cells, std::span<const Labels> 
   return table_.get();
 }
 
-CountTable* CountCache::start(Slab& slab, size_t cells, std::span<const Labels> labels,
-                              size_t capacity) {
-  constexpr size_t kLeastRounds = 4;
+CountTable* CountCache::start(Slab& slab, std::span<const Labels> labels, std::span<const double> usual, size_t capacity) {
   drop();
-  if (capacity >= kLeastRounds * cells) table_ = CountTable::make(capacity, labels, ticket_);
+  table_ = CountTable::make(capacity, labels, usual, ticket_);
   if (!table_) return nullptr;
   slab.ticket = ticket_;
-  table_->is_complete = 4 * slab.pieces() <= 3 * capacity;
-  if (!table_->is_complete) {
-    slab.merge_fresh();
-    return table_.get();
-  }
   Buffer<uint8_t> found;
   for (const RunPointer& run : slab.runs()) {
     run->for_each_table([&](Table& pieces) {

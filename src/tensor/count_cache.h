@@ -5,8 +5,8 @@
 
 namespace tidecp::tensor {
 
-// A tile's CountTable, which serves one slab at a time. It has every cell of that slab's fresh
-// runs, so those need no filters and few merges. A value, like the tile.
+// A tile's CountTable, which serves one slab at a time. It has every cell of that slab, whose
+// new runs are therefore *fresh*: they need no filters and few merges. A value, like the tile.
 class CountCache {
  public:
   size_t bytes() const { return table_ ? table_->bytes() : 0; }
@@ -16,9 +16,8 @@ class CountCache {
   // it served the slab until now and has room.
   CountTable* claim(Slab& slab, size_t cells, std::span<const Labels> labels);
 
-  // The same, but it starts a table of up to `capacity` cells in place of the last. It is null if
-  // that is too small. If it cannot take in all of the slab's runs, it merges the fresh ones.
-  CountTable* start(Slab& slab, size_t cells, std::span<const Labels> labels, size_t capacity);
+  // The same, but it starts a table of `capacity` cells in place of the last. See CountTable::make.
+  CountTable* start(Slab& slab, std::span<const Labels> labels, std::span<const double> usual, size_t capacity);
 
   void drop();
 

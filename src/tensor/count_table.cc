@@ -40,7 +40,7 @@ void choose_buckets(const Index* indexes, uint32_t implied, uint32_t buckets, in
 // to what that held, which is zero if it is new.
 void find_slots(uint64_t* table, std::span<const uint64_t> tags, uint64_t count_mask,
                 uint32_t* __restrict slots, uint64_t* __restrict held) {
-  constexpr size_t kAhead = 32;
+  constexpr size_t kAhead = 96;
   const hn::CappedTag<uint64_t, kBucket> d;
   for (size_t i = 0; i < std::min(kAhead, tags.size()); ++i) __builtin_prefetch(table + slots[i], 1);
   for (size_t i = 0; i < tags.size(); ++i) {
@@ -64,6 +64,17 @@ void find_slots(uint64_t* table, std::span<const uint64_t> tags, uint64_t count_
   }
 }
 
+// Sets the old counts of the rows whose slots held one.
+void read_counts(std::span<const uint64_t> held, uint32_t count_mask, double* __restrict before,
+                 uint8_t* __restrict found) {
+  for (size_t i = 0; i < held.size(); ++i) {
+    const double own = static_cast<int32_t>(held[i] & count_mask);
+    const double given = before[i];
+    before[i] = held[i] != 0 ? own : given;
+    found[i] = held[i] != 0;
+  }
+}
+
 }  // namespace tidecp::tensor::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -73,6 +84,7 @@ namespace tidecp::tensor {
 HWY_EXPORT(add_digit);
 HWY_EXPORT(choose_buckets);
 HWY_EXPORT(find_slots);
+HWY_EXPORT(read_counts);
 
 namespace {
 
@@ -81,9 +93,14 @@ using HWY_NAMESPACE::kNoSlot;
 
 // At this load, 4% of the cells find their bucket full.
 constexpr double kCellsPerBucket = 5.7;
-constexpr double kMostSpilledShare = 1.0 / 16;
+constexpr double kMostSpilledShare = 1.0 / 12;
 constexpr int kLeastCountBits = 8;
+constexpr int kBitsToGrow = 2;
 constexpr int kMostCountBits = 30;
+
+std::pair<uint64_t, uint32_t> spill_key(uint64_t tag, uint32_t slot) {
+  return {tag, (slot & ~kNoSlot) / kBucket};
+}
 
 CountTable::Ticket new_ticket() {
   static std::atomic<CountTable::Ticket> last = 0;
@@ -116,10 +133,12 @@ double CountTable::tags() const {
   return product;
 }
 
-std::shared_ptr<CountTable> CountTable::make(size_t cells, std::span<const Labels> labels,
-                                             Ticket& ticket) {
+std::shared_ptr<CountTable> CountTable::make(size_t cells, std::span<const Labels> labels, std::span<const double> usual, Ticket& ticket) {
   const std::shared_ptr<CountTable> table(new CountTable(cells, labels));
   if (table->count_bits_ < kLeastCountBits) return nullptr;
+  const double most = std::ldexp(1, table->count_bits_ - kBitsToGrow);
+  const auto spills = [&](double it) { return it < 0 || it > most || it != std::floor(it); };
+  if (std::ranges::count_if(usual, spills) > kMostSpilledShare / 2 * usual.size()) return nullptr;
   const Pages& slots = table->slots_.emplace(sizeof(uint64_t) * kBucket * table->buckets_);
   std::fill_n(slots.data(), slots.size(), std::byte());
   table->ticket_ = ticket = new_ticket();
@@ -164,16 +183,18 @@ void CountTable::find(Table& table, Buffer<uint8_t>& found) {
   HWY_DYNAMIC_DISPATCH(find_slots)
   (reinterpret_cast<uint64_t*>(slots_->data()), row_tags_, is_spilled, row_slots_.data(), held.data());
   found.resize(rows);
-  std::ranges::transform(held, found.begin(), [](uint64_t slot) { return slot != 0; });
-  for (size_t i = 0; i < rows; ++i) {
-    const uint32_t count = held[i] & is_spilled;
-    if (count != is_spilled) {
-      table.before[i] = table.before[i] * (held[i] == 0) + count;
-      continue;
-    }
-    const auto spilled = spilled_.find({row_tags_[i], (row_slots_[i] & ~kNoSlot) / kBucket});
-    found[i] = spilled != spilled_.end();
-    if (found[i] != 0) table.before[i] = spilled->second;
+  std::vector<std::pair<uint32_t, double>> unsure;  // Rows, with the old counts that they came with.
+  const auto key_of = [&](size_t row) { return spill_key(row_tags_[row], row_slots_[row]); };
+  for (uint32_t row = 0; row < rows; ++row) {
+    if ((held[row] & is_spilled) != is_spilled) continue;
+    unsure.emplace_back(row, table.before[row]);
+    spilled_.prefetch(key_of(row));
+  }
+  HWY_DYNAMIC_DISPATCH(read_counts)(held, is_spilled, table.before.data(), found.data());
+  for (const auto [row, given] : unsure) {
+    const auto spilled = spilled_.find(key_of(row));
+    found[row] = spilled != spilled_.end();
+    table.before[row] = found[row] != 0 ? spilled->second : given;
   }
   size_ += std::ranges::count(found, 0);
 }
@@ -189,7 +210,7 @@ void CountTable::set(const Table& table) {
     const bool fits = whole[i] < is_spilled && (are_whole || whole[i] == table.after[i]);
     if (places[i] < kNoSlot) slots[places[i]] = tags[i] | (fits ? whole[i] : is_spilled);
     if (places[i] >= kNoSlot || !fits) {
-      spilled_[{tags[i], (places[i] & ~kNoSlot) / kBucket}] = table.after[i];
+      spilled_[spill_key(tags[i], places[i])] = table.after[i];
     }
   }
 }

@@ -10,7 +10,7 @@
 
 namespace tidecp::tensor {
 
-// A hash table of the present counts of some cells of one time bin, which is exact and takes one
+// A hash table of the present counts of the cells of one time bin, which is exact and takes one
 // cache miss. journal/count-table.md has what it gains.
 //
 // Unlike the rest of a store it changes in place, so only one of the copies that share it can go on
@@ -20,9 +20,8 @@ class CountTable {
   using Ticket = uint64_t;  // No two are equal, and none is zero.
   static constexpr size_t kBytesPerCell = 12;
 
-  // Null if the labels are so many that a slot could not tell the cells apart.
-  static std::shared_ptr<CountTable> make(size_t cells, std::span<const Labels> labels,
-                                          Ticket& ticket);
+  // Null unless a slot can both tell the cells apart and hold nearly all of the `usual` counts.
+  static std::shared_ptr<CountTable> make(size_t cells, std::span<const Labels> labels, std::span<const double> usual, Ticket& ticket);
 
   size_t bytes() const { return capacity_ * kBytesPerCell; }
 
@@ -41,9 +40,6 @@ class CountTable {
 
   // Stores the new counts of the same rows.
   void set(const Table& table);
-
-  // Whether it has every cell of its slab's runs, and not only those of the fresh ones.
-  bool is_complete = false;
 
  private:
   CountTable(size_t cells, std::span<const Labels> labels);

@@ -18,7 +18,7 @@ std::vector<Labels> labels_of(std::initializer_list<size_t> sizes) {
 TEST(CountTable, KeepsEveryKindOfCountUntilItIsFull) {
   const std::vector labels = labels_of({70'000, 300'000, 5, 1});
   CountTable::Ticket ticket = 0;
-  const auto counts = CountTable::make(20'000, labels, ticket);
+  const auto counts = CountTable::make(20'000, labels, {}, ticket);
   std::mt19937_64 random(1);
   std::map<Tuple, double> expected;
   while (counts->can_take(100, labels)) {
@@ -47,9 +47,29 @@ TEST(CountTable, KeepsEveryKindOfCountUntilItIsFull) {
   EXPECT_GT(expected.size(), 19'000);
 }
 
-TEST(CountTable, IsNotMadeForCellsThatASlotCannotTellApart) {
+TEST(CountTable, IsNotMadeForCellsOrCountsThatFitNoSlot) {
   CountTable::Ticket ticket = 0;
-  EXPECT_FALSE(CountTable::make(1000, labels_of({1 << 17, 1 << 17, 1 << 17, 1 << 17, 1}), ticket));
+  EXPECT_FALSE(CountTable::make(1000, labels_of({1 << 17, 1 << 17, 1 << 17, 1 << 17, 1}), {}, ticket));
+  EXPECT_FALSE(CountTable::make(1000, labels_of({9, 9, 1}), std::array{0.5}, ticket));
+}
+
+TEST(CountTable, GoesWhenItsBinIsQuietAlthoughTheNextHasNone) {
+  CellStore store(3, Values::kCount);
+  store.set_cache_bytes(1e9);
+  size_t rewritten = 0;
+  for (uint64_t round = 0, next = 0; round < 200; ++round) {
+    Entries entries(3);
+    entries.append({{0, ++next}, {0, 1}, {0, 0}}, 1);
+    const bool is_first_bin = round < 20;
+    for (int i = 0; i < (is_first_bin ? 2000 : 20); ++i) {
+      entries.append({{0, ++next}, {0, 1}, {0, !is_first_bin}}, is_first_bin ? 1 : 0.5);
+    }
+    store.apply(entries);
+    rewritten += store.compact(1 << 20);
+    if (round == 19) EXPECT_GT(store.cached_bytes(), 0);
+  }
+  EXPECT_EQ(store.cached_bytes(), 0);
+  EXPECT_LT(rewritten, 3 * store.nonzeros());
 }
 
 // Takes a store with a cache and one without through the same steps.

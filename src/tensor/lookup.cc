@@ -11,12 +11,11 @@ namespace tidecp::tensor {
 
 class Lookup {
  public:
-  // It leaves alone the rows that are `found`.
-  Lookup(Table& table, Buffer<uint8_t> found)
+  explicit Lookup(Table& table)
       : table_(table),
         hashes_(table.size()),
         bits_(table.size()),
-        found_(std::move(found)),
+        found_(table.size(), 0),
         likely_(table.size() + 16),
         heads_(table.size()),
         blocks_(table.size()) {
@@ -33,13 +32,7 @@ class Lookup {
     for (size_t first = 0; first < count; first += kGroup) search_group(run, first, count);
   }
 
-  void search(std::span<const ExtentPointer> extents) {
-    std::vector<uint32_t> rows;
-    for (uint32_t row = 0; row < table_.size(); ++row) {
-      if (found_[row] == 0) rows.push_back(row);
-    }
-    for (const ExtentPointer& extent : extents) extent->look_up(rows, table_);
-  }
+  std::span<const uint8_t> found() const { return found_; }
 
  private:
   static constexpr size_t kGroup = 16;
@@ -153,25 +146,32 @@ class Lookup {
   std::array<Marks, kGroup> marks_;
 };
 
+namespace {
+
+void look_up_rest(std::span<const uint8_t> found, std::span<const ExtentPointer> extents,
+                  Table& table) {
+  if (extents.empty()) return;
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < table.size(); ++row) {
+    if (found[row] == 0) rows.push_back(row);
+  }
+  for (const ExtentPointer& extent : extents) extent->look_up(rows, table);
+}
+
+}  // namespace
+
 void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
              Table& table) {
   if (runs.empty() && extents.empty()) return;
-  Lookup lookup(table, Buffer<uint8_t>(table.size(), 0));
+  Lookup lookup(table);
   for (size_t i = runs.size(); i-- > 0;) lookup.search(*runs[i]);
-  if (!extents.empty()) lookup.search(extents);
+  look_up_rest(lookup.found(), extents, table);
 }
 
-void look_up(CountTable& counts, std::span<const RunPointer> runs,
-             std::span<const ExtentPointer> extents, Table& table) {
+void look_up(CountTable& counts, std::span<const ExtentPointer> extents, Table& table) {
   Buffer<uint8_t> found;
   counts.find(table, found);
-  if (counts.is_complete) runs = {};
-  if (runs.empty() && extents.empty()) return;
-  Lookup lookup(table, std::move(found));
-  for (size_t i = runs.size(); i-- > 0;) {
-    if (runs[i]->kind().role != Run::Role::kFresh) lookup.search(*runs[i]);
-  }
-  if (!extents.empty()) lookup.search(extents);
+  look_up_rest(found, extents, table);
 }
 
 }  // namespace tidecp::tensor

@@ -11,8 +11,7 @@ namespace tidecp::tensor {
 void look_up(std::span<const RunPointer> runs, std::span<const ExtentPointer> extents,
              Table& table);
 
-// The same where a CountTable has the cells of the fresh runs. Its set() must follow.
-void look_up(CountTable& counts, std::span<const RunPointer> runs,
-             std::span<const ExtentPointer> extents, Table& table);
+// The same with a CountTable in place of the runs. Its set() must follow.
+void look_up(CountTable& counts, std::span<const ExtentPointer> extents, Table& table);
 
 }  // namespace tidecp::tensor

@@ -20,7 +20,7 @@ struct Options {
   uint64_t retained_bins = 8;
   int reports = 4;
   uint64_t scattered_times = 0;
-  size_t cache_mb = 1000;
+  size_t cache_mb = 4000;
 };
 
 // Adds the time that `work` takes to `seconds`.

@@ -39,12 +39,11 @@ struct StorePolicy {
   size_t fresh_rounds = 96;
 
   // A slab gets a CountTable in a round that brings it this many cells, and this share of those
-  // that it has. The table holds the first multiple of its cells, or the second of the last bin's.
+  // that it has. The table holds the first multiple of its pieces, or the second of the last bin's.
   size_t least_counted_cells = 64;
   double least_counted_share = 1.0 / 2000;
-  double table_growth = 3;
+  double table_growth = 2;
   double table_margin = 1.2;
-  double most_cache_bytes = 640 << 20;  // For all tables of a store.
 
   // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
   size_t least_run_pieces = 64;

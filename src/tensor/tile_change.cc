@@ -10,7 +10,6 @@
 #include "tensor/lookup.h"
 #include "tensor/run_builder.h"
 #include "tensor/loops.h"
-#include "tensor/packing.h"
 #include "tensor/store_policy.h"
 #include "tensor/tile.h"
 
@@ -94,14 +93,6 @@ size_t cells_before(const Tile& tile, Key time) {
   return next == bins.begin() ? 0 : std::max<int64_t>(std::prev(next)->second, 0);
 }
 
-// A slot has only some bits for a count.
-bool are_mostly_small(std::span<const double> counts) {
-  constexpr uint32_t kLarge = 1 << 8;
-  Buffer<uint32_t> whole(counts.size());
-  return to_whole(counts, whole.data()) &&
-         32 * std::ranges::count_if(whole, [](uint32_t it) { return it >= kLarge; }) <= whole.size();
-}
-
 // Gives the tile's table to its busiest slab, if that is worth one. `added` are this round's cells.
 CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
                            std::span<const Labels> labels, size_t bytes) {
@@ -112,13 +103,15 @@ CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
   if (bytes == 0 || slab.times.first != slab.times.last ||
       slab.pieces() + added.size() < policy.least_slab_cells ||
       added.size() < policy.least_counted_cells + policy.least_counted_share * slab.pieces() ||
-      std::ranges::any_of(tile.slabs, still_needs_it) || !are_mostly_small(added.after)) {
+      std::ranges::any_of(tile.slabs, still_needs_it)) {
     return nullptr;
   }
-  const size_t wanted = std::max(policy.table_growth * (slab.pieces() + 2 * added.size()),
-                                 policy.table_margin * cells_before(tile, slab.times.first));
-  return tile.counts.start(slab, added.size(), labels,
-                           std::min(wanted, bytes / CountTable::kBytesPerCell));
+  // A table that fills before its bin closes gains nothing.
+  const size_t held = slab.pieces() + 2 * added.size();
+  const double least = policy.table_margin * std::max(held, cells_before(tile, slab.times.first));
+  const double most = 1.0 * bytes / CountTable::kBytesPerCell;
+  if (least > most) return nullptr;
+  return tile.counts.start(slab, labels, added.after, std::clamp(policy.table_growth * held, least, most));
 }
 
 }  // namespace
@@ -130,6 +123,9 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   size_t most = 0;
   for (const auto& [number, rows] : by_slab) most = std::max(most, rows.size());
   rounds += how == Change::kAdd;
+  for (const SlabPointer& slab : slabs) {
+    if (counts.serves(*slab) && !is_busy(*slab)) counts.drop();
+  }
 
   Runs changes;
   Table sorted(table.modes);
@@ -137,19 +133,19 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   for (const auto& [number, rows] : by_slab) {
     auto slab = std::make_shared<Slab>(*slabs[number]);
     const Buffer<uint32_t> order = sort_and_join(table, rows, sorted);
-    const bool is_busy = rows.size() >= kStorePolicy.busy_share * most;
+    const bool gets_many = rows.size() >= kStorePolicy.busy_share * most;
     CountTable* counted = counts.claim(*slab, sorted.size(), labels);
     if (counted == nullptr && rows.size() == most) {
       counted = start_counting(*this, *slab, sorted, labels, cache_bytes);
     }
     // A few late rows can afford to search every fresh run.
-    if (counted == nullptr && is_busy) slab->merge_fresh();
+    if (counted == nullptr && gets_many) slab->merge_fresh();
     const Extents beneath = how == Change::kSetAbove ? Extents() : extents_meeting(slab->times);
-    counted != nullptr ? look_up(*counted, slab->runs(), beneath, sorted)
+    counted != nullptr ? look_up(*counted, beneath, sorted)
                        : look_up(slab->runs(), beneath, sorted);
     if (how == Change::kAdd) {
       std::ranges::transform(sorted.before, sorted.after, sorted.after.begin(), Piece::sum);
-      if (is_busy) slab->busy_at = rounds;
+      if (gets_many) slab->busy_at = rounds;
     }
     if (counted != nullptr) counted->set(sorted);
     kind.role = counted != nullptr || !slab->fresh().empty() ? Run::Role::kFresh : Run::Role::kYoung;

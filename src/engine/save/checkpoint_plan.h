@@ -30,7 +30,7 @@ struct CheckpointPolicy {
   Duration longest_wait_to_seal = 5min;
 
   // Sealing a cell costs about as much as so many overlays of it.
-  uint64_t sealing_cost = 8;
+  double sealing_cost = 1;
 
   // A period is sealed again once its scatter_of() is this share of its cells, or the second share
   // of one worker's.
