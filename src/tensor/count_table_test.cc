@@ -134,7 +134,7 @@ TEST_P(CachedStore, HasTheSameCellsThroughRollbacksCutsAndExpiry) {
   EXPECT_LT(most_cached, 2.25 * GetParam());
 }
 
-INSTANTIATE_TEST_SUITE_P(Bytes, CachedStore, testing::Values(150'000, 400'000, 1 << 30, 1 << 29));
+INSTANTIATE_TEST_SUITE_P(Bytes, CachedStore, testing::Values(250'000, 400'000, 1 << 30, 1 << 29));
 
 }  // namespace
 }  // namespace tidecp::tensor

@@ -52,7 +52,7 @@ namespace {
 constexpr size_t kGroup = 512;
 
 constexpr int kSmallBits = 16;
-constexpr size_t kLeastLabelsForSmallKeys = 1024;
+constexpr size_t kLeastLabelsForSmallKeys = 16384;
 
 bool is_small(Key key) { return key < Key{0, 1 << kSmallBits}; }
 
