@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 namespace tidecp::tensor {
@@ -41,6 +42,22 @@ TEST(Dictionary, NumbersKeysOfAnyLengthInOrderWhileItGrows) {
     EXPECT_TRUE(std::ranges::equal(labels.to_vector(), std::span(keys).first(labels.size())));
   }
   EXPECT_EQ(Labels(keys).to_vector(), keys);
+}
+
+TEST(Dictionary, FindsSmallKeysAndRepeatedOnesAmongOthers) {
+  Dictionary dictionary;
+  std::map<Key, Index> expected;
+  for (uint64_t round = 0; round < 60; ++round) {
+    std::vector<Key> keys(2000, Key{0, round});
+    for (uint64_t i = 1; i < keys.size(); i += round % 2 == 0 ? 1 : 9) {
+      const uint64_t random = mix(round << 32 | i);
+      keys[i] = {i % 50 == 1, random % 70'000};
+    }
+    const std::vector<Index> found = dictionary.add(keys);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      ASSERT_EQ(found[i], expected.try_emplace(keys[i], expected.size()).first->second);
+    }
+  }
 }
 
 TEST(Dictionary, ManyShortKeysTakeUnderSixteenBytesEach) {

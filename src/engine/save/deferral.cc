@@ -62,6 +62,7 @@ tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entr
     spdlog::debug("late rows call for a deferred period");
     DeferredCells(attempt, std::move(named), share.store.blank()).give_to(share);
   }
+  share.store.set_cache_bytes(attempt.budget().save);
   return share.store.apply(entries, through);
 }
 
