@@ -41,7 +41,8 @@ std::vector<uint32_t> read_series(wire::Reader& reader, size_t size) {
 }  // namespace
 
 IndexBuilder::IndexBuilder(size_t labels, size_t part_pages, size_t budget_bytes)
-    : labels_(labels), part_pages_(part_pages),
+    : labels_(labels),
+      part_pages_(part_pages),
       budget_bytes_(budget_bytes),
       in_page_(labels / 64 + 1),
       buckets_(tensor::divide_up(labels, kBucketLabels)),
@@ -70,12 +71,14 @@ void IndexBuilder::add(uint32_t page, std::span<const uint32_t> numbers) {
     in_page_[number / 64] = 0;
     auto& [mentions, last_page] = buckets_[number / kBucketLabels];
     const size_t room = mentions.capacity();
-    if (mentions.size() + kLineMentions < room) __builtin_prefetch(mentions.data() + mentions.size() + kLineMentions, 1);
+    if (mentions.size() + kLineMentions < room)
+      __builtin_prefetch(mentions.data() + mentions.size() + kLineMentions, 1);
     uint32_t step = page - std::exchange(last_page, page);
     for (; step >= kLongStep; step -= kLongStep) mentions.push_back({0, kLongStep});
     mentions.push_back(
         {static_cast<uint16_t>(number % kBucketLabels), static_cast<uint16_t>(step)});
-    if (mentions.capacity() != room) gathered_bytes_ += (mentions.capacity() - room) * sizeof(Mention);
+    if (mentions.capacity() != room)
+      gathered_bytes_ += (mentions.capacity() - room) * sizeof(Mention);
   }
   while (gathered_bytes_ > budget_bytes_ && end_bucket_ > listed_ / kBucketLabels + 1) {
     const Bucket dropped = std::exchange(buckets_[--end_bucket_], {});

@@ -40,7 +40,7 @@ Buffer<uint32_t> count_by_label(const tensor::Cells& cells, int mode) {
 
 struct Label {
   Key key;
-  Index index;     // In the store.
+  Index index;  // In the store.
   uint32_t cells;
 };
 
@@ -52,7 +52,8 @@ std::vector<Label> list_labels(const Labels& keys, std::span<const uint32_t> cel
     if (cells[index] > 0) labels.push_back({keys[index], index, cells[index]});
   }
   boost::sort::pdqsort_branchless(labels.begin(), labels.end(), [](const Label& a, const Label& b) {
-    return (__uint128_t{a.key.high} << 64 | a.key.low) < (__uint128_t{b.key.high} << 64 | b.key.low);
+    return (__uint128_t{a.key.high} << 64 | a.key.low) <
+           (__uint128_t{b.key.high} << 64 | b.key.low);
   });
   return labels;
 }

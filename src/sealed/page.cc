@@ -77,9 +77,9 @@ Bytes encode_page(const tensor::Table& table) {
     page.resize(codings + (table.modes + 1) * sizeof(Coding));
     bool ascend = true;
     for (int k = 0; k <= table.modes; ++k) {
-      const Coding coding = k < table.modes
-                                ? encode_smallest({&table.index[k][first], size}, ascend, packed.data())
-                                : encode_counts({&table.after[first], size}, packed.data());
+      const Coding coding =
+          k < table.modes ? encode_smallest({&table.index[k][first], size}, ascend, packed.data())
+                          : encode_counts({&table.after[first], size}, packed.data());
       ascend &= coding.width == 0;
       std::memcpy(&page[codings + k * sizeof coding], &coding, sizeof coding);
       page.append(reinterpret_cast<const char*>(packed.data()), coding.bytes(size));

@@ -17,11 +17,12 @@ using BlockCounts = std::array<double, tensor::kBlockCells>;
 Bytes encode_page(const tensor::Table& table);
 
 // The table's old counts are zeros.
-Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels, tensor::Values values);
+Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels,
+                 tensor::Values values);
 
 // The position of each row. The rows of a source are adjacent.
 tensor::Buffer<Position> positions_of(const tensor::Table& table,
-                                   std::span<const tensor::Labels> labels, Atom atom);
+                                      std::span<const tensor::Labels> labels, Atom atom);
 
 // From the least position of a sorted table's cells to the greatest.
 Range range_of(const tensor::Table& cells, std::span<const tensor::Labels> labels, Atom atom);

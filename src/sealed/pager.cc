@@ -131,7 +131,8 @@ void Pager::unpack_run(const Run& run, Range slices) {
       run.append_blocks(block, block + 1, loose_);
       columns.fill(loose_.index[1].data());
       for (int mode = 1; mode < loose_.modes; ++mode) {
-        for (const Index index : loose_.index[mode]) __builtin_prefetch(&numbering_.numbers[mode][index]);
+        for (const Index index : loose_.index[mode])
+          __builtin_prefetch(&numbering_.numbers[mode][index]);
         tensor::translate(numbering_.numbers[mode].data(), loose_.index[mode]);
         columns[mode - 1] = loose_.index[mode].data();
       }
@@ -156,7 +157,8 @@ void Pager::take(Sources sources, std::span<const uint32_t> pieces) {
   std::ranges::fill(loose_.before, 0);
   for (size_t place = 0, row = 0; place < sources.size(); ++place) {
     const size_t end = std::ranges::lower_bound(pieces, sources[place]->end) - pieces.begin();
-    std::fill(loose_.index[0].begin() + std::exchange(row, end), loose_.index[0].begin() + end, place);
+    std::fill(loose_.index[0].begin() + std::exchange(row, end), loose_.index[0].begin() + end,
+              place);
   }
   const Unpacked* const band = band_.data();
   std::ranges::transform(pieces, loose_.after.begin(), [&](uint32_t i) { return band[i].count; });

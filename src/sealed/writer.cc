@@ -90,7 +90,8 @@ void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
   for (size_t i = 0; i < tiles.size(); ++i) {
     of_tiles[i] = store_.cells_of(tiles.subspan(i, 1), directory_.summary.times);
   }
-  parallel_for(tiles.size(), [&](size_t i, int slot) { by_tile[i] = pagers_[slot].pages_of(of_tiles[i]); });
+  parallel_for(tiles.size(),
+               [&](size_t i, int slot) { by_tile[i] = pagers_[slot].pages_of(of_tiles[i]); });
   for (size_t i = 0; i < tiles.size(); ++i) {
     directory_.summary.tiles.push_back(tiles[i].range);
     for (const EncodedPage& page : by_tile[i]) {

@@ -217,7 +217,8 @@ HWY_EXPORT(number_at);
 HWY_EXPORT(equal_to);
 HWY_EXPORT(numbers_like);
 
-Marks numbers_like(const std::array<uint32_t, kBlockCells>& numbers, uint32_t mask, uint32_t wanted) {
+Marks numbers_like(const std::array<uint32_t, kBlockCells>& numbers, uint32_t mask,
+                   uint32_t wanted) {
   return HWY_DYNAMIC_DISPATCH(numbers_like)(numbers, mask, wanted);
 }
 

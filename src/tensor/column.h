@@ -69,7 +69,8 @@ struct Column {
 };
 
 // Those of the numbers whose bits in `mask` are `wanted`.
-Marks numbers_like(const std::array<uint32_t, kBlockCells>& numbers, uint32_t mask, uint32_t wanted);
+Marks numbers_like(const std::array<uint32_t, kBlockCells>& numbers, uint32_t mask,
+                   uint32_t wanted);
 
 // The wire form, which omits the size.
 void write_column(wire::Writer& writer, const Column& column);

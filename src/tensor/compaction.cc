@@ -78,9 +78,10 @@ std::optional<Merge> due_in(Tile& tile, size_t number) {
   }
   const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
   if (!tile.is_busy(slab)) {
-    const bool is_unsealed = !slab.fresh().empty() || std::ranges::any_of(slab.base(), [](const RunPointer& run) {
-      return run->kind().has_filter() || run->is_renumbered();
-    });
+    const bool is_unsealed =
+        !slab.fresh().empty() || std::ranges::any_of(slab.base(), [](const RunPointer& run) {
+          return run->kind().has_filter() || run->is_renumbered();
+        });
     const double need = std::max<double>(is_unsealed, share / policy.quiet_young_share);
     if (need < 1) return tier;
     return Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share), count_late_runs(slab)};

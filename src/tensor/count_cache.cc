@@ -12,7 +12,8 @@ CountTable* CountCache::claim(Slab& slab, size_t cells, std::span<const Labels> 
   return table_.get();
 }
 
-CountTable* CountCache::start(Slab& slab, std::span<const Labels> labels, std::span<const double> usual, size_t capacity) {
+CountTable* CountCache::start(Slab& slab, std::span<const Labels> labels,
+                              std::span<const double> usual, size_t capacity) {
   drop();
   table_ = CountTable::make(capacity, labels, usual, ticket_);
   if (!table_) return nullptr;

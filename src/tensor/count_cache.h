@@ -17,7 +17,8 @@ class CountCache {
   CountTable* claim(Slab& slab, size_t cells, std::span<const Labels> labels);
 
   // The same, but it starts a table of `capacity` cells in place of the last. See CountTable::make.
-  CountTable* start(Slab& slab, std::span<const Labels> labels, std::span<const double> usual, size_t capacity);
+  CountTable* start(Slab& slab, std::span<const Labels> labels, std::span<const double> usual,
+                    size_t capacity);
 
   void drop();
 

@@ -42,7 +42,8 @@ void find_slots(uint64_t* table, std::span<const uint64_t> tags, uint64_t count_
                 uint32_t* __restrict slots, uint64_t* __restrict held) {
   constexpr size_t kAhead = 96;
   const hn::CappedTag<uint64_t, kBucket> d;
-  for (size_t i = 0; i < std::min(kAhead, tags.size()); ++i) __builtin_prefetch(table + slots[i], 1);
+  for (size_t i = 0; i < std::min(kAhead, tags.size()); ++i)
+    __builtin_prefetch(table + slots[i], 1);
   for (size_t i = 0; i < tags.size(); ++i) {
     __builtin_prefetch(table + slots[std::min(i + kAhead, tags.size() - 1)], 1);
     uint32_t usable = 0;
@@ -119,7 +120,8 @@ CountTable::CountTable(size_t cells, std::span<const Labels> labels)
   // The labels get room to grow, but less of it where counts would be left with few bits.
   for (const double growth : {4.0, 2.0, 1.25}) {
     bounds_.clear();
-    for (const Labels& mode : labels_) bounds_.push_back(std::min(growth * mode.size() + 1, 0x1p31));
+    for (const Labels& mode : labels_)
+      bounds_.push_back(std::min(growth * mode.size() + 1, 0x1p31));
     count_bits_ = std::min(kMostCountBits, 63 - std::ilogb(tags() + 1));
     if (count_bits_ >= 2 * kLeastCountBits) break;
   }
@@ -133,7 +135,8 @@ double CountTable::tags() const {
   return product;
 }
 
-std::shared_ptr<CountTable> CountTable::make(size_t cells, std::span<const Labels> labels, std::span<const double> usual, Ticket& ticket) {
+std::shared_ptr<CountTable> CountTable::make(size_t cells, std::span<const Labels> labels,
+                                             std::span<const double> usual, Ticket& ticket) {
   const std::shared_ptr<CountTable> table(new CountTable(cells, labels));
   if (table->count_bits_ < kLeastCountBits) return nullptr;
   const double most = std::ldexp(1, table->count_bits_ - kBitsToGrow);
@@ -181,9 +184,11 @@ void CountTable::find(Table& table, Buffer<uint8_t>& found) {
   const uint32_t is_spilled = (1U << count_bits_) - 1;
   Buffer<uint64_t> held(rows);
   HWY_DYNAMIC_DISPATCH(find_slots)
-  (reinterpret_cast<uint64_t*>(slots_->data()), row_tags_, is_spilled, row_slots_.data(), held.data());
+  (reinterpret_cast<uint64_t*>(slots_->data()), row_tags_, is_spilled, row_slots_.data(),
+   held.data());
   found.resize(rows);
-  std::vector<std::pair<uint32_t, double>> unsure;  // Rows, with the old counts that they came with.
+  std::vector<std::pair<uint32_t, double>>
+      unsure;  // Rows, with the old counts that they came with.
   const auto key_of = [&](size_t row) { return spill_key(row_tags_[row], row_slots_[row]); };
   for (uint32_t row = 0; row < rows; ++row) {
     if ((held[row] & is_spilled) != is_spilled) continue;

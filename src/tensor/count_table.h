@@ -21,7 +21,8 @@ class CountTable {
   static constexpr size_t kBytesPerCell = 12;
 
   // Null unless a slot can both tell the cells apart and hold nearly all of the `usual` counts.
-  static std::shared_ptr<CountTable> make(size_t cells, std::span<const Labels> labels, std::span<const double> usual, Ticket& ticket);
+  static std::shared_ptr<CountTable> make(size_t cells, std::span<const Labels> labels,
+                                          std::span<const double> usual, Ticket& ticket);
 
   size_t bytes() const { return capacity_ * kBytesPerCell; }
 

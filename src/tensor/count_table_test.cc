@@ -32,8 +32,9 @@ TEST(CountTable, KeepsEveryKindOfCountUntilItIsFull) {
     for (size_t row = 0; const Tuple& cell : cells) {
       for (int mode = 0; mode < 4; ++mode) table.index[mode][row] = cell[mode];
       table.before[row] = -7;
-      table.after[row++] =
-          random() % 200 != 0 ? random() % 5 : std::array{0.5, -1.0, 1e18, 0x1p30 - 1}[random() % 4];
+      table.after[row++] = random() % 200 != 0
+                               ? random() % 5
+                               : std::array{0.5, -1.0, 1e18, 0x1p30 - 1}[random() % 4];
     }
     Buffer<uint8_t> found;
     counts->find(table, found);
@@ -49,7 +50,8 @@ TEST(CountTable, KeepsEveryKindOfCountUntilItIsFull) {
 
 TEST(CountTable, IsNotMadeForCellsOrCountsThatFitNoSlot) {
   CountTable::Ticket ticket = 0;
-  EXPECT_FALSE(CountTable::make(1000, labels_of({1 << 17, 1 << 17, 1 << 17, 1 << 17, 1}), {}, ticket));
+  EXPECT_FALSE(
+      CountTable::make(1000, labels_of({1 << 17, 1 << 17, 1 << 17, 1 << 17, 1}), {}, ticket));
   EXPECT_FALSE(CountTable::make(1000, labels_of({9, 9, 1}), std::array{0.5}, ticket));
 }
 

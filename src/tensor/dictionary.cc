@@ -97,7 +97,8 @@ void Dictionary::find_group(std::span<const Key> keys, std::span<Index> found) c
   const bool are_alike = keys.front() == keys.back() && keys.front() == keys[keys.size() / 2];
   if (!are_alike && (by_small_key_.empty() || !is_small(keys[0]))) return find_hashed(keys, found);
   std::array<uint32_t, kGroup + 16> others;
-  const size_t count = list_unlike(keys, keys[0], are_alike ? 0 : kSmallBits, found.data(), others.data());
+  const size_t count =
+      list_unlike(keys, keys[0], are_alike ? 0 : kSmallBits, found.data(), others.data());
   if (are_alike) {
     find_hashed(keys.first(1), found.first(1));
     std::ranges::fill(found, Index{found[0]});
@@ -135,7 +136,8 @@ void Dictionary::add_new(std::span<const Key> keys, std::span<Index> indexes) {
       labels_.push_back(group[i]);
       if (!by_small_key_.empty() && is_small(group[i])) by_small_key_[group[i].low] = index;
     }
-    if (by_small_key_.empty() && labels_.size() >= kLeastLabelsForSmallKeys && is_small(labels_[0])) {
+    if (by_small_key_.empty() && labels_.size() >= kLeastLabelsForSmallKeys &&
+        is_small(labels_[0])) {
       by_small_key_.assign(1 << kSmallBits, kAbsent);
       for (Index index = 0; index < labels_.size(); ++index) {
         if (is_small(labels_[index])) by_small_key_[labels_[index].low] = index;

@@ -5,8 +5,8 @@
 
 #include "base/key.h"
 #include "tensor/cells.h"
-#include "tensor/digest.h"
 #include "tensor/count_cache.h"
+#include "tensor/digest.h"
 #include "tensor/extent.h"
 #include "tensor/slab.h"
 #include "tensor/store_policy.h"

@@ -8,8 +8,8 @@
 #include "tensor/digest.h"
 #include "tensor/hashing.h"
 #include "tensor/lookup.h"
-#include "tensor/run_builder.h"
 #include "tensor/loops.h"
+#include "tensor/run_builder.h"
 #include "tensor/store_policy.h"
 #include "tensor/tile.h"
 
@@ -111,7 +111,8 @@ CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
   const double least = policy.table_margin * std::max(held, cells_before(tile, slab.times.first));
   const double most = 1.0 * bytes / CountTable::kBytesPerCell;
   if (least > most) return nullptr;
-  return tile.counts.start(slab, labels, added.after, std::clamp(policy.table_growth * held, least, most));
+  return tile.counts.start(slab, labels, added.after,
+                           std::clamp(policy.table_growth * held, least, most));
 }
 
 }  // namespace
@@ -148,7 +149,8 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
       if (gets_many) slab->busy_at = rounds;
     }
     if (counted != nullptr) counted->set(sorted);
-    kind.role = counted != nullptr || !slab->fresh().empty() ? Run::Role::kFresh : Run::Role::kYoung;
+    kind.role =
+        counted != nullptr || !slab->fresh().empty() ? Run::Role::kFresh : Run::Role::kYoung;
     sorted_names.resize(order.size());
     gather(names.data(), order, sorted_names.data());
     slab->digest += digest_changes(sorted_names, sorted.before.data(), sorted.after.data());

@@ -27,7 +27,10 @@ net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
 }  // namespace
 
 engine::FilePolicy tiny_files() {
-  return {.format = {.page_cells = 16, .index_part_pages = 16, .index_bytes = 0, .unpacked_bytes = 1000},
+  return {.format = {.page_cells = 16,
+                     .index_part_pages = 16,
+                     .index_bytes = 0,
+                     .unpacked_bytes = 1000},
           .least_cells = 1,
           .least_deferred_labels = 0,
           .warm_stripes = 0,
