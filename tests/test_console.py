@@ -460,3 +460,23 @@ def test_shows_what_changed_in_the_model(browser: Browser, start_cluster: StartC
     browser.wait_for(".caveat", "no hour after 2023-11-15 22:00")
     browser.enter("[name=since]", "lunch")
     browser.wait_for(".caveat", "Give a span")
+
+
+def test_follows_and_hides_a_distributed_scan(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=1)
+    rows = [f"198.51.100.{i % 200},10.5.{i // 250}.{i % 250},3389,{START},1" for i in range(10_000)]
+    put(cluster, "p/0", "\n".join(rows))
+    browser.open(cluster.urls[0])
+    browser.wait_for(".tabs button", "Distributed scan1")
+    assert 0 < float(browser.texts("tbody .score")[0]) <= 1
+    browser.click("tbody a[href^='#/findings/']")
+    browser.wait_for(".hosts", "198.51.100.199")
+    browser.wait_for(".caveat", "Only the largest 1,000")
+    browser.click("dd a[href^='#/campaigns/']")
+    browser.wait_for(".victims .toolbar", "of 10,000")
+    browser.run("history.back()")
+    browser.click("dd a[href^='#/known-good']")
+    browser.click("#known-good button")
+    browser.wait_for(".entries td", "3389")
+    browser.click("nav [data-page=findings]")
+    browser.wait_for(".tabs button", "All0")
