@@ -68,7 +68,7 @@ The benchmark used to take the busiest host of one hour. On this seed that was a
 | All cells, by hour | 1.01G | 660 | 752 | 5,961 |
 
 One destination should take about 14 ms of one core in files, and 30 for the open hour. It took fifteen times that, which is what a pass over memory costs. So most hours were
-probably not sealed yet, and the processor time may include the sealing. I did not check. Time it again on a node that has come to rest.
+probably not sealed yet, and the processor time may include the sealing. I did not check. Time it again on a node that has come to rest. A second try, under a load of 50, was stopped after 400 s with its rows still loading.
 
 ### Freshness
 
