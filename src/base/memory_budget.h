@@ -14,6 +14,7 @@ struct MemoryBudget {
   double flush = kUnlimited;    // The changes that wait, and the flush that solves for them.
   double survey = kUnlimited;   // All surveys that run at once, and what they keep between runs.
   double save = kUnlimited;     // A checkpoint, a sealing or a filing.
+  double old_versions = kUnlimited;  // Rows that only versions before the latest have.
 };
 
 }  // namespace tidecp

@@ -18,14 +18,19 @@ ledger::CountKinds kinds_of(std::span<const double> counts) {
 
 // By linear counting: each label sets one of m bits, and n different ones leave m exp(-n / m)
 // unset.
-uint64_t count_labels(const tensor::Entries& entries) {
+uint64_t count_labels(const tensor::Entries& entries, LabelSample* sample) {
   std::vector<uint64_t> words(std::bit_ceil(entries.size() * entries.modes() / 64 + 1));
   const double bits = 64.0 * words.size();
   double unset = bits;
   for (int mode = 0; mode < entries.modes(); ++mode) {
     for (const Key key : entries.keys[mode]) {
       const uint64_t place = hash(key, mode);
-      words[(place / 64) & (words.size() - 1)] |= uint64_t{1} << (place % 64);
+      uint64_t& word = words[(place / 64) & (words.size() - 1)];
+      const uint64_t bit = uint64_t{1} << (place % 64);
+      if (sample != nullptr && sample->known.samples(place) && (word & bit) == 0) {
+        sample->hashes.push_back(place);
+      }
+      word |= bit;
     }
   }
   for (const uint64_t word : words) unset -= std::popcount(word);
@@ -66,7 +71,8 @@ TimeCounts count_times(const tensor::Entries& entries) {
 }
 
 Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
-                 tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon) {
+                 tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon,
+                 LabelSample* sample) {
   Batch batch{{std::move(id), entries.digest(), entries.size(), {}, kinds_of(entries.counts)}};
   if (horizon) {
     times.erase(times.upper_bound(*horizon), times.end());
@@ -82,7 +88,7 @@ Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
   }
   batch.move = {std::move(move)};
   batch.time = median(times, entries.size());
-  batch.labels = {count_labels(entries)};
+  batch.labels = {count_labels(entries, sample)};
   batch.entries = wire::encode(entries);
   return batch;
 }

@@ -15,17 +15,17 @@ Claims::Claims(net::Rpc& rpc, ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledge
   rpc.serve<Claim>([this](NodeId, const Claim& claim) { return grant(claim, ledger_.state()); });
 }
 
-bool Claims::claim(const Batch& batch, uint64_t most_ahead) {
+bool Claims::claim(const ledger::BatchId& id, uint64_t weight, uint64_t most_ahead) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
-  const Claim claim{batch.stub.id, batch.weight(), most_ahead, ledger_.state().latest_version()};
+  const Claim claim{id, weight, most_ahead, ledger_.state().latest_version()};
   return rpc_.call(*leader, claim, kPatience,
                    [&] { return ledger_.consensus().leader() != leader; });
 }
 
 void Claims::withdraw(const ledger::BatchId& id) {
   try {
-    claim({.stub = {.id = id}}, 0);
+    claim(id, 0, 0);
   } catch (const Error&) {
     return;  // It runs out by itself.
   }

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "cluster/ledger/ledger.h"
-#include "intake/batch.h"
 
 namespace tidecp::intake {
 
@@ -26,7 +25,7 @@ class Claims {
   Claims(net::Rpc& rpc, ledger::Ledger& ledger);
 
   // Throws kUnavailable if the leader does not answer.
-  bool claim(const Batch& batch, uint64_t most_ahead);
+  bool claim(const ledger::BatchId& id, uint64_t weight, uint64_t most_ahead);
   void withdraw(const ledger::BatchId& id);
 
   // The leader's answer.

@@ -134,7 +134,7 @@ bool Intake::fits_in_memory(const Batch& batch) {
 
 // A large batch is reported only if that would make room for it, by moving the window.
 void Intake::note_lack_of_room(bool for_large_batch) {
-  if (room_.is_provisional() || (for_large_batch && ledger_.state().retention.bins == 0)) return;
+  if (for_large_batch && ledger_.state().retention.bins == 0) return;
   // A refusal that has another cause must end with that cause.
   if (room_.on_its_way() == 0 && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
@@ -166,17 +166,12 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   if (!full) reserve_.release_all();
   if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
   // Such a batch may itself be why the cluster counts as full, for as long as it is sent again.
-  const bool must_split =
-      !fits && !room_.is_provisional() && room_.on_its_way() == 0 && room_.is_large(batch);
+  const bool must_split = !fits && room_.on_its_way() == 0 && room_.is_large(batch);
   if (must_split && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     return only_smaller_batches(rpc_.self());
   }
   if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
-  if (room_.is_provisional()) {
-    return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
-                 rpc_.self());
-  }
   return no_memory(rpc_.self());
 }
 
@@ -237,8 +232,8 @@ void Intake::wait_for_queue(const Batch& batch) {
     entries_in_line_ -= entries;
   };
   const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
-  // A node that has just started will soon know its room.
-  while (!room_.fits(batch) && room_.is_provisional() && !cluster_refuses_all() &&
+  // The batches ahead of it take less memory once they are stored.
+  while (!room_.fits(batch) && room_.on_its_way() > 0 && !cluster_refuses_all() &&
          rpc_.env().now() + kAllowanceGap < deadline) {
     rpc_.env().sleep(kAllowanceGap);
   }
@@ -272,7 +267,7 @@ Admission Intake::write_here(Batch batch) {
   if (!writer_.find(stub.id)) wait_for_queue(batch);
 
   const std::optional<uint64_t> most_ahead = must_claim(batch);
-  const bool is_denied = most_ahead && !claims_.claim(batch, *most_ahead);
+  const bool is_denied = most_ahead && !claims_.claim(stub.id, room_.weight(batch), *most_ahead);
   const auto turn_away = [&](const Error& cause) {
     if (most_ahead && !is_denied) claims_.withdraw(stub.id);
     return refuse(request, cause);

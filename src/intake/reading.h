@@ -1,5 +1,6 @@
 #pragma once
 
+#include "intake/memory_plan.h"
 #include "intake/policy.h"
 
 namespace tidecp::intake {
@@ -13,15 +14,17 @@ struct Reading {
   bool is_large() const { return limit > 0 && total > kPolicy.least_large_reading_bytes; }
 
   // The room of the moment has no say in this. An empty node has room for any other batch.
-  bool never_fits() const { return is_large() && !fits_beside(2 * kPolicy.empty_node_bytes); }
+  bool never_fits() const { return is_large() && !fits_beside(kMostBytesWhenEmpty); }
 
   bool fits(uint64_t resident_bytes) const {
     return !is_large() || fits_beside(static_cast<double>(resident_bytes) - held);
   }
 
  private:
+  static constexpr double kMostBytesWhenEmpty = 40e6;
+
   bool fits_beside(double bytes) const {
-    return bytes + total <= (1 - kPolicy.spare_memory) * limit;
+    return bytes + total <= (1 - MemoryPolicy().system_share) * limit;
   }
 };
 

@@ -14,7 +14,7 @@ bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   if (!is_wanted(state, batch) || !is_affordable(state, batch, room)) return false;
   Taken& taken = taken_[batch.time];
   taken.entries += batch.stub.entries;
-  taken.weight += batch.weight();
+  taken.weight += room.weight(batch);
   taken.bytes += batch.entries.size();
   return true;
 }
@@ -32,7 +32,7 @@ bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
 // room for the checkpoint that would free it. A bin's further batches leave half of the
 // reserve to the first batches of the bins that follow.
 bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room& room) const {
-  uint64_t weight = batch.weight();
+  uint64_t weight = room.weight(batch);
   uint64_t bytes = batch.entries.size();
   for (const auto& [time, taken] : taken_) {
     weight += taken.weight;

@@ -31,13 +31,28 @@ TEST(Room, ThePresentRoomDecidesNoFinalAnswer) {
     auto node = std::make_shared<EmptyNode>(env);
     const Batch fitting{.stub = {.entries = 90'000}};
     const Batch too_large{.stub = {.entries = 110'000}};
-    for (const uint64_t usual : {0, 50'000, 200'000}) {
-      node->room.set_allowance(
-          {.usual = {usual}, .if_empty = {100'000}, .has_room_as_if_empty = usual > 0});
+    for (const uint64_t usual : {0, 50'000, 100'000}) {
+      node->room.set_allowance({.free = usual, .if_empty = 100'000});
       EXPECT_FALSE(node->room.never_fits(fitting)) << usual;
-      EXPECT_EQ(node->room.fits(fitting), usual > 0) << usual;
+      EXPECT_EQ(node->room.fits(fitting), usual >= 90'000) << usual;
       EXPECT_TRUE(node->room.never_fits(too_large)) << usual;
     }
+    return node;
+  });
+  world.run_for(1s);
+}
+
+TEST(Room, KnownLabelsWeighNothingButChangeNoFinalAnswer) {
+  sim::World world(1);
+  world.machine(0).start([](Env& env) {
+    auto node = std::make_shared<EmptyNode>(env);
+    node->room.set_allowance({.free = 100'000, .if_empty = 200'000, .label_weight = 5});
+    Batch batch{.stub = {.entries = 30'000}, .labels = {30'000}};
+    EXPECT_FALSE(node->room.fits(batch));
+    batch.known_labels = {20'000};
+    EXPECT_TRUE(node->room.fits(batch));
+    batch.labels = batch.known_labels = {40'000};
+    EXPECT_TRUE(node->room.never_fits(batch));
     return node;
   });
   world.run_for(1s);
@@ -49,10 +64,10 @@ TEST(Room, AnAllowanceFromBeforeTheLatestVersionAdmitsNothing) {
     auto node = std::make_shared<EmptyNode>(env);
     const Batch batch{.stub = {.entries = 90'000}};
     int renewals = 0;
-    node->room.set_allowance({.usual = {100'000}});
+    node->room.set_allowance({.free = 100'000});
     node->room.renew_with([&] {
       ++renewals;
-      node->room.set_allowance({.usual = {10'000}});
+      node->room.set_allowance({.free = 10'000});
     });
     EXPECT_TRUE(node->room.fits(batch));
     node->state.versions.retained[1];
@@ -69,7 +84,7 @@ TEST(Room, WritersThatEachHaveRoomForABatchDoNotAllTakeOne) {
   world.machine(0).start([](Env& env) {
     auto node = std::make_shared<EmptyNode>(env);
     node->state.work.workers = Shared(std::vector<NodeId>{0, 1, 2, 3});
-    node->room.set_allowance({.usual = {100'000}});
+    node->room.set_allowance({.free = 400'000});
     EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 100'000}}), std::nullopt);
     EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 200'000}}), 200'000);
 

@@ -34,19 +34,30 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
   schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
   const auto horizon = locked(env_, [&] { return window_.horizon(times); });
-  intake::Batch made =
-      intake::make_batch({producer, seq}, std::move(move), std::move(entries), times, horizon);
+  intake::LabelSample sample{known_labels_};
+  intake::Batch made = intake::make_batch({producer, seq}, std::move(move), std::move(entries),
+                                          times, horizon, &sample);
   made.stub.rows.digest = rows_digest;
   packed(made.entries.size());
   return locked(env_, [&] {
     readiness_.await_intake();
-    const ledger::Admission batch = intake_.put(std::move(made));
+    const ledger::Admission batch = admit(std::move(made), sample.hashes);
     const intake::Window::Late late = window_.count_late(times, batch.version);
     const uint64_t ahead = batch.rows.ahead_of_clock;
     return serve::Acknowledgement{batch.entries, batch.version,
                                   std::min(late.for_window + ahead, batch.entries), ahead,
                                   std::min(late.for_history + ahead, batch.entries)};
   });
+}
+
+ledger::Admission BatchService::admit(intake::Batch batch, std::span<const uint64_t> sample) {
+  const ledger::Published* latest = ledger_.state().latest();
+  const Key start = latest != nullptr ? latest->figures.window_start.value_or(Key()) : Key();
+  batch.known_labels.value = batch.labels.value * known_labels_.known_share(sample, start.low);
+  const uint64_t time = batch.time;
+  const ledger::Admission admission = intake_.put(std::move(batch));
+  known_labels_.note_admitted(sample, time);
+  return admission;
 }
 
 std::vector<ledger::Account> BatchService::receipts(const std::string& producer) {

@@ -34,6 +34,7 @@ class BatchService final : public serve::BatchService {
   }
 
  private:
+  ledger::Admission admit(intake::Batch batch, std::span<const uint64_t> sample);
   void insist_on_level6();
 
   Env& env_;
@@ -42,6 +43,7 @@ class BatchService final : public serve::BatchService {
   intake::Intake& intake_;
   intake::Window& window_;
   const uint64_t memory_limit_bytes_;
+  intake::KnownLabels known_labels_{env_.random()};
 };
 
 }  // namespace tidecp::node

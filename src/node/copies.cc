@@ -7,11 +7,14 @@ namespace {
 
 constexpr Duration kPeriod = 250ms;
 
-// Whether a member is too small for rows. Of one with no tiles, the attempt after its boot tells.
+// Whether a member is too small for rows. The attempt after its boot tells, unless it has tiles and
+// plainly the room for them.
 bool may_lack_room(const ledger::State& state, NodeId node) {
   const ledger::Member* member = state.roster.find(node);
-  return member == nullptr || state.work.spared.contains(node) ||
-         (member->booted_at > state.work.attempt && state.tiles_of(node) == 0);
+  if (member == nullptr || state.work.spared.contains(node)) return true;
+  const size_t heirs = ledger::fewest_heirs(state.roster.voters().size(), state.spared_members());
+  return member->booted_at > state.work.attempt &&
+         (state.tiles_of(node) == 0 || member->room_bytes * heirs < state.work.sizing.tensor_bytes);
 }
 
 }  // namespace

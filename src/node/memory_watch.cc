@@ -1,185 +1,178 @@
 #include "node/memory_watch.h"
 
-#include <cmath>
-
 #include "cluster/ledger/refusals.h"
-#include "intake/failover.h"
-#include "intake/policy.h"
-#include "node/memory_file.h"
-#include "tensor/buffer.h"
+#include "cp/search/search.h"
 
 namespace tidecp::node {
 namespace {
 
-using Phase = intake::MemorySample::Phase;
-
-constexpr Duration kLessonsGap = 2s;
-
-uint64_t usable_bytes(const Options& options) {
-  return static_cast<uint64_t>(options.memory_limit_bytes * (1 - intake::kPolicy.spare_memory)) -
-         options.client_memory_bytes;
-}
+constexpr int kRestAfterCount = 100;  // Times as long as it took.
 
 }  // namespace
 
 MemoryWatch::MemoryWatch(const engine::Site& site, engine::Worker& worker, intake::Intake& intake,
                          const Options& options)
     : site_(site),
+      state_(site.ledger.state()),
       worker_(worker),
       intake_(intake),
       options_(options),
-      headroom_(usable_bytes(options)) {}
+      plan_(options.memory, options.memory_limit_bytes, options.client_memory_bytes),
+      pages_(options) {}
 
 void MemoryWatch::start() {
-  if (options_.memory_limit_bytes == 0) return;
-  Env& env = site_.rpc.env();
-  if (const auto lessons = read_lessons(env.disk())) headroom_.recall(*lessons);
+  if (!has_limit()) return;
   intake_.renew_allowance_with([this] { look(); });
-  env.spawn([this, &env, kept = headroom_.lessons()]() mutable {
-    for (;; env.sleep(kLessonsGap)) {
-      const intake::Headroom::Lessons lessons = headroom_.lessons();
-      if (lessons != kept && write_lessons(env.disk(), lessons)) kept = lessons;
-    }
-  });
+  site_.rpc.env().spawn([this] { count_rows_forever(); });
 }
 
-leader::Memory MemoryWatch::look() {
-  if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
-  const intake::MemorySample now = sample();
-  headroom_.note(now);
-  steer_allocator(now);
-  const bool recovering = now.phase == Phase::kRecovering;
-  note_fewest_workers(recovering);
-  note_footprint(recovering);
-  const uint32_t rank = site_.ledger.state().founding.settings.value_or(options_.settings).rank;
-  intake_.set_allowance(
-      {.usual = {headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
-                 headroom_.bare_entries()},
-       .if_empty = {headroom_.entries_if_empty(rank), headroom_.entries_if_empty(0)},
-       .has_room_as_if_empty = headroom_.has_room_as_if_empty(),
-       .spare = headroom_.spare_entries(rank),
-       .is_provisional = headroom_.is_blind()});
-  if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
-  return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
+uint64_t MemoryWatch::room_bytes() const { return has_limit() ? plan_.room() : 0; }
+
+MemoryBudget MemoryWatch::budget() const {
+  const MemoryBudget& most = options_.engine.budget;
+  if (!has_limit()) return most;
+  const MemoryBudget free = plan_.budget(price_, price_of_dense_rows_);
+  return {std::min(free.refresh, most.refresh), std::min(free.flush, most.flush),
+          std::min(free.survey, most.survey), std::min(free.save, most.save),
+          std::min(free.old_versions, most.old_versions)};
 }
 
 void MemoryWatch::note_work() {
-  const Time now = site_.rpc.env().now();
-  if (now > std::exchange(worked_.second, now) + intake::kPolicy.thrifty_delay) look();
+  Env& env = site_.rpc.env();
+  if (has_limit() && pages_.note_work(env.now())) pages_.steer(env.now(), env.memory_bytes());
 }
 
-bool MemoryWatch::takes_smaller_batches() const {
-  return !headroom_.is_full() && !intake_.lacks_room_for_a_small_batch();
-}
-
-// Its part of the entries that are not published, but already counted in its share.
-uint64_t MemoryWatch::stored_entries() const {
-  const ledger::State& state = site_.ledger.state();
-  const ledger::Catalog& catalog = state.catalog;
-  const auto least = std::max(catalog.saved_through, state.published_through());
-  const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());
-  return (state.backlog.pending_entries - catalog.entries(through, catalog.last())) /
-         std::max<size_t>(state.work.heirs()->size(), 1);
-}
-
-// A node with a small share cannot tell, since most of what it holds would not grow.
-void MemoryWatch::note_fewest_workers(bool recovering) {
-  const ledger::State& state = site_.ledger.state();
-  const auto share = worker_.published_share();
-  const uint32_t before = fewest_workers_;
-  if (!recovering) fewest_workers_ = 0;
-  if (!share || share->store.nonzeros() == 0) return;
-  const double parts =
-      static_cast<double>(state.latest()->figures.nonzeros) / share->store.nonzeros();
-  if (parts > 2.0 * state.work.heirs()->size()) return;
-  fewest_workers_ =
-      std::min<double>(std::ceil(parts / headroom_.most_growth()), recovering ? before : kMaxNodes);
-}
-
-void MemoryWatch::note_footprint(bool recovering) {
-  footprint_ = {.room_bytes = static_cast<uint64_t>(headroom_.room_bytes())};
-  if (recovering || !worker_.published_share()) return;
-  footprint_.share_bytes = headroom_.taken_bytes();
-  if (headroom_.is_full()) return;
-  footprint_.planned_bytes = footprint_.room_bytes * intake::fewest_heirs(site_.ledger.state());
-}
-
-// The kernel makes a large page whole again if any of it is in use. The allocator does not learn of
-// that, so it gives those gaps back only after it has used them once more.
-bool MemoryWatch::has_stray_pages(uint64_t resident_bytes) const {
-  const uint64_t known = options_.allocator_bytes() + tensor::Pages::mapped_bytes();
-  return resident_bytes >
-         intake::kPolicy.most_stray_bytes + (1 + intake::kPolicy.most_stray_share) * known;
-}
-
-// Freed pages that wait to be reused save most page faults. But they must not raise the peak, and
-// the kernel fills the gaps in large pages even while a node is idle. So a node gives them back
-// when it sets a record or is nearly full, and keeps none at the limit or with nothing to do.
-void MemoryWatch::steer_allocator(const intake::MemorySample& now) {
-  if (now.phase != Phase::kRounds || now.entries_applied != worked_.first) {
-    worked_ = {now.entries_applied, now.at};
-  }
-  if (now.resident_bytes + intake::kPolicy.thrifty_within_bytes > usable_bytes(options_)) {
-    near_limit_until_ = now.at + intake::kPolicy.thrifty_delay;
-  }
-  const bool thrifty =
-      now.at < near_limit_until_ || now.at > worked_.second + intake::kPolicy.thrifty_delay;
-  const double filled = static_cast<double>(headroom_.needed_bytes()) / usable_bytes(options_);
-  const bool has_record = std::exchange(peak_bytes_, now.peak_bytes) < now.peak_bytes;
-  const bool crowded = has_record || filled > intake::kPolicy.roomy_below;
-  const Duration keep = thrifty   ? 0s
-                        : crowded ? intake::kPolicy.crowded_page_life
-                                  : intake::kPolicy.roomy_page_life;
-  if (std::exchange(page_life_, keep) != keep) options_.keep_freed_pages(keep);
-  const bool large = !thrifty && !has_stray_pages(now.resident_bytes);
-  if (std::exchange(uses_large_pages_, large) != large) options_.use_large_pages(large);
-}
-
-intake::MemorySample MemoryWatch::sample() const {
-  const ledger::State& state = site_.ledger.state();
+void MemoryWatch::describe(leader::Report& report) {
+  if (!has_limit()) return;
+  look();
+  Env& env = site_.rpc.env();
   const engine::Progress& progress = worker_.progress();
-  intake::MemorySample sample{
-      .at = site_.rpc.env().now(),
-      .phase = progress.refreshing_since ? Phase::kRefreshing : Phase::kRounds,
-      .cluster_is_full = state.backlog.refusing.ends_with(ledger::kLacksMemory),
-      .is_upgraded = state.latest() != nullptr &&
-                     state.latest_version() < state.versions.jumps_noted_from.value_or(~Version{0}),
-      .resident_bytes = site_.rpc.env().memory_bytes(),
-      .peak_bytes = options_.usage().peak_memory_bytes,
-      .entries_applied = progress.entries_applied};
+  const bool is_counted = holdings().has_value();
+  if (std::exchange(entries_applied_, progress.entries_applied) != progress.entries_applied ||
+      progress.refreshing_since || (progress.recovering && state_.is_worker(options_.self))) {
+    pages_.note_work(env.now());
+  }
+  pages_.steer(env.now(), env.memory_bytes());
+
+  using enum leader::Memory;
+  report.memory = is_full_ || intake_.lacks_room_for_a_batch() ? kFull
+                  : is_counted                                 ? kFree
+                                                               : kUnknown;
+  report.takes_smaller_batches = {!is_full_ && !intake_.lacks_room_for_a_small_batch()};
+  report.lacks_room_to_refresh = {progress.awaits_search && price_ > plan_.room()};
+  leader::Footprint& footprint = report.footprint.value;
+  footprint.room_bytes = room_bytes();
+  if (!is_counted || !worker_.published_share()) return;
+  footprint.share_bytes = std::max<double>(price_, 1);
+  footprint.planned_bytes = is_full_ ? 0 : cluster_room();
+}
+
+// A count walks all rows, so it is made beside the rounds.
+void MemoryWatch::count_rows_forever() {
+  Env& env = site_.rpc.env();
+  for (Version version = 0;;) {
+    site_.ledger.wait_until(
+        kNever, [&] { return state_.latest_version() != version && worker_.published_share(); });
+    version = state_.latest_version();
+    const Time began_at = env.now();
+    RowCount count{state_.latest()->attempt, 0, worker_.published_share()->store.label_count()};
+    env.unlocked([&count, rows = worker_.published_share()->model.rows] {
+      for (int mode = 0; mode < rows.modes(); ++mode) count.rows += rows.count(mode);
+    });
+    counted_ = count;
+    site_.ledger.wait_until(env.now() + kRestAfterCount * (env.now() - began_at),
+                            [&] { return state_.work.attempt != count.attempt; });
+  }
+}
+
+void MemoryWatch::look() {
+  const intake::MemoryPolicy& policy = options_.memory;
+  const std::optional<intake::Holdings> held = holdings();
+  if (held) {
+    price_ = prices().of(*held);
+    price_of_dense_rows_ = prices().of_dense_rows(held->rows);
+  }
+  const std::optional<double> shares = held ? shares_like_own() : std::nullopt;
+  const double room = cluster_room();
+  const double tensor = tensor_price(shares);
+  // The work of a recovery must leave room for the share that is coming.
+  if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
+  const double fixed = policy.empty_node_bytes;
+  needed_bytes_ =
+      options_.memory_limit_bytes * (tensor / room * plan_.room() + fixed) / (plan_.room() + fixed);
+
+  // Prices leave out the ledger, the connections and the allocator's waste.
+  const bool is_at_limit = site_.rpc.env().memory_bytes() > plan_.most_resident();
+  const double free = is_at_limit ? 0 : std::max(room - tensor, 0.0);
+  const bool refuses = state_.backlog.refusing.ends_with(ledger::kLacksMemory);
+  is_full_ = free < room * (refuses ? policy.free_above : policy.full_below);
+  allow(shares ? free : policy.recorded_share * free, room, shares.has_value());
+}
+
+intake::Prices MemoryWatch::prices() const {
+  const bool is_in_team = state_.roster.voters().size() > state_.spared_members() + 1 ||
+                          state_.work.heirs()->size() > 1;
+  const ledger::Settings settings = state_.founding.settings.value_or(options_.settings);
+  return {options_.memory, settings.rank, cp::search_scouts(settings.rank, settings.values),
+          is_in_team};
+}
+
+// They are as far as its rounds have got. A node that is taking on tiles has none to go by.
+std::optional<intake::Holdings> MemoryWatch::holdings() const {
+  const engine::Progress& progress = worker_.progress();
   const auto share = worker_.published_share();
-  if (share) {
-    sample.published_share_bytes = share->store.bytes() + share->model.rows.bytes();
-    sample.share_bytes = sample.published_share_bytes;
-    sample.cells = share->store.nonzeros();
+  if (state_.latest() != nullptr && !progress.awaits_search &&
+      (!share || counted_.attempt != state_.work.attempt)) {
+    return std::nullopt;
   }
-  if (!state.work.spared.contains(options_.self)) intake::note_failover(state, sample);
-  if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
-  if (!progress.awaits_search &&
-      (!share || share->lacks_files || state.latest()->attempt != state.work.attempt)) {
-    sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
-    sample.phase = Phase::kRecovering;
-    return sample;
+  const uint64_t packed = std::min(share ? share->model.rows.bytes() : 0, progress.stored_bytes);
+  const uint64_t labels = progress.stored_labels - progress.dead_labels;
+  // Each label that it has met since the count may be new to the whole cluster.
+  const uint64_t rows = counted_.rows + labels - std::min(labels, counted_.labels);
+  return intake::Holdings{progress.stored_bytes - packed, packed, labels, rows};
+}
+
+// How many shares like its own make the tensor. One that is far below an even share cannot tell.
+std::optional<double> MemoryWatch::shares_like_own() const {
+  constexpr double kFewCells = 1000;
+  const double heirs = std::max<size_t>(state_.work.heirs()->size(), 1);
+  const auto share = worker_.published_share();
+  if (!share) return heirs;
+  const double own = worker_.progress().stored_cells + kFewCells;
+  const double all =
+      state_.latest()->figures.nonzeros + heirs * std::max(own - share->store.nonzeros(), 0.0);
+  if (all > 2 * heirs * own || state_.work.spared.contains(options_.self)) return std::nullopt;
+  return std::clamp(all / own, 1.0, heirs);
+}
+
+double MemoryWatch::cluster_room() const {
+  const uint64_t least = state_.work.sizing.least_room_bytes;
+  return intake::cluster_room(state_, least > 0 ? least : plan_.room());
+}
+
+double MemoryWatch::tensor_price(std::optional<double> shares) const {
+  if (shares) return *shares * price_;
+  const uint64_t recorded = state_.work.sizing.tensor_bytes;
+  return recorded > 0 ? recorded : state_.latest()->figures.nonzeros * prices().of_new_label();
+}
+
+// Under a backlog, entries are in the share's price long before they are published.
+void MemoryWatch::allow(double free_bytes, double room, bool is_counted) {
+  const intake::MemoryPolicy& policy = options_.memory;
+  const ledger::Catalog& catalog = state_.catalog;
+  const auto weight_of = [&](double bytes) -> uint64_t { return bytes / policy.entry_bytes; };
+  const size_t workers = std::max<size_t>(state_.work.workers->size(), 1);
+  intake::Allowance allowance{.free = weight_of(free_bytes),
+                              .if_empty = weight_of(room),
+                              .spare = weight_of(policy.window_share * room / workers),
+                              .label_weight = prices().of_new_label() / policy.entry_bytes};
+  if (is_counted) {
+    const auto least = std::max(catalog.saved_through, state_.published_through());
+    const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());
+    allowance.counted_through = through;
+    allowance.free += state_.backlog.pending_entries - catalog.entries(through, catalog.last());
   }
-  sample.filled =
-      (sample.cells + 1.0) * state.work.heirs()->size() / (state.latest()->figures.nonzeros + 1);
-  sample.is_swept = state.latest()->figures.fit_is_exact && state.backlog.pending_entries == 0;
-  sample.is_inherited = progress.awaits_search;
-  sample.has_refreshed_in_full = progress.has_refreshed_in_full;
-  sample.is_alone = state.work.heirs()->size() == 1;
-  sample.share_bytes = progress.stored_bytes;
-  sample.cells = progress.stored_cells;
-  sample.labels = progress.stored_labels;
-  sample.dead_labels = progress.dead_labels;
-  // With the gate open it is about to be published. Tiles that have just arrived are no load.
-  if (!progress.gate_closed || progress.awaits_search)
-    sample.published_share_bytes = sample.share_bytes;
-  const size_t new_labels =
-      progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
-  const size_t row_bytes = state.founding.settings->rank * sizeof(float);
-  sample.owed_row_bytes = new_labels * row_bytes;
-  sample.unpacked_row_bytes = (progress.stored_labels - new_labels) * row_bytes;
-  return sample;
+  intake_.set_allowance(allowance);
 }
 
 }  // namespace tidecp::node

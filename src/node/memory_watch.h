@@ -1,58 +1,69 @@
 #pragma once
 
+#include <atomic>
+
 #include "cluster/leader/report.h"
 #include "engine/worker.h"
-#include "intake/headroom.h"
 #include "intake/intake.h"
-#include "node/options.h"
+#include "node/page_keeper.h"
 
 namespace tidecp::node {
 
-// Keeps this node within its memory limit, by telling its intake how much may be accepted. Use it
-// under the node's lock. It borrows all that it is given.
+// Keeps this node within its memory limit, as intake/memory_plan.h describes: it prices its share,
+// tells its intake how much may be accepted, and gives its work the budgets. Use it under the
+// node's lock. It borrows all that it is given.
 class MemoryWatch {
  public:
   MemoryWatch(const engine::Site& site, engine::Worker& worker, intake::Intake& intake,
               const Options& options);
 
-  // Recalls what the last boot had learnt, and from then on keeps that for the next.
   void start();
 
-  // Takes a sample, and returns what the leader should be told. Call it a few times a second.
-  leader::Memory look();
+  // Looks at the node, and fills in what its report says of memory. Call it a few times a second.
+  void describe(leader::Report& report);
 
-  uint64_t needed_bytes() const { return headroom_.needed_bytes(); }
+  // The room for its share, or 0 if it has no limit.
+  uint64_t room_bytes() const;
 
-  // See leader::Report.
-  uint32_t fewest_workers() const { return fewest_workers_; }
-  leader::Footprint footprint() const { return footprint_; }
-  bool takes_smaller_batches() const;
-  bool awaits_refresh() const { return headroom_.awaits_refresh(); }
-  bool lacks_room_to_refresh() const { return headroom_.lacks_room_to_refresh(); }
+  // The limit at which it would be just full.
+  uint64_t needed_bytes() const { return needed_bytes_; }
+
+  MemoryBudget budget() const;  // It needs no lock.
 
   // Makes the node count as busy, so that the allocator keeps freed pages for a while.
   void note_work();
 
  private:
-  intake::MemorySample sample() const;
-  uint64_t stored_entries() const;
-  void note_fewest_workers(bool recovering);
-  void note_footprint(bool recovering);
-  bool has_stray_pages(uint64_t resident_bytes) const;
-  void steer_allocator(const intake::MemorySample& now);
+  // The rows that it owned in some version, and the labels that it had then.
+  struct RowCount {
+    ledger::AttemptNumber attempt = 0;
+    uint64_t rows = 0;
+    uint64_t labels = 0;
+  };
+
+  bool has_limit() const { return options_.memory_limit_bytes > 0; }
+  void count_rows_forever();
+  void look();
+  intake::Prices prices() const;
+  std::optional<intake::Holdings> holdings() const;
+  std::optional<double> shares_like_own() const;
+  double cluster_room() const;
+  double tensor_price(std::optional<double> shares) const;
+  void allow(double free_bytes, double room, bool is_counted);
 
   const engine::Site& site_;
+  const ledger::State& state_;
   engine::Worker& worker_;
   intake::Intake& intake_;
   const Options& options_;
-  intake::Headroom headroom_;
-  uint32_t fewest_workers_ = 0;
-  leader::Footprint footprint_;
-  std::optional<Duration> page_life_;
-  bool uses_large_pages_ = true;
-  uint64_t peak_bytes_ = 0;
-  Time near_limit_until_;
-  std::pair<uint64_t, Time> worked_;  // The entries that it had applied when it last worked.
+  const intake::MemoryPlan plan_;
+  PageKeeper pages_;
+  RowCount counted_;
+  std::atomic<double> price_ = 0;  // Of its share, when it last had a whole one.
+  std::atomic<double> price_of_dense_rows_ = 0;
+  uint64_t needed_bytes_ = 0;
+  uint64_t entries_applied_ = 0;  // At the last look.
+  bool is_full_ = false;
 };
 
 }  // namespace tidecp::node

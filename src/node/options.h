@@ -9,6 +9,7 @@
 #include "engine/attempt/options.h"
 #include "fragments/store.h"
 #include "history/policy.h"
+#include "intake/memory_plan.h"
 #include "intake/policy.h"
 #include "objects/policy.h"
 #include "query/policy.h"
@@ -40,6 +41,7 @@ struct Options {
   std::optional<Duration> freshness;  // What it paces versions by while it leads.
   uint64_t memory_limit_bytes = 0;    // 0 means none.
   uint64_t client_memory_bytes = 0;   // The part of that which HTTP may fill at any moment.
+  intake::MemoryPolicy memory;
   uint64_t queue_entries = 1'000'000;
   net::Topology topology;
   consensus::Options control;

@@ -46,10 +46,12 @@ bool Presence::has_arrived() const {
   return site_.ledger.consensus().caught_up() && self != nullptr && self->boot == boot_;
 }
 
-// Release 0.5.0 knows no zones.
-bool Presence::has_told_zone() const {
+// Release 0.5.0 knows no zones, and records no rooms.
+bool Presence::has_located() const {
   const ledger::Roster& roster = site_.ledger.state().roster;
-  return roster.protocol() < kLevel6 || roster.find(options_.self)->zone == options_.zone;
+  const ledger::Member& self = *roster.find(options_.self);
+  return roster.protocol() < kLevel6 ||
+         (self.zone == options_.zone && self.room_bytes == memory_.room_bytes());
 }
 
 bool Presence::is_sidelined() const {
@@ -132,8 +134,8 @@ void Presence::register_once() {
     ledger.propose(ledger::Boot{options_.self, boot_, options_.url, options_.protocol});
   }
   if (has_arrived() && state.roster.can_be_raised(state)) ledger.propose(ledger::Raise{});
-  if (has_arrived() && !has_told_zone()) {
-    ledger.propose(ledger::Locate{options_.self, boot_, options_.zone});
+  if (has_arrived() && !has_located()) {
+    ledger.propose(ledger::Locate{options_.self, boot_, options_.zone, memory_.room_bytes()});
   }
   ledger.record_birth();
   if (has_arrived()) audit_objects();
@@ -245,39 +247,36 @@ leader::Report Presence::compose_report() {
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   const ledger::Settings settings =
       site_.ledger.state().founding.settings.value_or(options_.settings);
-  return {.boot = boot_,
-          .applied_index = site_.ledger.consensus().applied_index(),
-          .stuck_in = stuck.attempt,
-          .suspect = stuck.suspect,
-          .unreachable = prober_.unreachable(),
-          .reached = prober_.reached(),
-          .disputed = prober_.disputed(),
-          .stalled = prober_.stalled(),
-          .worse_linked = prober_.is_worse_linked_than_most(),
-          .lateness = prober_.lateness(),
-          .loss = prober_.loss(),
-          .recovering = progress.recovering,
-          .refreshing = is_held_at_gate || env_.now() < refreshing_until_,
-          .disk_full = disk_full,
-          .memory = memory_.look(),
-          .fewest_workers = memory_.fewest_workers(),
-          .retain_bins = settings.bins_in(options_.retain_seconds),
-          .rounds = progress.rounds,
-          .entries_applied = progress.entries_applied,
-          .entries_routed = progress.entries_routed,
-          .busy_time = progress.busy_time,
-          .team_work_time = site_.teams.worked(),
-          .failure = {worker_.failure()},
-          .delay = {prober_.delay()},
-          .storing_for = {site_.log.storing_for()},
-          .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
-          .footprint = {memory_.footprint()},
-          .disk_is_spent = {disk_is_spent},
-          .disk_room_bytes = {disk_room_bytes},
-          .takes_smaller_batches = {memory_.takes_smaller_batches()},
-          .awaits_refresh = {memory_.awaits_refresh()},
-          .lacks_room_to_refresh = {memory_.lacks_room_to_refresh()},
-          .history_bins = {settings.bins_in(options_.history_seconds)}};
+  leader::Report report{
+      .boot = boot_,
+      .applied_index = site_.ledger.consensus().applied_index(),
+      .stuck_in = stuck.attempt,
+      .suspect = stuck.suspect,
+      .unreachable = prober_.unreachable(),
+      .reached = prober_.reached(),
+      .disputed = prober_.disputed(),
+      .stalled = prober_.stalled(),
+      .worse_linked = prober_.is_worse_linked_than_most(),
+      .lateness = prober_.lateness(),
+      .loss = prober_.loss(),
+      .recovering = progress.recovering,
+      .refreshing = is_held_at_gate || env_.now() < refreshing_until_,
+      .disk_full = disk_full,
+      .retain_bins = settings.bins_in(options_.retain_seconds),
+      .rounds = progress.rounds,
+      .entries_applied = progress.entries_applied,
+      .entries_routed = progress.entries_routed,
+      .busy_time = progress.busy_time,
+      .team_work_time = site_.teams.worked(),
+      .failure = {worker_.failure()},
+      .delay = {prober_.delay()},
+      .storing_for = {site_.log.storing_for()},
+      .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
+      .disk_is_spent = {disk_is_spent},
+      .disk_room_bytes = {disk_room_bytes},
+      .history_bins = {settings.bins_in(options_.history_seconds)}};
+  memory_.describe(report);
+  return report;
 }
 
 }  // namespace tidecp::node

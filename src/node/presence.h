@@ -31,7 +31,7 @@ class Presence {
   health::Company company() const;
   void register_forever();
   void insist_on(const ledger::Settings& founded);
-  bool has_told_zone() const;
+  bool has_located() const;
   void register_once();
   void audit_objects();
   void audit_disk();

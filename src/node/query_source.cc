@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "engine/attempt/tasks.h"
-#include "intake/policy.h"
 #include "query/scan.h"
 
 namespace tidecp::node {
@@ -30,7 +29,7 @@ QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatc
 // A node that is full of cells leaves queries half of its spare memory.
 query::Memory& QuerySource::memory() {
   if (memory_limit_ > 0) {
-    const double most = memory_limit_ * (1 - intake::kPolicy.spare_memory / 2);
+    const double most = memory_limit_ * (1 - intake::MemoryPolicy().system_share / 2);
     const double room = std::max<double>(most - env_.memory_bytes(), policy_.least_memory_bytes);
     memory_.set_capacity(std::min<double>(policy_.memory_bytes, memory_.used() + room));
   }

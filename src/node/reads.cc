@@ -50,8 +50,13 @@ void Reads::start() {
 void Reads::archive_forever() {
   for (;; site_.rpc.env().sleep(1s)) {
     try {
-      site_.holder.archive([&](Version version) { return site_.ledger.is_only_pinned(version); },
-                           [&] { return site_.log.has_room(); });
+      const bool disk_has_room = site_.log.has_room();
+      const Version fitting = std::min(site_.holder.oldest_that_fits(site_.budget().old_versions),
+                                       site_.ledger.state().latest_version());
+      const auto is_due = [&](Version version) {
+        return site_.ledger.is_only_pinned(version) || (disk_has_room && version < fitting);
+      };
+      site_.holder.archive(is_due, [&] { return site_.log.has_room(); });
     } catch (const Error& error) {
       spdlog::warn("could not tidy the files of pinned versions: {}", error.what());
     }

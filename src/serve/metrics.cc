@@ -42,7 +42,7 @@ constexpr Figure kFigures[] = {
     {"memory_bytes", &M::memory_bytes, kGauge, "Memory of the process"},
     {"peak_memory_bytes", &M::peak_memory_bytes, kGauge, "The most memory since its start"},
     {"needed_memory_bytes", &M::needed_memory_bytes, kGauge,
-     "The memory that a refresh would take after the failure of a peer"},
+     "The memory limit at which the cluster would be full"},
     {"disk_bytes", &M::disk_bytes, kGauge, "Size of its folder"},
     {"control_bytes_sent", &M::control_bytes_sent, kCounter, "Sent to peers for agreement"},
     {"round_bytes_sent", &M::round_bytes_sent, kCounter, "Sent to peers for rounds"},

@@ -8,7 +8,7 @@
 
 namespace tidecp::versions {
 
-// Caches the rows of pinned versions on disk, so that pins cost a bounded amount of memory however
+// Caches the rows of old versions on disk, so that they cost a bounded amount of memory however
 // many there are. Each file is a patch on an earlier one of the same owner, or stands alone. The
 // files are never synced, and mean nothing after a restart. Use it under the node's lock.
 class Archive {

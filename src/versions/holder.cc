@@ -2,6 +2,8 @@
 
 #include "versions/holder.h"
 
+#include <ranges>
+
 namespace tidecp::versions {
 namespace {
 
@@ -93,12 +95,26 @@ void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
   });
 }
 
-void Holder::archive(absl::FunctionRef<bool(Version)> is_only_pinned,
+Version Holder::oldest_that_fits(double bytes) const {
+  std::map<NodeId, const factors::Rows*> later;  // By owner.
+  for (const auto& [share, held] : held_ | std::views::reverse) {
+    if (held.archived || is_ahead(share) || held.rows.empty()) continue;
+    const factors::Rows& rows = held.rows;
+    const factors::Rows* next = std::exchange(later[share.owner], &rows);
+    const double whole = rows.bytes();
+    bytes +=
+        next == nullptr ? whole : -whole * rows.records_beyond(*next) / rows.records_beyond({});
+    if (bytes < 0) return share.version + 1;
+  }
+  return 0;
+}
+
+void Holder::archive(absl::FunctionRef<bool(Version)> is_due,
                      absl::FunctionRef<bool()> disk_has_room) {
   archive_.tidy(disk_has_room());
   std::vector<Stage> due;
   for (const auto& [share, held] : held_) {
-    if (!held.archived && !is_ahead(share) && is_only_pinned(share.version))
+    if (!held.archived && !is_ahead(share) && is_due(share.version))
       due.push_back({share, held.serial});
   }
   for (const Stage& stage : due) {

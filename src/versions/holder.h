@@ -77,10 +77,12 @@ class Holder {
   // Never waits.
   void keep_only(absl::FunctionRef<bool(Version version, uint64_t attempt)> wanted);
 
-  // Moves the rows of the versions that only pins keep from memory to the archive. Only one task
-  // may call it.
-  void archive(absl::FunctionRef<bool(Version)> is_only_pinned,
-               absl::FunctionRef<bool()> disk_has_room);
+  // The versions before this one have to leave memory, if the rows that later ones have replaced
+  // are to fit `bytes`. One whole older set of rows is not counted, since every flush leaves one.
+  Version oldest_that_fits(double bytes) const;
+
+  // Moves the rows of those versions from memory to the archive. Only one task may call it.
+  void archive(absl::FunctionRef<bool(Version)> is_due, absl::FunctionRef<bool()> disk_has_room);
 
   // The rows of `owner` that this node has in memory, if it does.
   std::optional<factors::Rows> find(Version version, uint64_t attempt, NodeId owner) const;

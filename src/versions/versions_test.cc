@@ -185,6 +185,24 @@ std::optional<Code> top_failure(Cluster& cluster, const Location& location, size
       [&] { cluster.read([&](Reader& reader) { return reader.top(location, component, 5); }); });
 }
 
+TEST(Versions, OldOnesMustLeaveMemoryOnceTheirReplacedRowsPassTheBudget) {
+  Cluster cluster(1);
+  cluster.fill(20'000);
+  for (int round = 0; round < 5; ++round) {
+    cluster.change(0, 10, 1000);
+    cluster.publish();
+  }
+  EXPECT_EQ(cluster.holder(0).oldest_that_fits(0), 0) << "they share nearly all rows";
+  for (int flush = 0; flush < 8; ++flush) {
+    cluster.change(0, 200'000, 200'000);
+    cluster.publish();
+  }
+  const Version oldest = cluster.holder(0).oldest_that_fits(0);
+  EXPECT_GT(oldest, 6);
+  EXPECT_LT(oldest, cluster.location.version);
+  EXPECT_EQ(cluster.holder(0).oldest_that_fits(20.0 * cluster.whole.bytes()), 0);
+}
+
 TEST(Versions, AShareThatDoesNotFitIsReadFromTheVaultInPieces) {
   Cluster cluster(1);
   cluster.fill(200'000);

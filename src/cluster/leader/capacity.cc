@@ -2,14 +2,16 @@
 
 #include <cmath>
 
+#include "cluster/ledger/rooms.h"
+
 namespace tidecp::leader {
 namespace {
 
 constexpr double kLeastChangeShare = 1.0 / 16;
-constexpr double kLeastChangeBytes = 8e6;
+constexpr double kLeastChangeBytes = 1e6;
 
 constexpr double kAlike = 0.9;    // Machines of one kind differ a little.
-constexpr double kMargin = 1.25;  // At most so much more than it needs does a node plan with.
+constexpr double kMargin = 1.25;  // Nodes are chosen for a tensor that may grow by so much.
 
 // Which workers get no tiles, and how many bytes of the tensor the others can hold.
 struct Deal {
@@ -40,19 +42,15 @@ fragments::NodeSet voters_and(std::span<const NodeId> workers, const ledger::Sta
   return nodes;
 }
 
-// Whether a node that was spared has since taken tiles, as in a failure, and the room has run out.
-bool is_held_back(const fragments::NodeSet& owners, const ledger::State& state,
-                  const Reports& reports) {
-  const auto is_full = [&](NodeId node) {
+bool has_full_heir(const ledger::State& state, const Reports& reports) {
+  return std::ranges::any_of(*state.work.heirs(), [&](NodeId node) {
     const auto report = reports.find(node);
     return report != reports.end() && report->second.memory == Memory::kFull;
-  };
-  return owners.count_in(state.work.once_spared) > 0 &&
-         std::ranges::any_of(*state.work.heirs(), is_full);
+  });
 }
 
 // Holding the tensor now comes first, then holding it after a failure, and then using more nodes.
-// A cluster that is held back wants all the room that it can get after a failure.
+// A cluster that is full wants all the room that it can get after a failure.
 Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
                const Reports& reports) {
   const fragments::NodeSet owners = find_owners(state);
@@ -65,7 +63,7 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   };
   const bool is_unknown = sizing.tensor_bytes == 0 && std::ranges::any_of(owners.list(), has_limit);
   const double tensor = is_unknown ? HUGE_VAL : sizing.tensor_bytes;
-  const bool wants_room = is_held_back(owners, state, reports);
+  const bool wants_room = has_full_heir(state, reports);
   const double wanted = wants_room ? HUGE_VAL : kMargin * tensor;
   const size_t members = voters_and(workers, state).size();
   Deal best;
@@ -80,7 +78,10 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
       best = {spared, capacity, room};
       best_merit = merit;
     }
-    const bool may_give_back = wants_room && state.work.once_spared.contains(smallest);
+    // Owners that a failure may leave by themselves keep their tiles, unless they only stood in.
+    const bool may_give_back = (wants_room && state.work.once_spared.contains(smallest)) ||
+                               (state.roster.protocol() >= kLevel6 && !is_unknown &&
+                                spared.size() < ledger::most_spared(members));
     if (owners.contains(smallest) && !may_give_back) break;
     spared.insert(smallest);
   }
@@ -95,13 +96,6 @@ bool differs(double recorded, double measured) {
 uint64_t planned_before(const ledger::State& state, size_t owners, uint64_t least_room) {
   const uint64_t recorded = state.work.sizing.planned_bytes;
   return recorded > 0 ? recorded : least_room * (owners > 2 ? owners - 1 : owners);
-}
-
-// The rule until the tensor has been measured.
-bool suffice_by_reports(std::span<const NodeId> workers, size_t voters, const Reports& reports) {
-  return workers.size() + 1 >= voters || std::ranges::all_of(workers, [&](NodeId node) {
-           return reports.at(node).fewest_workers <= workers.size();
-         });
 }
 
 // The first two figures of a record, if every owner can tell.
@@ -138,18 +132,6 @@ double needed_bytes(const ledger::Sizing& sizing, double margin = 1) {
   return std::min(margin * sizing.tensor_bytes, kAlike * sizing.planned_bytes);
 }
 
-// What the fewest heirs hold, if each has `room_each` but for some that have less. Tiles are shared
-// evenly, so each of these either bounds them all or is spared.
-double room_after_failure(size_t nodes, size_t spared, double room_each,
-                          std::vector<double> smaller_rooms) {
-  std::ranges::sort(smaller_rooms);
-  double most = 0;
-  for (const double room : smaller_rooms) {
-    most = std::max(most, room * ledger::fewest_heirs(nodes, spared++));
-  }
-  return std::max(most, room_each * ledger::fewest_heirs(nodes, spared));
-}
-
 }  // namespace
 
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports) {
@@ -171,34 +153,13 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
 
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
-  Deal deal = best_deal(workers, state, reports);
-  // The workers must not count on a heir that leaves, if it would be spared once they had filled.
-  const fragments::NodeSet staying(workers);
-  size_t spared = deal.spared.size();
-  for (const NodeId away : state.work.spared_away.list()) spared += !staying.contains(away);
-  uint64_t unclaimed_room = state.work.sizing.least_room_bytes;
-  // One that left earlier may then have been no smaller than a node that leaves now.
-  std::vector<NodeId> heirs = *state.work.heirs();
-  for (const NodeId voter : state.roster.voters().list()) {
-    const bool counts = !state.is_worker(voter) && !state.work.spared_away.contains(voter);
-    if (counts && reports.contains(voter)) heirs.push_back(voter);
-  }
-  const size_t members = voters_and(workers, state).size();
-  for (const NodeId heir : heirs) {
-    if (staying.contains(heir)) continue;
-    const double room =
-        reports.contains(heir) ? room_of(heir, reports) : std::exchange(unclaimed_room, 0);
-    const size_t left = ledger::fewest_heirs(members, spared);
-    if (room == 0 || left == 1 || room * left >= deal.room_each * (left - 1)) continue;
-    deal.spared.insert(heir);
-    ++spared;
-  }
-  return deal.spared;
+  return best_deal(workers, state, reports).spared;
 }
 
 bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
                           const Reports& reports) {
-  if (state.work.once_spared.size() == 0) return false;
+  const auto room = [&](NodeId node) { return room_of(node, reports); };
+  if (std::ranges::adjacent_find(workers, std::not_equal_to(), room) == workers.end()) return false;
   const auto works_on_tiles = [&](NodeId node) {
     return !state.work.spared.contains(node) && state.tiles_of(node) > 0;
   };
@@ -207,13 +168,9 @@ bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& 
 
 bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
                    const Reports& reports) {
-  const ledger::Sizing& sizing = state.work.sizing;
-  if (sizing.tensor_bytes == 0) {
-    return suffice_by_reports(workers, state.roster.voters().size(), reports);
-  }
   const fragments::NodeSet owners = find_owners(state);
   return owners.count_in(fragments::NodeSet(workers)) == owners.size() ||
-         best_deal(workers, state, reports).capacity >= needed_bytes(sizing);
+         best_deal(workers, state, reports).capacity >= needed_bytes(state.work.sizing);
 }
 
 bool can_inherit(size_t heirs, const ledger::State& state) {
@@ -226,19 +183,15 @@ bool can_hold(NodeId without, std::span<const NodeId> workers, const ledger::Sta
               const Reports& reports) {
   const ledger::Sizing& sizing = state.work.sizing;
   const Deal deal = best_deal(workers, state, reports);
-  size_t members = 0;
-  std::vector<double> smaller_rooms;
+  std::vector<double> rooms;
   for (const NodeId node : voters_and(*state.work.workers, state).list()) {
     const ledger::Member* member = state.roster.find(node);
     if (node == without || member == nullptr || member->leaving) continue;
-    ++members;
-    if (state.is_worker(node) || state.work.spared_away.contains(node)) continue;
-    const double room = room_of(node, reports);
-    if (room < kAlike * deal.room_each) smaller_rooms.push_back(room);
+    const double recorded = member->room_bytes > 0 ? member->room_bytes : deal.room_each;
+    rooms.push_back(reports.contains(node) ? room_of(node, reports) : recorded);
   }
-  const size_t spared = deal.spared.size() + state.spared_members();
   return deal.capacity >= sizing.tensor_bytes &&
-         room_after_failure(members, spared, deal.room_each, smaller_rooms) >=
+         ledger::room_after_failure(rooms, deal.spared.size() + state.spared_members()) >=
              needed_bytes(sizing, kMargin);
 }
 

@@ -12,13 +12,11 @@ namespace tidecp::leader {
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports);
 
 // Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
-// that own no tile, and without which the others can hold more of the tensor. In a full cluster
-// they may own tiles, if they were spared before. Far smaller members that are not among
-// `workers` are included.
+// without which the others can hold more of the tensor.
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports);
 
-// Whether a new attempt would spare such an owner.
+// Whether a new attempt would spare an owner of tiles.
 bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
                           const Reports& reports);
 

@@ -139,12 +139,9 @@ TEST_F(CapacityTest, AFullClusterGoesOnWithoutTheMinorityThatItKeptRoomFor) {
 
 TEST_F(CapacityTest, OneThatFilledUpBeforeItsUpgradeHadKeptRoomForOneFailure) {
   found({1000, 1000, 1000, 1000, 1000}, 5);
-  reports_[2].fewest_workers = 5;
-  for (const bool is_measured : {false, true}) {
-    if (is_measured) measure(900, 0);
-    EXPECT_TRUE(goes_on({0, 1, 2, 3}));
-    EXPECT_FALSE(goes_on({0, 1, 2}));
-  }
+  measure(900, 0);
+  EXPECT_TRUE(goes_on({0, 1, 2, 3}));
+  EXPECT_FALSE(goes_on({0, 1, 2}));
 }
 
 TEST_F(CapacityTest, APairThatWasFullWhenASmallNodeJoinedHasNoRoomForAFailure) {
@@ -225,38 +222,16 @@ TEST_F(CapacityTest, ASparedNodeIsNoHeirWhileItIsAway) {
   EXPECT_EQ(state_.spared_members(), 0);
 }
 
-TEST_F(CapacityTest, AFarSmallerOwnerIsNoHeirWhileItIsAway) {
+TEST_F(CapacityTest, AFarSmallerOwnerGivesUpItsTilesOnceItBoundsTheOthers) {
   found({600, 600, 200}, 3);
-  measure(10, 400);
-  EXPECT_EQ(choose_spared(Nodes{0, 2}, state_, reports_), NodeSet());
-  EXPECT_EQ(choose_spared(Nodes{0, 1}, state_, reports_), NodeSet{2});
-  reports_[2].footprint.value.room_bytes = 300 * kMb;
-  EXPECT_EQ(choose_spared(Nodes{0, 1}, state_, reports_), NodeSet());
-  reports_.erase(2);
-  apply(ledger::SparingAttempt{{{0, 1}}, choose_spared(Nodes{0, 1}, state_, reports_)});
-  EXPECT_EQ(state_.spared_members(), 1);
-}
-
-TEST_F(CapacityTest, TwoFarSmallerOwnersThatLeaveInTurnAreNoHeirs) {
-  found({600, 600, 600, 130, 130}, 5);
-  measure(10, 390);
-  for (const Nodes& workers : {Nodes{0, 1, 2, 4}, Nodes{0, 1, 2}}) {
-    apply(ledger::SparingAttempt{{workers}, choose_spared(workers, state_, reports_)});
-  }
-  EXPECT_EQ(state_.spared_members(), 2);
-}
-
-// The others must either plan without it, or with its room.
-TEST_F(CapacityTest, DISABLED_AMidSizedOwnerBoundsTheRoomWhileItIsAway) {
-  found({600, 600, 315}, 3);
-  measure(10, 630);
-  const Nodes workers = {0, 1};
-  apply(ledger::SparingAttempt{{workers}, choose_spared(workers, state_, reports_)});
-  publish(workers);
-  owners_ = 2;
-  measure(15, 1200);
-  const size_t heirs = ledger::fewest_heirs(3, state_.spared_members());
-  EXPECT_LE(heirs * state_.work.sizing.least_room_bytes, 630 * kMb);
+  measure(50, 600);
+  EXPECT_FALSE(must_take_tiles_back(all_, state_, reports_));
+  measure(150, 600);
+  EXPECT_TRUE(goes_on({0, 2}));
+  EXPECT_TRUE(must_take_tiles_back(all_, state_, reports_));
+  apply(ledger::SparingAttempt{{all_}, spared()});
+  EXPECT_EQ(*state_.work.heirs(), (Nodes{0, 1}));
+  EXPECT_FALSE(must_take_tiles_back(all_, state_, reports_));
 }
 
 TEST_F(CapacityTest, ARemovalCountsOnNoMoreThanTheRoomOfAnAbsentNode) {
@@ -325,9 +300,9 @@ TEST_F(CapacityTest, SmallNodesThatAlwaysHadTilesKeepThemAndTheRoomForAFailure) 
   EXPECT_EQ(spared(), NodeSet());
 }
 
-TEST_F(CapacityTest, ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared) {
+TEST_F(CapacityTest, ASparedWorkerHoldsNoRows) {
   found({1000, 1000, 100}, 2);
-  apply(ledger::SparingAttempt{{all_}, {1, 2}});
+  apply(ledger::SparingAttempt{{all_}, {2}});
   publish(Nodes{0, 1});
   EXPECT_EQ(*state_.latest()->workers, (Nodes{0, 1}));
   EXPECT_EQ(state_.latest()->location().backup_of(1), 0);

@@ -66,16 +66,12 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   }
   std::vector<NodeId> full_disks;
   std::string of_large_batches;
-  std::string of_guesses;
   for (const NodeId worker : *state.work.workers) {
     const Report& report = reports.at(worker);
     if (report.disk_full) full_disks.push_back(worker);
     // No batch adds to what it holds, unless it takes that batch itself.
     if (state.work.spared.contains(worker)) continue;
-    if (report.memory == Memory::kFull && report.awaits_refresh.value) {
-      if (of_guesses.empty())
-        of_guesses = fmt::format("node {} {}", worker, ledger::kAwaitsRefresh);
-    } else if (report.memory == Memory::kFull) {
+    if (report.memory == Memory::kFull) {
       if (!report.takes_smaller_batches.value) {
         return fmt::format("node {} {}", worker, kLacksMemory);
       }
@@ -91,7 +87,7 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
                               state.work.workers->size() - full_disks.size() <= tolerated)) {
     return fmt::format("the disk of node {} {}", full_disks.front(), ledger::kLacksDisk);
   }
-  return of_guesses.empty() ? of_large_batches : of_guesses;
+  return of_large_batches;
 }
 
 ledger::Retain retention(const ledger::State& state, const Reports& reports) {

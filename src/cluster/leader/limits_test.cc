@@ -106,12 +106,13 @@ TEST_F(LimitsTest, AWorkerThatCannotComputeStopsIngest) {
 TEST_F(LimitsTest, ANodeIsRemovedOnlyIfTheOthersHaveRoomForItsTiles) {
   const auto even = partition::Placement::even(*state_.work.workers, 2);
   apply(ledger::Advance{{{state_.work.attempt, 1, 0, partition::Placement().edits_to(even)}}});
-  reports_[0].fewest_workers = 4;
+  for (auto& [node, report] : reports_) report.footprint = {{.room_bytes = 100}};
+  apply(ledger::Sizing{.tensor_bytes = 220, .planned_bytes = 300});
   EXPECT_TRUE(have_room_without(4, state_, reports_));
   apply(ledger::Leave{4});
   EXPECT_FALSE(have_room_without(3, state_, reports_));
   apply(ledger::Attempt{{0, 1, 2, 4}});
-  EXPECT_TRUE(have_room_without(3, state_, reports_));  // It is down, so no tile moves.
+  EXPECT_FALSE(have_room_without(3, state_, reports_)) << "a later failure needs the room too";
 }
 
 class RetentionTest : public LimitsTest {

@@ -48,16 +48,10 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
   const bool is_awaited = state.is_drained(node) && state.roster.find(node)->voter && !is_spared;
   if (state.is_drained(node) && !is_awaited) return true;
   std::vector<NodeId> staying;
-  uint32_t fewest = 0;
   for (const NodeId worker : *state.work.heirs()) {
-    if (worker == node || !is_staying(worker, state)) continue;
-    staying.push_back(worker);
-    if (const auto report = reports.find(worker); report != reports.end()) {
-      fewest = std::max(fewest, report->second.fewest_workers);
-    }
+    if (worker != node && is_staying(worker, state)) staying.push_back(worker);
   }
-  return (is_awaited || staying.size() >= fewest) &&
-         (staying.empty() ? state.work.spared.size() == 0
+  return (staying.empty() ? state.work.spared.size() == 0
                           : can_hold(node, staying, state, reports));
 }
 

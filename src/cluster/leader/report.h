@@ -11,11 +11,10 @@ namespace tidecp::leader {
 // A node that has started does not know what it will hold until it has its share again.
 enum class Memory : uint8_t { kFree, kFull, kUnknown };
 
-// What a node has measured of its memory, beyond what it takes with no tiles. All 0 without a
-// limit.
+// A node's room, and the price of its share. See intake/memory_plan.h. All 0 without a limit.
 struct Footprint {
   uint64_t room_bytes = 0;
-  uint64_t share_bytes = 0;    // In a refresh, with no margin. 0 while it cannot tell.
+  uint64_t share_bytes = 0;    // 0 while it cannot tell.
   uint64_t planned_bytes = 0;  // See ledger::Sizing. 0 while it is full, or cannot tell.
 };
 
@@ -39,7 +38,7 @@ struct Report {
   bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;
   Memory memory = Memory::kFree;
-  uint32_t fewest_workers = 0;  // With fewer, its part of the tensor would not fit. 0 if unknown.
+  uint32_t fewest_workers = 0;  // Only release 0.5.0 sets this and `awaits_refresh`.
   uint64_t retain_bins = 0;     // What its operator asked for.
 
   // These count from its boot.
@@ -57,9 +56,9 @@ struct Report {
   wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
   wire::Added<std::optional<uint64_t>> disk_room_bytes;  // See fragments::Shelf::room_bytes().
   wire::Added<bool> takes_smaller_batches;               // Its memory is full only for a large one.
-  wire::Added<bool> awaits_refresh;                      // See intake::Headroom,
-  wire::Added<bool> lacks_room_to_refresh;               // for both.
-  wire::Added<uint64_t> history_bins;                    // What its operator asked for.
+  wire::Added<bool> awaits_refresh;
+  wire::Added<bool> lacks_room_to_refresh;  // Its first after an upgrade from 0.4.0.
+  wire::Added<uint64_t> history_bins;       // What its operator asked for.
 };
 
 // The newest from each node.

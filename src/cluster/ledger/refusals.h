@@ -9,12 +9,9 @@
 namespace tidecp::ledger {
 
 inline constexpr std::string_view kLacksMemory = "is near its memory limit";
-inline constexpr std::string_view kAwaitsRefresh =
-    "awaits a refresh, to learn whether it is near its memory limit";
 inline constexpr std::string_view kLacksRoomToRefresh =
     "needs a higher limit for its first refresh since the upgrade, as it is near its memory limit";
-static_assert(kAwaitsRefresh.ends_with(kLacksMemory) &&
-              kLacksRoomToRefresh.ends_with(kLacksMemory));
+static_assert(kLacksRoomToRefresh.ends_with(kLacksMemory));
 inline constexpr std::string_view kLacksDisk = "is full";
 
 // Whether expiry could end that refusal. It takes a full refresh.

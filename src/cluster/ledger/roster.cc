@@ -17,6 +17,7 @@ void Roster::apply(const Entry& entry, const Boot& boot) {
   member.boot = boot.boot;
   member.booted_at = entry.index;
   member.audited = false;
+  member.room_bytes = 0;
   relieved.erase(boot.node);
 }
 
@@ -52,6 +53,7 @@ void Roster::apply(const Entry& /*entry*/, const Locate& locate) {
   const auto member = members.find(locate.node);
   if (member != members.end() && member->second.boot == locate.boot) {
     member->second.zone = locate.zone;
+    member->second.room_bytes = locate.room_bytes;
   }
 }
 

@@ -41,11 +41,13 @@ struct Relieve {
 // It has no effect while a member last ran release 0.5.0, which could not read it.
 struct Raise {};
 
-// A node says which others may fail with it. That counts from the next attempt on.
+// A node says which others may fail with it, which counts from the next attempt on, and how much of
+// the tensor it can hold.
 struct Locate {
   NodeId node = 0;
   BootId boot = 0;
   std::string zone;
+  uint64_t room_bytes = 0;
 };
 
 struct Member {
@@ -57,8 +59,9 @@ struct Member {
   bool audited = false;
   bool repairing = false;  // It lost fragments, and no checkpoint has replaced them yet.
   bool leaving = false;
-  uint32_t protocol = 0;  // The newest that its latest boot speaks, or 0 if that is not known.
-  std::string zone;       // Empty if it names none.
+  uint32_t protocol = 0;    // The newest that its latest boot speaks, or 0 if that is not known.
+  std::string zone;         // Empty if it names none.
+  uint64_t room_bytes = 0;  // See intake/memory_plan.h. 0 until its latest boot has told a limit.
 };
 
 // The book of who belongs to the cluster.

@@ -31,10 +31,11 @@ bool Work::begin(const Entry& entry, const SparingAttempt& next) {
   return true;
 }
 
-// A version that gave one of them tiles may have come since the leader chose.
+// Release 0.5.0 spares no owner of tiles, unless it was spared before.
 void Work::spare(const State& state, const fragments::NodeSet& wanted) {
   for (const NodeId node : wanted.list()) {
-    const bool may_be_spared = state.tiles_of(node) == 0 || once_spared.contains(node);
+    const bool may_be_spared = state.roster.protocol() >= kLevel6 || state.tiles_of(node) == 0 ||
+                               once_spared.contains(node);
     if (is_worker(node) && may_be_spared) spared.insert(node);
     if (!is_worker(node) && state.roster.find(node) != nullptr) spared_away.insert(node);
   }

@@ -19,9 +19,9 @@ struct SparingAttempt {
   fragments::NodeSet spared;
 };
 
-// What the workers have measured of their memory, for those that start or stay behind.
+// The prices and rooms that the workers have reported, for those that start or stay behind.
 struct Sizing {
-  uint64_t tensor_bytes = 0;   // What all shares take in a refresh.
+  uint64_t tensor_bytes = 0;   // The price of all shares.
   uint64_t planned_bytes = 0;  // The room that a failure would have left when none was last full.
 
   // Of the smallest node that takes tiles. 0 if that is not known, or none has a limit.

@@ -13,6 +13,9 @@ namespace {
 // Holes with under this share of a pattern's energy cannot be told from rounding.
 constexpr double kLeastShare = 1e-3;
 
+// With no miniature, the powers of all finds would take twice the memory of the scouts.
+constexpr size_t kFindsAtOnceInAllCells = tensor::Matrix::kPadding / 2;
+
 // Holes of energy e gain at most sqrt(2 e lead). That is under slope * lead + e / (2 slope).
 double beyond_slope(double energy, double slope) { return energy / (2 * slope); }
 
@@ -33,21 +36,50 @@ std::vector<double> slopes(std::span<const Holes> holes) {
   return all;
 }
 
-// For the first `count` finds at unit norm, the entries' squares beside their fourth powers.
-tensor::Matrix powers(const Scouts& scouts, size_t count, int mode, const Weights& weights) {
+using Finds = std::span<const Scouts::Find>;
+
+// For these finds at unit norm, the entries' squares beside their fourth powers.
+tensor::Matrix powers(const Scouts& scouts, Finds finds, int mode, const Weights& weights) {
+  const size_t count = finds.size();
   const tensor::Matrix& own = scouts.rows.own[mode];
   const Eigen::VectorXd scales = inverse_norms(scouts.grams[mode]);
   tensor::Matrix both(own.rows(), 2 * count);
   for_each_row(own.rows(), [&](size_t i) {
     const double weight = weights.empty() ? 1 : weights[mode][i];
     for (size_t k = 0; k < count; ++k) {
-      const size_t column = scouts.finds[k].column;
+      const size_t column = finds[k].column;
       const double entry = own(i, column) * scales[column] / weight;
       both(i, k) = weight * entry * entry;
       both(i, count + k) = both(i, k) * entry * entry;
     }
   });
   return both;
+}
+
+std::vector<Holes> holes_of(const Layout& layout, const Scouts& scouts, Finds finds, double weakest,
+                            double mean_energy, const Weights& weights) {
+  const size_t count = finds.size();
+  Shards rows;
+  Small sums(2 * count, layout.modes());
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    sums.col(mode) = totals(rows.own.emplace_back(powers(scouts, finds, mode, weights)));
+  }
+  layout.share(rows);
+  Small on_cells = tensor::sums_on_nonzeros(layout.cells(), layout.for_cells(rows));
+  sum_over(layout.team(), {&sums, &on_cells});
+  const Eigen::VectorXd whole = sums.rowwise().prod();
+  const Eigen::VectorXd empty = whole - on_cells;
+
+  std::vector<Holes> found;
+  for (size_t k = 0; k < count; ++k) {
+    if (!(empty[k] > kLeastShare * whole[k])) continue;
+    const double energy = finds[k].energy;
+    const double steepness = std::sqrt(energy * empty[count + k] / empty[k] / mean_energy);
+    if (steepness > 1) {
+      found.push_back({energy * empty[k] / whole[k], steepness, gap(energy, weakest)});
+    }
+  }
+  return found;
 }
 
 }  // namespace
@@ -63,25 +95,12 @@ std::vector<Holes> find_holes(const Layout& layout, const Scouts& scouts, double
   if (count == 0) return {};
   if (count > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 
-  Shards rows;
-  Small sums(2 * count, layout.modes());
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    sums.col(mode) = totals(rows.own.emplace_back(powers(scouts, count, mode, weights)));
-  }
-  layout.share(rows);
-  Small on_cells = tensor::sums_on_nonzeros(layout.cells(), layout.for_cells(rows));
-  sum_over(layout.team(), {&sums, &on_cells});
-  const Eigen::VectorXd whole = sums.rowwise().prod();
-  const Eigen::VectorXd empty = whole - on_cells;
-
+  const size_t at_once = weights.empty() ? kFindsAtOnceInAllCells : count;
   std::vector<Holes> found;
-  for (size_t k = 0; k < count; ++k) {
-    if (!(empty[k] > kLeastShare * whole[k])) continue;
-    const double energy = scouts.finds[k].energy;
-    const double steepness = std::sqrt(energy * empty[count + k] / empty[k] / mean_energy);
-    if (steepness > 1) {
-      found.push_back({energy * empty[k] / whole[k], steepness, gap(energy, weakest)});
-    }
+  for (size_t first = 0; first < count; first += at_once) {
+    const Finds finds = Finds(scouts.finds).subspan(first, std::min(at_once, count - first));
+    std::ranges::copy(holes_of(layout, scouts, finds, weakest, mean_energy, weights),
+                      std::back_inserter(found));
   }
   return layout.team().agree(found);
 }

@@ -15,7 +15,7 @@ struct Options {
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   uint64_t pin_bundle_bytes = 8ULL << 20;  // A reader of one pinned share reads its whole bundle.
   double refresh_effort = 1;
-  MemoryBudget budget;
+  MemoryBudget budget;   // The most that work gets, however much memory is free.
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
   FilePolicy files;
 };

@@ -31,6 +31,7 @@ struct Site {
   DeliveryLog& delivery_log;
   FileCache& files;
   Options options;
+  std::function<MemoryBudget()> budget = [] { return MemoryBudget(); };
 };
 
 // What stays fixed during one attempt. It borrows the site.
@@ -51,7 +52,7 @@ struct Attempt {
   uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
 
   // What work may take on this node now. It needs no lock.
-  MemoryBudget budget() const { return site.options.budget; }
+  MemoryBudget budget() const { return site.budget(); }
 
   cp::Context context(Team& team, const partition::Placement& placement) const {
     const MemoryBudget memory = budget();

@@ -62,9 +62,6 @@ constexpr double kLongestWaitInPauses = 5;
 constexpr Duration kWordOfRoom = 2s;
 constexpr Duration kWordOfRoomByWorker = 8ms;
 
-// A node that still awaits a refresh after one, since it had no tiles yet, gets the next so late.
-constexpr Duration kLeastRestBeforeMeasuring = 10s;
-
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
@@ -101,10 +98,7 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
                        to_seconds(now - std::max(last_round_at_, *published_at_)) > pause;
   const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
                                                kLongestWaitInPauses * pause;
-  const bool awaited = attempt_.state().backlog.refusing.ends_with(ledger::kAwaitsRefresh) &&
-                       finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
-  return (stopped && awaited) ||
-         (!summary.exact && (stopped || overdue) && upkeep_.is_paid(now, summary));
+  return !summary.exact && (stopped || overdue) && upkeep_.is_paid(now, summary);
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {

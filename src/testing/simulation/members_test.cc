@@ -28,7 +28,10 @@ TEST_F(Members, NoReplacementIsTakenWhileANodeWithNoTilesFollowsTheLeader) {
   world().fabric().heal();
 }
 
-// They filled up with room for one failure only, as under 0.4.0, so no attempt leaves it out.
+// A node with this limit has no room for any of the tensor.
+constexpr uint64_t kSmallBytes = 20'000'000;
+
+// The others lack the room for its tiles, so no attempt leaves it out.
 TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   Plan plan = calm_plan(5);
   plan.options.memory_limit_bytes = 1 << 30;
@@ -36,22 +39,19 @@ TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   const std::set<NodeId> followers = all_but({*cluster().leader()});
   const NodeId dead = *followers.begin();
   const NodeId other = *followers.rbegin();
-  const auto fill = [&](uint64_t bytes) {
-    for (const NodeId node : cluster().members())
-      cluster().machine(node).conditions().memory_bytes = bytes;
+  const auto restart_survivors_with = [&](uint64_t limit) {
+    cluster().options().memory_limit_bytes = limit;
+    for (const NodeId node : all_but({dead, other})) cluster().stop(node);
+    for (const NodeId node : all_but({dead, other})) cluster().start(node);
   };
   clients().flood(100);
   world().run_for(30s);
-  fill(plan.options.memory_limit_bytes);
-  world().run_for(40s);
-  const ledger::Sizing sizing{state().work.sizing.tensor_bytes, uint64_t{4} << 30};
-  ASSERT_FALSE(cluster().ask(*cluster().leader(),
-                             [&](node::Node& leader) { leader.ledger().propose(sizing); }));
   for (const NodeId node : {dead, other}) cluster().stop(node);
+  restart_survivors_with(kSmallBytes);
   world().run_for(10s);
   ASSERT_TRUE(state().is_worker(dead));
   EXPECT_FALSE(ask_to_replace(dead));
-  fill(0);
+  restart_survivors_with(plan.options.memory_limit_bytes);
   cluster().install(dead);
   cluster().start(other);
 }
@@ -65,10 +65,8 @@ class SmallReplacement : public Members {
     found(plan);
     clients().flood(100);
     world().run_for(30s);
-    for (const NodeId node : cluster().members())
-      cluster().machine(node).conditions().memory_bytes = 2 * kSmallBytes;
-    world().run_for(40s);
-    ASSERT_GT(state().work.sizing.tensor_bytes, 3 * kSmallBytes);
+    const double small_room = intake::MemoryPlan(plan.options.memory, kSmallBytes, 0).room();
+    ASSERT_GT(state().work.sizing.tensor_bytes, 3 * small_room);
     ASSERT_GT(state().tiles_of(2), 0);
     old_attempt_ = state().work.attempt;
   }
@@ -79,7 +77,6 @@ class SmallReplacement : public Members {
   }
 
   void install() {
-    cluster().machine(2).conditions().memory_bytes = 0;
     const auto large = std::exchange(cluster().options().memory_limit_bytes, kSmallBytes);
     cluster().install(2);
     ASSERT_TRUE(world().run_until([&] { return cluster().node(2) != nullptr; }, 10s));
@@ -107,7 +104,6 @@ class SmallReplacement : public Members {
     return has_some();
   }
 
-  static constexpr uint64_t kSmallBytes = 200'000'000;
   ledger::AttemptNumber old_attempt_ = 0;
 };
 
@@ -120,7 +116,7 @@ TEST_F(SmallReplacement, GetsNoRowsAndNoTilesAfterAVersionWithoutTheOldMachine) 
   EXPECT_TRUE(state().work.spared.contains(2));
 }
 
-TEST_F(SmallReplacement, DISABLED_GetsNoRowsWhileTheOthersRecover) {
+TEST_F(SmallReplacement, GetsNoRowsWhileTheOthersRecover) {
   cluster().stop(2);
   ASSERT_TRUE(world().run_until([&] { return !state().is_worker(2); }, 1min));
   set_compute(100ms);
@@ -130,7 +126,7 @@ TEST_F(SmallReplacement, DISABLED_GetsNoRowsWhileTheOthersRecover) {
   set_compute(cluster().plan().compute);
 }
 
-TEST_F(SmallReplacement, DISABLED_GetsNoTilesAfterAStopOfAll) {
+TEST_F(SmallReplacement, GetsNoTilesAfterAStopOfAll) {
   for (const NodeId node : {0, 1, 2}) cluster().stop(node);
   for (const NodeId node : {0, 1}) cluster().start(node);
   enrol();

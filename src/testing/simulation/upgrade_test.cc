@@ -30,7 +30,7 @@ class Upgrade : public Scenario {
     cluster().options().protocol = release;
     cluster().start(node);
     ASSERT_TRUE(world().run_until([&] { return cluster().node(node) != nullptr; }, 10s));
-    boots_.push_back({node, release, state().latest_version()});
+    boots_.push_back({node, release, state().work.attempt});
   }
 
   void stop_gently(NodeId node) {
@@ -65,14 +65,14 @@ class Upgrade : public Scenario {
   struct Boot {
     NodeId node;
     uint32_t release;
-    Version latest;
+    ledger::AttemptNumber attempt;  // One that had begun before it, whose version may come later.
   };
 
   // By the test's own notes, and not by the ledger's.
   uint32_t release_in(const ledger::Published& version, NodeId node) const {
     uint32_t release = old_;
     for (const Boot& boot : boots_) {
-      if (boot.node == node && boot.latest < version.version) release = boot.release;
+      if (boot.node == node && boot.attempt < version.attempt) release = boot.release;
     }
     return release;
   }

@@ -19,9 +19,6 @@ constexpr uint64_t kRoundEntriesPerThread = 250'000;
 // A recovery reads several rounds at once, and they must fit beside the share that it builds.
 constexpr uint64_t kLimitBytesPerRoundEntry = 2048;
 
-// The first long search comes before the node has measured any, so it gets a fixed part.
-constexpr double kSearchShareOfLimit = 0.4;
-
 const std::map<std::string, partition::Strategy>& strategy_names() {
   using enum partition::Strategy;
   static const std::map<std::string, partition::Strategy> names{
@@ -159,11 +156,7 @@ node::Options NodeFlags::options() const {
           .control = {.trusts_rebooted_disks = trust_rebooted_disks_},
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
-                     .rebalance_cells = 2 * round_entries,
-                     .budget = {.refresh = kSearchShareOfLimit * memory_limit,
-                                .flush = memory_limit / 10.0,
-                                .survey = memory_limit / 20.0,
-                                .save = memory_limit / 20.0}},
+                     .rebalance_cells = 2 * round_entries},
           .usage = process_usage};
 }
 

@@ -1,0 +1,71 @@
+#include "intake/memory_plan.h"
+
+#include "cluster/ledger/rooms.h"
+#include "tensor/matrix.h"
+
+namespace tidecp::intake {
+namespace {
+
+// A new label's place in a dictionary, and its row while that is mostly zeros.
+constexpr Holdings kNewLabel{.cell_bytes = 24, .packed_row_bytes = 28, .labels = 1, .rows = 1};
+
+// Work keeps this share of its least part on a node that holds more than its room.
+constexpr double kWorkWhenOverfull = 0.25;
+
+double padded_bytes(size_t columns) {
+  constexpr size_t kPadding = tensor::Matrix::kPadding;
+  return sizeof(float) * ((columns + kPadding - 1) & ~(kPadding - 1));
+}
+
+}  // namespace
+
+Prices::Prices(const MemoryPolicy& policy, size_t rank, size_t scouts, bool is_in_team)
+    : policy_(policy),
+      dense_row_(
+          padded_bytes(rank) * (is_in_team ? policy.dense_copies_in_team : policy.dense_copies) +
+          padded_bytes(scouts) * (is_in_team ? policy.scout_copies_in_team : policy.scout_copies)),
+      packed_copies_(is_in_team ? policy.packed_copies_in_team : policy.packed_copies) {}
+
+double Prices::of(const Holdings& holdings) const {
+  return policy_.cell_copies * holdings.cell_bytes + packed_copies_ * holdings.packed_row_bytes +
+         policy_.label_bytes * holdings.labels + policy_.row_overhead_bytes * holdings.rows +
+         of_dense_rows(holdings.rows);
+}
+
+double Prices::of_new_label() const { return of(kNewLabel); }
+
+MemoryPlan::MemoryPlan(const MemoryPolicy& policy, uint64_t limit_bytes, uint64_t client_bytes)
+    : policy_(policy),
+      limit_(limit_bytes),
+      room_(std::max(
+          most_resident() - policy.work_share * limit_ - client_bytes - policy.empty_node_bytes,
+          1.0)) {}
+
+MemoryBudget MemoryPlan::budget(double price, double price_of_dense_rows) const {
+  const double least = policy_.work_share * limit_;
+  const double bytes = std::max(least + room_ - price, kWorkWhenOverfull * least);
+  return {.refresh = price_of_dense_rows + policy_.refresh_share * bytes,
+          .flush = policy_.flush_share * bytes,
+          .survey = policy_.survey_share * bytes,
+          .save = policy_.save_share * bytes,
+          .old_versions = policy_.old_versions_share * bytes};
+}
+
+double cluster_room(const ledger::State& state, double usual_room) {
+  const auto rooms_of = [&](std::span<const NodeId> nodes) {
+    std::vector<double> rooms;
+    for (const NodeId node : nodes) {
+      const ledger::Member* member = state.roster.find(node);
+      rooms.push_back(member != nullptr && member->room_bytes > 0 ? member->room_bytes
+                                                                  : usual_room);
+    }
+    return rooms;
+  };
+  const std::vector<double> of_heirs = rooms_of(*state.work.heirs());
+  if (of_heirs.empty()) return usual_room * std::max<size_t>(state.roster.members.size(), 1);
+  return std::min(
+      std::ranges::min(of_heirs) * of_heirs.size(),
+      ledger::room_after_failure(rooms_of(state.roster.voters().list()), state.spared_members()));
+}
+
+}  // namespace tidecp::intake
