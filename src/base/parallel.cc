@@ -11,6 +11,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/spill.h"
+
 namespace tidecp {
 namespace {
 
@@ -65,6 +67,7 @@ struct Loop {
     in_loop = true;
     for (size_t item = next++; item < items; item = next++) {
       try {
+        spill::trim();
         body(item, slot);
       } catch (...) {
         std::call_once(failed, [this] { failure = std::current_exception(); });
@@ -113,7 +116,10 @@ void add_helper(const std::shared_ptr<Loop>& loop, int slots, int slot = 1) {
 void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> body) {
   const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));
   if (slots <= 1) {
-    for (size_t item = 0; item < items; ++item) body(item, 0);
+    for (size_t item = 0; item < items; ++item) {
+      spill::trim();
+      body(item, 0);
+    }
     return;
   }
   const auto loop = std::make_shared<Loop>(items, body);

@@ -1,5 +1,7 @@
 #include "intake/memory_plan.h"
 
+#include <cmath>
+
 #include "cluster/ledger/rooms.h"
 #include "tensor/matrix.h"
 
@@ -15,6 +17,16 @@ constexpr double kWorkWhenOverfull = 0.25;
 double padded_bytes(size_t columns) {
   constexpr size_t kPadding = tensor::Matrix::kPadding;
   return sizeof(float) * ((columns + kPadding - 1) & ~(kPadding - 1));
+}
+
+std::vector<double> rooms_of(std::span<const NodeId> nodes, const ledger::Roster& roster,
+                             double usual_room) {
+  std::vector<double> rooms;
+  for (const NodeId node : nodes) {
+    const ledger::Member* member = roster.find(node);
+    rooms.push_back(member != nullptr && member->room_bytes > 0 ? member->room_bytes : usual_room);
+  }
+  return rooms;
 }
 
 }  // namespace
@@ -41,6 +53,16 @@ MemoryPlan::MemoryPlan(const MemoryPolicy& policy, uint64_t limit_bytes, uint64_
           most_resident() - policy.work_share * limit_ - client_bytes - policy.empty_node_bytes,
           1.0)) {}
 
+double MemoryPlan::excess_allowed(double free_disk_bytes) const {
+  return policy_.most_excess * std::min(free_disk_bytes / limit_, 1.0);
+}
+
+double MemoryPlan::heap_ceiling(double price) const {
+  const double excess = std::clamp((price / room_ - 1) / policy_.most_excess, 0.0, 1.0);
+  return std::lerp(policy_.heap_share, policy_.heap_share_at_most_excess, excess) *
+         std::max(limit_ - policy_.empty_node_bytes, 0.0);
+}
+
 MemoryBudget MemoryPlan::budget(double price, double price_of_dense_rows) const {
   const double least = policy_.work_share * limit_;
   const double bytes = std::max(least + room_ - price, kWorkWhenOverfull * least);
@@ -51,21 +73,17 @@ MemoryBudget MemoryPlan::budget(double price, double price_of_dense_rows) const 
           .old_versions = policy_.old_versions_share * bytes};
 }
 
-double cluster_room(const ledger::State& state, double usual_room) {
-  const auto rooms_of = [&](std::span<const NodeId> nodes) {
-    std::vector<double> rooms;
-    for (const NodeId node : nodes) {
-      const ledger::Member* member = state.roster.find(node);
-      rooms.push_back(member != nullptr && member->room_bytes > 0 ? member->room_bytes
-                                                                  : usual_room);
-    }
-    return rooms;
-  };
-  const std::vector<double> of_heirs = rooms_of(*state.work.heirs());
-  if (of_heirs.empty()) return usual_room * std::max<size_t>(state.roster.members.size(), 1);
-  return std::min(
-      std::ranges::min(of_heirs) * of_heirs.size(),
-      ledger::room_after_failure(rooms_of(state.roster.voters().list()), state.spared_members()));
+double room_of_voters(const ledger::State& state, double usual_room, double excess) {
+  const std::vector<double> rooms =
+      rooms_of(state.roster.voters().list(), state.roster, usual_room);
+  return rooms.empty() ? usual_room
+                       : ledger::room_after_failure(rooms, state.spared_members(), excess);
+}
+
+double cluster_room(const ledger::State& state, double usual_room, double excess) {
+  const double most = room_of_voters(state, usual_room, excess);
+  const std::vector<double> rooms = rooms_of(*state.work.heirs(), state.roster, usual_room);
+  return rooms.empty() ? most : std::min(most, std::ranges::min(rooms) * rooms.size());
 }
 
 }  // namespace tidecp::intake

@@ -2,9 +2,9 @@
 
 // How a node divides its memory limit. A fixed part of it is the *room* for the node's share of the
 // tensor. A share has a *price*, which follows from counts alone, so it is the same on any machine
-// and after a restart. Batches are accepted while the whole tensor would fit the rooms that outlast
-// a failure. Whatever the share leaves is lent to work, which must fit its MemoryBudget.
-// See journal/memory-budgets.md.
+// and after a restart. Batches are accepted while the tensor fits the nodes' rooms. Whatever a
+// share leaves is lent to work, which must fit its MemoryBudget. After a failure a share may pass
+// its room, and the excess then goes to disk (base/spill.h). See journal/memory-budgets.md.
 
 #include "base/memory_budget.h"
 #include "cluster/ledger/state.h"
@@ -16,6 +16,16 @@ struct MemoryPolicy {
   double empty_node_bytes = 30e6;
   double system_share = 0.05;  // For the kernel's buffers, and the least page cache.
   double work_share = 0.12;    // What work has when the room is full.
+
+  // A node may inherit so much more than its room, if its disk has the space. What one step of a
+  // refresh reads and writes then still fits in memory.
+  double most_excess = 0.5;
+
+  // Blocks spill once the heap takes this share of the limit. A node with an excess keeps more of
+  // its memory for the pages of those that have.
+  double heap_share = 0.85;
+  double heap_share_at_most_excess = 0.5;
+  double trimmed_share = 0.9;  // With those pages too, it is kept to about this.
 
   // A node needs so many times the bytes of its cells and labels, since a merge or a snapshot holds
   // some twice. Its packed rows are also in older versions, and on a team in its peers' copies.
@@ -83,6 +93,12 @@ class MemoryPlan {
   double room() const { return room_; }
   double most_resident() const { return (1 - policy_.system_share) * limit_; }
 
+  // The share of its room by which a failure may pass that.
+  double excess_allowed(double free_disk_bytes) const;
+
+  // The heap above which blocks spill, beside a share of that price.
+  double heap_ceiling(double price) const;
+
   // The budgets beside a share of that price, whose dense rows are the refresh's already.
   MemoryBudget budget(double price, double price_of_dense_rows) const;
 
@@ -92,8 +108,11 @@ class MemoryPlan {
   double room_;
 };
 
-// The highest price of the whole tensor that fits the workers now, and the voters after any
-// minority has failed. A member whose room is not recorded is taken to have `usual_room`.
-double cluster_room(const ledger::State& state, double usual_room);
+// The highest price of the whole tensor that fits the voters if all work, and with that `excess`
+// after any minority has failed. A member whose room is not recorded is taken to have `usual_room`.
+double room_of_voters(const ledger::State& state, double usual_room, double excess);
+
+// The same, unless the nodes that take tiles now have less.
+double cluster_room(const ledger::State& state, double usual_room, double excess);
 
 }  // namespace tidecp::intake

@@ -45,7 +45,7 @@ class ClusterRoom : public testing::Test {
 
   double room_of(std::vector<NodeId> workers, const fragments::NodeSet& spared = {}) {
     apply(ledger::SparingAttempt{{std::move(workers)}, spared});
-    return cluster_room(state_, 50);
+    return cluster_room(state_, 50, 0);
   }
 
   void apply(const ledger::Record& record) { state_.apply(++index_, record); }
@@ -58,6 +58,14 @@ TEST_F(ClusterRoom, IsThatOfTheLeastMajority) {
   found({100, 100, 100, 100, 100});
   EXPECT_EQ(room_of({0, 1, 2, 3, 4}), 300);
   EXPECT_EQ(room_of({0, 1, 2}), 300);
+}
+
+TEST_F(ClusterRoom, TheDisksTakeTheExcessOfAFailureButOfNoBatch) {
+  found({100, 100, 100, 100, 100});
+  apply(ledger::Attempt{{0, 1, 2, 3, 4}});
+  EXPECT_EQ(cluster_room(state_, 0, 0.5), 450);
+  apply(ledger::Attempt{{0, 1, 2, 3}});
+  EXPECT_EQ(cluster_room(state_, 0, 0.5), 400);
 }
 
 TEST_F(ClusterRoom, AMidSizedNodeBoundsItEvenWhileAway) {

@@ -1,5 +1,6 @@
 #include "node/memory_watch.h"
 
+#include "base/spill.h"
 #include "cluster/ledger/refusals.h"
 #include "cp/search/search.h"
 
@@ -44,6 +45,7 @@ void MemoryWatch::note_work() {
 
 void MemoryWatch::describe(leader::Report& report) {
   if (!has_limit()) return;
+  excess_allowed_ = plan_.excess_allowed(report.disk_room_bytes.value.value_or(0) + spill::bytes());
   look();
   Env& env = site_.rpc.env();
   const engine::Progress& progress = worker_.progress();
@@ -64,7 +66,7 @@ void MemoryWatch::describe(leader::Report& report) {
   footprint.room_bytes = room_bytes();
   if (!is_counted || !worker_.published_share()) return;
   footprint.share_bytes = std::max<double>(price_, 1);
-  footprint.planned_bytes = is_full_ ? 0 : cluster_room();
+  footprint.planned_bytes = is_full_ ? 0 : cluster_room(0);
 }
 
 // A count walks all rows, so it is made beside the rounds.
@@ -93,10 +95,11 @@ void MemoryWatch::look() {
     price_of_dense_rows_ = prices().of_dense_rows(held->rows);
   }
   const std::optional<double> shares = held ? shares_like_own() : std::nullopt;
-  const double room = cluster_room();
+  const double room = cluster_room(excess_allowed_);
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
+  spill::set_ceiling(plan_.heap_ceiling(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ =
       options_.memory_limit_bytes * (tensor / room * plan_.room() + fixed) / (plan_.room() + fixed);
@@ -145,9 +148,13 @@ std::optional<double> MemoryWatch::shares_like_own() const {
   return std::clamp(all / own, 1.0, heirs);
 }
 
-double MemoryWatch::cluster_room() const {
+double MemoryWatch::usual_room() const {
   const uint64_t least = state_.work.sizing.least_room_bytes;
-  return intake::cluster_room(state_, least > 0 ? least : plan_.room());
+  return least > 0 ? least : plan_.room();
+}
+
+double MemoryWatch::cluster_room(double excess) const {
+  return intake::cluster_room(state_, usual_room(), excess);
 }
 
 double MemoryWatch::tensor_price(std::optional<double> shares) const {
@@ -162,10 +169,11 @@ void MemoryWatch::allow(double free_bytes, double room, bool is_counted) {
   const ledger::Catalog& catalog = state_.catalog;
   const auto weight_of = [&](double bytes) -> uint64_t { return bytes / policy.entry_bytes; };
   const size_t workers = std::max<size_t>(state_.work.workers->size(), 1);
-  intake::Allowance allowance{.free = weight_of(free_bytes),
-                              .if_empty = weight_of(room),
-                              .spare = weight_of(policy.window_share * room / workers),
-                              .label_weight = prices().of_new_label() / policy.entry_bytes};
+  intake::Allowance allowance{
+      .free = weight_of(free_bytes),
+      .if_empty = weight_of(intake::room_of_voters(state_, usual_room(), policy.most_excess)),
+      .spare = weight_of(policy.window_share * room / workers),
+      .label_weight = prices().of_new_label() / policy.entry_bytes};
   if (is_counted) {
     const auto least = std::max(catalog.saved_through, state_.published_through());
     const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());

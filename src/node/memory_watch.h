@@ -47,7 +47,8 @@ class MemoryWatch {
   intake::Prices prices() const;
   std::optional<intake::Holdings> holdings() const;
   std::optional<double> shares_like_own() const;
-  double cluster_room() const;
+  double usual_room() const;
+  double cluster_room(double excess) const;
   double tensor_price(std::optional<double> shares) const;
   void allow(double free_bytes, double room, bool is_counted);
 
@@ -61,6 +62,7 @@ class MemoryWatch {
   RowCount counted_;
   std::atomic<double> price_ = 0;  // Of its share, when it last had a whole one.
   std::atomic<double> price_of_dense_rows_ = 0;
+  double excess_allowed_ = 0;
   uint64_t needed_bytes_ = 0;
   uint64_t entries_applied_ = 0;  // At the last look.
   bool is_full_ = false;

@@ -12,6 +12,7 @@
 #include <new>
 
 #include "base/parallel.h"
+#include "base/spill.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -79,6 +80,7 @@ struct alignas(64) Spares {
 
 // Nobody waits for the lock, since a thread of the lowest priority may hold it.
 void* allocate_buffer(size_t bytes) {
+  if (void* const spilled = spill::allocate(bytes)) return spilled;
   Spares* const spares = Spares::of(bytes);
   if (spares == nullptr) return allocate_aligned(bytes);
   if (const std::unique_lock lock(spares->mutex, std::try_to_lock);
@@ -96,10 +98,12 @@ void free_buffer(void* memory, size_t bytes) {
     const std::unique_lock lock(spares->mutex, std::try_to_lock);
     if (lock && spares->buffers.size() < most) return spares->buffers.push_back(memory);
   }
-  std::free(memory);
+  if (bytes < spill::kLeastBlockBytes || !spill::release(memory)) std::free(memory);
 }
 
-Pages::Pages(size_t bytes, bool lives_long) : size_(bytes) {
+Pages::Pages(size_t bytes, bool lives_long)
+    : data_(static_cast<std::byte*>(spill::allocate(bytes))), size_(bytes) {
+  if (data_ != nullptr) return;
   if (lives_long && bytes >= kLeastMappedBytes && mappings < kMostMappings) data_ = map(bytes);
   mapped_ = data_ != nullptr;
   if (mapped_) {
@@ -117,7 +121,7 @@ Pages::~Pages() {
     munmap(data_, size_);
     --mappings;
     bytes_in_mappings -= size_;
-  } else {
+  } else if (size_ < spill::kLeastBlockBytes || !spill::release(data_)) {
     std::free(data_);
   }
 }

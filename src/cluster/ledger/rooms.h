@@ -10,7 +10,8 @@ size_t most_spared(size_t nodes);
 
 // How many bytes of the tensor nodes with these rooms still hold once a largest minority has
 // failed. Tiles are shared evenly, so each small node either bounds all others or is spared,
-// whichever holds more. Up to `already_spared` may be, if that is more than most_spared().
-double room_after_failure(std::vector<double> rooms, size_t already_spared);
+// whichever holds more. Up to `already_spared` may be, if that is more than most_spared(). The
+// survivors may pass their rooms by a share of `excess`, but only because of the failure.
+double room_after_failure(std::vector<double> rooms, size_t already_spared, double excess = 0);
 
 }  // namespace tidecp::ledger

@@ -28,8 +28,7 @@ struct Progress {
   uint64_t stored_cells = 0;
   uint64_t stored_bytes = 0;  // Of its cells, labels and rows.
   size_t stored_labels = 0;
-  size_t staged_labels = 0;  // When it last staged a version.
-  size_t dead_labels = 0;    // Stored ones that the first refresh after an upgrade will shed.
+  size_t dead_labels = 0;  // Stored ones that the first refresh after an upgrade will shed.
 
   double stream_pace = 0;  // See StreamPace.
 
@@ -44,7 +43,6 @@ struct Progress {
   uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.
   uint64_t rounds = 0;
   uint64_t refreshes = 0;
-  bool has_refreshed_in_full = false;
   uint64_t checkpoints = 0;
   uint64_t moved_bytes = 0;
   partition::Evenness evenness;  // Of the rounds in which this node was the root.

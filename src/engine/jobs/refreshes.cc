@@ -121,10 +121,7 @@ void Refreshes::finish() {
   shop_.share.unchecked = {};
   if (shop_.share.model.watch) shop_.share.unchecked.push(std::move(missed));
   shop_.share.checked_through = frozen_through_;
-  shop_.env().locked([&] {
-    ++shop_.progress.refreshes;
-    shop_.progress.has_refreshed_in_full |= refreshed.model.has_value();
-  });
+  shop_.env().locked([&] { ++shop_.progress.refreshes; });
 }
 
 cp::Refreshed Refreshes::take() {

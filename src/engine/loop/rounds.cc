@@ -128,8 +128,6 @@ void Rounds::note_share() {
     progress_.stored_bytes = stored_bytes;
     progress_.stored_labels = share_.store.label_count();
     progress_.dead_labels = dead_labels;
-    if (!progress_.gate_closed || progress_.awaits_search)
-      progress_.staged_labels = progress_.stored_labels;
   });
 }
 

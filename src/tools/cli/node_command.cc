@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "base/parallel.h"
+#include "base/spill.h"
 #include "env/os/durable.h"
 #include "env/os/real_env.h"
 #include "node/node.h"
@@ -239,6 +240,7 @@ void await_sigterm() {
   if (!flags.join.empty()) check_port_is_free(bound.front(), flags.port);
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
+  spill::start(flags.dir, options.memory.trimmed_share * options.memory_limit_bytes);
   os::RealEnv env(machine);
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });

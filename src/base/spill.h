@@ -1,0 +1,32 @@
+#pragma once
+
+// Large blocks *spill* when the process has no memory left for them: each becomes a mapping of a
+// file with no name. Its pages are then page cache, which the kernel writes out instead of killing
+// the process. Nothing spills until start() is called. All functions are thread-safe.
+
+#include <cstddef>
+#include <string>
+
+namespace tidecp::spill {
+
+inline constexpr size_t kLeastBlockBytes = size_t{1} << 20;
+
+// Call it once, before any other thread allocates a large block. The files go in `folder`.
+void start(const std::string& folder, size_t most_resident_bytes);
+
+// A block spills if it would take the memory that has no file behind it past this.
+void set_ceiling(size_t bytes);
+
+// Returns null if the block should lie in memory, or must because the disk has no room for it.
+void* allocate(size_t bytes);
+
+// Returns false if that block did not come from allocate().
+bool release(void* block);
+
+// Hands the spilled pages back to the page cache if the process is too large. They keep their
+// content. It costs nothing unless something has spilled, so call it between small steps of work.
+void trim();
+
+size_t bytes();  // Of the blocks that have spilled.
+
+}  // namespace tidecp::spill

@@ -1,0 +1,45 @@
+#include "base/spill.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <numeric>
+#include <span>
+
+namespace tidecp {
+namespace {
+
+size_t resident_bytes_of_files() {
+  size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages >> pages;
+  return pages * getpagesize();
+}
+
+TEST(Spill, ABlockPastTheCeilingLeavesTheProcessAndKeepsItsContent) {
+  constexpr size_t kWords = 4 << 20;
+  constexpr size_t kBytes = kWords * sizeof(uint64_t);
+  spill::start(testing::TempDir(), 1);
+  spill::set_ceiling(SIZE_MAX);
+  EXPECT_EQ(spill::allocate(kBytes), nullptr);
+  spill::set_ceiling(0);
+  EXPECT_EQ(spill::allocate(spill::kLeastBlockBytes - 1), nullptr);
+
+  void* const block = spill::allocate(kBytes);
+  ASSERT_NE(block, nullptr);
+  EXPECT_EQ(spill::bytes(), kBytes);
+  const std::span words(static_cast<uint64_t*>(block), kWords);
+  std::iota(words.begin(), words.end(), 1);
+  const size_t before = resident_bytes_of_files();
+  spill::trim();
+  EXPECT_LT(resident_bytes_of_files() + kBytes / 2, before);
+  EXPECT_EQ(std::reduce(words.begin(), words.end()), kWords * (kWords + 1) / 2);
+
+  int other = 0;
+  EXPECT_FALSE(spill::release(&other));
+  EXPECT_TRUE(spill::release(block));
+  EXPECT_EQ(spill::bytes(), 0);
+}
+
+}  // namespace
+}  // namespace tidecp
