@@ -17,7 +17,6 @@ constexpr const char* kQueueIsFull = "batches arrive faster than they are publis
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
 constexpr Duration kDoubtAfter = 1s;
-constexpr Duration kAllowanceGap = 50ms;
 constexpr size_t kQueueBatches = 4096;
 
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
@@ -232,11 +231,6 @@ void Intake::wait_for_queue(const Batch& batch) {
     entries_in_line_ -= entries;
   };
   const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
-  // The batches ahead of it take less memory once they are stored.
-  while (!room_.fits(batch) && room_.on_its_way() > 0 && !cluster_refuses_all() &&
-         rpc_.env().now() + kAllowanceGap < deadline) {
-    rpc_.env().sleep(kAllowanceGap);
-  }
   writer_.wait_until(deadline, [&] { return has_room_in_queue(entries) || cluster_refuses_all(); });
 }
 
