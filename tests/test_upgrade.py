@@ -114,7 +114,7 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     last = unpack_poor_model("hosts", tmp_path)
-    cluster = start_cluster(3, "--memory-limit-mb", 80)
+    cluster = start_cluster(3, "--memory-limit-mb", 60)
     eventually("a refusal", lambda: "needs a higher limit" in cluster.describe().get("refusal", ""))
     assert version_of(cluster, f"{last['version']}/components")["components"]
     assert not any(node["refreshes"] for node in cluster.describe()["nodes"])
