@@ -12,13 +12,14 @@ namespace tidecp::node {
 class BatchService final : public serve::BatchService {
  public:
   BatchService(Env& env, ledger::Ledger& ledger, Readiness& readiness, intake::Intake& intake,
-               intake::Window& window, uint64_t memory_limit_bytes)
+               intake::Window& window, uint64_t memory_limit_bytes, BootId boot)
       : env_(env),
         ledger_(ledger),
         readiness_(readiness),
         intake_(intake),
         window_(window),
-        memory_limit_bytes_(memory_limit_bytes) {}
+        memory_limit_bytes_(memory_limit_bytes),
+        known_labels_(boot) {}
 
   void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
@@ -43,7 +44,7 @@ class BatchService final : public serve::BatchService {
   intake::Intake& intake_;
   intake::Window& window_;
   const uint64_t memory_limit_bytes_;
-  intake::KnownLabels known_labels_{env_.random()};
+  intake::KnownLabels known_labels_;
 };
 
 }  // namespace tidecp::node

@@ -85,7 +85,8 @@ class Node {
   Census census_;
 
   Readiness readiness_{env_, ledger_, presence_, options_.self};
-  BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes};
+  BatchService batches_{env_, ledger_, readiness_, intake_, window_, options_.memory_limit_bytes,
+                        boot_};
   VersionService versions_{env_, ledger_, readiness_, reads_, archive_};
   FindingService findings_{env_, ledger_, readiness_};
   QueryService queries_{reads_, memory_, options_};
