@@ -14,6 +14,7 @@ from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.record import FULL_DISKS
 from promises.workload import FIRST_HOUR, HEADER, Workload
+from test_room_for_failures import hosts
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
@@ -59,10 +60,11 @@ def expect_refusal(trial: Trial, cause: str) -> None:
 
 
 def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """Parsing is far cheaper than a round at this rank, so the flood offers many times what the nodes can do."""
+    """Parsing is far cheaper than modelling new hosts, so the flood offers many times what the nodes can do."""
     cluster = start_cluster(3, "--memory-limit-mb", 600, rank=32)
     trial = start_trial(cluster)
-    with flood(trial, generated_batches(200_000, 100_000), connections=64):
+    bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 1_000_000, 100_000)]
+    with flood(trial, bodies, connections=64):
         trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")

@@ -67,8 +67,9 @@ def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_th
     """Retention lets the batch of a new hour into a full cluster."""
     nodes = found(machines, 200, 200, 120)
     kill(nodes[2:], signal.SIGTERM)
-    for seq in itertools.count():
-        has_room = has_room_for(machines, nodes[:2], f"fill/{seq}", hosts(seq * BATCH, BATCH))
+    assert_room_for(machines, nodes[:2], "load/0", hosts(0, 15 * BATCH))
+    for seq in itertools.count(15, 2):
+        has_room = has_room_for(machines, nodes[:2], f"fill/{seq}", hosts(seq * BATCH, 2 * BATCH - 200))
         if not has_room or refusal_for_memory(machines, nodes[0]):
             break
     nodes[2].start()

@@ -192,7 +192,10 @@ def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartC
     """Retention lets the batch of a new hour into a full cluster."""
     limit_mb, size = 120, 10_000
     cluster = start_cluster(5, "--memory-limit-mb", limit_mb, "--retain-hours", 24, rank=16)
-    for seq in itertools.count():
+    for seq in range(0, 32, 8):  # Each batch takes a refresh, so the first are large.
+        body = hosts(seq * size, 8 * size)
+        latest(cluster, eventually("a 200", lambda: put(cluster, f"fill/{seq}", body).json().get("version")))  # noqa: B023
+    for seq in itertools.count(32):
         if (reply := put(cluster, f"fill/{seq}", hosts(seq * size, size))).status == 200:
             continue
         assert reply.status == 429
