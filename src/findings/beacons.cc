@@ -122,14 +122,13 @@ double Calls::bar() const {
 
 bool Calls::is_crowded() const { return bar() == kPolicy.sure_bits; }
 
-bool Verdict::admits(uint64_t circle, const Timer& timer) const {
+double Verdict::bar_of(uint64_t circle) const {
   const auto bar = bars.find(circle);
-  return bar != bars.end() && timer.bits >= bar->second;
+  return bar != bars.end() ? bar->second : HUGE_VAL;
 }
 
 void TargetCounts::add(const TargetCounts& other) {
   for (const auto& [circle, calls] : other.by_circle) by_circle[circle].add(calls);
-  passed_over |= other.passed_over;
 }
 
 Verdict TargetCounts::judge() const {

@@ -32,14 +32,13 @@ struct Verdict {
   std::map<uint64_t, double> bars;  // For the circles that may have any.
   bool is_rare = false;             // Among all its callers.
 
-  bool admits(uint64_t circle, const Timer& timer) const;
+  double bar_of(uint64_t circle) const;
   bool operator==(const Verdict&) const = default;
 };
 
 // What is counted about one destination. The counts of workers add.
 struct TargetCounts {
   std::map<uint64_t, Calls> by_circle;  // See circle_of().
-  bool passed_over = false;             // By a worker that knows it to be popular.
 
   void add(const TargetCounts& other);
   Verdict judge() const;

@@ -9,12 +9,20 @@
 #include "tensor/run.h"
 
 namespace tidecp::findings {
+namespace {
 
 using flows::kDst;
 using flows::kSrc;
 
+void mark(uint8_t& byte, uint8_t bit) {
+  const std::atomic_ref callers(byte);
+  if ((callers.load(std::memory_order_relaxed) & bit) == 0) callers |= bit;
+}
+
+}  // namespace
+
 size_t BusyHosts::spot_of(tensor::Index destination, uint64_t circle) const {
-  if (circle == 0 || shared_ == 0) return shared_ + destination;
+  if (shared_ == 0) return shared_ + destination;
   return mix(circle << 32 | destination) & (shared_ - 1);
 }
 
@@ -37,20 +45,22 @@ void BusyHosts::count(const tensor::Run& run, const tensor::Labels& sources) {
       if (is_good) continue;
       const tensor::Index host = block.index[kDst][i];
       const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
-      const std::atomic_ref callers(callers_[spot_of(host, circle)]);
-      if ((callers.load(std::memory_order_relaxed) & bit) == 0)
-        callers.fetch_or(bit, std::memory_order_relaxed);
+      mark(callers_[shared_ + host], bit);
+      if (shared_ > 0) mark(callers_[spot_of(host, circle)], bit);
     }
   }
 }
 
 void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
-                       const Networks& known_good) {
+                       const Terms& terms) {
+  const Networks& known_good = terms.known_good.hosts();
   const tensor::Labels destinations = store.labels()[kDst];
   const auto stored = static_cast<uint64_t>(store.nonzeros());
   const tensor::Labels sources = store.labels()[kSrc];
   sources_.update(sources);
-  const size_t shared = sources_.has_any() ? std::bit_ceil(stored / 2 + (1 << 16)) : 0;
+  const size_t shared = sources_.has_any()
+                            ? std::bit_floor(std::min(stored, terms.bytes_of_one_use()) + (1 << 17))
+                            : 0;
   counted_ += changes.pieces();
   // Tiles that move in bring cells that were not counted, and counted cells expire.
   const bool is_current = destinations.agrees_with(known_) && counted_ >= stored - stored / 4 &&
@@ -76,7 +86,9 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
 }
 
 bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
-  return std::popcount(callers_[spot_of(destination, circle)]) >= kPolicy.callers_of_busy_host;
+  return std::popcount<uint8_t>(callers_[shared_ + destination] &
+                                callers_[spot_of(destination, circle)]) >=
+         kPolicy.callers_of_busy_host;
 }
 
 }  // namespace tidecp::findings

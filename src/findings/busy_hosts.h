@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "findings/networks.h"
+#include "findings/report.h"
 #include "findings/sites.h"
 #include "tensor/cell_store.h"
 
@@ -15,8 +15,7 @@ class BusyHosts {
  public:
   // `changes` are those since the last call. It counts only them, unless much else has happened to
   // the store: to count all cells costs about 2 ns each.
-  void update(const tensor::CellStore& store, const tensor::Cells& changes,
-              const Networks& known_good);
+  void update(const tensor::CellStore& store, const tensor::Cells& changes, const Terms& terms);
 
   // Whether the indexes of these labels are those that contains() takes.
   bool knows(const tensor::Labels& destinations) const { return destinations.agrees_with(known_); }
@@ -33,8 +32,9 @@ class BusyHosts {
   tensor::Labels known_;
   Networks known_good_ = Networks::of({});
   SiteWatch sources_;
-  // Each caller sets a bit. The first `shared_` are of the circles of sites, under hashes, since a
-  // byte for each could take as much memory as the cells. Then comes circle 0 of each destination.
+  // Each caller sets a bit. If there are sites, the first `shared_` are of circles, under hashes,
+  // since a byte for each could take as much memory as the cells. Then comes each destination's
+  // byte for all circles, so that collisions never make a stranger busy.
   std::vector<uint8_t> callers_;
   size_t shared_ = 0;
   uint64_t counted_ = 0;

@@ -1,91 +1,125 @@
 #include "findings/caller_counter.h"
 
-#include "findings/pace.h"
-#include "findings/policy.h"
+#include <atomic>
+#include <ranges>
+
+#include "findings/precedent.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
 
 using flows::kDst;
 using flows::kHour;
+using std::memory_order_relaxed;
 
-CallerCounter::CallerCounter(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-                             uint64_t bin_seconds)
-    : labels_(labels), bin_seconds_(bin_seconds), counts_(labels[kDst].size()) {
-  // A few stray rows from the future must not make every young beacon look as if it had stopped.
-  const std::map<Key, int64_t> by_time = store.nonzeros_by_time();
-  for (const auto& [bin, nonzeros] : by_time) {
-    if (100 * nonzeros * static_cast<int64_t>(by_time.size()) >= store.nonzeros())
-      newest_bin_ = bin.low;
-  }
+std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, double least_bits) {
+  const Beats beats = beats_of(fibre, reader.labels[kHour]);
+  std::optional<Timer> timer = timer_of(beats, reader.terms.bin_seconds);
+  if (!timer || timer->bits < least_bits) return std::nullopt;
+  timer->caller.source = reader.labels[flows::kSrc][fibre.src];
+  timer->caller.bins = bins_of(beats, reader.terms.bin_seconds);
+  timer->caller.is_probe =
+      is_probe(beats, reader.labels[flows::kPort][fibre.port], reader.terms.retained_bins);
+  return timer;
 }
 
-// Of a fibre that is not steady: whether it has shown enough of itself, or has missed too many
-// bins.
-bool CallerCounter::is_hopeless(const Fibre& fibre) const {
-  uint64_t first = newest_bin_;
-  for (const Fibre::Cell& cell : fibre.cells) first = std::min(first, labels_[kHour][cell.bin].low);
-  return (fibre.cells.size() > kPolicy.steady_bins && fibre.flows() >= kPolicy.steady_flows) ||
-         fibre.cells.size() * bin_seconds_ < kPolicy.steady_share * (newest_bin_ - first);
-}
-
-CallerCounter::Intake::~Intake() {
-  for (const Pending& pending : pending_) flush(pending);
-  for (const Pending& pending : evicted_) flush(pending);
-}
-
-void CallerCounter::Intake::flush(const Pending& pending) {
-  if (pending.strangers == 0) return;
-  Counts& counts = counter_.counts_[pending.destination];
-  counts.strangers.fetch_add(pending.strangers, std::memory_order_relaxed);
-  counts.hopeless.store(counts.hopeless + pending.hopeless, std::memory_order_relaxed);
-}
-
+// Threads that race may lose a stranger, which is much cheaper than to prevent it.
 void CallerCounter::Intake::add(const Fibre& fibre) {
-  Counts& counts = counter_.counts_[fibre.dst];
+  const std::vector<tensor::Labels>& labels = reader_.labels;
   if (std::exchange(source_, fibre.src) != fibre.src)
-    source_is_sited_ = site_of(counter_.labels_[flows::kSrc][fibre.src]) != 0;
-  if (source_is_sited_ && !counts.is_shared && site_of(counter_.labels_[kDst][fibre.dst]) == 0)
-    counts.is_shared = true;
-  if (const std::optional<Timer> timer =
-          timer_of(fibre, counter_.labels_[kHour], counter_.bin_seconds_)) {
-    counts.steady.fetch_add(1, std::memory_order_relaxed);
-    if (timer->bits >= kPolicy.sure_bits) counts.has_lasting = true;
-    return;
+    source_is_sited_ = site_of(labels[flows::kSrc][fibre.src]) != 0;
+  if (source_is_sited_) {
+    const std::atomic_ref word(counter_.shared_.words[fibre.dst / 32]);
+    const uint32_t bit = 1U << fibre.dst % 32;
+    if ((word.load(memory_order_relaxed) & bit) == 0 && site_of(labels[kDst][fibre.dst]) == 0)
+      word |= bit;
   }
-  Pending& pending = pending_[fibre.dst & (pending_.size() - 1)];
-  if (pending.destination != fibre.dst) {
-    __builtin_prefetch(&counter_.counts_[pending.destination], 1);
-    Pending& place = evicted_[evictions_++ % evicted_.size()];
-    flush(std::exchange(place, std::exchange(pending, {fibre.dst})));
+  if (const std::optional<Timer> timer = timer_of(fibre, labels[kHour], counter_.bin_seconds_)) {
+    ++steady_[fibre.dst];
+    if (timer->bits >= kPolicy.sure_bits &&
+        std::atomic_ref(counter_.sure_count_)++ < counter_.most_sure_) {
+      Flocks& flocks = sure_.values[labels[kDst][fibre.dst]];
+      flocks.by_port[labels[flows::kPort][fibre.port]].push_back(*caller_of(reader_, fibre, 0));
+    }
+  } else if (!is_recount_ && counter_.is_hopeless(fibre, labels[kHour])) {
+    const std::atomic_ref count(counter_.hopeless_[fibre.dst]);
+    if (const uint16_t before = count.load(memory_order_relaxed); before < UINT16_MAX)
+      count.store(before + 1, memory_order_relaxed);
   }
-  ++pending.strangers;
-  pending.hopeless += counter_.is_hopeless(fibre);
 }
 
-Calls CallerCounter::calls(tensor::Index destination) const {
-  const Counts& it = counts_[destination];
-  return {it.steady, it.strangers};
+void CallerCounter::Intake::finish() {
+  for (const auto& [destination, count] : steady_) {
+    counter_.steady_[destination] += count;
+    uint16_t& hopeless = counter_.hopeless_[destination];
+    if (is_recount_) hopeless -= std::min<uint32_t>(hopeless, count);
+  }
+  counter_.sure_.add(std::exchange(sure_, {}));
+}
+
+void CallerCounter::prepare(const FibreReader& reader) {
+  if (!reader.labels[kDst].agrees_with(destinations_)) *this = {};
+  destinations_ = reader.labels[kDst];
+  hopeless_.reserve(destinations_.size());
+  hopeless_.resize(destinations_.size());
+  shared_.words.resize(destinations_.size() / 32 + 1);
+  bin_seconds_ = reader.terms.bin_seconds;
+  newest_bin_ = KnownTimes::of(reader.store.nonzeros_by_time()).last;
+  most_sure_ = std::min(most_sure_, reader.terms.bytes_of_one_use() / sizeof(Timer));
+}
+
+void CallerCounter::forget(const Networks& sources) {
+  const bool has_all = sure_count_ <= most_sure_;
+  for (Flocks& flocks : std::views::values(sure_.values)) {
+    for (std::vector<Timer>& timers : std::views::values(flocks.by_port)) {
+      const size_t dropped = std::erase_if(
+          timers, [&](const Timer& it) { return sources.contains(it.caller.source); });
+      if (has_all) sure_count_ -= dropped;
+    }
+  }
+}
+
+bool CallerCounter::is_hopeless(const Fibre& fibre, const tensor::Labels& bins) const {
+  if (fibre.cells.size() > kPolicy.steady_bins && fibre.flows() >= kPolicy.steady_flows)
+    return true;
+  uint64_t first = newest_bin_;
+  for (const Fibre::Cell& cell : fibre.cells) first = std::min(first, bins[cell.bin].low);
+  return fibre.cells.size() * bin_seconds_ < kPolicy.steady_share * (newest_bin_ - first);
+}
+
+void CallerCounter::Estimate::add(const Estimate& other) {
+  calls.add(other.calls);
+  needs_reading |= other.needs_reading;
+}
+
+CallerCounter::Estimate CallerCounter::estimate(tensor::Index destination) const {
+  const auto steady = steady_.find(destination);
+  Estimate it{{steady == steady_.end() ? 0 : steady->second, hopeless_[destination]}};
+  it.needs_reading =
+      shared_.contains(destination) || (it.calls.steady > 0 && sure_count_ > most_sure_);
+  if (const auto sure = sure_.values.find(destinations_[destination]); sure != sure_.values.end()) {
+    for (const auto& timers : std::views::values(sure->second.by_port))
+      it.calls.sure += timers.size();
+  }
+  if (it.calls.sure > 0) it.calls.most_bits = static_cast<float>(kPolicy.sure_bits);
+  return it;
 }
 
 // If every worker had too many strangers for its steady callers, so would all of them together.
 std::vector<Key> CallerCounter::suspects() const {
   std::vector<Key> keys;
-  for (size_t index = 0; index < counts_.size(); ++index) {
-    const Counts& it = counts_[index];
-    if (it.steady > 0 && (it.has_lasting || it.is_shared || !calls(index).is_crowded()))
-      keys.push_back(labels_[kDst][index]);
+  for (const auto& [destination, steady] : steady_) {
+    const Estimate it = estimate(destination);
+    if (steady > 0 && (it.needs_reading || it.calls.sure > 0 || !it.calls.is_crowded()))
+      keys.push_back(destinations_[destination]);
   }
   std::ranges::sort(keys);
   return keys;
 }
 
-void CallerCounter::mark_popular(tensor::LabelSet& popular) const {
-  for (size_t index = 0; index < counts_.size(); ++index) {
-    const Counts& it = counts_[index];
-    if (it.hopeless >= kPolicy.strangers_of_popular && Calls{it.steady, it.hopeless}.bar() > 0)
-      popular.insert(index);
-  }
+void CallerCounter::correct(tensor::Index destination, uint64_t steady, uint64_t hopeless) {
+  steady_[destination] = steady;
+  hopeless_[destination] = std::min<uint64_t>(hopeless, UINT16_MAX);
 }
 
 }  // namespace tidecp::findings

@@ -1,76 +1,81 @@
 #pragma once
 
-#include <atomic>
+#include <absl/container/flat_hash_map.h>
 
 #include "findings/beacons.h"
-#include "findings/fibres.h"
-#include "tensor/cell_store.h"
-#include "tensor/label_set.h"
+#include "findings/fibre_reader.h"
 
 namespace tidecp::findings {
 
-// Counts the callers of every destination that one worker's cells name. It borrows its arguments.
+// A fibre as one of a beacon's callers, unless it is not steady or has under `least_bits`.
+std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, double least_bits);
+
+// What one worker's passes over its sources have shown of each destination. It counts too few
+// strangers and too many steady callers, if it errs, so what it takes for crowded surely is.
 class CallerCounter {
  public:
-  CallerCounter(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-                uint64_t bin_seconds);
-
-  // Takes the fibres of one thread. They are counted once it is destroyed.
+  // Takes the fibres of one thread. It borrows its arguments.
   class Intake {
    public:
-    explicit Intake(CallerCounter& counter) : counter_(counter) {}
-    Intake(const Intake&) = delete;
-    Intake& operator=(const Intake&) = delete;
-    ~Intake();
+    // With `is_recount`, any fibre may have been counted before, with fewer flows.
+    Intake(CallerCounter& counter, const FibreReader& reader, bool is_recount)
+        : counter_(counter), reader_(reader), is_recount_(is_recount) {}
 
     void add(const Fibre& fibre);
 
+    // Gives the counter the rest of what it has counted. Only one thread may do so at a time.
+    void finish();
+
    private:
-    // Threads would contend for the counts of the destinations that most fibres name.
-    struct Pending {
-      tensor::Index destination = 0;
-      uint32_t strangers = 0;
-      uint32_t hopeless = 0;
-    };
-
-    void flush(const Pending& pending);
-
     CallerCounter& counter_;
-    std::vector<Pending> pending_ = std::vector<Pending>(4096);
-    std::array<Pending, 16> evicted_{};  // These wait while their counts are fetched.
-    size_t evictions_ = 0;
+    const FibreReader& reader_;
+    bool is_recount_;
+    absl::flat_hash_map<tensor::Index, uint32_t> steady_;
+    ByHost<Flocks> sure_;
     std::optional<tensor::Index> source_;  // Of the last fibre.
     bool source_is_sited_ = false;
   };
 
-  // The destinations that might have a beacon, as far as this worker can tell. If one has, then at
-  // least one worker names it.
+  // Call it before all else in a survey. It forgets all if the labels have other indexes.
+  void prepare(const FibreReader& reader);
+
+  // Drops the sure callers among these, who are then counted again.
+  void forget(const Networks& sources);
+
+  // The destinations that might have a beacon, ascending. If one has, then at least one worker
+  // names it.
   std::vector<Key> suspects() const;
 
-  // The fibres to a destination. Those of sources at a site are only told apart by reading them
-  // again, since a count for each site and destination could take as much memory as the cells.
-  Calls calls(tensor::Index destination) const;
-  bool has_sited_callers(tensor::Index destination) const { return counts_[destination].is_shared; }
+  struct Estimate {
+    Calls calls;
+    // The counts cannot settle it, since its callers are of several circles, or some of the sure
+    // ones were not kept.
+    bool needs_reading = false;
 
-  // Adds the destinations that are unlikely to become rare until their callers have expired.
-  void mark_popular(tensor::LabelSet& popular) const;
+    void add(const Estimate& other);
+  };
+  Estimate estimate(tensor::Index destination) const;
+
+  const ByHost<Flocks>& sure() const { return sure_; }
+  uint64_t newest_bin() const { return newest_bin_; }
+
+  // Takes these exact counts in place of its own.
+  void correct(tensor::Index destination, uint64_t steady, uint64_t hopeless);
+
+  // Of a fibre that is not steady: whether it has shown enough of itself, or has missed too many
+  // bins. A young botnet's other fibres must not make its destination crowded.
+  bool is_hopeless(const Fibre& fibre, const tensor::Labels& bins) const;
 
  private:
-  struct Counts {
-    std::atomic<uint32_t> strangers;
-    std::atomic<uint32_t> steady;
-    // Strangers that will hardly become steady. They are only a hint, so a race may lose some.
-    std::atomic<uint32_t> hopeless;
-    std::atomic<bool> has_lasting;  // A caller that is steady enough for a popular destination.
-    std::atomic<bool> is_shared;    // It is public, and has a caller at a site.
-  };
-
-  bool is_hopeless(const Fibre& fibre) const;
-
-  std::span<const tensor::Labels> labels_;
-  uint64_t bin_seconds_;
+  tensor::Labels destinations_;
+  uint64_t bin_seconds_ = 0;
   uint64_t newest_bin_ = 0;
-  std::vector<Counts> counts_;  // By destination.
+  std::vector<uint16_t> hopeless_;  // By destination.
+  tensor::LabelSet shared_;         // The public ones that have a caller at a site.
+  absl::flat_hash_map<tensor::Index, uint32_t> steady_;
+  ByHost<Flocks> sure_;
+  size_t sure_count_ = 0;  // Of all that were found, of which `most_sure_` are kept.
+  size_t most_sure_ = SIZE_MAX;
 };
 
 }  // namespace tidecp::findings

@@ -10,6 +10,14 @@ using flows::kDst;
 using flows::kPort;
 using flows::kSrc;
 
+size_t Clues::bytes() const {
+  size_t bytes = 2 * sizeof *this;
+  for (const Track& it : moving) bytes += sizeof it + it.beats.size() * sizeof(Beat);
+  for (const auto& [target, it] : shares)
+    bytes += 2 * sizeof it + (it.labels.size() + it.bins.size()) * sizeof(Key);
+  return bytes;
+}
+
 void Tracks::add(const Tracks& other) {
   std::ranges::copy(other.all, std::back_inserter(all));
   is_large |= other.is_large || all.size() > kPolicy.fibres_of_small_source;

@@ -14,6 +14,7 @@ struct Clues {
   Shares shares;
 
   bool empty() const { return moving.empty() && shares.empty(); }
+  size_t bytes() const;  // Of memory, roughly.
 };
 
 // The fibres of a source that lie in some of its tiles. Those of different tiles add up.

@@ -171,10 +171,9 @@ void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& 
 }  // namespace
 
 bool Scope::contains(const Subject& subject) const {
-  if (subject.kind == Kind::kDistributedScan) return is_full();
-  return subject.kind == Kind::kBeacon
-             ? beacons && !std::ranges::binary_search(passed_over, subject.host)
-             : !sources || std::ranges::binary_search(*sources, subject.host);
+  if (is_full() || subject.kind == Kind::kDistributedScan) return is_full();
+  return std::ranges::binary_search(subject.kind == Kind::kBeacon ? destinations : *sources,
+                                    subject.host);
 }
 
 void Surveyed::update(const Surveyed& later) {

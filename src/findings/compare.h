@@ -13,8 +13,7 @@ namespace tidecp::findings {
 // What a survey counted. It says nothing of any other finding.
 struct Scope {
   std::optional<std::vector<Key>> sources;  // The scans of these, ascending, or else of all.
-  bool beacons = true;
-  std::vector<Key> passed_over;  // But not those to these destinations, ascending.
+  std::vector<Key> destinations;  // In the first case also the beacons of these, ascending.
 
   bool is_full() const { return !sources; }
   bool contains(const Subject& subject) const;

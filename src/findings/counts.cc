@@ -77,6 +77,13 @@ void Busiest::add(double more) {
   flows.insert(std::ranges::upper_bound(flows, more, std::greater()), more);
 }
 
+void Tally::add_hosts(const std::vector<Key>& ascending) {
+  unite(hosts, ascending);
+  if (hosts.size() <= kPolicy.most_scanned_hosts) return;
+  last_host = std::max<std::optional<Key>>(last_host, hosts.back());
+  hosts.resize(kPolicy.most_scanned_hosts);
+}
+
 void Tally::add(const Tally& other) {
   for (const auto& [destination, others] : other.busiest) {
     Busiest& own = busiest[destination];
@@ -84,7 +91,8 @@ void Tally::add(const Tally& other) {
   }
   counts.add(other.counts);
   unite(ports, other.ports);
-  unite(hosts, other.hosts);
+  add_hosts(other.hosts);
+  last_host = std::max(last_host, other.last_host);
 }
 
 }  // namespace tidecp::findings

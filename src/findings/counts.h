@@ -5,6 +5,7 @@
 
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -79,7 +80,9 @@ struct Tally {
   std::vector<Key> ports;          // Of `by_destination`, ascending.
   std::vector<Key> hosts;          // Of `by_port`, likewise.
   std::map<Key, Busiest> busiest;  // Of `by_destination`.
+  std::optional<Key> last_host;    // Set if `hosts` had no room for those up to this one.
 
+  void add_hosts(const std::vector<Key>& ascending);
   void add(const Tally& other);
 };
 

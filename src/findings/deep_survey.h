@@ -1,27 +1,30 @@
 #pragma once
 
-#include "findings/report.h"
-#include "tensor/cell_store.h"
-#include "tensor/label_set.h"
+#include "findings/beacon_survey.h"
+#include "findings/census.h"
+#include "findings/delta_team.h"
 
 namespace tidecp::findings {
 
-enum class Depth : uint8_t {
-  kBeacons,  // The cells of the destinations that are not known to be popular, for beacons.
-  kFull,     // Every cell, for scans too.
-};
-
-// One worker's part in the deep surveys, which pass over all of its cells. All that it remembers is
-// where not to look.
+// One worker's part in the deep surveys, which may take long. Both kinds are collective, and read
+// only the root's `book`. Once one has failed, no member may use its surveyor again.
 class DeepSurveyor {
  public:
-  // Collective. Only the root's `book` is read.
-  Surveyed survey(Team& team, Depth depth, const tensor::CellStore& store, const Book& book,
-                  const Terms& terms = {});
+  // Finds everything, with exact counts. Given the `changes` since the last full survey, its work
+  // and its traffic follow those.
+  Surveyed survey_all(Team& team, const tensor::CellStore& store, const Book& book,
+                      const Terms& terms = {}, const tensor::Cells* changes = nullptr);
+
+  // Finds the beacons of some destinations, unless those are crowded. It judges them again in each
+  // such survey, until they have a beacon or a few bins have passed.
+  Surveyed survey_beacons(Team& team, const tensor::CellStore& store, const Book& book,
+                          std::vector<Key> destinations, const Terms& terms = {});
 
  private:
-  tensor::Labels destinations_;  // Those that `popular_` is of.
-  tensor::LabelSet popular_;
+  Census census_;
+  BeaconSurvey beacons_;
+  std::array<DeltaTeam::Memory, 3> messages_;  // Of each stage of a full survey.
+  std::map<Key, uint64_t> undecided_;  // The root's, each with the bin in which it was named.
 };
 
 }  // namespace tidecp::findings

@@ -65,14 +65,43 @@ void add_site(Key source, const Group& tracks, uint64_t retained_bins, Shares& s
   for (const auto& [port, own] : by_port) add_networks(source, own, fibres_by_port[port], shares);
 }
 
-// How many sources have a share in each target.
-struct Crews {
-  std::map<Subject, uint64_t> sizes;
+// The sources that have a share in a target.
+struct Crew {
+  uint64_t sources = 0;
+  uint64_t fibres = 0;
 
-  void add(const Crews& other) {
-    for (const auto& [target, size] : other.sizes) sizes[target] += size;
-  }
+  void add(const Crew& other) { *this = {sources + other.sources, fibres + other.fibres}; }
 };
+
+using ByTarget = std::map<Subject, std::vector<const Probes*>>;
+
+Sums<Subject, Crew> largest_crews(const ByTarget& by_target, size_t most) {
+  std::vector<std::pair<Subject, Crew>> crews;
+  for (const auto& [target, parts] : by_target) {
+    Crew& crew = crews.emplace_back(target, Crew()).second;
+    for (const Probes* part : parts) crew.add({1, part->fibres});
+  }
+  std::ranges::stable_sort(crews, std::greater(), [](const auto& it) { return it.second.sources; });
+  crews.resize(std::min(crews.size(), most));
+  return {{crews.begin(), crews.end()}};
+}
+
+// The targets whose probes the root gathers. The smallest get room first.
+std::vector<Subject> choose(const Sums<Subject, Crew>& crews, std::vector<Subject>& crowded_out) {
+  std::multimap<uint64_t, Subject> by_keys;
+  for (const auto& [target, crew] : crews.values) {
+    const uint64_t labels = uint64_t{1} << (target.is_network() ? target.port.high : 16);
+    if (crew.sources >= kPolicy.distributed_sources)
+      by_keys.emplace(crew.sources + std::min(crew.fibres, labels), target);
+  }
+  std::vector<Subject> chosen;
+  for (uint64_t all = 0; const auto& [keys, target] : by_keys) {
+    all += keys;
+    (all <= kPolicy.most_probes_of_all ? chosen : crowded_out).push_back(target);
+  }
+  std::ranges::sort(chosen);
+  return chosen;
+}
 
 // This costs one sort, where to add them in turn would copy the lists for each.
 Probes joined(std::span<const Probes* const> parts) {
@@ -155,24 +184,21 @@ Shares shares_of(Key source, std::span<const Track> tracks, uint64_t retained_bi
   return shares;
 }
 
-std::vector<Packed> distributed_scans(Team& team, std::span<const Shares* const> shares) {
-  std::map<Subject, std::vector<const Probes*>> by_target;
+Scans distributed_scans(Team& team, std::span<const Shares* const> shares) {
+  ByTarget by_target;
   for (const Shares* of_source : shares) {
     for (const auto& [target, probes] : *of_source) by_target[target].push_back(&probes);
   }
-  Crews crews;
-  for (const auto& [target, parts] : by_target) crews.sizes[target] = parts.size();
-  std::vector<Subject> wanted;
-  for (const auto& [target, size] : sum(team, crews).sizes) {
-    if (size >= kPolicy.distributed_sources) wanted.push_back(target);
-  }
+  Scans scans;
+  const std::vector<Subject> wanted =
+      choose(sum(team, largest_crews(by_target, kPolicy.most_crews_of_all / team.size())),
+             scans.crowded_out);
   Sums<Subject, Probes> mine;
   for (const Subject& target : team.agree(wanted)) {
     if (by_target.contains(target)) mine.values[target] = joined(by_target.at(target));
   }
-  std::vector<Packed> scans;
   for (const auto& [target, probes] : sum(team, mine).values) {
-    if (is_scan(target, probes)) scans.push_back(Packed::of(describe(target, probes)));
+    if (is_scan(target, probes)) scans.found.push_back(Packed::of(describe(target, probes)));
   }
   return scans;
 }

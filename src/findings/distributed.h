@@ -3,10 +3,8 @@
 // A distributed scan is divided among sources, each of which may do too little to be a scanner.
 
 #include <map>
-#include <set>
 
-#include "base/team.h"
-#include "findings/packed.h"
+#include "findings/report.h"
 #include "findings/track.h"
 
 namespace tidecp::findings {
@@ -30,6 +28,6 @@ using Shares = std::map<Subject, Probes>;
 Shares shares_of(Key source, std::span<const Track> tracks, uint64_t retained_bins);
 
 // Collective. The scans that the shares of all members' sources make up, on the root.
-std::vector<Packed> distributed_scans(Team& team, std::span<const Shares* const> shares);
+Scans distributed_scans(Team& team, std::span<const Shares* const> shares);
 
 }  // namespace tidecp::findings

@@ -30,6 +30,15 @@ struct Fibre {
   }
 };
 
+// The keys that some cells name in a mode.
+inline std::vector<Key> keys_named(const tensor::Cells& cells, int mode) {
+  if (cells.empty()) return {};
+  const std::vector<tensor::Index> indexes = cells.named(mode);
+  std::vector<Key> keys(indexes.size());
+  cells.labels(mode).gather(indexes, keys.data());
+  return keys;
+}
+
 // Boyer and Moore's vote, which finds the label that most fibres have, if there is one.
 struct Majority {
   tensor::Index leader = 0;

@@ -18,6 +18,8 @@ class KnownGood {
     std::vector<KeyRange> hosts;
     std::vector<KeyRange> peers = {kAny};
     KeyRange ports = kAny;
+
+    bool operator==(const Rule&) const = default;
   };
 
   KnownGood() = default;
@@ -39,6 +41,10 @@ class KnownGood {
 
   // Whether a narrowed entry excuses some of what a finding lists.
   bool touches(const Finding& finding) const;
+
+  bool operator==(const KnownGood& other) const {
+    return hosts_ == other.hosts_ && narrowed_ == other.narrowed_;
+  }
 
  private:
   using Ports = std::vector<KeyRange>;

@@ -62,7 +62,7 @@ TEST(Lookalikes, AKnownGoodScannerMakesNoHostBusy) {
   Traffic worm;
   for (uint32_t i = 0; i < 200; ++i) worm.add(kAttacker, ipv4(mix(i)), 445, 1);
   const Surveyed quick = quickly.survey(team, store, store.apply(worm.entries), {}, {}, terms);
-  const Surveyed full = DeepSurveyor().survey(team, Depth::kFull, store, {}, terms);
+  const Surveyed full = DeepSurveyor().survey_all(team, store, {}, terms);
   EXPECT_THAT(kinds_of(quick.findings), ElementsAre(Kind::kHostScan));
   EXPECT_THAT(kinds_of(full.findings), ElementsAre(Kind::kHostScan));
 }
@@ -98,8 +98,7 @@ TEST(Lookalikes, OnlyAFibreThatAScanCountsIsNoBeacon) {
   const Surveyed full = full_survey(team, store);
   ASSERT_THAT(kinds_of(full.findings), ElementsAre(Kind::kHostScan, Kind::kBeacon));
   EXPECT_THAT(full.findings[1].unpack().dst, ElementsAre(ipv4(kBlock + 7)));
-  EXPECT_THAT(DeepSurveyor().survey(team, Depth::kBeacons, store, book_of(full)).findings,
-              ElementsAre(full.findings[1]));
+  EXPECT_THAT(beacon_survey(team, store, book_of(full)).findings, ElementsAre(full.findings[1]));
 }
 
 // After 8 bins the polls of the popular hosts do not count, so the other seven are beacons.
@@ -113,10 +112,10 @@ TEST(Lookalikes, ASurveyOfBeaconsAgreesWithAFullOneOnAMonitorOfPopularHosts) {
     const tensor::CellStore store = traffic.store();
     SoloTeam team;
     DeepSurveyor surveyor;
-    const Surveyed full = surveyor.survey(team, Depth::kFull, store, {});
+    const Surveyed full = surveyor.survey_all(team, store, {});
     EXPECT_EQ(full.findings.size(), hours == 8 ? 8 : 1);
     const Book book = book_of(full);
-    const Surveyed beacons = surveyor.survey(team, Depth::kBeacons, store, book);
+    const Surveyed beacons = beacon_survey(team, store, book, {}, surveyor);
     const Update update = compare(book, beacons);
     EXPECT_EQ(update.put.size(), 0) << hours;
     EXPECT_THAT(update.ended, IsEmpty()) << hours;

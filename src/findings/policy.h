@@ -84,7 +84,6 @@ struct Policy {
   double strangers_per_caller = 0.25;
   double bits_of_first_stranger = 5;
   double bits_of_doubling = 5;
-  uint64_t strangers_of_popular = 6;         // With so many, only full surveys look at it again.
   uint64_t most_sure_callers = 1024;         // A crowded destination with more is a service.
   uint64_t steady_targets_of_sweep = 8;      // Of one source, on one host or in one network.
   uint64_t steady_targets_of_resolver = 16;  // On the ports of DNS and NTP.
@@ -140,29 +139,55 @@ struct Policy {
   size_t labels_of_growth = 64;
   size_t most_known_good = 4096;
 
+  double least_model_change = 0.005;   // Of the energy, before findings get their components anew.
   size_t most_update_bytes = 1 << 20;  // Of one record. Every node applies it under its lock.
   double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
 
-  // The destinations, and the networks with a port, that workers name for a source that they share.
-  // A worker names all that it has so many fibres of, and of the others its share of the most.
-  uint8_t fibres_of_sure_nominee = 8;
+  // The hosts, and the blocks with a port, that are counted for one source. A worker names its
+  // share of the most.
   size_t most_nominees = 1 << 16;
   size_t least_nominees = 256;
+  size_t most_nominee_counters = 1 << 23;
+  size_t most_scanned_hosts = 1 << 20;  // A scan of more knows the others only roughly.
+
+  // What the root gathers in one survey, whatever the tensor and the team.
+  size_t most_nominees_of_all = 1 << 17;
+  size_t most_callers_of_all = 1 << 19;
+  size_t most_tracks_of_all = 1 << 17;  // Of moving beacons.
+  size_t most_crews_of_all = 1 << 19;   // The targets of distributed scans,
+  size_t most_probes_of_all = 1 << 22;  // and their sources and labels.
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.
   uint8_t trip_count = 20;
   size_t most_tripped = 16384;    // In one survey. The next then follows at once.
   size_t most_waiting = 1 << 20;  // On each worker, for later ones. Any more wait for a full one.
   size_t most_recounted = 4096;   // Of the listed scans, in turn, after each survey of beacons.
-  size_t most_rewatched_cells = 10'000'000;  // Of a worker's, as an attempt begins.
-  uint64_t most_quickly_counted_cells = 1'000'000;
+  size_t most_rewatched_cells = 10'000'000;         // Of a worker's, as an attempt begins.
+  uint64_t most_quickly_counted_cells = 1'000'000;  // Of a source. A tile has its share of that,
+  uint64_t least_quickly_counted_cells = 16'384;    // or so many.
   Duration quick_interval = 2s;
   size_t most_targets = 16384;  // Suspected of beacons, in one message.
 
-  // A full survey costs a worker about 40 ns for each of its cells, so this keeps it to 2% of a
-  // core.
+  // A survey of beacons judges the destination of a fibre that has reached so many flows in three
+  // bins, for so many bins.
+  double repeated_flows = 5;
+  uint64_t undecided_bins = 3;
+
+  // A full survey reads only the sources that have changed, while the changes are at most so many
+  // and this share of the cells. More would name nearly all sources.
+  size_t kept_changes = 8192;
+  double kept_change_share = 1.0 / 1024;
+
+  // Otherwise it costs a worker about 50 ns for each of its cells, so this keeps it to a fortieth
+  // of a core. Up to the longest shared rest, that is of one core for all workers together.
   Duration full_rest_per_cell = 2us;
+  Duration longest_shared_rest = 15min;
   Duration least_full_rest = 2s;
+
+  // It comes at once after a pause in the entries. That must last as long as recent full surveys
+  // have, whose time is forgiven at this rate.
+  Duration least_pause = 200ms;
+  double forgiven_share = 0.02;
 
   // It may revise every finding, so this keeps its records to about half a megabyte a second.
   Duration full_rest_per_finding = 200us;
@@ -173,8 +198,8 @@ struct Policy {
   Duration quick_interval_per_worker = 10ms;
   int idle_haste = 10;  // It rests this many times less once no entries come.
 
-  // A survey of beacons costs a tenth of that. It also comes as a bin begins, once there have been
-  // so many entries for each stored cell.
+  // A survey of beacons comes this many times as often. It also comes as a bin begins, once there
+  // have been so many entries for each stored cell.
   int beacon_haste = 4;
   double beacon_survey_growth = 0.0625;
 
@@ -190,6 +215,11 @@ struct Policy {
   uint64_t scattered_hosts_on(Key port) const {
     if (is_web(port)) return web_hosts;
     return is_everyday(port) ? UINT64_MAX : scattered_hosts;
+  }
+
+  // The narrowest port scan that a source can make with so many fibres at the victim's site.
+  double fewest_ports(uint64_t fibres) const {
+    return std::clamp<double>(quiet_source_share * fibres, ports_of_quiet_source, ports_in_bin);
   }
 
   // What takes the place of `polled_bins` if so many bins are retained, or with 0 all.

@@ -10,15 +10,19 @@ using flows::kSrc;
 using tensor::Index;
 
 // Returns false if the source is too large.
-bool screen_quickly(const tensor::Tile& tile, const tensor::Labels& sources, Index source,
-                    Screen& screen) {
+bool screen_quickly(const FibreReader& reader, size_t tile, Index source, Screen& screen) {
+  const Key key = reader.labels[kSrc][source];
+  const double most = std::max<double>(
+      share_of(key, reader.store.tiles()[tile].range) * kPolicy.most_quickly_counted_cells,
+      kPolicy.least_quickly_counted_cells);
+  if (reader.sealed_cells(tile, key) > most) return false;
   uint64_t cells = 0;
-  for_each_fibre(tile, sources, source, [&](const Fibre& fibre) {
+  reader.read_source(tile, source, {}, [&](const Fibre& fibre) {
     screen.add(fibre);
     cells += fibre.cells.size();
-    return cells <= kPolicy.most_quickly_counted_cells;
+    return cells <= most;
   });
-  return cells <= kPolicy.most_quickly_counted_cells;
+  return cells <= most;
 }
 
 }  // namespace
@@ -35,8 +39,9 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
                                         std::span<const Key> sources, const Terms& terms) {
   if (sources.empty()) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
-  const std::vector<tensor::Labels> labels = store.labels();
-  ScanSurvey scans(store, labels, tripwire_.busy(), terms);
+  const FibreReader reader(store, terms);
+  const SourceCounter counter(reader, tripwire_.busy());
+  std::vector<ScanSurvey::Finds> by_tile(store.tiles().size());
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
     std::optional<Screen> screen;
@@ -46,13 +51,17 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
           slice.first > tile.range.last || terms.known_good.hosts().contains(sources[s])) {
         continue;
       }
-      if (!screen) screen.emplace(labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());
-      const bool is_done = screen_quickly(tile, labels[kSrc], indexes[s], *screen);
+      if (!screen)
+        screen.emplace(reader.labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());
+      const bool is_done = screen_quickly(reader, i, indexes[s], *screen);
       const Screen::Result screened = screen->finish();
-      if (screened.fibres > 0) scans.add(i, indexes[s], screened, !is_done);
+      if (screened.fibres > 0 || !is_done)
+        by_tile[i].add(counter, i, tile.range, indexes[s], screened, !is_done);
     }
   });
-  return scans.finish(team);
+  ScanSurvey scans;
+  for (ScanSurvey::Finds& finds : by_tile) scans.add(std::move(finds));
+  return scans.finish(team, counter);
 }
 
 std::set<Key> QuickSurveyor::take_listed(const Book& book) {
@@ -82,7 +91,7 @@ Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
   last_counted_ = turn.hosts;
   Surveyed quick{std::move(counted.scans.found),
-                 {.sources = std::move(turn.hosts), .beacons = false},
+                 {.sources = std::move(turn.hosts)},
                  std::move(counted.scans.crowded_out)};
   if (since_deep_) since_deep_->update(quick);
   if (!deep) return quick;

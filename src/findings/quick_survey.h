@@ -17,15 +17,17 @@ class QuickSurveyor {
 
   // Lets the next surveys count the sources that these cells of the store make suspect.
   void watch(const tensor::Cells& cells, const tensor::CellStore& store, const Terms& terms) {
-    enqueue(tripwire_.watch(cells, store, terms.known_good.hosts()));
+    enqueue(tripwire_.watch(cells, store, terms));
   }
 
   // The same for those that the last survey counted.
   void repeat_last() { enqueue(last_counted_); }
 
-  // Call it between surveys, as a deep one takes its cells.
-  void note_deep_start() {
-    since_deep_ = {.scope = {.sources = std::vector<Key>(), .beacons = false}};
+  // Call it between surveys, as a deep one takes its cells. It returns the destinations that may
+  // have got a beacon since the last call.
+  std::vector<Key> note_deep_start() {
+    since_deep_ = {.scope = {.sources = std::vector<Key>()}};
+    return tripwire_.take_destinations();
   }
 
   // Whether the last survey had no room for some suspects, on any worker.

@@ -1,7 +1,6 @@
 #pragma once
 
-// A survey counts scans and beacons in the cells of one version, where they are stored. No count is
-// kept from one survey to the next, so moves, recoveries, late rows and expiry cannot spoil any.
+// A survey counts scans and beacons in the cells of one version, where they are stored.
 // This is how the workers' counts reach the root.
 
 #include <optional>
@@ -12,11 +11,18 @@
 
 namespace tidecp::findings {
 
-// What all workers of a survey must have alike.
+// What a survey goes by. All workers have the first three alike.
 struct Terms {
   KnownGood known_good;
   uint64_t retained_bins = 0;  // Or all.
   uint64_t bin_seconds = 3600;
+
+  // These are the worker's own.
+  uint64_t memory_bytes = UINT64_MAX;
+  uint64_t piece_cells = 1 << 21;  // See FibreReader::for_each_piece().
+
+  // For any one of the tables that may be smaller than they would like.
+  size_t bytes_of_one_use() const { return memory_bytes / 8; }
 };
 
 // The scans that some tiles show. Those of disjoint sources add up.

@@ -1,15 +1,16 @@
 #pragma once
 
 // Counts the scans of sources. One that lies in a single tile is judged there. For the others, the
-// workers name what might be scanned, all count that, and then all list what the root found to be.
+// workers name what might be scanned, all measure that, all count what is wide enough, and then all
+// list what the root found to be.
 
-#include "findings/report.h"
 #include "findings/screen.h"
 #include "findings/source_counter.h"
 
 namespace tidecp::findings {
 
-// One worker's part in that. It borrows its arguments.
+// One worker's part in that. While the store's tiles stay the same it can be finished again, and
+// then reads only the sources that were forgotten and added anew.
 class ScanSurvey {
  public:
   struct Result {
@@ -17,24 +18,49 @@ class ScanSurvey {
     std::vector<Key> abandoned;  // Ascending.
   };
 
-  ScanSurvey(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-             const BusyHosts& busy, const Terms& terms);
+  // What one thread finds in one tile.
+  struct Finds {
+    Scans scans;              // Of the sources that lie in one of its pieces.
+    std::vector<Part> parts;  // Of the others.
 
-  // Takes a source that has fibres in a tile. Threads may add at once, each for a tile of its own.
-  void add(size_t tile, tensor::Index source, Screen::Result screened, bool abandoned = false);
+    // Takes a source that has fibres in a piece of the tile.
+    void add(const SourceCounter& counter, size_t tile, Range piece, tensor::Index source,
+             Screen::Result screened, bool abandoned = false);
+  };
+
+  void add(Finds finds);
+  void forget(const Networks& sources);
+
+  // Those of the sources that lie in one tile.
+  const Scans& own_scans() const { return scans_; }
 
   // Collective. Only the root's result means anything.
-  Result finish(Team& team);
+  Result finish(Team& team, const SourceCounter& counter);
 
  private:
-  std::map<Key, Part> split_parts() const;
-  Result count_together(Team& team, const std::map<Key, Part>& parts) const;
+  // The last answer to a question that the root has asked.
+  template <class Answer>
+  struct Memo {
+    std::optional<uint64_t> question;  // Its checksum.
+    Answer answer;
+  };
 
-  const tensor::CellStore& store_;
-  std::span<const tensor::Labels> labels_;
-  SourceCounter counter_;
-  std::vector<Scans> scans_;              // By tile, of the sources that lie in one.
-  std::vector<std::vector<Part>> parts_;  // By tile, of the other sources.
+  struct Shared {
+    Part part;
+    std::optional<Nomination> nomination;
+    Memo<Widths> widths;
+    Memo<Tally> counts;
+    Memo<Tally> labels;
+  };
+
+  template <class Question, class Answer, class Count>
+  ByHost<Answer> ask(Team& team, const std::map<Key, Question>& of_root,
+                     Memo<Answer> Shared::* memo, Count count);
+  ByHost<Nomination> nominate(Team& team, const SourceCounter& counter);
+  std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, ByHost<Nomination> named);
+
+  Scans scans_;
+  std::map<Key, Shared> shared_;  // The other sources.
 };
 
 }  // namespace tidecp::findings

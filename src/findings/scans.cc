@@ -126,6 +126,12 @@ Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
   Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans),
                              {.ports = targets.ports});
   const Fan& widest = fans.at(finding.port.front());
+  if (tally.last_host) {
+    std::vector<KeyRange> ranges = finding.detail.hosts.ranges();
+    ranges.back().last = *tally.last_host;
+    finding.detail.hosts = {KeySet::of(ranges, SIZE_MAX).packed, false};
+    finding.destinations = std::max(finding.destinations, widest.width);
+  }
   std::map<Key, uint64_t> by_network;
   for (const Key host : tally.hosts) ++by_network[network_of(host)];
   const std::string others = fmt::format(" It swept {} ports in all.", grouped(fans.size()));

@@ -16,7 +16,7 @@ void Screen::add(const Fibre& fibre) {
     may_span_sites_ = crowds_.has_sites() && site_of(labels_[flows::kSrc][fibre.src]) == 0;
   if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;
   destination_ = fibre.dst;
-  is_wide_ |= ++ports_ >= kPolicy.ports_of_quiet_source;
+  most_ports_ = std::max(most_ports_, ++ports_);
   ports_by_site_.add(may_span_sites_ ? site_of(labels_[flows::kDst][fibre.dst]) : 0,
                      Policy::family_of(labels_[flows::kPort][fibre.port]).low);
   if (!crowds_.contains(fibre.dst)) return;
@@ -34,10 +34,12 @@ Screen::Result Screen::finish() {
     scatters |= port.votes >= kPolicy.scattered_hosts_on({0, port.leader}) &&
                 port.may_have(kPolicy.scattered_source_share);
   });
+  const bool is_wide = most_ports_ >= kPolicy.fewest_ports(may_span_sites_ ? 0 : fibres_);
   const Result result{fibres_,
-                      is_wide_ || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network)};
-  fibres_ = 0;
-  is_wide_ = is_dense_ = false;
+                      is_wide || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network),
+                      may_span_sites_};
+  fibres_ = most_ports_ = 0;
+  is_dense_ = false;
   ports_by_site_ = {};
   return result;
 }

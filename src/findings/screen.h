@@ -12,6 +12,7 @@ class Screen {
   struct Result {
     uint64_t fibres = 0;
     bool is_suspect = false;
+    bool may_span_sites = false;
   };
 
   // It will be given about `fibres` in all.
@@ -32,7 +33,7 @@ class Screen {
   uint64_t fibres_ = 0;
   tensor::Index destination_ = 0;
   uint64_t ports_ = 0;  // Of that destination.
-  bool is_wide_ = false;
+  uint64_t most_ports_ = 0;
   bool is_dense_ = false;
   bool may_span_sites_ = false;
   Majorities ports_by_site_;

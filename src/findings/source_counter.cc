@@ -2,9 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <atomic>
-#include <bit>
-#include <cmath>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "findings/pace.h"
@@ -19,55 +17,6 @@ using flows::kHour;
 using flows::kPort;
 using tensor::Index;
 
-// Finds the pairs of labels that many fibres have. It counts under hashes, so it misses none, and
-// may name a few more.
-class Nominees {
- public:
-  using Pair = std::pair<Key, Key>;
-
-  Nominees(const Part& part, double bar)
-      : bar_(static_cast<uint8_t>(std::max(std::floor(bar), 1.0))),
-        counts_(std::bit_ceil(part.fibres / 2 + 64)),
-        by_tile_(part.tiles.size()) {}
-
-  // Threads may add at once, each for a tile of its own.
-  void add(size_t tile, const Pair& pair) {
-    std::atomic<uint8_t>& count = count_of(pair);
-    uint8_t before = count.load(std::memory_order_relaxed);
-    while (before < UINT8_MAX &&
-           !count.compare_exchange_weak(before, before + 1, std::memory_order_relaxed)) {
-    }
-    if (before + 1 >= bar_) by_tile_[tile].insert(pair);
-  }
-
-  // A small part of a large source has so low a bar that ordinary traffic meets it. So of the pairs
-  // with few fibres, this gives only the `most` that have most.
-  std::vector<Pair> take(size_t most) {
-    std::set<std::pair<uint8_t, Pair>, std::greater<>> ranked;
-    for (const auto& pairs : by_tile_) {
-      for (const Pair& pair : pairs) {
-        ranked.emplace(count_of(pair).load(), pair);
-        const auto last = std::prev(ranked.end());
-        if (ranked.size() > most && last->first < kPolicy.fibres_of_sure_nominee)
-          ranked.erase(last);
-      }
-    }
-    std::vector<Pair> pairs;
-    pairs.reserve(ranked.size());
-    for (const auto& [count, pair] : ranked) pairs.push_back(pair);
-    return pairs;
-  }
-
- private:
-  std::atomic<uint8_t>& count_of(const Pair& pair) {
-    return counts_[hash(pair.first, pair.second.low) & (counts_.size() - 1)];
-  }
-
-  uint8_t bar_;
-  std::vector<std::atomic<uint8_t>> counts_;
-  std::vector<absl::flat_hash_set<Pair>> by_tile_;
-};
-
 std::vector<Key> sorted(const absl::flat_hash_set<Key>& set) {
   std::vector<Key> keys(set.begin(), set.end());
   std::ranges::sort(keys);
@@ -76,52 +25,148 @@ std::vector<Key> sorted(const absl::flat_hash_set<Key>& set) {
 
 }  // namespace
 
-double Part::share() const {
-  double positions = 0;
-  for (const tensor::Tile* tile : tiles) {
-    const Range held = overlap(tile->range, slice_of(source));
-    positions += static_cast<double>(held.last - held.first + 1);
-  }
-  return positions / static_cast<double>(~kSliceMask + 1);
+double share_of(Key source, Range range) {
+  const Range held = overlap(range, slice_of(source));
+  return static_cast<double>(held.last - held.first + 1) / static_cast<double>(~kSliceMask + 1);
 }
 
-Targets SourceCounter::nominate(const Part& part, double share) const {
-  Nominees destinations(part, share * static_cast<double>(kPolicy.ports_of_quiet_source));
-  Nominees networks(part, share * static_cast<double>(kPolicy.hosts_in_network));
+void Nomination::add(const Nomination& other) {
+  std::vector<Aim> both;
+  std::ranges::set_union(aims, other.aims, std::back_inserter(both));
+  aims = std::move(both);
+  scattered.add(other.scattered);
+  fibres += other.fibres;
+  may_span_sites |= other.may_span_sites;
+  abandoned |= other.abandoned;
+}
+
+void Widths::add(const Widths& other) {
+  all.resize(other.all.size());
+  for (size_t i = 0; i < all.size(); ++i) {
+    all[i].fibres += other.all[i].fibres;
+    std::ranges::transform(all[i].by_bin, other.all[i].by_bin, all[i].by_bin.begin(),
+                           [](int a, int b) { return std::min(a + b, UINT8_MAX); });
+  }
+}
+
+void Widths::sift(Nomination& nomination) const {
+  const double of_quiet =
+      kPolicy.quiet_source_share * (nomination.may_span_sites ? 0 : nomination.fibres);
+  const double ports =
+      std::clamp<double>(of_quiet, kPolicy.ports_of_quiet_source, kPolicy.ports_in_window);
+  std::vector<std::pair<uint32_t, Aim>> wide;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto& [fibres, by_bin] = all[i];
+    const Aim& aim = nomination.aims[i];
+    if (aim.port ? fibres >= kPolicy.hosts_in_network
+                 : fibres >= ports || std::ranges::max(by_bin) >= kPolicy.ports_in_bin) {
+      wide.emplace_back(fibres, aim);
+    }
+  }
+  std::ranges::sort(wide, std::greater());
+  const auto aims = std::views::values(wide);
+  nomination.aims.assign(aims.begin(), aims.end());
+}
+
+Targets targets_of(const Nomination& nomination) {
+  Targets targets = nomination.scattered;
+  for (const auto& [host, port] : nomination.aims) {
+    if (port) {
+      targets.ports[{0, *port}].networks.insert(host);
+    } else {
+      targets.destinations[host] = Targets::kAnyFlows;
+    }
+  }
+  return targets;
+}
+
+Nomination SourceCounter::nominate(const Part& part) const {
+  // A quiet source's victim has a tenth of the fibres of some part.
+  double ports_bar = part.share * kPolicy.fewest_ports(part.may_span_sites ? 0 : part.fibres);
+  if (part.share < 1 && !part.may_span_sites)
+    ports_bar =
+        std::min(part.share * kPolicy.ports_in_bin, kPolicy.quiet_source_share * part.fibres);
+  const size_t counters = std::min<size_t>(part.fibres + 64, kPolicy.most_nominee_counters);
+  const auto most =
+      static_cast<size_t>(part.share * kPolicy.most_nominees) + kPolicy.least_nominees;
+  Nominees hosts(counters, thread_count(), ports_bar, most);
+  Nominees blocks(counters, thread_count(), part.share * kPolicy.hosts_in_network, most);
   std::vector<Majorities> ports(part.tiles.size());
-  parallel_for(part.tiles.size(), [&](size_t i, int /*slot*/) {
-    for_each_fibre(*part.tiles[i], labels_[flows::kSrc], part.index, [&](const Fibre& fibre) {
+  parallel_for(part.tiles.size(), [&](size_t i, int slot) {
+    reader_.read_source(part.tiles[i], part.index, {}, [&](const Fibre& fibre) {
       const Key host = labels_[kDst][fibre.dst];
-      destinations.add(i, {host, {}});
-      networks.add(i, {network_of(host), labels_[kPort][fibre.port]});
-      ports[i].add(site_of(part.source, host), Policy::family_of(labels_[kPort][fibre.port]).low);
+      const Key port = labels_[kPort][fibre.port];
+      hosts.add(slot, {host}, fibre.cells.size() == 1);
+      blocks.add(slot, {network_of(host), port.low}, fibre.cells.size() == 1);
+      ports[i].add(site_of(part.source, host), Policy::family_of(port).low);
       return true;
     });
   });
-  Targets targets;
-  const auto most = static_cast<size_t>(share * static_cast<double>(kPolicy.most_nominees)) +
-                    kPolicy.least_nominees;
-  for (const auto& [host, none] : destinations.take(most))
-    targets.destinations[host] = Targets::kAnyFlows;
-  for (const auto& [network, port] : networks.take(most)) {
-    targets.ports[port].networks.insert(network);
-    targets.ports[port].add_site(part.source, site_of(part.source, network));
-  }
+  std::vector<Nominees::Nominee> nominees;
+  hosts.take(nominees);
+  blocks.take(nominees);
+  std::ranges::sort(nominees, std::greater());
+  Nomination named{.fibres = part.fibres, .may_span_sites = part.may_span_sites};
+  std::ranges::transform(nominees, std::back_inserter(named.aims), &Nominees::Nominee::aim);
   for (const Majorities& of_tile : ports) {
     of_tile.for_each([&](uint64_t site, const Majority& port) {
       const Key leader{0, port.leader};
       if (!port.may_have(kPolicy.scattered_source_share) ||
           kPolicy.scattered_hosts_on(leader) == UINT64_MAX)
         return;
-      targets.ports[leader].add_site(part.source, site);
-      if (Policy::is_web(leader)) targets.ports[{0, 443}].add_site(part.source, site);
+      named.scattered.ports[leader].add_site(part.source, site);
+      if (Policy::is_web(leader)) named.scattered.ports[{0, 443}].add_site(part.source, site);
     });
   }
-  return targets;
+  return named;
 }
 
-Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Targets& targets,
-                           Keep keep) const {
+Widths SourceCounter::measure(const Part& part, std::span<const Aim> aims) const {
+  absl::flat_hash_map<Aim, size_t> places;
+  absl::flat_hash_set<Key> blocks;
+  std::vector<Key> hosts;
+  for (const Aim& aim : aims) {
+    places.emplace(aim, places.size());
+    aim.port ? void(blocks.insert(aim.host)) : hosts.push_back(aim.host);
+  }
+  // To find the hosts of blocks pays only for a part that has more fibres than there are hosts.
+  const tensor::Labels& all = labels_[kDst];
+  const bool selects = blocks.empty() || part.fibres > all.size();
+  tensor::LabelSet wanted = reader_.set_of(kDst, hosts);
+  for (Index i = 0; selects && !blocks.empty() && i < all.size(); ++i) {
+    if (blocks.contains(network_of(all[i]))) wanted.insert(i);
+  }
+  std::vector<Widths> by_slot(thread_count());
+  parallel_for(part.tiles.size(), [&](size_t i, int slot) {
+    std::vector<Widths::Width>& widths = by_slot[slot].all;
+    widths.resize(aims.size());
+    reader_.read_source(
+        part.tiles[i], part.index, {kDst, selects ? &wanted : nullptr}, [&](const Fibre& fibre) {
+          if (selects && !wanted.contains(fibre.dst)) return true;
+          const Key host = all[fibre.dst];
+          if (const auto it = places.find({network_of(host), labels_[kPort][fibre.port].low});
+              it != places.end())
+            ++widths[it->second].fibres;
+          const auto it = places.find({host});
+          if (it == places.end()) return true;
+          auto& [fibres, by_bin] = widths[it->second];
+          ++fibres;
+          for (const Fibre::Cell& cell : fibre.cells) {
+            uint8_t& count =
+                by_bin[labels_[kHour][cell.bin].low / terms_.bin_seconds % by_bin.size()];
+            count += count < UINT8_MAX;
+          }
+          return true;
+        });
+  });
+  Widths sum;
+  for (const Widths& it : by_slot) {
+    if (!it.all.empty()) sum.add(it);
+  }
+  return sum;
+}
+
+Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep) const {
   Tally tally;
   const bool has_scopes = terms_.known_good.has_scopes(part.source);
   absl::flat_hash_set<Key> ports;
@@ -135,7 +180,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
     }
     if (keep == Keep::kAll) all.insert(label);
   };
-  for_each_fibre(tile, labels_[flows::kSrc], part.index, [&](const Fibre& fibre) {
+  reader_.read_source(tile, part.index, {}, [&](const Fibre& fibre) {
     const Key host = labels_[kDst][fibre.dst];
     const Key port = labels_[kPort][fibre.port];
     const uint64_t site = site_of(part.source, host);
@@ -151,6 +196,8 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
         is_probe(fibre, port, labels_[kHour], terms_.retained_bins)) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
+      if (hosts.size() > kPolicy.most_scanned_hosts)
+        tally.add_hosts(sorted(std::exchange(hosts, {})));
       Fan::Spread& spread = fan.by_site[site];
       ++spread.hosts;
       spread.flows += fibre.flows();
@@ -162,17 +209,18 @@ Tally SourceCounter::count(const tensor::Tile& tile, const Part& part, const Tar
     return true;
   });
   tally.ports = sorted(ports);
-  tally.hosts = sorted(hosts);
+  tally.add_hosts(sorted(hosts));
   return tally;
 }
 
 Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep) const {
-  std::vector<Tally> by_tile(part.tiles.size());
-  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
-    by_tile[i] = count(*part.tiles[i], part, targets, keep);
+  if (part.tiles.size() == 1) return count(part.tiles.front(), part, targets, keep);
+  std::vector<Tally> by_slot(thread_count());
+  parallel_for(part.tiles.size(), [&](size_t i, int slot) {
+    by_slot[slot].add(count(part.tiles[i], part, targets, keep));
   });
-  Tally all = std::move(by_tile.at(0));
-  for (size_t i = 1; i < by_tile.size(); ++i) all.add(by_tile[i]);
+  Tally all;
+  for (const Tally& it : by_slot) all.add(it);
   return all;
 }
 

@@ -2,8 +2,8 @@
 
 #include "findings/busy_hosts.h"
 #include "findings/counts.h"
-#include "findings/fibres.h"
-#include "findings/report.h"
+#include "findings/fibre_reader.h"
+#include "findings/nominees.h"
 
 namespace tidecp::findings {
 
@@ -11,13 +11,43 @@ namespace tidecp::findings {
 struct Part {
   Key source;
   tensor::Index index = 0;
-  std::vector<const tensor::Tile*> tiles;
+  std::vector<size_t> tiles;  // Their places in the store.
+  double share = 0;  // Of the source's positions: 1 if no other tile can have any of its fibres.
   uint64_t fibres = 0;
+  bool may_span_sites = false;
   bool abandoned = false;  // It is too large for a quick survey.
-
-  // Of the source's positions: 1 if no other tile can have any of its fibres.
-  double share() const;
 };
+
+// The share of a source's positions that lie in a range, which has some.
+double share_of(Key source, Range range);
+
+// What some parts of a source say that it may have scanned. Those of parts add up.
+struct Nomination {
+  std::vector<Aim> aims;  // One part's are the likeliest first. Those that are added must ascend.
+  Targets scattered;
+  uint64_t fibres = 0;
+  bool may_span_sites = false;
+  bool abandoned = false;
+
+  void add(const Nomination& other);
+};
+
+// The fibres of each of some aims, in far less room than their fans take.
+struct Widths {
+  struct Width {
+    uint32_t fibres = 0;
+    std::array<uint8_t, 32> by_bin{};  // Bins that lie so many apart share a count.
+  };
+
+  std::vector<Width> all;
+
+  void add(const Widths& other);
+
+  // Leaves those of the aims that may still meet a rule, the widest first.
+  void sift(Nomination& nomination) const;
+};
+
+Targets targets_of(const Nomination& nomination);
 
 // Reads the parts of sources. Any thread may use it. It borrows its arguments.
 class SourceCounter {
@@ -25,18 +55,22 @@ class SourceCounter {
   // The labels that a count keeps.
   enum class Keep : uint8_t { kNone, kAll };
 
-  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy, const Terms& terms)
-      : labels_(labels), busy_(busy), terms_(terms) {}
+  SourceCounter(const FibreReader& reader, const BusyHosts& busy)
+      : reader_(reader), labels_(reader.labels), busy_(busy), terms_(reader.terms) {}
 
-  // What has at least `share` of the fibres that a scan needs. The shares of a source's parts add
-  // up to 1 at most, so whatever it scanned is named by one of them.
-  Targets nominate(const Part& part, double share) const;
+  const FibreReader& reader() const { return reader_; }
 
+  // What has at least the part's share of the fibres that a scan needs. The shares of a source's
+  // parts add up to 1 at most, so whatever it scanned is named by one of them.
+  Nomination nominate(const Part& part) const;
+
+  Widths measure(const Part& part, std::span<const Aim> aims) const;
   Tally count(const Part& part, const Targets& targets, Keep keep) const;
 
  private:
-  Tally count(const tensor::Tile& tile, const Part& part, const Targets& targets, Keep keep) const;
+  Tally count(size_t tile, const Part& part, const Targets& targets, Keep keep) const;
 
+  const FibreReader& reader_;
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
   const Terms& terms_;

@@ -157,7 +157,7 @@ TEST(Survey, CountsEveryListedScanAgainInTurn) {
   SoloTeam team;
   Book book = book_of(full_survey(team, traffic.store()));
   const tensor::CellStore empty = Traffic().store();
-  const Surveyed beacons = DeepSurveyor().survey(team, Depth::kBeacons, empty, book);
+  const Surveyed beacons = beacon_survey(team, empty, book);
   QuickSurveyor surveyor;
   for (const size_t left : {10, 0}) {
     book.apply(compare(book, surveyor.survey(team, empty, {}, book, beacons)), 2);
@@ -211,8 +211,7 @@ TEST(Survey, KnowsAMonitorOneOfWhoseHostsIsKnownGood) {
   for (uint32_t i = 0; i < 8; ++i) traffic.add_calls(kAttacker, ipv4(0x0a010100 + i), {12, 12, 12});
   SoloTeam team;
   const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{ipv4(0x0a010100)}))};
-  EXPECT_THAT(DeepSurveyor().survey(team, Depth::kFull, traffic.store(), {}, terms).findings,
-              IsEmpty());
+  EXPECT_THAT(DeepSurveyor().survey_all(team, traffic.store(), {}, terms).findings, IsEmpty());
 }
 
 TEST(Survey, CountsKnownGoodSourcesForNothing) {
@@ -221,8 +220,8 @@ TEST(Survey, CountsKnownGoodSourcesForNothing) {
   traffic.add_port_scan(kVictim, 1, 100, 0);
   SoloTeam team;
   const Terms terms{.known_good = KnownGood(Networks::of({}, std::array{kAttacker}))};
-  for (const Depth depth : {Depth::kFull, Depth::kBeacons}) {
-    const Surveyed surveyed = DeepSurveyor().survey(team, depth, traffic.store(), {}, terms);
+  for (const Surveyed& surveyed : {DeepSurveyor().survey_all(team, traffic.store(), {}, terms),
+                                   beacon_survey(team, traffic.store(), {}, terms)}) {
     ASSERT_EQ(surveyed.findings.size(), 1);
     EXPECT_EQ(surveyed.findings[0].kind, Kind::kBeacon);
   }
@@ -306,7 +305,7 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       store.recut(ranges[team.seat()]);
       const Surveyed full = full_survey(team, store);
       const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});
-      const Surveyed beacons = DeepSurveyor().survey(team, Depth::kBeacons, store, book);
+      const Surveyed beacons = beacon_survey(team, store, book);
       const Surveyed recount = QuickSurveyor().survey(team, store, {}, book, beacons);
       if (!team.is_root()) return;
       EXPECT_EQ(sorted(findings_of(full)), whole) << seed;
@@ -343,18 +342,20 @@ TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
 TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
   SoloTeam team;
   DeepSurveyor surveyor;
+  Tripwire tripwire;
+  Book book;
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   for (uint64_t hour = 0; hour < 8; ++hour) {
     Traffic traffic;
-    for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(100 * hour + i)), kVictim, 443, hour);
+    for (uint32_t i = 0; i < 100; ++i)
+      traffic.add(ipv4(mix(100 * hour + i)), kVictim, 443, hour, 12);
     for (uint32_t bot = 0; bot < 200 && hour >= 4; ++bot)
-      traffic.add(ipv4(bot), kAttacker, 443, hour, 12);
-    store.apply(traffic.entries);
-    const Book book = book_of({{Packed::of(
-        {.kind = Kind::kBeacon, .src = {{}}, .dst = {kVictim}, .port = {{}}, .hours = {{}}})}});
-    const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, book);
-    EXPECT_EQ(surveyed.findings.size(), hour >= 6) << hour;
-    EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 2, kVictim)) << hour;
+      traffic.add(ipv4(bot), kAttacker, 443, hour, hour == 4 ? 5 : 12);
+    tripwire.watch(store.apply(traffic.entries), store);
+    const Surveyed surveyed =
+        surveyor.survey_beacons(team, store, book, tripwire.take_destinations());
+    EXPECT_EQ(surveyed.findings.size(), hour == 7) << hour;
+    EXPECT_EQ(surveyed.scope.destinations, std::vector<Key>(hour >= 6, kAttacker)) << hour;
   }
 }
 

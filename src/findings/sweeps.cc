@@ -19,6 +19,14 @@ uint64_t bar_of(const Ray& ray) {
   return kPolicy.is_everyday(ray.port) ? UINT64_MAX : kPolicy.scattered_hosts;
 }
 
+bool may_resolve(Key port) { return kPolicy.is_everyday(port) && !Policy::is_web(port); }
+
+// The fewest steady fibres with which a full survey may drop a caller.
+uint64_t bar_of_doubt(const Ray& ray) {
+  return ray.kind == Ray::Kind::kPort && may_resolve(ray.port) ? kPolicy.steady_targets_of_resolver
+                                                               : bar_of(ray);
+}
+
 // The fibres that a scan counts.
 class Reach {
  public:
@@ -61,6 +69,17 @@ std::set<Key> drop_callers_if(std::vector<Beacon>& beacons, Test test) {
   return destinations;
 }
 
+std::set<Key> drop_callers_on(const RayWidths& rays, uint64_t (*bar)(const Ray&),
+                              std::vector<Beacon>& beacons) {
+  const auto is_sweep = [&](const Ray& ray) {
+    const auto found = rays.widths.find(ray);
+    return found != rays.widths.end() && found->second >= bar(ray);
+  };
+  return drop_callers_if(beacons, [&](const Beacon& beacon, const Caller& caller) {
+    return std::ranges::any_of(rays_of(caller.source, beacon.destination, beacon.port), is_sweep);
+  });
+}
+
 // Only of the sources that have callers enough for a sweep.
 RayWidths widths_of(std::span<const Beacon> beacons) {
   absl::flat_hash_map<Key, std::vector<const Beacon*>> by_source;
@@ -90,7 +109,7 @@ std::set<Ray> rays_across_hosts(std::span<const Beacon> beacons) {
   for (const Beacon& beacon : beacons) {
     for (const Beacon::Member& it : beacon.members) {
       for (const Ray& ray : rays_of(it.caller.source, beacon.destination, beacon.port)) {
-        if (ray.kind != Ray::Kind::kHost && bar_of(ray) != UINT64_MAX) rays.insert(ray);
+        if (ray.kind != Ray::Kind::kHost && bar_of_doubt(ray) != UINT64_MAX) rays.insert(ray);
       }
     }
   }
@@ -101,19 +120,13 @@ void RayWidths::add(const RayWidths& other) {
   for (const auto& [ray, width] : other.widths) widths[ray] += width;
 }
 
-std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacons) {
-  const auto is_sweep = [&](const Ray& ray) {
-    const auto found = rays.widths.find(ray);
-    return found != rays.widths.end() && found->second >= bar_of(ray);
-  };
-  return drop_callers_if(beacons, [&](const Beacon& beacon, const Caller& caller) {
-    return std::ranges::any_of(rays_of(caller.source, beacon.destination, beacon.port), is_sweep);
-  });
+std::set<Key> drop_doubtful(const RayWidths& steady, std::vector<Beacon>& beacons) {
+  return drop_callers_on(steady, bar_of_doubt, beacons);
 }
 
 void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> scans) {
   if (beacons.empty()) return;
-  drop_callers_on(widths_of(beacons), beacons);
+  drop_callers_on(widths_of(beacons), bar_of, beacons);
   std::multimap<Key, const Packed*> scans_by_source;
   for (const Packed* scan : scans) scans_by_source.emplace(scan->subject().host, scan);
   std::map<const Packed*, Reach> reaches;
@@ -134,9 +147,8 @@ void weigh_crowds(std::vector<Beacon>& beacons) {
     for (const Beacon::Member& it : beacon.members) ++widths[ray_of(beacon, it)];
   }
   for (Beacon& beacon : beacons) {
-    const bool may_resolve = kPolicy.is_everyday(beacon.port) && !Policy::is_web(beacon.port);
     std::erase_if(beacon.members, [&](const Beacon::Member& it) {
-      return may_resolve && !it.is_sure &&
+      return may_resolve(beacon.port) && !it.is_sure &&
              widths[ray_of(beacon, it)] >= kPolicy.steady_targets_of_resolver;
     });
     for (Beacon::Member& it : beacon.members)

@@ -33,9 +33,9 @@ struct RayWidths {
   void add(const RayWidths& other);
 };
 
-// Takes out the callers that lie on a sweep, and then the beacons that have none left. Returns the
-// destinations that lost a caller.
-std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacons);
+// Takes out the callers that may lie on a sweep, given these counts of steady fibres, and then the
+// beacons that have none left. Returns the destinations that lost a caller.
+std::set<Key> drop_doubtful(const RayWidths& steady, std::vector<Beacon>& beacons);
 
 // The same for the sweeps that these callers make, and for the fibres that one of `scans` counts.
 void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Packed* const> scans);

@@ -44,7 +44,13 @@ inline Book book_of(const Surveyed& surveyed) {
 }
 
 inline Surveyed full_survey(Team& team, const tensor::CellStore& store) {
-  return DeepSurveyor().survey(team, Depth::kFull, store, {});
+  return DeepSurveyor().survey_all(team, store, {});
+}
+
+// Of every destination.
+inline Surveyed beacon_survey(Team& team, const tensor::CellStore& store, const Book& book,
+                              const Terms& terms = {}, DeepSurveyor surveyor = {}) {
+  return surveyor.survey_beacons(team, store, book, store.labels()[flows::kDst].to_vector(), terms);
 }
 
 struct Traffic {
@@ -79,7 +85,7 @@ struct Traffic {
 
   std::vector<Finding> survey(const Terms& terms = {}) const {
     SoloTeam team;
-    return findings_of(DeepSurveyor().survey(team, Depth::kFull, store(), {}, terms));
+    return findings_of(DeepSurveyor().survey_all(team, store(), {}, terms));
   }
 };
 

@@ -82,17 +82,23 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
 }
 
 std::vector<Key> Tripwire::watch(const tensor::Cells& changes, const tensor::CellStore& store,
-                                 const Networks& known_good) {
+                                 const Terms& terms) {
   const auto stored_cells = static_cast<size_t>(store.nonzeros());
-  fans_.reserve(stored_cells / kCellsPerCounter);
-  samples_.reserve(stored_cells / kCellsPerCounter / 4);
-  busy_.update(store, changes, known_good);
-  if (!changes.empty()) crowds_.update(changes.labels(flows::kDst));
+  const size_t counters = std::min(stored_cells / kCellsPerCounter, terms.bytes_of_one_use());
+  fans_.reserve(counters);
+  samples_.reserve(counters / 4);
+  busy_.update(store, changes, terms);
+  if (!changes.empty()) {
+    crowds_.update(changes.labels(flows::kDst));
+    repeats_.prepare(changes.labels(flows::kDst), counters);
+  }
   absl::flat_hash_set<Key> tripped;
   tensor::Run::Pieces buffer;
   for (const tensor::RunPointer& run : changes.runs()) {
     for (size_t block = 0; block < run->blocks(); ++block) {
-      watch(run->decode(block, buffer), changes.labels(), tripped);
+      const std::span pieces = run->decode(block, buffer);
+      watch(pieces, changes.labels(), tripped);
+      repeats_.watch(pieces, changes.labels());
     }
   }
   crowds_.update(store.labels()[flows::kDst]);

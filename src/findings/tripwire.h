@@ -6,6 +6,7 @@
 
 #include "findings/busy_hosts.h"
 #include "findings/crowds.h"
+#include "findings/repeats.h"
 #include "findings/sketch.h"
 #include "tensor/cells.h"
 #include "tensor/piece.h"
@@ -20,7 +21,10 @@ class Tripwire {
  public:
   // The sources that these changes make suspect. They are in `store` already.
   std::vector<Key> watch(const tensor::Cells& changes, const tensor::CellStore& store,
-                         const Networks& known_good = Networks::of({}));
+                         const Terms& terms = {});
+
+  // The destinations that may have got a beacon since the last call.
+  std::vector<Key> take_destinations() { return repeats_.take(); }
 
   // These sources are left to full surveys from now on.
   void ignore(std::span<const Key> sources) { ignored_.insert(sources.begin(), sources.end()); }
@@ -37,6 +41,7 @@ class Tripwire {
 
   Sketch fans_;
   Sketch samples_;  // Every busy source fills one of these, so they would crowd the others.
+  Repeats repeats_;
   Crowds crowds_;
   BusyHosts busy_;
   absl::flat_hash_set<Key> ignored_;

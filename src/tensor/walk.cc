@@ -160,7 +160,12 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
   const PageFinder finder(extents, sources, selection.mode == 0 ? selection.labels : nullptr);
   std::deque<ExtentCursor> in_files;
   for (const ExtentPointer& extent : extents) {
-    in_files.emplace_back(*extent, finder.pages_of(*extent), selection);
+    std::vector<uint32_t> pages = finder.pages_of(*extent);
+    if (selection.pages != nullptr) {
+      const std::vector<uint32_t>& named = selection.pages->at(extent->file().get());
+      std::erase_if(pages, [&](uint32_t it) { return !std::ranges::binary_search(named, it); });
+    }
+    in_files.emplace_back(*extent, std::move(pages), selection);
   }
   RunCursor in_memory(selected(runs, selection), sources);
   RunSorter batch(kind);

@@ -12,6 +12,10 @@ namespace tidecp::tensor {
 struct Selection {
   int mode = 0;
   const LabelSet* labels = nullptr;
+
+  // If it is given, only these pages of each file have such cells. They ascend.
+  using Pages = std::map<const CellFile*, std::vector<uint32_t>>;
+  const Pages* pages = nullptr;
 };
 
 // Sources come in *batches* of whole slices, which ascend by position. The tables of a batch follow

@@ -2,35 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "findings/components.h"
-
 namespace tidecp::engine {
 namespace {
 
-// The strongest labels of the latest version's components.
-std::vector<findings::Component> read_components(const Attempt& attempt) {
-  if (attempt.state().latest() == nullptr) return {};
-  const ledger::Published latest = *attempt.state().latest();
-  const auto tops = attempt.site.reader.tops(latest.location(), findings::kTopLabels);
-  std::vector<findings::Component> components;
-  for (const ledger::Column& column : latest.figures.columns) {
-    findings::Component& component = components.emplace_back(findings::Component{column.id});
-    for (size_t mode = 0; mode < component.top.size(); ++mode) {
-      for (const auto [key, value] : tops.at(column.place).at(mode)) {
-        component.top[mode].emplace_back(key, value * column.scales[mode]);
-      }
-    }
-  }
-  return components;
-}
-
-void attribute(const Attempt& attempt, std::span<findings::Packed> found) {
-  try {
-    findings::attribute(found, locked(attempt.env(), [&] { return read_components(attempt); }));
-  } catch (const Error& error) {
-    // As after a restart of all nodes. Findings need no component, so they do not wait for one.
-    spdlog::debug("could not read the components: {}", error.what());
-  }
+bool is_much_alike(const ledger::Figures& before, const ledger::Figures& now) {
+  const bool was_refreshed = now.fit_is_exact && now.fit != before.fit;
+  return !was_refreshed && now.next_component_id == before.next_component_id &&
+         now.window_start == before.window_start &&
+         std::abs(now.energy - before.energy) <= findings::kPolicy.least_model_change * now.energy;
 }
 
 ledger::Record record_of_format5(const Attempt& attempt, const findings::Update& update) {
@@ -47,9 +26,35 @@ std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) {
                             attempt.env().wall_seconds());
 }
 
-void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
-                     findings::Circumstances now) {
-  if (surveyed.scope.is_full() && !surveyed.findings.empty()) attribute(attempt, surveyed.findings);
+// It needs the lock.
+void Recorder::read_components(const Attempt& attempt) {
+  if (attempt.state().latest() == nullptr) return;
+  const ledger::Published latest = *attempt.state().latest();
+  if (figures_ && is_much_alike(*figures_, latest.figures)) return;
+  const auto tops = attempt.site.reader.tops(latest.location(), findings::kTopLabels);
+  figures_ = latest.figures;
+  components_.clear();
+  for (const ledger::Column& column : latest.figures.columns) {
+    findings::Component& component = components_.emplace_back(findings::Component{column.id});
+    for (size_t mode = 0; mode < component.top.size(); ++mode) {
+      for (const auto [key, value] : tops.at(column.place).at(mode)) {
+        component.top[mode].emplace_back(key, value * column.scales[mode]);
+      }
+    }
+  }
+}
+
+void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
+                      findings::Circumstances now) {
+  if (surveyed.scope.is_full() && !surveyed.findings.empty()) {
+    try {
+      attempt.env().locked([&] { read_components(attempt); });
+    } catch (const Error& error) {
+      // As after a restart of all nodes. Findings need no component, so they do not wait for one.
+      spdlog::debug("could not read the components: {}", error.what());
+    }
+    findings::attribute(surveyed.findings, components_);
+  }
   now.known_good = findings::KnownGood(locked(attempt.env(), [&] { return known_good(attempt); }));
   const auto [book, is_format5] = locked(attempt.env(), [&] {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);

@@ -2,15 +2,26 @@
 
 #include "engine/attempt/site.h"
 #include "findings/compare.h"
+#include "findings/components.h"
 
 namespace tidecp::engine {
 
 // The known-good entries that have not ended, by this node's clock. It needs the node's lock.
 std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt);
 
-// Puts a survey's result into the ledger, if that changes anything. The root calls it without the
-// lock. It fills in what the ledger knows of the circumstances.
-void record_findings(const Attempt& attempt, findings::Surveyed surveyed,
-                     findings::Circumstances now);
+// The root's way to put surveys' results into the ledger.
+class Recorder {
+ public:
+  // It does nothing if the result changes nothing. Call it without the lock. It fills in what the
+  // ledger knows of the circumstances.
+  void record(const Attempt& attempt, findings::Surveyed surveyed, findings::Circumstances now);
+
+ private:
+  void read_components(const Attempt& attempt);
+
+  // To read these asks every node, so they are kept until the model has changed by much.
+  std::vector<findings::Component> components_;
+  std::optional<ledger::Figures> figures_;  // Of the version that they are from.
+};
 
 }  // namespace tidecp::engine

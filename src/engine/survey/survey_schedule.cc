@@ -4,7 +4,6 @@
 
 namespace tidecp::engine {
 
-using findings::Depth;
 using findings::kPolicy;
 
 namespace {
@@ -13,28 +12,54 @@ Duration quick_interval(size_t workers) {
   return std::max<Duration>(kPolicy.quick_interval, kPolicy.quick_interval_per_worker * workers);
 }
 
+// What a full survey's messages and records call for, however few cells it reads.
+Duration least_rest(const SurveySchedule::Situation& now) {
+  return std::max<Duration>({kPolicy.least_full_rest,
+                             kPolicy.full_rest_per_worker_squared * now.workers * now.workers,
+                             kPolicy.full_rest_per_finding * now.surveys.listed});
+}
+
 }  // namespace
 
 void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
   entries_ += entries;
   has_new_bin_ |= newest_time > newest_time_;
   newest_time_ = std::max(newest_time_, newest_time);
+  current_time_ = newest_time;
+  if (!counted_time_) counted_time_ = newest_time;
   note_change();
 }
 
-std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
+void SurveySchedule::note_time(const Situation& now) {
+  const Duration passed = now.now - std::exchange(noted_at_, now.now);
+  recent_time_ -=
+      std::min(recent_time_, std::chrono::duration_cast<Duration>(kPolicy.forgiven_share * passed));
+  recent_time_ += now.surveys.full_time - std::exchange(full_time_, now.surveys.full_time);
+}
+
+// However fast the hours pass, each is counted before it leaves the window.
+bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
+  const Duration pause =
+      std::max(std::min(recent_time_, rest / kPolicy.idle_haste), kPolicy.least_pause);
+  if (now.quiet >= pause) return full_.is_due(now.now, least_rest(now) / kPolicy.idle_haste);
+  const bool is_leaving = counted_time_ && now.surveys.window_start >= *counted_time_ &&
+                          now.surveys.window_start != Key();
+  return full_.is_due(now.now, is_leaving ? least_rest(now) : rest);
+}
+
+std::optional<SurveyDepth> SurveySchedule::choose_deep(const Situation& now) const {
   if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
-  Duration rest = std::max<Duration>(
-      {kPolicy.least_full_rest, kPolicy.full_rest_per_worker_squared * now.workers * now.workers,
-       kPolicy.full_rest_per_cell * (now.nonzeros / now.workers),
-       kPolicy.full_rest_per_finding * now.surveys.listed});
-  const bool idle = now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / 2, 1s);
-  if (idle) rest /= kPolicy.idle_haste;
-  if (full_.is_due(now.now, rest)) return Depth::kFull;
+  const auto rest = std::max<Duration>(
+      {least_rest(now), kPolicy.full_rest_per_cell * (now.nonzeros / now.workers),
+       std::min<Duration>(kPolicy.full_rest_per_cell * now.nonzeros, kPolicy.longest_shared_rest)});
+  if (is_full_due(now, rest)) return SurveyDepth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
-  rest = std::max<Duration>(paid || idle ? 0s : rest / kPolicy.beacon_haste,
-                            quick_interval(now.workers));
-  return beacons_.is_due(now.now, rest) ? std::optional(Depth::kBeacons) : std::nullopt;
+  const auto beacon_rest =
+      std::max<Duration>(paid ? 0s : rest / kPolicy.beacon_haste, quick_interval(now.workers));
+  // A few entries are likely followed by a pause, and so by a full survey.
+  const bool is_due = entries_ > 0 && now.now >= first_entries_at_ + kPolicy.quick_interval &&
+                      beacons_.is_due(now.now, beacon_rest);
+  return is_due ? std::optional(SurveyDepth::kBeacons) : std::nullopt;
 }
 
 SurveyStart SurveySchedule::take_start(const Situation& now) {
@@ -47,10 +72,16 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   }
   const uint64_t stamp = now.stamp + mix(now.surveys.history);
   if (std::exchange(stamp_, stamp) != stamp) note_change();
+  note_time(now);
+  if (entries_ == 0) first_entries_at_ = now.now;
   if (now.surveys.quick_running) return {};
-  if (const std::optional<Depth> depth = choose_deep(now)) {
+  if (const std::optional<SurveyDepth> depth = choose_deep(now)) {
     beacons_ = {now.now, false};
-    if (depth == Depth::kFull) full_ = beacons_;
+    if (depth == SurveyDepth::kFull) {
+      full_ = beacons_;
+      counted_time_ = std::max(current_time_, Key{0, now.surveys.window_start.low + 1});
+    }
+    first_entries_at_ = now.now;
     entries_ = 0;
     has_new_bin_ = false;
     return {.deep = depth};

@@ -1,13 +1,21 @@
 #pragma once
 
-#include "findings/deep_survey.h"
+#include <optional>
+
+#include "base/key.h"
+#include "base/types.h"
 
 namespace tidecp::engine {
+
+enum class SurveyDepth : uint8_t {
+  kBeacons,  // Of the destinations that new cells have made suspect.
+  kFull,
+};
 
 // The surveys of scans and beacons that a step starts.
 struct SurveyStart {
   bool quick = false;
-  std::optional<findings::Depth> deep;
+  std::optional<SurveyDepth> deep;
 
   bool any() const { return quick || deep; }
   bool operator==(const SurveyStart&) const = default;
@@ -22,7 +30,9 @@ struct SurveyState {
   bool has_suspects_left = false;  // The last quick survey had no room for them.
   uint64_t listed = 0;             // The findings, as of that survey.
   uint64_t history = 0;            // It changes with the history, which may change the scores.
-  bool has_published = false;      // This attempt has.
+  Duration full_time{};            // Of all full surveys so far.
+  Key window_start;
+  bool has_published = false;  // This attempt has.
 };
 
 // When the root calls for surveys. It reads no clock and no state of its own accord, so that its
@@ -58,14 +68,22 @@ class SurveySchedule {
     bool is_due(Time now, Duration rest) const { return is_outdated && now >= at + rest; }
   };
 
-  std::optional<findings::Depth> choose_deep(const Situation& now) const;
+  std::optional<SurveyDepth> choose_deep(const Situation& now) const;
+  bool is_full_due(const Situation& now, Duration rest) const;
+  void note_time(const Situation& now);
 
   Last quick_;
   Last beacons_;
   Last full_;
   uint64_t entries_ = 0;      // Since the last deep survey,
   bool has_new_bin_ = false;  // and likewise.
+  Time first_entries_at_;     // Of those.
   Key newest_time_;
+  Key current_time_;                 // The newest of the last round, so that no stray row holds it,
+  std::optional<Key> counted_time_;  // and that as of the last full survey.
+  Duration recent_time_{};           // Of the full surveys, less what has been forgiven,
+  Duration full_time_{};             // and of all of them,
+  Time noted_at_;                    // as of then.
   std::optional<uint64_t> stamp_;
   bool has_published_ = false;
 };

@@ -5,12 +5,10 @@
 namespace tidecp::engine {
 namespace {
 
-using findings::Depth;
-
 TEST(SurveySchedule, LooksForBeaconsOnceABinAndReadsALargeTensorSeldom) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1'000'000'000};
-  std::map<std::optional<Depth>, int> started;
+  std::map<std::optional<SurveyDepth>, int> started;
   int quick = 0;
   for (uint64_t second = 0; second < 2100; ++second, now.now += 1s) {
     schedule.note_round(2'000'000, {0, second / 100});
@@ -18,9 +16,36 @@ TEST(SurveySchedule, LooksForBeaconsOnceABinAndReadsALargeTensorSeldom) {
     ++started[start.deep];
     quick += start.quick;
   }
-  EXPECT_EQ(started[Depth::kFull], 1);
-  EXPECT_EQ(started[Depth::kBeacons], 19);  // The full one came with a bin too.
+  EXPECT_EQ(started[SurveyDepth::kFull], 1);
+  EXPECT_EQ(started[SurveyDepth::kBeacons], 19);  // The full one came with a bin too.
   EXPECT_NEAR(quick, 1050, 2);
+}
+
+TEST(SurveySchedule, CountsEachHourOfAFastStreamOnce) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 600'000'000, .workers = 9};
+  std::vector<uint64_t> hours;
+  for (uint64_t second = 80; second < 300; ++second, now.now += 1s) {
+    schedule.note_round(5'000'000, {0, second / 10});
+    now.surveys.window_start = {0, second / 10 - 7};
+    if (schedule.take_start(now).deep == SurveyDepth::kFull) hours.push_back(second / 10);
+  }
+  EXPECT_EQ(hours, (std::vector<uint64_t>{15, 22, 29}));
+}
+
+TEST(SurveySchedule, TakesTheFirstPauseAtOnceButNotEachOfAFeedThatHasMany) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 300'000'000};
+  std::vector<int> ticks;
+  for (int tick = 0; tick < 6000; ++tick, now.now += 100ms) {
+    if (tick % 30 == 0) schedule.note_round(1'000'000, {});
+    now.quiet = tick % 30 * 100ms;
+    if (schedule.take_start(now).deep != SurveyDepth::kFull) continue;
+    ticks.push_back(tick);
+    now.surveys.full_time += 2s;
+  }
+  EXPECT_EQ(ticks.at(0), 2);
+  EXPECT_LE(ticks.size(), 8);
 }
 
 TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
@@ -31,7 +56,7 @@ TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
   for (int second = 0; second <= 1000; ++second, now.now += 1s) {
     schedule.note_round(1'500'000, {});
     const SurveyStart start = schedule.take_start(now);
-    full += start.deep == Depth::kFull;
+    full += start.deep == SurveyDepth::kFull;
     all += start.any();
   }
   EXPECT_EQ(full, 1);
@@ -45,7 +70,7 @@ TEST(SurveySchedule, SurveysAgainOnlyAfterAChangeOrANewRule) {
     now.now += 5s;
     return schedule.take_start(now);
   };
-  const SurveyStart full{.deep = Depth::kFull};
+  const SurveyStart full{.deep = SurveyDepth::kFull};
   EXPECT_EQ(later(), SurveyStart());
   EXPECT_EQ(later(), full);
   EXPECT_EQ(later(), SurveyStart{.quick = true});
@@ -62,9 +87,9 @@ TEST(SurveySchedule, TakesTheSuspectsThatAreLeftAtOnceAndRestsLongerWithManyFind
   EXPECT_TRUE(schedule.take_start(now).quick);
   EXPECT_TRUE(schedule.take_start(now).quick);
   now.now += 19s;
-  EXPECT_NE(schedule.take_start(now).deep, Depth::kFull);
+  EXPECT_NE(schedule.take_start(now).deep, SurveyDepth::kFull);
   now.now += 1s;
-  EXPECT_EQ(schedule.take_start(now).deep, Depth::kFull);
+  EXPECT_EQ(schedule.take_start(now).deep, SurveyDepth::kFull);
 }
 
 TEST(SurveySchedule, GoesOnWithQuickSurveysBesideALongDeepOne) {
@@ -76,7 +101,7 @@ TEST(SurveySchedule, GoesOnWithQuickSurveysBesideALongDeepOne) {
     return schedule.take_start(now);
   };
   later();
-  ASSERT_EQ(later().deep, Depth::kFull);
+  ASSERT_EQ(later().deep, SurveyDepth::kFull);
   now.surveys.deep = SurveyState::Deep::kRunning;
   for (int seconds = 2; seconds < 60; seconds += 2) {
     EXPECT_EQ(later(), SurveyStart{.quick = true}) << seconds;

@@ -15,9 +15,10 @@ struct Proposal {
 };
 
 // Collective. Another worker's ledger may be behind the root's.
-findings::Terms agree_on_terms(Team& team, const Proposal& own) {
+findings::Terms agree_on_terms(const Attempt& attempt, Team& team, const Proposal& own) {
   const Proposal agreed = team.agree(own);
-  return {findings::KnownGood(agreed.known_good), agreed.retained_bins, agreed.bin_seconds};
+  return {findings::KnownGood(agreed.known_good), agreed.retained_bins, agreed.bin_seconds,
+          static_cast<uint64_t>(std::min(attempt.budget().survey, 1e18))};
 }
 
 Proposal proposal_of(const Attempt& attempt) {
@@ -42,21 +43,44 @@ uint64_t covered_batches(const ledger::State& state) {
 
 }  // namespace
 
+void Surveys::note_changes(const tensor::Cells& changes) {
+  changes_.push(changes);
+  room_for_changes_ -= static_cast<int64_t>(changes.pieces());
+  if (room_for_changes_ < 0) since_full_.reset();
+  if (since_full_) since_full_->push(changes);
+}
+
 void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
                     const Share& share) {
   listed_ = attempt.state().findings.book->current_count();
+  window_start_ = share.window().first;
   start.deep ? start_deep(attempt, job_number, *start.deep, share)
              : start_quick(attempt, job_number, share);
 }
 
-void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
+void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDepth depth,
                          const Share& share) {
   const ledger::State& state = attempt.state();
-  quickly_->note_deep_start();
-  auto survey = [depth, book = state.findings.book, proposal = proposal_of(attempt),
+  std::ranges::copy(quickly_->note_deep_start(), std::back_inserter(suspected_));
+  suspected_.erase(suspected_.begin(),
+                   suspected_.end() - std::min(suspected_.size(), findings::kPolicy.most_waiting));
+  std::optional<ChangeList> changes;
+  if (depth == SurveyDepth::kFull) {
+    changes = std::exchange(since_full_, ChangeList());
+    room_for_changes_ = findings::kPolicy.kept_changes +
+                        findings::kPolicy.kept_change_share * share.store.nonzeros();
+  }
+  auto survey = [depth, changes, book = state.findings.book, proposal = proposal_of(attempt),
+                 suspected = depth == SurveyDepth::kFull ? std::vector<Key>()
+                                                         : std::exchange(suspected_, {}),
                  batches = covered_batches(state), store = share.store, known = past_,
                  surveyor = deeply_](const Attempt& attempt, Team& team) {
-    Deep deep{surveyor->survey(team, depth, store, *book, agree_on_terms(team, proposal)), batches};
+    const findings::Terms terms = agree_on_terms(attempt, team, proposal);
+    const tensor::Cells changed = changes.value_or(ChangeList()).sum(attempt.settings);
+    Deep deep{depth == SurveyDepth::kFull
+                  ? surveyor->survey_all(team, store, *book, terms, changes ? &changed : nullptr)
+                  : surveyor->survey_beacons(team, store, *book, suspected, terms),
+              batches};
     Past past = *known;
     past.learn(attempt, team, store, deep.surveyed);
     deep.past = Shared(std::move(past));
@@ -72,6 +96,7 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
   const Duration took = deep_->took();
   Deep deep = std::exchange(deep_, {})->take(attempt);
   past_ = deep.past;
+  if (deep.surveyed.scope.is_full()) full_time_ += took;
   if (took > 1s && attempt.self() == attempt.workers->front()) {
     spdlog::info("a survey of {} took {:.1f} s",
                  deep.surveyed.scope.is_full() ? "all cells" : "beacons", to_seconds(took));
@@ -85,13 +110,14 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
   auto survey = [deep = std::move(finished), past = past_, book = state.findings.book,
                  proposal = proposal_of(attempt), store = share.store, window = share.window_start,
                  changes = std::exchange(changes_, {}), is_first = !std::exchange(has_begun_, true),
-                 surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
+                 surveyor = quickly_,
+                 recorder = recorder_](const Attempt& attempt, Team& team) mutable {
     findings::Circumstances now{.batches = deep ? deep->batches : 0,
                                 .window_start = window.value_or(Key()),
                                 .retained_seconds = proposal.retained_bins * proposal.bin_seconds};
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       now.oldest_bin = by_time.begin()->first;
-    const findings::Terms terms = agree_on_terms(team, proposal);
+    const findings::Terms terms = agree_on_terms(attempt, team, proposal);
     // The last attempt may have ended before it had looked at its newest cells.
     if (is_first) surveyor->watch(recent_cells(store), store, terms);
     findings::Surveyed surveyed =
@@ -101,7 +127,7 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
     Outcome outcome{surveyor->has_suspects_left()};
     past->weigh(surveyed.findings);
     try {
-      if (team.is_root()) record_findings(attempt, std::move(surveyed), std::move(now));
+      if (team.is_root()) recorder->record(attempt, std::move(surveyed), std::move(now));
     } catch (const Error& error) {
       spdlog::warn("could not record the findings: {}", error.what());
       surveyor->repeat_last();
@@ -115,6 +141,8 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
 SurveyState Surveys::state() const {
   using enum SurveyState::Deep;
   SurveyState state{quick_.has_value(), kNone, has_suspects_left_, listed_};
+  state.full_time = full_time_;
+  state.window_start = window_start_;
   if (deep_) state.deep = deep_->done() ? kDone : kRunning;
   return state;
 }

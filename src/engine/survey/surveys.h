@@ -3,7 +3,9 @@
 #include "engine/attempt/job.h"
 #include "engine/attempt/share.h"
 #include "engine/survey/past.h"
+#include "engine/survey/record.h"
 #include "engine/survey/survey_schedule.h"
+#include "findings/deep_survey.h"
 #include "findings/quick_survey.h"
 
 namespace tidecp::engine {
@@ -12,7 +14,7 @@ namespace tidecp::engine {
 // beside it. Only a quick one records findings, and the next after a deep one records that too.
 class Surveys {
  public:
-  void note_changes(const tensor::Cells& changes) { changes_.push(changes); }
+  void note_changes(const tensor::Cells& changes);
 
   // These need the lock. Every worker starts the same surveys, each with its own share.
   void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share);
@@ -33,20 +35,26 @@ class Surveys {
     bool is_lost = false;
   };
 
-  void start_deep(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
+  void start_deep(const Attempt& attempt, uint32_t job_number, SurveyDepth depth,
                   const Share& share);
   void start_quick(const Attempt& attempt, uint32_t job_number, const Share& share);
   std::optional<Deep> take_deep(const Attempt& attempt);
 
-  ChangeList changes_;  // Since the last quick survey began.
+  ChangeList changes_;                    // Since the last quick survey began.
+  std::optional<ChangeList> since_full_;  // Likewise, while they are few:
+  int64_t room_for_changes_ = 0;          // until so many more pieces have come.
+  std::vector<Key> suspected_;            // The destinations for the next survey of beacons.
   std::shared_ptr<findings::QuickSurveyor> quickly_ = std::make_shared<findings::QuickSurveyor>();
   std::shared_ptr<findings::DeepSurveyor> deeply_ = std::make_shared<findings::DeepSurveyor>();
   Shared<Past> past_;
+  std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>();
   std::optional<Job<Outcome>> quick_;
   std::optional<Job<Deep>> deep_;
   bool has_begun_ = false;  // With its first quick survey.
   bool has_suspects_left_ = false;
   uint64_t listed_ = 0;
+  Duration full_time_{};
+  Key window_start_;
 };
 
 }  // namespace tidecp::engine

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "findings/caller_counter.h"
+#include "findings/clues.h"
+#include "findings/scan_survey.h"
+
+namespace tidecp::findings {
+
+// All that full surveys need to know of one worker's sources. It reads a source's cells again only
+// once that source has changed.
+class Census {
+ public:
+  // Brings it up to date with the reader's store. `changes` are those since the last call, if they
+  // are known. Returns false if it has counted everything anew, as it does if they do not account
+  // for the store's digest. So no move, recovery or expiry can spoil a count.
+  bool update(const FibreReader& reader, const tensor::Cells* changes);
+
+  CallerCounter& callers() { return callers_; }
+
+  // These are collective, and only the root's results mean anything.
+  Scans scans(Team& team, const FibreReader& reader);
+  Scans distributed_scans(Team& team, const Terms& terms);
+
+  // The candidates for moving beacons, by source, as of that last call. It keeps to so many tracks.
+  ByHost<Tracks> moving(size_t most) const;
+
+ private:
+  struct Finds;
+
+  // What the counts are of.
+  struct Basis {
+    std::vector<Range> tiles;
+    std::vector<tensor::Labels> labels;
+    Terms terms;
+    uint64_t digest = 0;
+  };
+
+  bool leads_to(const Basis& now, const tensor::Cells& changes) const;
+  std::vector<Key> sources_to_recount(const tensor::Cells& changes) const;
+  void count(const FibreReader& reader, const tensor::LabelSet* sources);
+  void count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources, Finds& finds);
+  void for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const;
+
+  std::optional<Basis> basis_;
+  Crowds crowds_;
+  BusyHosts busy_;
+  ScanSurvey scans_;
+  CallerCounter callers_;
+  std::map<Key, Clues> clues_;         // Of the sources that lie in one tile.
+  ByHost<Tracks> tracks_;              // Of the others.
+  std::map<Key, Clues> joined_clues_;  // The root's, of those.
+};
+
+}  // namespace tidecp::findings

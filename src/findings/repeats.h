@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tensor/label_set.h"
+#include "tensor/piece.h"
+
+namespace tidecp::findings {
+
+// Watches changes for destinations that may have a new beacon: those of a fibre that reaches a few
+// flows in a third bin. It keeps a fibre under a hash until another takes the place, so it may miss
+// one for a while. It only says where to look, and nothing is lost with it but time.
+class Repeats {
+ public:
+  // Call it before watch(), with the labels of the changes. It takes about so many bytes.
+  void prepare(const tensor::Labels& destinations, size_t bytes);
+
+  // Takes at most a block of pieces.
+  void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels);
+
+  // Those that were named since the last call.
+  std::vector<Key> take();
+
+ private:
+  // A fibre's slot has the bins that it was counted in, up to 3, below some bits of its hash.
+  std::vector<uint16_t> slots_ = std::vector<uint16_t>(size_t{1} << 16);
+  tensor::Labels known_;
+  tensor::LabelSet is_named_;
+  std::vector<Key> named_;
+};
+
+}  // namespace tidecp::findings
