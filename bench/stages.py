@@ -22,7 +22,7 @@ Stack = tuple[str, ...]  # The outermost frame comes first.
 
 # A sample belongs to the first stage that any of its frames matches.
 STAGES = {
-    "mending rows": r"cp::(mend|solve_all_fans)",
+    "checks of hosts": r"cp::(ready_for_rounds|check_hosts)",
     "probes": r"cp::probe",
     "full refreshes": r"Refresher::(sweep|run_in_full|search_all)|cp::refresh_after_expiry|cp::full_refresh",
     "looks": r"cp::(refresh|check|look|audit)|Refresher::",

@@ -37,7 +37,7 @@ Model distrust(Model model, ComponentId least_new_id) {
   model.waiting.reset();
   model.settled.reset();
   model.open.reset();
-  model.audit = {};
+  model.upkeep = {};
   model.patience = 1;
   return model;
 }

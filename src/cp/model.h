@@ -14,6 +14,9 @@
 
 namespace tidecp::cp {
 
+struct UpdatePolicy;  // See update_policy.h.
+extern const UpdatePolicy kUpdatePolicy;
+
 struct Settings {
   int modes = 4;  // The last is time.
   int rank = 32;
@@ -24,6 +27,7 @@ struct Settings {
   double search_bytes = 1e18;
   factors::Kind factors = factors::Kind::kSigned;
   double flush_bytes = 1e18;  // What this member has for its waiting changes and their flush.
+  const UpdatePolicy* update = &kUpdatePolicy;  // Borrowed, and never null.
 
   bool nonnegative() const { return factors == factors::Kind::kNonnegative; }
 };
@@ -84,12 +88,13 @@ struct Summary {
 };
 
 // What flushes have found out about the rows. It is the same on every member.
-struct RowAudit {
+struct RowUpkeep {
   // The share of rows that the last flush, if any, moved unexpectedly, for each unit of its energy.
   std::optional<double> surprises;
   double read_sources = 0;  // About how many sources have a row that analysts read.
-  double unaudited = 0;     // The energy that has changed since the last audit.
-  bool is_suspect = false;  // Many rows may lag, so the next audit solves all from their cells.
+  double unchecked = 0;     // The energy that has changed since the hosts were last checked.
+  double unsolved = 0;      // The same since the hosts were last solved from all cells.
+  bool is_suspect = false;  // Many rows may lag, so the next check solves all from their cells.
 };
 
 struct OpenSums;
@@ -112,7 +117,7 @@ struct Model {
   std::shared_ptr<const Model> shown;
   // The cache's sums for the time bins that are filling. It may be null. See open_bins.h.
   std::shared_ptr<const OpenSums> open;
-  RowAudit audit;
+  RowUpkeep upkeep;
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 

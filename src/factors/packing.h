@@ -26,6 +26,17 @@ inline size_t packed_words(const Word* packed, size_t width) {
   return words;
 }
 
+// Calls visit(column, word) for each nonzero entry, and returns where the row ends.
+template <class SomeWord, class Visit>
+SomeWord* for_each_entry(SomeWord* packed, size_t width, Visit visit) {
+  SomeWord* next = packed + mask_words(width);
+  for (size_t word = 0; word < mask_words(width); ++word) {
+    for (Word bits = packed[word]; bits != 0; bits &= bits - 1)
+      visit(32 * word + std::countr_zero(bits), *next++);
+  }
+  return next;
+}
+
 // `out` needs room for a dense row and its mask. Returns the words used.
 size_t pack_row(const float* row, size_t width, Word* out);
 

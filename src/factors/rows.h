@@ -39,6 +39,13 @@ class Rows {
 
   // Makes `out` a keys.size() x width() matrix of those keys' rows, with zeros for unknown keys.
   void gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const;
+
+  // The same rows as they are packed, which last as long as this value or a copy does. Row i is
+  // null if its key is unknown, or unless wanted(i). Calls come from all threads.
+  std::vector<const Word*> locate(
+      int mode, std::span<const Key> keys,
+      absl::FunctionRef<bool(size_t)> wanted = [](size_t) { return true; }) const;
+
   std::optional<std::vector<float>> find(int mode, Key key) const;
   bool contains(int mode, Key key) const;
 

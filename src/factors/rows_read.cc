@@ -13,16 +13,18 @@ namespace {
 constexpr size_t kGroup = 64;
 constexpr size_t kKeysPerItem = 32 * kGroup;
 
-void gather_group(int mode, Layers layers, std::span<const Key> keys, tensor::Matrix& out,
-                  size_t first_row) {
+template <class Wanted, class Found>
+void find_group(int mode, Layers layers, std::span<const Key> keys, size_t first, Wanted wanted,
+                Found found) {
   std::array<uint64_t, kGroup> hashes;
   std::array<Record, kGroup> guesses{};
   std::array<uint8_t, kGroup> missing;
-  size_t left = keys.size();
+  size_t left = 0;
   const uint64_t seed = secret_seed();
   for (size_t i = 0; i < keys.size(); ++i) {
     hashes[i] = hash(keys[i], seed);
-    missing[i] = i;
+    missing[left] = i;
+    left += wanted(first + i);
   }
   for (const auto& layer : layers) {
     const std::span asked(missing.data(), std::exchange(left, 0));
@@ -41,8 +43,21 @@ void gather_group(int mode, Layers layers, std::span<const Key> keys, tensor::Ma
     Record record = guesses[i];
     if (record && record.key() != keys[i])
       record = find_newest(layers, {hash(keys[i], mode), keys[i]});
-    if (record) unpack_row(record.row(), out.cols(), out.row(first_row + i).data());
+    if (record) found(first + i, record.row());
   }
+}
+
+// Calls found(i, packed row) for each key that is wanted(i) and known, on all threads.
+template <class Wanted, class Found>
+void find_all(int mode, const Stack& stack, std::span<const Key> keys, Wanted wanted, Found found) {
+  if (keys.empty() || stack.empty()) return;
+  for (const auto& layer : stack) layer->make_index();
+  parallel_for((keys.size() + kKeysPerItem - 1) / kKeysPerItem, [&](size_t item, int) {
+    const size_t end = std::min(keys.size(), (item + 1) * kKeysPerItem);
+    for (size_t first = item * kKeysPerItem; first < end; first += kGroup)
+      find_group(mode, stack, keys.subspan(first, std::min(kGroup, end - first)), first, wanted,
+                 found);
+  });
 }
 
 size_t count_in(Layers layers, HashRange range) {
@@ -77,16 +92,17 @@ size_t Rows::bytes() const {
 }
 
 void Rows::gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const {
-  const Stack& stack = stacks_.at(mode);
   out.reset(keys.size(), width_);
-  if (keys.empty()) return;
-  for (const auto& layer : stack) layer->make_index();
-  parallel_for((keys.size() + kKeysPerItem - 1) / kKeysPerItem, [&](size_t item, int) {
-    const size_t end = std::min(keys.size(), (item + 1) * kKeysPerItem);
-    for (size_t first = item * kKeysPerItem; first < end; first += kGroup) {
-      gather_group(mode, stack, keys.subspan(first, std::min(kGroup, end - first)), out, first);
-    }
-  });
+  find_all(
+      mode, stacks_.at(mode), keys, [](size_t) { return true; },
+      [&](size_t i, const Word* row) { unpack_row(row, width_, out.row(i).data()); });
+}
+
+std::vector<const Word*> Rows::locate(int mode, std::span<const Key> keys,
+                                      absl::FunctionRef<bool(size_t)> wanted) const {
+  std::vector<const Word*> rows(keys.size());
+  find_all(mode, stacks_.at(mode), keys, wanted, [&](size_t i, const Word* row) { rows[i] = row; });
+  return rows;
 }
 
 std::optional<std::vector<float>> Rows::find(int mode, Key key) const {

@@ -37,7 +37,8 @@ std::vector<float> sizes_of(const Matrix& rows, const Eigen::VectorXd& scales, b
 
 Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* rider)
     : team_(context.team), cells_(std::move(cells)), slab_bytes_(slab_bytes) {
-  if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
+  if (cells_.empty() && cells_.named().back().empty())
+    cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
   const std::vector<Indexes> named = cells_.named();
   std::vector<Junction::Wanted> wanted;

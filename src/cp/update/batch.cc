@@ -13,47 +13,21 @@ using tensor::Cells;
 using tensor::Index;
 using Bins = std::vector<std::pair<Key, double>>;
 
-constexpr size_t kMostListedBins = 16;
+constexpr size_t kMostListedBins = 32;
 
-// Calls visit(bin, pieces) for each series of a run's pieces that share a time bin.
 template <class Visit>
-void for_each_bin(const tensor::Run& run, Visit visit) {
+void for_each_bin_of(const tensor::Run& run, Visit visit) {
   std::array<Index, tensor::kBlockCells> column;
   for (size_t block = 0; block < run.blocks(); ++block) {
+    run.read_ahead(block);
     run.decode(block, run.kind().modes - 1, column);
-    const std::span<const Index> bins = tensor::slice(column, 0, run.block_size(block));
-    Index differences = 0;
-    for (const Index bin : bins) differences |= bin ^ bins[0];
-    if (differences == 0) {
-      visit(bins[0], bins.size());
-      continue;
-    }
-    tensor::for_each_streak(bins,
-                            [&](size_t first, size_t end) { visit(bins[first], end - first); });
+    for_each_bin(tensor::slice(column, 0, run.block_size(block)), visit);
   }
 }
 
+// Parts that were cut down so give the same counts, in whatever order they are added.
 Bins listed(const std::map<Key, double>& pieces) {
-  Bins bins(pieces.begin(), pieces.end());
-  if (bins.size() <= kMostListedBins) return bins;
-  std::stable_sort(bins.begin(), bins.end() - 1,
-                   [](const auto& a, const auto& b) { return a.second > b.second; });
-  bins.erase(bins.begin() + kMostListedBins - 1, bins.end() - 1);
-  std::ranges::sort(bins);
-  return bins;
-}
-
-Batch operator+(Batch sum, const Batch& more) {
-  for (const auto field :
-       {&Batch::pieces, &Batch::energy, &Batch::nonzeros, &Batch::turnover, &Batch::urgent}) {
-    sum.*field += more.*field;
-  }
-  sum.is_raw |= more.is_raw;
-  std::ranges::transform(sum.unsettled, more.unsettled, sum.unsettled.begin(), std::plus());
-  std::map<Key, double> pieces(sum.bins.begin(), sum.bins.end());
-  for (const auto& [bin, count] : more.bins) pieces[bin] += count;
-  sum.bins = listed(pieces);
-  return sum;
+  return {std::prev(pieces.end(), std::min(pieces.size(), kMostListedBins)), pieces.end()};
 }
 
 // The same as split_by_bin(), for only the first `parts` parts.
@@ -66,7 +40,7 @@ std::vector<Cells> split(const Cells& cells, std::span<const Key> bins, size_t p
   std::vector<tensor::Runs> dealt(parts, tensor::Runs(runs.size()));
   tensor::parallel_if_large(cells.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
     uint32_t met = 0;
-    for_each_bin(*runs[r], [&](Index bin, size_t /*pieces*/) { met |= 1U << part_of(bin); });
+    for_each_bin_of(*runs[r], [&](Index bin, size_t /*pieces*/) { met |= 1U << part_of(bin); });
     for (size_t part = 0; part < parts; ++part) {
       if (met == 1U << part) {
         dealt[part][r] = runs[r];
@@ -89,25 +63,34 @@ std::vector<Cells> split(const Cells& cells, std::span<const Key> bins, size_t p
 }  // namespace
 
 Batch Batch::of(const Cells& changes) {
-  if (changes.empty()) return {};
   std::map<Key, double> pieces;
   const tensor::Labels& keys = changes.labels(changes.modes() - 1);
-  for (const tensor::RunPointer& run : changes.runs()) {
-    for_each_bin(*run, [&](Index bin, size_t count) { pieces[keys[bin]] += count; });
-  }
+  for (const tensor::RunPointer& run : changes.runs())
+    for_each_bin_of(*run, [&](Index bin, size_t count) { pieces[keys[bin]] += count; });
+  return of(changes, pieces);
+}
+
+Batch Batch::of(const Cells& changes, const std::map<Key, double>& pieces_by_bin) {
   return {.pieces = static_cast<double>(changes.pieces()),
           .energy = changes.energy(),
           .nonzeros = static_cast<double>(changes.nonzeros()),
           .turnover = changes.turnover(),
-          .is_raw = changes.values() == tensor::Values::kCount,
-          .bins = listed(pieces)};
+          .is_raw = !changes.empty() && changes.values() == tensor::Values::kCount,
+          .bins = listed(pieces_by_bin)};
 }
 
-Batch Batch::summed(Team& team) const {
-  const auto add = [](const Bytes& earlier, const Bytes& later) {
-    return wire::encode(wire::decode<Batch>(earlier) + wire::decode<Batch>(later));
-  };
-  return wire::decode<Batch>(team.broadcast(team.reduce(wire::encode(*this), add)));
+Bytes Batch::add(const Bytes& earlier, const Bytes& later) {
+  auto sum = wire::decode<Batch>(earlier);
+  const auto more = wire::decode<Batch>(later);
+  for (const auto field : {&Batch::pieces, &Batch::energy, &Batch::nonzeros, &Batch::turnover}) {
+    sum.*field += more.*field;
+  }
+  sum.is_raw |= more.is_raw;
+  std::ranges::transform(sum.unsettled, more.unsettled, sum.unsettled.begin(), std::plus());
+  std::map<Key, double> pieces(sum.bins.begin(), sum.bins.end());
+  for (const auto& [bin, count] : more.bins) pieces[bin] += count;
+  sum.bins = listed(pieces);
+  return wire::encode(sum);
 }
 
 double Batch::pieces_in(Key bin) const {

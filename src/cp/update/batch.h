@@ -1,10 +1,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
-#include "base/team.h"
 #include "tensor/cells.h"
+#include "tensor/loops.h"
 
 namespace tidecp::cp {
 
@@ -16,21 +17,29 @@ struct Batch {
   double turnover = 0;  // Their size. See tensor::Cells.
   bool is_raw = false;  // Whether they are raw counts.
 
-  // The pieces in each time bin, in ascending order of the bins. Of very many bins it has only the
-  // fullest and the newest.
+  // The pieces in each time bin, in ascending order of the bins. Of very many it has the newest.
   std::vector<std::pair<Key, double>> bins;
 
-  double urgent = 0;                          // How many pieces have a label that is not settled,
-  std::array<double, kMaxModes> unsettled{};  // and how many have one in each mode.
+  std::array<double, kMaxModes> unsettled{};  // The pieces that are not settled, in each mode.
 
-  static Batch of(const tensor::Cells& changes);  // One member's part, without the last two.
+  // One member's part, without the last field.
+  static Batch of(const tensor::Cells& changes);
+  static Batch of(const tensor::Cells& changes, const std::map<Key, double>& pieces_by_bin);
 
-  // Collective. The sum of all members' parts, with the same bits on each.
-  Batch summed(Team& team) const;
+  static Bytes add(const Bytes& earlier, const Bytes& later);  // Two encoded parts.
 
   double pieces_in(Key bin) const;
   double size() const { return std::max(turnover, std::abs(energy)); }
 };
+
+// Calls visit(bin, pieces) for each series of equal indexes in a block's time column.
+template <class Visit>
+void for_each_bin(std::span<const tensor::Index> bins, Visit visit) {
+  tensor::Index differences = 0;
+  for (const tensor::Index bin : bins) differences |= bin ^ bins[0];
+  if (differences == 0) return visit(bins[0], bins.size());
+  tensor::for_each_streak(bins, [&](size_t first, size_t end) { visit(bins[first], end - first); });
+}
 
 // The cells in each of these time bins, and last all the others, with the same labels. A run that
 // lies in one bin is shared, and not copied. None of the cells is sealed.

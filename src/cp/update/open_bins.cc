@@ -3,10 +3,22 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cp/update/policy.h"
+#include "cp/update_policy.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
+namespace {
+
+std::vector<Key> keys_where(const Model& model, absl::FunctionRef<bool(const OpenBin&)> holds) {
+  std::vector<Key> keys;
+  if (!model.open) return keys;
+  for (const OpenBin& bin : model.open->bins) {
+    if (holds(bin)) keys.push_back(bin.key);
+  }
+  return keys;
+}
+
+}  // namespace
 
 OpenBin::OpenBin(Key key, Settings settings)
     : key(key),
@@ -18,8 +30,7 @@ OpenBin::OpenBin(Key key, Settings settings)
       scales(settings.modes - 1, Eigen::VectorXd::Ones(settings.rank)),
       crosstalk(settings.modes - 1, Small::Zero(settings.rank, settings.rank)) {}
 
-bool OpenBin::has_drifted(const PerMode& grams, double unit) const {
-  const UpdatePolicy& policy = kUpdatePolicy;
+bool OpenBin::has_drifted(const UpdatePolicy& policy, const PerMode& grams, double unit) const {
   const Eigen::ArrayXd moved = drift().array().abs();
   const Eigen::ArrayXd weights = hadamard(grams, grams.size() - 1).diagonal();
   return (moved > policy.drift_to_align * row.array().abs() &&
@@ -28,17 +39,21 @@ bool OpenBin::has_drifted(const PerMode& grams, double unit) const {
       .any();
 }
 
-void OpenSums::choose(Settings settings, const Batch& batch, double tensor_energy,
+void OpenSums::choose(Settings settings, const Batch& batch, double nonzeros,
                       std::span<const Key> kept) {
-  const UpdatePolicy& policy = kUpdatePolicy;
+  const UpdatePolicy& policy = *settings.update;
   const auto share_of = [&](Key key) { return batch.pieces_in(key) / std::max(batch.pieces, 1.0); };
   const auto is_kept = [&](Key key) { return std::ranges::count(kept, key) > 0; };
   for (OpenBin& bin : bins) {
     const bool is_busy = share_of(bin.key) >= policy.idle_share || is_kept(bin.key);
-    bin.idle = is_busy ? 0 : bin.idle + batch.size();
+    bin.idle = is_busy ? 0 : bin.idle + batch.pieces;
   }
-  std::erase_if(bins,
-                [&](const OpenBin& it) { return it.idle > policy.most_idle * tensor_energy; });
+  std::erase_if(bins, [&](const OpenBin& it) { return it.idle > policy.most_idle * nonzeros; });
+
+  // The team cannot tell whether a bin has changes if the list of those was cut above it.
+  double listed = 0;
+  for (const double pieces : batch.bins | std::views::values) listed += pieces;
+  const Key oldest = listed < batch.pieces && !batch.bins.empty() ? batch.bins[0].first : Key();
 
   std::vector<Key> keys(kept.begin(), kept.end());
   for (const Key key : batch.bins | std::views::keys) {
@@ -49,11 +64,11 @@ void OpenSums::choose(Settings settings, const Batch& batch, double tensor_energ
   for (const Key key : keys) {
     if (std::ranges::count(bins, key, &OpenBin::key) == 0) bins.emplace_back(key, settings);
   }
+  std::erase_if(bins, [&](const OpenBin& bin) { return bin.key < oldest; });
   std::ranges::sort(bins, std::greater(), [&](const OpenBin& bin) {
     return std::tuple(is_kept(bin.key), -bin.idle, bin.key);
   });
   while (bins.size() > policy.most_open_bins) bins.pop_back();
-  for (OpenBin& bin : bins) bin.energy += share_of(bin.key) * batch.size();
 }
 
 void OpenSums::redeal(Context context) {
@@ -66,16 +81,27 @@ void OpenSums::redeal(Context context) {
   }
 }
 
-std::vector<Key> wanted_bins(const Model& model) { return bins_to_read(model, HUGE_VAL); }
+bool has_other_bins(const Batch& batch, std::span<const OpenBin> bins) {
+  double pieces = 0;
+  for (const OpenBin& bin : bins) pieces += batch.pieces_in(bin.key);
+  return pieces < batch.pieces;
+}
 
-std::vector<Key> bins_to_read(const Model& model, double least_energy) {
-  std::vector<Key> keys;
-  if (!model.open) return keys;
-  for (const OpenBin& bin : model.open->bins) {
-    const bool is_due = bin.is_summed() && bin.energy >= std::max(bin.read_at, least_energy);
-    if (bin.state == OpenBin::State::kWanted || is_due) keys.push_back(bin.key);
-  }
-  return keys;
+std::vector<Key> wanted_bins(const Model& model) {
+  return keys_where(model, [](const OpenBin& bin) { return bin.state == OpenBin::State::kWanted; });
+}
+
+std::vector<Key> bins_to_read(const UpdatePolicy& policy, const Model& model, double least_energy) {
+  return keys_where(model, [&](const OpenBin& bin) {
+    const double growth =
+        bin.was_off ? policy.restless_growth : policy.calm_growth * model.patience;
+    return bin.is_summed() ? bin.energy >= std::max((1 + growth) * bin.read_at, least_energy)
+                           : bin.state == OpenBin::State::kWanted;
+  });
+}
+
+std::vector<Key> busy_bins(const Model& model) {
+  return keys_where(model, [](const OpenBin& bin) { return bin.idle == 0; });
 }
 
 }  // namespace tidecp::cp

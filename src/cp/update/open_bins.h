@@ -36,9 +36,10 @@ struct OpenBin {
 
   Key key;
   State state = State::kOpening;
-  double energy = 0;   // Of its cells, as far as they were seen.
-  double read_at = 0;  // The energy at which they are due to be read again.
-  double idle = 0;     // The energy that has changed since it last had a fair share.
+  double energy = 0;     // Of its cells, as far as they were seen.
+  double read_at = 0;    // That energy when they were last read,
+  bool was_off = false;  // and whether that moved many rows.
+  double idle = 0;       // The pieces that have come since it last had a fair share of them.
 
   Eigen::VectorXd row;      // In the time mode.
   Eigen::VectorXd aligned;  // The row for which the other modes' rows were last aligned.
@@ -58,7 +59,7 @@ struct OpenBin {
   Eigen::VectorXd drift() const { return row - aligned; }
 
   // Whether the drift is large enough to align the rows for.
-  bool has_drifted(const PerMode& grams, double unit) const;
+  bool has_drifted(const UpdatePolicy& policy, const PerMode& grams, double unit) const;
 };
 
 struct OpenSums {
@@ -66,17 +67,21 @@ struct OpenSums {
   std::shared_ptr<const partition::Placement> placement;  // Of the sums, unless they have strayed.
 
   // Local. Opens the bins that a round's batch is filling, and those `kept`, and closes idle ones.
-  void choose(Settings settings, const Batch& batch, double tensor_energy,
-              std::span<const Key> kept);
+  void choose(Settings settings, const Batch& batch, double nonzeros, std::span<const Key> kept);
 
   // Collective. Brings the sums to the owners of their rows, if tiles have moved.
   void redeal(Context context);
 };
 
+// Whether some of the batch lies outside these bins.
+bool has_other_bins(const Batch& batch, std::span<const OpenBin> bins);
+
 // The bins whose cells must be read before the rows can be aligned.
 std::vector<Key> wanted_bins(const Model& model);
 
 // Those, and the ones that are due to be read again and have at least this energy.
-std::vector<Key> bins_to_read(const Model& model, double least_energy);
+std::vector<Key> bins_to_read(const UpdatePolicy& policy, const Model& model, double least_energy);
+
+std::vector<Key> busy_bins(const Model& model);  // Those that had a fair share of the last round.
 
 }  // namespace tidecp::cp

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
 #include "cp/update/books.h"
-#include "cp/update/policy.h"
 #include "cp/update/step.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -30,122 +31,81 @@ VectorXd ratios(const ArrayXd& previous_by_now, const ArrayXd& previous_by_previ
               1);
 }
 
-// The changes, and after them the cells of the bins that are read.
-Cells cells_to_read(const RoundInput& input) {
-  if (input.sifted != nullptr) return input.sifted->cells;
-  Cells cells = input.changes;
-  if (!input.read_bins.empty()) cells.append(cells_in_bins(*input.all, input.read_bins));
-  return cells;
-}
+// What tells the kinds of round apart, beside their readers.
+struct Manner {
+  StepOptions options;
+  std::span<const Key> read_bins;
+  std::optional<double> least_peer;     // Fainter rows of mode 1 count as zeros in others' sums.
+  std::optional<double> sure_residual;  // See discount(), which applies only if this is given.
+};
 
 // A round under way.
 class Round {
  public:
-  Round(Context context, const Model& model, const RoundInput& input)
-      : context_(context),
-        input_(input),
-        before_(model.summary),
-        given_(cells_to_read(input)),
-        is_narrowed_(Layout::pays_to_narrow(context.team, given_)),
-        layout_(context, is_narrowed_ ? given_.narrowed() : given_),
-        cells_(layout_.cells()),
-        rows_(layout_.read(model)),
-        cache_(unflattened(before_.grams, before_.ids.size())),
-        next_(model),
-        options_{.is_complete = input.sifted == nullptr} {
-    layout_.share(rows_);
-    options_.solves_all_named = options_.is_complete && !input.flush && input.read_bins.empty();
-    if (input.flush) options_.period = input.flush->period;
-    if (!before_.accounts.trusted()) return;
-    if (model.open) open_ = *model.open;
-    open_.choose(context.settings, input.batch, before_.energy, input.read_bins);
-    if (options_.is_complete) open_.redeal(context);
+  Round(Context context, const Model& model, Reader& reader, Manner manner)
+      : context_(context), model_(model), reader_(reader), manner_(manner) {
+    options_.is_complete = reader.is_exact();
   }
 
-  Model run() && {
+  Model run() {
+    if (batch_.pieces == 0 && manner_.read_bins.empty()) return model_;
+    read_rows();
     solve_time();
-    const std::vector<int> order = solving_order();
-    for (const int mode : order) solve_mode(mode, mode == order.back());
-    for (OpenBin& bin : open_.bins) {
-      if (!bin.is_summed()) continue;
-      bin.state = State::kSummed;
-      if (reads(bin)) {
-        const bool is_calm = shares_[StepTotals::kCorrected] <= kUpdatePolicy.most_lagging / 2;
-        bin.read_at =
-            bin.energy * (is_calm ? kUpdatePolicy.calm_growth : kUpdatePolicy.restless_growth);
-      }
-      if (options_.aligns) bin.aligned = bin.row;
-      if (options_.is_complete) bin.pull -= hadamard(cache_.grams(), time_) * bin.row;
-    }
+    solve_other_modes();
+    for (OpenBin& bin : open_.bins) close_books(bin);
     next_.open = std::make_shared<const OpenSums>(std::move(open_));
-    if (input_.flush) settle();
-    book(next_.summary, cache_, input_.batch, {inner_.sum(), usual_});
-    if (options_.is_complete) {
-      discount(next_.summary, before_, cache_, input_.batch,
-               input_.flush ? input_.flush->interim_residual : residual_energy(before_));
-    }
+    book(next_.summary, cache_, batch_, {inner_.sum(), usual_});
+    if (manner_.sure_residual)
+      discount(next_.summary, before_, cache_, batch_, *manner_.sure_residual);
+    next_.upkeep.unchecked += batch_.size();
+    next_.upkeep.unsolved += batch_.size();
+    next_.upkeep.is_suspect |= shares_[StepTotals::kSuspect] > policy_.most_lagging;
+    if (options_.period && batch_.size() > 0)
+      next_.upkeep.surprises = shares_[StepTotals::kSurprises] / batch_.size();
     return std::move(next_);
   }
 
+  // After a flush has run, the owners' verdicts by mode. It is empty if there was nothing to do.
+  std::vector<Verdicts> verdicts;
+
  private:
-  // The changes, and the cells of the bins that are read, with the layout's labels.
-  std::pair<Cells, Cells> changes_and_read() const {
-    return cells_.split_at(input_.read_bins.empty() ? cells_.runs().size()
-                                                    : input_.changes.runs().size());
+  bool reads(const OpenBin& bin) const {
+    return std::ranges::count(manner_.read_bins, bin.key) > 0;
   }
 
-  bool reads(const OpenBin& bin) const { return std::ranges::count(input_.read_bins, bin.key) > 0; }
-  bool has_changes(int mode) const {
-    return (options_.is_complete ? input_.batch.pieces : input_.batch.unsettled[mode]) > 0;
+  void read_rows() {
+    verdicts.resize(time_);
+    for (int mode = 0; mode <= time_; ++mode)
+      own_.emplace_back(layout_, model_, mode)
+          .read_into(rows_, mode == 1 ? manner_.least_peer : std::nullopt);
+    layout_.share(rows_);
+    if (!before_.accounts.trusted()) return;
+    if (model_.open) open_ = *model_.open;
+    open_.choose(context_.settings, batch_, before_.nonzeros, manner_.read_bins);
+    if (reader_.is_exact()) open_.redeal(context_);
   }
 
   // Mode 1 has the most rows to send, and those of the last mode are not sent back.
-  std::vector<int> solving_order() const {
+  void solve_other_modes() {
     std::vector<int> order{0};
     for (int mode = time_ - 1; mode > 0; --mode) order.push_back(mode);
-    std::erase_if(order, [&](int mode) { return !options_.aligns && !has_changes(mode); });
-    return order;
+    if (reader_.is_exact()) {
+      for (const int mode : order) solve_together({&mode, 1});
+      return;
+    }
+    std::erase_if(order, [&](int mode) { return !options_.aligns && batch_.unsettled[mode] == 0; });
+    if (!order.empty()) solve_together(order);
   }
 
-  Matrix mttkrp(Cells cells, int mode) {
-    Matrix sums;
-    layout_.replace_cells(std::move(cells));
-    layout_.mttkrp(rows_, mode, sums);
-    layout_.replace_cells(cells_);
-    return sums;
-  }
-
-  ModeSums sum_mode(int mode) {
-    ModeSums sums{std::vector<ModeSums::OfBin>(open_.bins.size())};
-    std::vector<Key> keys;
-    double open_pieces = 0;
-    for (const OpenBin& bin : open_.bins) {
-      open_pieces += input_.batch.pieces_in(bin.key);
-      if (reads(bin) || (has_changes(mode) && input_.batch.pieces_in(bin.key) > 0))
-        keys.push_back(bin.key);
+  void close_books(OpenBin& bin) const {
+    if (!bin.is_summed()) return;
+    bin.state = State::kSummed;
+    if (reads(bin)) {
+      bin.read_at = bin.energy;
+      bin.was_off = shares_[StepTotals::kCorrected] > policy_.most_lagging / 2;
     }
-    if (input_.sifted != nullptr) {
-      parts_ = split_by_bin(input_.sifted->unsettled_in(mode), keys);
-    } else if (parts_.empty()) {
-      const auto [changes, read] = changes_and_read();
-      parts_ = split_by_bin(changes, keys);
-      read_parts_ = split_by_bin(read, keys);
-    }
-    if (has_changes(mode) && open_pieces < input_.batch.pieces)
-      sums.rest = mttkrp(parts_.back(), mode);
-
-    Matrix& times = context_.team.size() == 1 ? rows_.own[time_] : rows_.copies.dense()[time_];
-    Matrix ones(times.rows(), times.cols());
-    for (size_t i = 0; i < ones.rows(); ++i) std::ranges::fill(ones.row(i), 1.0F);
-    std::swap(times, ones);
-    for (size_t b = 0, part = 0; part < keys.size(); ++b) {
-      if (open_.bins[b].key != keys[part]) continue;
-      if (has_changes(mode)) sums.open[b].changes = mttkrp(parts_[part], mode);
-      if (reads(open_.bins[b])) sums.open[b].all = mttkrp(read_parts_[part], mode);
-      ++part;
-    }
-    std::swap(times, ones);
-    return sums;
+    if (options_.aligns) bin.aligned = bin.row;
+    if (options_.is_complete) bin.pull -= hadamard(cache_.grams(), time_) * bin.row;
   }
 
   // Each open bin's column has its row and then a one, on the member that has that row.
@@ -166,7 +126,7 @@ class Round {
   std::optional<size_t> place_of(const OpenBin& bin) const {
     const std::span<const Key> keys = layout_.keys(time_);
     const size_t place = std::ranges::find(keys, bin.key) - keys.begin();
-    if (place == keys.size() || input_.batch.pieces_in(bin.key) == 0) return std::nullopt;
+    if (place == keys.size() || batch_.pieces_in(bin.key) == 0) return std::nullopt;
     return place;
   }
 
@@ -175,15 +135,14 @@ class Round {
   Small take_pulls(const Small& previous) {
     Small pulls = Small::Zero(rank_, open_.bins.size());
     const Small normal = hadamard(cache_.grams(), time_);
-    const Small damping = normal * ridge_inverse(normal, kUpdatePolicy.aligning_ridge);
+    const Small damping = normal * ridge_inverse(normal, policy_.aligning_ridge);
     for (size_t b = 0; b < open_.bins.size(); ++b) {
       OpenBin& bin = open_.bins[b];
-      if (input_.batch.pieces_in(bin.key) == 0) continue;
+      if (batch_.pieces_in(bin.key) == 0) continue;
       const ArrayXd share = previous.col(b).head(rank_).array().square() *
                             inverse_diagonal(cache_.grams()[time_]).array();
       // Rows and time pull at each other, so an error in the open sums must not feed on itself.
-      const ArrayXd most =
-          kUpdatePolicy.most_pull * bin.row.cwiseAbs().cwiseProduct(normal.diagonal());
+      const ArrayXd most = policy_.most_pull * bin.row.cwiseAbs().cwiseProduct(normal.diagonal());
       pulls.col(b) =
           damping * ((1 - share).max(0) * bin.pull.array().min(most).max(-most)).matrix();
       bin.pull.setZero();
@@ -192,45 +151,59 @@ class Round {
   }
 
   void solve_time() {
-    const auto [changes, read] = changes_and_read();
-    ModeSums sums{.rest = mttkrp(changes, time_)};
-    Small figures = Eigen::Vector2d(0, read.energy());
-    if (!before_.usual_bin.empty())
-      figures(0) = totals(sums.rest).dot(as_vector(before_.usual_bin));
+    ModeSums sums = reader_.sum(time_, rows_, open_.bins, cache_.grams());
+    Matrix& pulled = sums.rest.rows;
+    const Batch& mine = reader_.own_batch();
+    Small figures = Eigen::Vector3d(mine.energy, mine.turnover, 0);
+    sums.read_energies.resize(open_.bins.size());
+    Small read_energies = as_vector(sums.read_energies);
+    if (!before_.usual_bin.empty()) figures(2) = totals(pulled).dot(as_vector(before_.usual_bin));
     Small previous = open_rows();
-    Small pulls = take_pulls(previous);
-    for (size_t b = 0; b < open_.bins.size(); ++b) {
-      const std::optional<size_t> place = place_of(open_.bins[b]);
-      for (int r = 0; place && r < rank_; ++r) sums.rest(*place, r) += pulls(r, b);
-    }
-
-    const auto rescale = [&](Stepped& stepped) {
-      Small now = Small::Zero(rank_, open_.bins.size());
+    const Small pulls = take_pulls(previous);
+    const auto for_each_open_entry = [&](auto visit) {
       for (size_t b = 0; b < open_.bins.size(); ++b) {
         const std::optional<size_t> place = place_of(open_.bins[b]);
-        for (int r = 0; place && r < rank_; ++r) now(r, b) = rows_.own[time_](*place, r);
+        for (int r = 0; place && r < rank_; ++r) visit(*place, r, b);
       }
-      stepped.totals.products.col(1) -= pulls.cwiseProduct(now).rowwise().sum();
-      std::vector<Small*> parts = stepped.totals.parts();
-      parts.insert(parts.end(), {&figures, &previous, &now});
-      sum_over(context_.team, parts);
-      usual_ = figures(0);
-      inner_ = stepped.totals.products.col(1);
-      const VectorXd scales = cache_.advance(time_, stepped.totals.move, cache_.shortfall(time_));
-      as_vector(next_.summary.scales[time_]).array() *= scales.array();
-      for (size_t b = 0; b < open_.bins.size(); ++b) {
-        if (input_.batch.pieces_in(open_.bins[b].key) == 0)
-          now.col(b) = previous.col(b).head(rank_).cwiseProduct(scales);
-      }
-      follow_time(previous, now, figures(1));
     };
-    step_rows(context_, layout_, time_, cache_, sums, {},
-              {next_, open_, rows_.own[time_], rescale});
-    layout_.share(rows_, time_);
+    for_each_open_entry([&](size_t place, int r, size_t b) { pulled(place, r) += pulls(r, b); });
+
+    Matrix& rows = rows_.own[time_];
+    Stepped stepped = step_rows(context_, {model_, cache_, time_, own_[time_], sums},
+                                {.solves_all_named = manner_.read_bins.empty()}, {}, &rows);
+    if (reader_.is_exact()) layout_.share(rows_, time_);
+    Small now = Small::Zero(rank_, open_.bins.size());
+    for_each_open_entry([&](size_t place, int r, size_t b) { now(r, b) = rows(place, r); });
+    stepped.totals.products.col(1) -= pulls.cwiseProduct(now).rowwise().sum();
+    std::vector<Small*> parts = stepped.totals.parts();
+    parts.insert(parts.end(), {&figures, &read_energies, &previous, &now});
+    sum_over(context_.team, parts);
+
+    std::tie(batch_.energy, batch_.turnover, usual_) =
+        std::tuple(figures(0), figures(1), figures(2));
+    inner_ = stepped.totals.products.col(1);
+    const VectorXd scales = store(time_, stepped, cache_.shortfall(time_));
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      if (batch_.pieces_in(open_.bins[b].key) == 0)
+        now.col(b) = previous.col(b).head(rank_).cwiseProduct(scales);
+    }
+    follow_time(previous, now, read_energies);
+  }
+
+  // Gives the model the rows that have moved, and the others, which lack P times `lacking`, the
+  // scales that it returns.
+  VectorXd store(int mode, Stepped& stepped, const Small& lacking) {
+    VectorXd factors = cache_.advance(mode, stepped.totals.move, lacking);
+    auto scales = as_vector(next_.summary.scales[mode]);
+    scales.array() *= factors.array();
+    parallel_for(stepped.rows.size(),
+                 [&](size_t i, int /*slot*/) { stepped.rows[i].scale(scales.cwiseInverse()); });
+    next_.rows = Outbox::written(stepped.rows, next_.rows, mode);
+    return factors;
   }
 
   // Gives the open bins their new rows, and decides whether the round aligns the other modes.
-  void follow_time(const Small& previous, const Small& now, double read_energy) {
+  void follow_time(const Small& previous, const Small& now, const Small& read_energies) {
     const Small rows = previous.topRows(rank_);
     const auto closed = [&](const Small& all, const Small& open) -> ArrayXd {
       return all.diagonal() - (1 - kOpenWeight) * rows.cwiseProduct(open).rowwise().sum();
@@ -243,13 +216,14 @@ class Round {
         bin.state = previous(rank_, b) > 0 ? State::kUnread : State::kSummed;
         bin.aligned = rows.col(b);
       }
+      bin.energy += batch_.size() * batch_.pieces_in(bin.key) / std::max(batch_.pieces, 1.0);
       if (reads(bin)) {
         bin.state = bin.is_summed() ? State::kReread : State::kSummed;
-        bin.energy = read_energy / input_.read_bins.size();
+        bin.energy = read_energies(b);
       }
       bin.row = now.col(b);
       bin.aligned.array() *= scales.array();
-      if (reads(bin) || bin.has_drifted(cache_.grams(), unit_)) {
+      if (reads(bin) || bin.has_drifted(policy_, cache_.grams(), unit_)) {
         options_.aligns |= bin.is_summed();
         if (!bin.is_summed()) bin.state = State::kWanted;
       }
@@ -259,33 +233,40 @@ class Round {
     }
   }
 
-  void solve_mode(int mode, bool last) {
-    const auto rescale = [&](Stepped& stepped) {
-      if (!last) layout_.share(rows_, mode);
-      sum_over(context_.team, stepped.totals.parts());
-      const Small& products = stepped.totals.products;
+  void solve_together(std::span<const int> modes) {
+    std::vector<Stepped> steps;
+    PerMode shortfalls;
+    for (const int mode : modes) {
+      const ModeSums sums = reader_.sum(mode, rows_, open_.bins, cache_.grams());
+      const bool is_read_again = reader_.is_exact() && mode != 1;
+      shortfalls.push_back(cache_.shortfall(mode));
+      steps.push_back(step_rows(context_, {model_, cache_, mode, own_[mode], sums}, options_,
+                                open_.bins, is_read_again ? &rows_.own[mode] : nullptr));
+      if (is_read_again) layout_.share(rows_, mode);
+    }
+    std::vector<Small*> parts;
+    for (Stepped& stepped : steps)
+      std::ranges::copy(stepped.totals.parts(), std::back_inserter(parts));
+    sum_over(context_.team, parts);
+
+    const ArrayXd pulls = inner_;
+    for (size_t i = 0; i < modes.size(); ++i) {
+      const auto& [move, products, counts] = steps[i].totals;
       // As far as a component's changes wait, they will make up for the shortfall of its rows.
       VectorXd taken = VectorXd::Ones(rank_);
-      if (options_.is_complete) {
-        inner_ = products.col(1);
-      } else {
-        taken = (inner_.array() > 0).select(products.col(0).cwiseQuotient(inner_), 0);
-        taken = taken.cwiseMax(0).cwiseMin(1);
-        inner_ += products.col(1) - products.col(0);
-      }
-      const Small gram = cache_.grams()[mode];
-      const VectorXd scales =
-          cache_.advance(mode, stepped.totals.move,
-                         cache_.shortfall(mode) * taken.asDiagonal() + stepped.unsummed);
-      as_vector(next_.summary.scales[mode]).array() *= scales.array();
-      follow_mode(mode, gram, scales, products);
-      restless_[mode] = std::move(stepped.restless);
-      const Small& counts = stepped.totals.counts;
+      if (!reader_.is_exact())
+        taken = (pulls > 0).select((products.col(0).array() / pulls).max(0).min(1), 0);
+      // Differences lose more to rounding, but only they allow for the rows that were left alone.
+      inner_ = options_.solves_all_named ? VectorXd(products.col(1))
+                                         : inner_ + products.col(1) - products.col(0);
+      const Small gram = cache_.grams()[modes[i]];
+      follow_mode(modes[i], gram,
+                  store(modes[i], steps[i], shortfalls[i] * taken.asDiagonal() + steps[i].unsummed),
+                  products);
+      verdicts[modes[i]] = std::move(steps[i].verdicts);
       shares_ =
           shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
-    };
-    step_rows(context_, layout_, mode, cache_, sum_mode(mode), options_,
-              {next_, open_, rows_.own[mode], rescale});
+    }
   }
 
   // Carries the open bins' sums over a move of one mode, whose untouched rows got these `scales`.
@@ -310,42 +291,24 @@ class Round {
     }
   }
 
-  // Tells each member which of the changes that it gets may wait from now on.
-  void settle() {
-    Settled::News news{.labels = given_.labels(),
-                       .is_narrowed = is_narrowed_,
-                       .verdicts = share_verdicts(layout_, rows_, cache_.grams(), unit_, restless_),
-                       .settles = input_.batch.pieces > 0};
-    if (news.settles) next_.audit.surprises = shares_[StepTotals::kSurprises] / input_.batch.size();
-    next_.audit.is_suspect |= shares_[StepTotals::kSuspect] > kUpdatePolicy.most_lagging;
-    if (cells_.empty()) return;
-    if (is_narrowed_) {
-      news.named = given_.named();
-    } else {
-      for (const tensor::LabelSet& named : layout_.named()) news.named.push_back(named.indexes());
-    }
-    next_.settled = Settled::with(next_.settled, news);
-  }
-
   const Context context_;
-  const RoundInput& input_;
-  const Summary& before_;
+  const UpdatePolicy& policy_ = *context_.settings.update;
+  const Model& model_;
+  Reader& reader_;
+  const Manner manner_;
+  const Summary& before_ = model_.summary;
+  const Layout& layout_ = reader_.layout();
   const int time_ = context_.settings.modes - 1;
   const int rank_ = context_.settings.rank;
   const double unit_ = unit_energy(before_.energy, before_.nonzeros);
 
-  const Cells given_;  // With the labels of the store.
-  const bool is_narrowed_;
-  Layout layout_;
-  const Cells cells_;              // All that the layout was made for.
-  std::vector<Cells> parts_;       // The changes by open bin,
-  std::vector<Cells> read_parts_;  // and the cells that are read.
+  Batch batch_ = reader_.batch();
+  StepOptions options_ = manner_.options;
+  std::vector<OwnRows> own_;
   Shards rows_;
-  std::vector<tensor::LabelSet> restless_ = std::vector<tensor::LabelSet>(time_);
-  Cache cache_;
-  Model next_;
+  Cache cache_{unflattened(before_.grams, rank_)};
+  Model next_ = model_;
   OpenSums open_;
-  StepOptions options_;
   std::array<bool, kMaxModes> is_solved_{};
   VectorXd inner_;  // <changes, each component of the new model>
   ArrayXd shares_ = ArrayXd::Zero(StepTotals::kCounts);  // Of the read rows, in the worst mode.
@@ -354,13 +317,43 @@ class Round {
 
 }  // namespace
 
-Model round(Context context, const Model& model, const RoundInput& input) {
-  if (input.batch.pieces == 0 && input.read_bins.empty()) return model;
-  return Round(context, model, input).run();
+Model round(Context context, const Model& model, const Cells& changes, const BinsToRead& reading) {
+  ExactReader reader(context, changes, reading);
+  const Manner manner{.options = {.solves_all_named = reading.bins.empty()},
+                      .read_bins = reading.bins,
+                      .sure_residual = residual_energy(model.summary)};
+  return Round(context, model, reader, manner).run();
 }
 
-Model round(Context context, const Model& model, const Cells& changes) {
-  return round(context, model, RoundInput{changes, Batch::of(changes).summed(context.team)});
+Model quick_round(Context context, const Model& model, QuickReader& reader) {
+  const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
+  const Manner manner{.options = {.least_pull = context.settings.update->least_pull * unit},
+                      .least_peer = context.settings.update->least_peer * unit};
+  return Round(context, model, reader, manner).run();
+}
+
+Model flush_round(Context context, const Model& model, const Cells& changes,
+                  const BinsToRead& reading, FlushTerms terms) {
+  const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
+  const double least_pull =
+      context.settings.update->least_pull * unit * std::pow(std::min(terms.filled, 1.0), 2);
+  ExactReader reader(context, changes, reading, least_pull);
+  Round round(context, model, reader,
+              {.options = {.least_pull = least_pull, .period = terms.period},
+               .read_bins = reading.bins,
+               .least_peer = context.settings.update->least_peer * unit,
+               .sure_residual = terms.quick_residual});
+  Model next = round.run();
+  std::vector<Verdicts>& verdicts = round.verdicts;
+  for (int mode = 0; mode < std::ssize(verdicts); ++mode)
+    verdicts[mode] = share_verdicts(reader.layout(), mode, std::move(verdicts[mode]));
+  if (verdicts.empty() || reader.layout().cells().empty()) return next;
+  next.settled = Settled::with(model.settled, {.labels = reader.given_labels(),
+                                               .named = reader.given_named(),
+                                               .is_narrowed = reader.is_narrowed(),
+                                               .verdicts = std::move(verdicts),
+                                               .settles = reader.batch().pieces > 0});
+  return next;
 }
 
 }  // namespace tidecp::cp

@@ -1,41 +1,32 @@
 #pragma once
 
-#include <optional>
+// A *round* folds changes into a model: time first, and then the other modes. Each label that they
+// name has a row afterwards. Other rows change only by a scale for each column, or as open_bins.h
+// says. A member may hold any part of the changes, or none. The model's rows lie as the context's
+// placement says.
 
 #include "cp/model.h"
-#include "cp/update/batch.h"
-#include "cp/update/sift.h"
+#include "cp/update/exact_reader.h"
+#include "cp/update/quick_reader.h"
 
 namespace tidecp::cp {
 
-// What makes a round a flush. See waiting.h.
+// The round of a small tensor, which solves every row that the changes name.
+Model round(Context context, const Model& model, const tensor::Cells& changes,
+            const BinsToRead& reading = {});
+
+// The round of a large tensor between flushes (waiting.h). The rows that are settled are taken to
+// have sent what the model expects of them.
+Model quick_round(Context context, const Model& model, QuickReader& reader);
+
 struct FlushTerms {
-  double period;            // The energy that may change before the next flush.
-  double interim_residual;  // What the rounds that it replaces have left.
+  double period;          // The energy that may change before the next flush.
+  double filled;          // The share of that which has changed before this one.
+  double quick_residual;  // What the quick rounds that it replaces have left.
 };
 
-// It borrows what it refers to.
-struct RoundInput {
-  const tensor::Cells& changes;  // A member may hold any part of them, or none.
-  const Batch& batch;            // The whole team's.
-
-  // If given, the round reads only this of the changes. It solves time from the sample, and then
-  // the rows that are not settled. The others are taken to have sent what the model expects.
-  const Sifted* sifted = nullptr;
-
-  // The round sums these bins anew, from `all` of this member's cells, the changes included.
-  std::vector<Key> read_bins;
-  const tensor::Cells* all = nullptr;
-
-  std::optional<FlushTerms> flush;
-};
-
-// Folds changes into the model: time first, and then each other mode. Each label that they name has
-// a row afterwards. Other rows change only by a scale for each column, or as open_bins.h says. The
-// model's rows lie as the context's placement says.
-Model round(Context context, const Model& model, const RoundInput& input);
-
-// The same with nothing but the changes.
-Model round(Context context, const Model& model, const tensor::Cells& changes);
+// The round of a flush. It also finds out which labels are settled.
+Model flush_round(Context context, const Model& model, const tensor::Cells& changes,
+                  const BinsToRead& reading, FlushTerms terms);
 
 }  // namespace tidecp::cp

@@ -4,57 +4,58 @@
 #include <span>
 #include <vector>
 
-#include "cp/algebra.h"
 #include "cp/solve/layout.h"
 
 namespace tidecp::cp {
 
-// What the last flush that named a label on this member found of its row, in each mode but time.
-struct Verdicts {
-  tensor::LabelSet restless;  // The usual changes may move it much before the next flush.
-  tensor::LabelSet strong;    // No single cell can move it much.
-  tensor::LabelSet loud;      // It is much of some column, so one of its cells pulls hard.
+// What a flush finds of a label's row. A verdict is a sum of these flags.
+using Verdict = uint8_t;
+using Verdicts = std::vector<Verdict>;  // By label.
+inline constexpr Verdict kRestless =
+    1;                                 // The usual changes may move it much before the next flush.
+inline constexpr Verdict kStrong = 2;  // No single cell can move it much.
+inline constexpr Verdict kLoud = 4;    // It is much of some column, so one of its cells pulls hard.
+inline constexpr Verdict kAudible = 8;  // It is not so faint that it counts as zeros.
+inline constexpr Verdict kUnjudged = 16 | kRestless | kAudible;  // It may not even exist.
+// The upper bits are the logarithm of how many cells make a *burst*, which moves the row much.
+inline constexpr int kBurstShift = 5;
+inline constexpr int kNoBurst = 7;  // There is no room for so many in a block.
 
-  static constexpr std::array kSets{&Verdicts::restless, &Verdicts::strong, &Verdicts::loud};
-};
+// Collective. Turns the owners' verdicts on one mode into those on the labels of the layout's
+// cells.
+Verdicts share_verdicts(const Layout& layout, int mode, Verdicts own);
 
-// Collective. The owners judge their `rows`, of which those `restless` are, and tell the members.
-// The result is by mode, and about the labels of the layout's cells.
-std::vector<Verdicts> share_verdicts(const Layout& layout, const Shards& rows, const PerMode& grams,
-                                     double unit, std::span<const tensor::LabelSet> restless);
-
-// Tells which changes may wait for a flush. A cell is *settled* in a mode if its label there is
-// known to have a row that is not restless, and that row is strong or another label is not loud.
+// For each of a member's labels, in each mode but time, the verdict of the last flush that named it
+// here. A cell is *settled* in a mode, and may wait for a flush, if its label there is not
+// restless, and is strong or one of the cell's other labels is not loud. Nor are the cells of a
+// source's burst settled in mode 0.
 //
-// Immutable. Leaving a label out is always safe, and only costs time.
+// Immutable. Leaving a label unjudged is always safe, and only costs time.
 class Settled {
  public:
   using Pointer = std::shared_ptr<const Settled>;
 
-  // What a flush has found. Verdict i of a mode is about label named[mode][i] if `is_narrowed`, and
-  // otherwise about label i.
+  // What a flush has found. Verdict i of a mode is on label named[mode][i] if `is_narrowed`, and
+  // otherwise on label i.
   struct News {
     std::span<const tensor::Labels> labels;
     std::vector<Indexes> named;
     bool is_narrowed;
     std::vector<Verdicts> verdicts;
-    bool settles;  // Otherwise it only unsettles the restless labels.
+    bool settles;  // Otherwise a restless label stays so.
   };
   static Pointer with(const Pointer& earlier, const News& news);  // `earlier` may be null.
 
   // After a full refresh, which keeps only the rows of the labels that `all` name.
   static Pointer within(const Pointer& earlier, const tensor::Cells& all);
 
-  // The same labels, with a bit for every index in `labels`. That is free while a store only gains
-  // labels, and takes a pass over them once it has numbered them anew.
+  // The same verdicts, for every index in `labels`. That is free while a store only gains labels,
+  // and takes a pass over them once it has numbered them anew.
   static Pointer fitted(const Pointer& settled, std::span<const tensor::Labels> labels);
 
-  // For each mode but time, the cells that are not settled. It must have been fitted to them.
-  std::array<tensor::Marks, kMaxModes> unsettled_in(const tensor::Block& block) const;
-
-  bool contains(int mode, tensor::Index index) const {
-    return !modes_[mode].restless.contains(index);
-  }
+  // It must have been fitted to the block's labels.
+  void look_up(const tensor::Block& block, int mode, Verdict* out) const;
+  Verdict at(int mode, tensor::Index index) const { return modes_[mode][index]; }
 
  private:
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);
@@ -62,7 +63,7 @@ class Settled {
   void translate(const Settled& earlier, size_t mode);
 
   std::vector<tensor::Labels> labels_;
-  std::vector<Verdicts> modes_;  // A label that was never judged counts as restless.
+  std::vector<Verdicts> modes_;
 };
 
 }  // namespace tidecp::cp

@@ -1,140 +1,196 @@
 #include "cp/update/sift.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "tensor/loops.h"
-#include "tensor/run_builder.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::cp {
 namespace {
 
 using tensor::Block;
-using tensor::Marks;
-using tensor::Piece;
+using tensor::Index;
+using tensor::kBlockCells;
+using Flags = std::array<uint8_t, kBlockCells>;
 
-constexpr size_t kKinds = 1 << (kMaxModes - 1);
 constexpr size_t kPiecesForPart = 32768;
-constexpr double kTiny = std::numeric_limits<double>::min();
+constexpr size_t kLabelsForMark =
+    256;  // With more for each use, marking them costs more than sorting.
 
 // Sifts some of the changes. Cells are drawn at even steps along the sum of their sizes. A size is
 // the mean of the change's square and the mean energy, so a heavy change is never missed, and
 // neither are the many repeats of heavy cells.
 class Part {
  public:
-  Part(int modes, double step, double mean) : modes_(modes), step_(step), mean_(mean) {}
+  Part(int modes, double step, double mean) : time_(modes - 1), step_(step), mean_(mean) {}
 
-  void add(const tensor::Stretch& stretch, const Settled& settled, uint64_t seed) {
-    double left = step_ * (mix(seed) >> 11) * 0x1p-53;
+  void add(const tensor::Stretch& stretch, const Settled* settled, uint64_t seed) {
+    ahead_ = step_ * (mix(seed) >> 11) * 0x1p-53;
     Block block{};
     for (size_t b = stretch.first; b < stretch.last; ++b) {
       stretch.run->decode(b, block);
-      add(block, settled, left);
+      for (int mode = 0; mode < time_; ++mode) {
+        verdicts_[mode].fill(kUnjudged);
+        if (settled != nullptr) settled->look_up(block, mode, verdicts_[mode].data());
+      }
+      add(block);
     }
   }
 
-  void build() {
-    for (size_t kind = 0; kind < kKinds; ++kind) {
-      if (pieces_[kind].empty()) continue;
-      std::vector<Piece> pieces = std::move(pieces_[kind]);
-      runs_[kind] = build_run({modes_, tensor::Values::kCount}, tensor::sort_and_join(pieces));
-    }
-  }
-
-  void add_to(Sifted& sifted, tensor::Runs& runs) const {
-    for (uint32_t kind = 0; kind < kKinds; ++kind) {
-      if (!runs_[kind]) continue;
-      runs.push_back(runs_[kind]);
-      sifted.unsettled.push_back(kind);
-    }
-    sifted.urgent += urgent_;
-    for (int mode = 0; mode < modes_; ++mode) sifted.by_mode[mode] += by_mode_[mode];
-  }
+  std::vector<Sifted::Cell> cells;
+  std::array<Indexes, kMaxModes> listed;  // Labels that need a row, of cells that add nothing.
+  absl::flat_hash_map<Index, size_t> bins;
+  std::array<size_t, kMaxModes> by_mode{};
 
  private:
-  void add(const Block& block, const Settled& settled, double& left) {
-    const std::array<Marks, kMaxModes> unsettled = settled.unsettled_in(block);
-    Marks waiting = Marks::first(block.size);
-    for (int mode = 0; mode + 1 < modes_; ++mode) {
-      by_mode_[mode] += unsettled[mode].count();
-      waiting &= {{~unsettled[mode].words[0], ~unsettled[mode].words[1]}};
+  // For each cell, a bit for each mode whose verdict has that flag.
+  Flags modes_with(Verdict flag) const {
+    Flags modes{};
+    for (int mode = 0; mode < time_; ++mode) {
+      const uint8_t bit = 1 << mode;
+      for (size_t i = 0; i < kBlockCells; ++i)
+        modes[i] |= (verdicts_[mode][i] & flag) != 0 ? bit : 0;
     }
-    urgent_ += block.size - waiting.count();
+    return modes;
+  }
 
-    Marks urgent = Marks::first(block.size);
-    urgent &= {{~waiting.words[0], ~waiting.words[1]}};
-    urgent.for_each([&](size_t i) {
-      uint32_t kind = 0;
-      for (int mode = 0; mode + 1 < modes_; ++mode) {
-        kind |= (unsettled[mode].words[i / 64] >> i % 64 & 1) << mode;
+  // See Settled.
+  Flags unsettled_modes(const Block& block) {
+    Flags unsettled = modes_with(kRestless);
+    const Flags loud = modes_with(kLoud);
+    const Flags strong = modes_with(kStrong);
+    const uint8_t all = all_modes_;
+    mark_bursts(block, strong, unsettled);
+    for (int mode = 0; mode < time_; ++mode) {
+      const uint8_t bit = 1 << mode;
+      for (size_t i = 0; i < kBlockCells; ++i)
+        unsettled[i] |= static_cast<uint8_t>(loud[i] | bit) == all ? bit & ~strong[i] : 0;
+      uint8_t count = 0;
+      for (size_t i = 0; i < block.size; ++i) count += (unsettled[i] & bit) != 0;
+      by_mode[mode] += count;
+    }
+    return unsettled;
+  }
+
+  // A source's cells are adjacent. Only those whose labels are all strong count toward a burst.
+  void mark_bursts(const Block& block, const Flags& strong, Flags& unsettled) const {
+    const auto& sources = block.index[0];
+    uint32_t count = 0;
+    for (size_t i = 0; i < block.size; ++i) {
+      count = count * (sources[i] == sources[i - (i > 0)]) + (strong[i] == all_modes_);
+      if (count >> (verdicts_[0][i] >> kBurstShift) == 0) continue;
+      for (size_t k = i + 1; k-- > 0 && sources[k] == sources[i];) unsettled[k] |= 1;
+      while (i + 1 < block.size && sources[i + 1] == sources[i]) unsettled[++i] |= 1;
+    }
+  }
+
+  void add(const Block& block) {
+    for_each_bin(tensor::slice(block.index[time_], 0, block.size),
+                 [&](Index bin, size_t pieces) { bins[bin] += pieces; });
+    const Flags unsettled = unsettled_modes(block);
+    const Flags audible = modes_with(kAudible);
+    double ahead = ahead_;
+    for (size_t i = 0; i < block.size; ++i) {
+      if (unsettled[i] != 0) {
+        keep(block, i, block.value[i], unsettled[i], audible[i]);
+        continue;
       }
-      // A run keeps no zeros, but even such a change must get its labels their rows.
-      keep(block, i, kind, block.value[i] != 0 ? block.value[i] : kTiny);
-    });
-    double ahead = left;
-    tensor::Index last_bin = tensor::Dictionary::kAbsent;
-    waiting.for_each([&](size_t i) {
-      const double square = double{block.value[i]} * block.value[i];
-      const double size = (square + mean_) / 2;
+      const double size = (double{block.value[i]} * block.value[i] + mean_) / 2;
       ahead -= size;
-      // Each time bin must get a row, though the sample may miss it.
-      const tensor::Index bin = block.index[modes_ - 1][i];
-      if (bin != last_bin && bins_.insert(last_bin = bin).second && ahead >= 0)
-        keep(block, i, 0, kTiny);
-      if (ahead >= 0) return;
+      if (ahead >= 0) continue;
       ahead = step_ + std::fmod(ahead, step_);
-      keep(block, i, 0, std::max(step_ / size, 1.0) * block.value[i]);
-    });
-    left = ahead;
+      keep(block, i, std::max(step_ / size, 1.0) * block.value[i], 0, audible[i]);
+    }
+    ahead_ = ahead;
   }
 
-  void keep(const Block& block, size_t i, uint32_t kind, double value) {
-    Piece& piece = pieces_[kind].emplace_back(Piece{{}, 0, value});
-    for (int mode = 0; mode < modes_; ++mode) piece.cell[mode] = block.index[mode][i];
+  // A cell adds to a mode's sums only if all of its other labels are audible.
+  void keep(const Block& block, size_t i, double value, uint32_t unsettled, uint32_t audible) {
+    const uint32_t silent = all_modes_ & ~audible;
+    if (silent == 0 || (std::has_single_bit(silent) && (silent & unsettled) != 0)) {
+      Sifted::Cell& cell =
+          cells.emplace_back(Sifted::Cell{{}, static_cast<float>(value), unsettled});
+      for (int mode = 0; mode <= time_; ++mode) cell.index[mode] = block.index[mode][i];
+      return;
+    }
+    for (int mode = 0; mode < time_; ++mode) {
+      if (verdicts_[mode][i] == kUnjudged) listed[mode].push_back(block.index[mode][i]);
+    }
   }
 
-  int modes_;
+  int time_;
+  uint8_t all_modes_ = (1 << time_) - 1;
   double step_;
   double mean_;
-  std::array<std::vector<Piece>, kKinds> pieces_;  // By which of their modes are not settled.
-  std::array<tensor::RunPointer, kKinds> runs_;
-  absl::flat_hash_set<tensor::Index> bins_;
-  size_t urgent_ = 0;
-  std::array<size_t, kMaxModes> by_mode_{};
+  double ahead_ = 0;  // To the next cell of the sample.
+  std::array<Flags, kMaxModes> verdicts_{};
 };
+
+// Numbers the labels that the parts use in one mode from zero, and returns them.
+tensor::Labels narrow(std::span<Part> parts, int mode, const tensor::Labels& labels) {
+  Indexes used;
+  for (const Part& part : parts) {
+    used.insert(used.end(), part.listed[mode].begin(), part.listed[mode].end());
+    for (const Sifted::Cell& cell : part.cells) used.push_back(cell.index[mode]);
+  }
+  std::optional<tensor::Subset> marked;
+  if (labels.size() < kLabelsForMark * used.size()) {
+    used = marked.emplace(tensor::LabelSet::of(labels.size(), used)).labels().indexes();
+  } else {
+    std::ranges::sort(used);
+    used.erase(std::ranges::unique(used).begin(), used.end());
+  }
+  for (Part& part : parts) {
+    for (Sifted::Cell& cell : part.cells) {
+      Index& index = cell.index[mode];
+      index = marked ? marked->before(index) : std::ranges::lower_bound(used, index) - used.begin();
+    }
+  }
+  std::vector<Key> keys(used.size());
+  labels.gather(used, keys.data());
+  return tensor::Labels(keys);
+}
 
 }  // namespace
 
-tensor::Cells Sifted::unsettled_in(int mode) const {
-  tensor::Runs runs;
-  for (size_t r = 0; r < unsettled.size(); ++r) {
-    if ((unsettled[r] >> mode & 1) != 0) runs.push_back(cells.runs()[r]);
-  }
-  return {cells.values(), cells.labels(), std::move(runs)};
-}
-
-Sifted sift(const tensor::Cells& changes, const Settled& settled, double step, uint64_t seed) {
+Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, double step,
+            uint64_t seed) {
+  Sifted sifted{std::vector<tensor::Labels>(modes)};
+  if (changes.empty()) return sifted;
   const size_t pieces = changes.pieces();
   const std::vector<tensor::Stretch> stretches = tensor::stretches_of(changes.runs());
-  const double mean = std::abs(changes.energy()) / std::max<size_t>(pieces, 1);
   std::vector<Part> parts(tensor::divide_up(pieces, kPiecesForPart),
-                          {changes.modes(), std::max(step, kTiny), mean});
+                          {modes, std::max(step, std::numeric_limits<double>::min()),
+                           std::abs(changes.energy()) / pieces});
   tensor::parallel_if_large(pieces, parts.size(), [&](size_t p, int /*slot*/) {
     const size_t end = (p + 1) * stretches.size() / parts.size();
-    for (size_t s = p * stretches.size() / parts.size(); s < end; ++s) {
+    for (size_t s = p * stretches.size() / parts.size(); s < end; ++s)
       parts[p].add(stretches[s], settled, seed + s);
-    }
-    parts[p].build();
   });
 
-  Sifted sifted;
-  tensor::Runs runs;
-  for (const Part& part : parts) part.add_to(sifted, runs);
-  sifted.cells = tensor::Cells(tensor::Values::kCount, changes.labels(), runs).narrowed();
+  std::map<Key, double> bins;
+  for (Part& part : parts) {
+    for (const auto [bin, count] : part.bins) {
+      bins[changes.labels(modes - 1)[bin]] += count;
+      part.listed[modes - 1].push_back(bin);
+    }
+  }
+  tensor::parallel_if_large(pieces, modes, [&](size_t mode, int /*slot*/) {
+    sifted.labels[mode] = narrow(parts, static_cast<int>(mode), changes.labels()[mode]);
+  });
+  sifted.batch = Batch::of(changes, bins);
+  size_t kept = 0;
+  for (const Part& part : parts) kept += part.cells.size();
+  sifted.cells.reserve(kept);
+  for (const Part& part : parts) {
+    sifted.cells.insert(sifted.cells.end(), part.cells.begin(), part.cells.end());
+    for (int mode = 0; mode < modes; ++mode) sifted.batch.unsettled[mode] += part.by_mode[mode];
+  }
   return sifted;
 }
 

@@ -1,10 +1,12 @@
 #include "cp/update/step.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
-#include "cp/update/policy.h"
+#include "cp/update_policy.h"
 #include "tensor/loops.h"
 
 namespace tidecp::cp {
@@ -17,7 +19,7 @@ using tensor::Matrix;
 using Weights = Eigen::Array<float, 1, Eigen::Dynamic>;
 
 // Rows are worked on this many at a time, so that they stay in the processor's cache.
-constexpr size_t kChunkRows = 512;
+constexpr size_t kChunkRows = 256;
 constexpr size_t kPartsPerThread = 4;
 
 auto row_of(const Matrix& a, size_t i) { return Weights::Map(a.row(i).data(), a.cols()); }
@@ -31,47 +33,6 @@ void add_scaled(const Matrix& from, const Eigen::VectorXd& by, Matrix& to) {
   for (size_t i = 0; i < to.rows(); ++i) row_of(to, i) += row_of(from, i) * weights;
 }
 
-// Rows on their way into a factors::Rows.
-class Outbox {
- public:
-  void add(Key key, const Matrix& rows, size_t i) {
-    const size_t used = words_.size();
-    words_.resize(used + factors::mask_words(rows.cols()) + rows.cols());
-    words_.resize(used + factors::pack_row(rows.row(i).data(), rows.cols(), &words_[used]));
-    keys_.push_back(key);
-  }
-
-  // Multiplies each column by its factor.
-  void scale(const Weights& factors) {
-    const size_t masks = factors::mask_words(factors.size());
-    for (Word* next = words_.data(); next != words_.data() + words_.size();) {
-      const Word* mask = std::exchange(next, next + masks);
-      for (size_t word = 0; word < masks; ++word) {
-        for (Word bits = mask[word]; bits != 0; bits &= bits - 1, ++next) {
-          const float factor = factors[32 * word + std::countr_zero(bits)];
-          *next = std::bit_cast<Word>(std::bit_cast<float>(*next) * factor);
-        }
-      }
-    }
-  }
-
-  static factors::Rows written(std::span<const Outbox> boxes, const factors::Rows& onto, int mode) {
-    std::vector<Key> keys;
-    std::vector<const Word*> rows;
-    for (const Outbox& box : boxes) {
-      keys.insert(keys.end(), box.keys_.begin(), box.keys_.end());
-      for (const Word* row = box.words_.data(); rows.size() < keys.size();) {
-        rows.push_back(std::exchange(row, row + factors::packed_words(row, onto.width())));
-      }
-    }
-    return keys.empty() ? onto : onto.with_packed(mode, keys, rows);
-  }
-
- private:
-  std::vector<Key> keys_;
-  tensor::Buffer<Word> words_;
-};
-
 // The small matrices of one step.
 struct Rule {
   Rule(Settings settings, const Summary& summary, int mode, const Cache& cache,
@@ -80,10 +41,10 @@ struct Rule {
         unit(unit_energy(summary.energy, summary.nonzeros)),
         solver(settings.factors, normal, unit),
         shortfall(cache.shortfall(mode)),
-        tolerance(options.period ? 0 : kUpdatePolicy.tolerance) {
+        tolerance(options.period ? 0 : settings.update->tolerance) {
     if (options.aligns) {
-      damping = ridge_inverse(normal, kUpdatePolicy.aligning_ridge) * normal *
-                (1 + kUpdatePolicy.aligning_ridge);
+      damping = ridge_inverse(normal, settings.update->aligning_ridge) * normal *
+                (1 + settings.update->aligning_ridge);
       for (const OpenBin& bin : bins) {
         if (!bin.is_summed()) continue;
         unsummed -= bin.aligned.asDiagonal() * cache.within_bin(mode) * bin.drift().asDiagonal();
@@ -110,10 +71,18 @@ struct Rule {
   Weights inverse_norms = weights_of(cp::inverse_norms(normal));
 };
 
+// A row that is worked on.
+struct Chosen {
+  static constexpr Index kNotNamed = tensor::Dictionary::kAbsent;
+
+  Key key;
+  Index place;         // Among the layout's own labels.
+  const Word* packed;  // Null if it does not exist yet.
+};
+
 // What one thread holds of some rows.
 struct Chunk {
-  std::span<const Index> places;
-  bool is_named = false;  // The layout has these rows.
+  std::span<const Chosen> rows;
   std::vector<Key> keys;
   Matrix previous, now, news, pull, spare;
   Matrix missed;  // What the open sums had missed, times the rows of their bins.
@@ -123,39 +92,46 @@ struct Chunk {
   };
   std::vector<OfBin> open;
 
-  void pick(const Matrix& from, Matrix& to) const {
-    to.reset(places.size(), previous.cols());
-    for (size_t i = 0; is_named && from.rows() > 0 && i < places.size(); ++i)
-      std::copy_n(from.row(places[i]).data(), from.stride(), to.row(i).data());
+  void pick(const Sums& from, Matrix& to) const {
+    to.reset(rows.size(), previous.cols());
+    for (size_t i = 0; from.rows.rows() > 0 && i < rows.size(); ++i) {
+      const Index place = rows[i].place;
+      if (place == Chosen::kNotNamed) continue;
+      std::copy_n(from.rows.row(from.labels ? (*from.labels)[place] : place).data(), to.stride(),
+                  to.row(i).data());
+    }
   }
 };
 
 class Stepper {
  public:
-  Stepper(Context context, const Layout& layout, int mode, const Cache& cache, const ModeSums& sums,
-          StepOptions options, StepTarget target)
+  Stepper(Context context, const StepInput& input, StepOptions options, std::span<OpenBin> bins,
+          Matrix* dense)
       : context_(context),
-        layout_(layout),
-        mode_(mode),
-        sums_(sums),
+        model_(input.model),
+        mode_(input.mode),
+        own_(input.own),
+        sums_(input.sums),
         options_(options),
-        target_(target),
-        bins_(std::span(target.open.bins).first(sums.open.size())),
-        rule_(context.settings, target.model.summary, mode, cache, bins_, options),
-        time_norms_(cache.grams().back().diagonal().cwiseAbs().cwiseSqrt()) {}
+        bins_(bins),
+        dense_(dense),
+        rule_(context.settings, model_.summary, mode_, input.cache, bins_, options),
+        time_norms_(input.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt()) {}
 
-  void run() {
-    const std::vector<std::span<const Index>> chunks = choose_rows();
-    const size_t parts = std::min<size_t>(chunks.size(), kPartsPerThread * thread_count());
-    Stepped stepped{{context_.settings.rank, bins_.size()}, rule_.unsummed};
-    totals_.assign(parts, stepped.totals);
-    moved_.resize(parts);
-    active_.assign(bins_.size(), moved_);
+  Stepped run() && {
+    if (options_.period) judge_sizes();
+    const std::vector<Chosen> rows = choose_rows();
+    const size_t chunks = tensor::divide_up(rows.size(), kChunkRows);
+    const size_t parts = std::min<size_t>(chunks, kPartsPerThread * thread_count());
+    totals_.assign(parts, stepped_.totals);
+    stepped_.rows.resize(parts);
+    active_.assign(bins_.size(), stepped_.rows);
     resting_ = active_;
-    parallel_for(parts, [&](size_t part, int /*slot*/) {
-      Chunk chunk{.open = std::vector<Chunk::OfBin>(bins_.size())};
-      for (size_t i = part; i < chunks.size(); i += parts) {
-        load(chunks[i], chunk);
+    std::vector<Chunk> by_slot(thread_count(), {.open = std::vector<Chunk::OfBin>(bins_.size())});
+    parallel_for(parts, [&](size_t part, int slot) {
+      Chunk& chunk = by_slot[slot];
+      for (size_t i = part; i < chunks; i += parts) {
+        load(tensor::slice(rows, i * kChunkRows, kChunkRows), chunk);
         solve(chunk);
         keep_sums(chunk, part);
         if (options_.period) count_rows(chunk, totals_[part].counts);
@@ -164,90 +140,118 @@ class Stepper {
     });
     for (StepTotals& part : totals_) {
       const std::vector<Small*> from = part.parts();
-      for (size_t i = 0; i < from.size(); ++i) *stepped.totals.parts()[i] += *from[i];
+      for (size_t i = 0; i < from.size(); ++i) *stepped_.totals.parts()[i] += *from[i];
     }
-    stepped.restless = LabelSet::where(own_.size(), [&](size_t i) { return restless_[i] != 0; });
-    target_.rescale(stepped);
-    store();
+    store_sums();
+    return std::move(stepped_);
   }
 
  private:
   bool rebuilds() const { return options_.aligns && options_.period; }
 
-  // The labels that the changes pull at or that lack a row, and then those that are only aligned.
-  std::vector<std::span<const Index>> choose_rows() {
-    LabelSet chosen(own_.size());
-    const auto choose_nonzero = [&](const Matrix& sums) {
-      const LabelSet more =
-          LabelSet::nonzero(sums.data(), sums.stride(), std::min(sums.rows(), own_.size()));
-      std::ranges::transform(more.words, chosen.words, chosen.words.begin(), std::bit_or());
-    };
-    choose_nonzero(sums_.rest);
-    for (const ModeSums::OfBin& sums : sums_.open) {
-      choose_nonzero(sums.changes);
-      if (sums.all) choose_nonzero(*sums.all);
-    }
-    const LabelSet nonzero = LabelSet::nonzero(target_.own);
-    forced_ = LabelSet::where(own_.size(), [&](size_t i) {
-      if (!is_named(i)) return false;
-      return nonzero.contains(i) ? options_.solves_all_named
-                                 : !target_.model.rows.contains(mode_, own_[i]);
+  // The verdicts that the rows' sizes before the step give.
+  void judge_sizes() {
+    stepped_.verdicts.resize(own_.keys().size());
+    const double cell = mean_energy(model_.summary);
+    for_each_row(stepped_.verdicts.size(), [&](size_t place) {
+      const double energy = own_.energy(place);
+      if (energy <= policy_.least_peer * rule_.unit) return;
+      Verdict& verdict = stepped_.verdicts[place] = kAudible;
+      if (energy >= policy_.least_strong * rule_.unit) verdict |= kStrong;
+      if (energy >= policy_.least_read * rule_.unit && own_.loudness(place) >= policy_.least_loud)
+        verdict |= kLoud;
+      const double burst = policy_.burst * energy / cell;
+      if (mode_ == 0 && burst >= 1) verdict |= std::min(std::ilogb(burst), kNoBurst) << kBurstShift;
     });
-    std::ranges::transform(forced_.words, chosen.words, chosen.words.begin(), std::bit_or());
-    if (options_.aligns) choose_summed(chosen);
-    named_ = chosen.indexes();
+  }
 
-    std::vector<std::span<const Index>> chunks;
-    for (const Indexes* places : {&named_, &others_}) {
-      for (size_t first = 0; first < places->size(); first += kChunkRows)
-        chunks.push_back(tensor::slice(*places, first, kChunkRows));
+  // The places of the rows that the changes pull at hard enough.
+  LabelSet pulled_rows() const {
+    LabelSet pulled(own_.keys().size());
+    const auto add = [&](const Sums& sums, const Eigen::VectorXd& weights) {
+      if (sums.rows.rows() == 0) return;
+      const Indexes places = sums.labels ? sums.labels->labels().indexes() : Indexes();
+      for (const Index i : strong_rows(sums.rows, weights, options_.least_pull).indexes())
+        pulled.insert(sums.labels ? places[i] : i);
+    };
+    const Eigen::VectorXd weights = inverse_diagonal(rule_.normal);
+    add(sums_.rest, weights);
+    for (size_t b = 0; b < bins_.size(); ++b) {
+      const Eigen::VectorXd in_bin = weights.cwiseProduct(
+          bins_[b].row.cwiseAbs().cwiseMax(policy_.leap * time_norms_).cwiseAbs2());
+      add(sums_.open[b].changes, in_bin);
+      if (const std::optional<Sums>& all = sums_.open[b].all) add(*all, in_bin);
     }
-    return chunks;
+    return pulled;
   }
 
-  bool is_named(Index place) const {
-    return place < own_.size() &&
-           (context_.team.size() > 1 || layout_.named()[mode_].contains(place));
+  // Those, the ones that are forced, and then those that are only aligned.
+  std::vector<Chosen> choose_rows() {
+    const LabelSet pulled = pulled_rows();
+    std::vector<Chosen> rows;
+    std::vector<Chosen> spare;  // They need their place if they are aligned, to get a verdict.
+    for (const Index place : own_.named().indexes()) {
+      const auto row = [&] { return Chosen{own_.keys()[place], place, own_.packed(place)}; };
+      if (pulled.contains(place) || is_forced(place)) {
+        rows.push_back(row());
+      } else if (rebuilds() && stepped_.verdicts[place] != 0) {
+        spare.push_back(row());
+      }
+    }
+    if (options_.aligns) add_summed(spare, rows);
+    return rows;
   }
 
-  // Adds the labels that have open sums to `chosen` or to `others_`.
-  void choose_summed(LabelSet& chosen) {
-    tensor::Dictionary places;
-    places.add(own_);
-    Indexes summed;
+  // Such a row is solved and stored even if no change pulls at it.
+  bool is_forced(Index place) const {
+    if (place == Chosen::kNotNamed) return false;
+    const size_t width = context_.settings.rank;
+    const Word* packed = own_.packed(place);
+    return packed == nullptr || (options_.solves_all_named &&
+                                 factors::packed_words(packed, width) > factors::mask_words(width));
+  }
+
+  // Adds the labels that have open sums, and are not among the `rows` yet.
+  void add_summed(std::span<const Chosen> spare, std::vector<Chosen>& rows) const {
+    std::vector<Key> summed;
     for (const OpenBin& bin : bins_) {
-      for (const factors::Rows* sums : {&bin.active, &bin.resting}) {
-        if (sums == &bin.resting && !rebuilds()) continue;
-        std::ranges::copy(places.add(sums->keys(mode_)), std::back_inserter(summed));
-      }
+      std::ranges::copy(bin.active.keys(mode_), std::back_inserter(summed));
+      if (rebuilds()) std::ranges::copy(bin.resting.keys(mode_), std::back_inserter(summed));
     }
-    all_keys_ = places.labels();
+    if (summed.empty()) return;
+    // A label that is among the rows maps to null.
+    absl::flat_hash_map<Key, const Chosen*> seen;
+    seen.reserve(std::max(rows.size() + spare.size(), summed.size()));
+    for (const Chosen& row : rows) seen.emplace(row.key, nullptr);
+    for (const Chosen& row : spare) seen.emplace(row.key, &row);
     const NodeId self = context_.team.members()[context_.team.seat()];
-    for (const Index place : LabelSet::of(all_keys_.size(), summed).indexes()) {
-      if (is_named(place)) {
-        chosen.insert(place);
-      } else if (context_.team.size() == 1 ||
-                 context_.placement.owner_at(row_position(mode_, all_keys_[place])) == self) {
-        others_.push_back(place);
-      }
+    std::vector<Key> others;
+    for (const Key key : summed) {
+      const auto [entry, is_new] = seen.emplace(key, nullptr);
+      if (entry->second != nullptr) rows.push_back(*std::exchange(entry->second, nullptr));
+      // The sums of a tile that has moved follow it only at the next flush.
+      if (is_new && (context_.team.size() == 1 ||
+                     context_.placement.owner_at(row_position(mode_, key)) == self))
+        others.push_back(key);
     }
+    const std::vector<const Word*> packed = model_.rows.locate(mode_, others);
+    for (size_t i = 0; i < others.size(); ++i)
+      rows.push_back({others[i], Chosen::kNotNamed, packed[i]});
   }
 
-  void load(std::span<const Index> places, Chunk& chunk) const {
-    chunk.places = places;
-    chunk.is_named = is_named(places[0]);
-    chunk.keys.resize(places.size());
-    if (chunk.is_named) {
-      std::ranges::transform(places, chunk.keys.begin(), [&](Index i) { return own_[i]; });
-      chunk.previous.reset(0, context_.settings.rank);
-      chunk.pick(target_.own, chunk.previous);
-    } else {
-      all_keys_.gather(places, chunk.keys.data());
-      target_.model.rows.gather(mode_, chunk.keys, chunk.previous);
-      scale_columns(chunk.previous, as_vector(target_.model.summary.scales[mode_]));
+  void load(std::span<const Chosen> rows, Chunk& chunk) const {
+    chunk.rows = rows;
+    chunk.keys.resize(rows.size());
+    for (const Chosen& row : rows) __builtin_prefetch(row.packed);
+    chunk.previous.reset(rows.size(), context_.settings.rank);
+    for (size_t i = 0; i < rows.size(); ++i) {
+      chunk.keys[i] = rows[i].key;
+      if (rows[i].packed != nullptr)
+        factors::unpack_row(rows[i].packed, chunk.previous.cols(), chunk.previous.row(i).data());
     }
+    scale_columns(chunk.previous, as_vector(model_.summary.scales[mode_]));
     chunk.pick(sums_.rest, chunk.news);
-    if (options_.aligns) chunk.missed.reset(places.size(), chunk.news.cols());
+    if (options_.aligns) chunk.missed.reset(rows.size(), chunk.news.cols());
     for (size_t b = 0; b < bins_.size(); ++b) {
       auto& [changes, active, all] = chunk.open[b];
       chunk.pick(sums_.open[b].changes, changes);
@@ -261,7 +265,7 @@ class Stepper {
       bins_[b].resting.gather(mode_, chunk.keys, chunk.spare);
       add_scaled(chunk.spare, bins_[b].scales[mode_], all);
       tensor::multiply_add(chunk.previous, bins_[b].crosstalk[mode_], all);
-      const std::optional<Matrix>& read = sums_.open[b].all;
+      const std::optional<Sums>& read = sums_.open[b].all;
       if (!read) continue;
       chunk.pick(*read, active);
       if (bins_[b].state == OpenBin::State::kReread) {
@@ -275,7 +279,7 @@ class Stepper {
   void solve(Chunk& chunk) const {
     chunk.now = chunk.previous;
     // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-    if (!target_.model.summary.accounts.trusted()) return;
+    if (!model_.summary.accounts.trusted()) return;
     chunk.pull = chunk.news;
     tensor::multiply_add(chunk.previous, rule_.shortfall, chunk.pull);
     if (options_.aligns) {
@@ -293,50 +297,50 @@ class Stepper {
   // Which rows the changes until the next flush may move much. Those are taken to be like the last
   // ones, or like the open bins' cells. They move a row twice over, since the bin's row grows too.
   std::vector<bool> find_restless(const Chunk& chunk, double period) const {
-    const UpdatePolicy& policy = kUpdatePolicy;
     const auto norm = [](const auto& row) { return row.matrix().norm(); };
     std::vector<float> moves(chunk.keys.size());
     for (size_t b = 0; b < bins_.size(); ++b) {
       const OpenBin& bin = bins_[b];
       if (!bin.is_summed() || bin.idle > 0 || bin.energy <= 0) continue;
-      const double growth = std::min(period / bin.energy, 1 / policy.least_fill);
+      const double growth = std::min(period / bin.energy, 1 / policy_.least_fill);
       const Weights weights =
           2 * rule_.inverse_norms *
           weights_of(
-              ((1 + growth / 2) * bin.row.cwiseAbs()).cwiseMax(policy.least_fill * time_norms_));
+              ((1 + growth / 2) * bin.row.cwiseAbs()).cwiseMax(policy_.least_fill * time_norms_));
       // A component that has yet to begin the bin may fill it at any time.
-      const Weights leap = rule_.inverse_norms *
-                           weights_of((policy.leap * time_norms_ - bin.row.cwiseAbs()).cwiseMax(0));
+      const Weights leap =
+          rule_.inverse_norms *
+          weights_of((policy_.leap * time_norms_ - bin.row.cwiseAbs()).cwiseMax(0));
       const Weights of_all = leap.max(growth * weights);
       for (size_t i = 0; i < moves.size(); ++i) {
         moves[i] += std::max<float>(norm(row_of(chunk.open[b].changes, i) * weights),
                                     norm(row_of(chunk.open[b].all, i) * of_all));
       }
     }
-    const double least = std::sqrt(policy.least_restless * rule_.unit);
+    const double least = std::sqrt(policy_.least_restless * rule_.unit);
     std::vector<bool> restless(moves.size());
     for (size_t i = 0; i < moves.size(); ++i) {
       const float move = std::max(moves[i], norm(row_of(chunk.news, i) * rule_.inverse_norms));
       const float size = norm(row_of(chunk.now, i) * rule_.norms);
-      restless[i] = move > policy.restless_move * size && size + move > least;
+      restless[i] = move > policy_.restless_move * size && size + move > least;
     }
     return restless;
   }
 
   void count_rows(const Chunk& chunk, Small& counts) const {
-    const UpdatePolicy& policy = kUpdatePolicy;
     const auto energy = [&](const auto& row) { return (row * rule_.norms).square().sum(); };
     const auto was_restless = [&](Key key) {
       return std::ranges::any_of(bins_, [&](auto& bin) { return bin.active.contains(mode_, key); });
     };
     for (size_t i = 0; i < chunk.keys.size(); ++i) {
       const double had = energy(row_of(chunk.previous, i));
-      if (had < policy.least_read * rule_.unit) continue;
+      if (had < policy_.least_read * rule_.unit) continue;
       ++counts(StepTotals::kRead);
-      counts(StepTotals::kSurprises) += had >= policy.least_strong * rule_.unit &&
-                                        energy(row_of(chunk.now, i) - row_of(chunk.previous, i)) >
-                                            policy.surprising_move * policy.surprising_move * had &&
-                                        !was_restless(chunk.keys[i]);
+      counts(StepTotals::kSurprises) +=
+          had >= policy_.least_strong * rule_.unit &&
+          energy(row_of(chunk.now, i) - row_of(chunk.previous, i)) >
+              policy_.surprising_move * policy_.surprising_move * had &&
+          !was_restless(chunk.keys[i]);
     }
     for (size_t b = 0; b < bins_.size(); ++b) {
       if (bins_[b].state == OpenBin::State::kReread) count_missed(chunk, b, counts);
@@ -344,24 +348,29 @@ class Stepper {
   }
 
   void count_missed(const Chunk& chunk, size_t b, Small& counts) const {
-    const UpdatePolicy& policy = kUpdatePolicy;
     const Weights in_bin = weights_of(bins_[b].row) * rule_.inverse_norms;
     for (size_t i = 0; i < chunk.keys.size(); ++i) {
       const float size = (row_of(chunk.now, i) * rule_.norms).matrix().norm();
-      if (size * size < policy.least_read * rule_.unit) continue;
+      if (size * size < policy_.least_read * rule_.unit) continue;
       const float missed = (row_of(chunk.missed, i) * rule_.inverse_norms).matrix().norm() / size;
       const float open = (row_of(chunk.open[b].all, i) * in_bin).matrix().norm() / size;
-      counts(StepTotals::kCorrected) += missed > policy.lag;
+      counts(StepTotals::kCorrected) += missed > policy_.missed;
       counts(StepTotals::kSuspect) +=
-          open > policy.least_open_share && missed * (1 - open) > policy.lag * open;
+          open > policy_.least_open_share && missed * (1 - open) > policy_.missed * open;
     }
   }
 
   void keep_sums(Chunk& chunk, size_t part) {
     const std::vector<bool> restless = options_.period ? find_restless(chunk, *options_.period)
                                                        : std::vector(chunk.keys.size(), true);
-    for (size_t i = 0; chunk.is_named && i < restless.size(); ++i)
-      restless_[chunk.places[i]] = restless[i];
+    for (size_t i = 0; options_.period && i < restless.size(); ++i) {
+      if (chunk.rows[i].place == Chosen::kNotNamed) continue;
+      const bool is_audible =
+          (row_of(chunk.now, i) * rule_.norms).square().sum() >= policy_.least_peer * rule_.unit;
+      stepped_.verdicts[chunk.rows[i].place] |= restless[i]  ? kRestless | kAudible
+                                                : is_audible ? kAudible
+                                                             : 0;
+    }
     const Eigen::VectorXd weights =
         inverse_diagonal(rule_.normal).cwiseProduct(time_norms_.cwiseAbs2());
     for (size_t b = 0; b < bins_.size(); ++b) {
@@ -369,14 +378,14 @@ class Stepper {
       auto& [changes, sums, all] = chunk.open[b];
       if (rebuilds()) sums = all;
       sparsify(sums, weights, rule_.unit);
-      LabelSet kept = strong_rows(sums, weights, kUpdatePolicy.least_open_energy * rule_.unit);
+      LabelSet kept = strong_rows(sums, weights, policy_.least_open_energy * rule_.unit);
       if (!rebuilds() && !sums_.open[b].all) {
         std::ranges::transform(LabelSet::nonzero(changes).words, kept.words, kept.words.begin(),
                                std::bit_and());
       }
       scale_columns(sums, bins_[b].scales[mode_].cwiseInverse());
       for (const Index i : kept.indexes())
-        (rebuilds() && !restless[i] ? resting_ : active_)[b][part].add(chunk.keys[i], sums, i);
+        (rebuilds() && !restless[i] ? resting_ : active_)[b][part].add(chunk.keys[i], sums.row(i));
     }
   }
 
@@ -386,17 +395,18 @@ class Stepper {
       auto previous = row_of(chunk.previous, i);
       auto now = row_of(chunk.now, i);
       const bool moves =
-          pulled.contains(i) || (chunk.is_named && forced_.contains(chunk.places[i])) ||
+          pulled.contains(i) || is_forced(chunk.rows[i].place) ||
           (options_.aligns &&
            ((now - previous * rule_.if_left) * rule_.norms).square().sum() >
                (previous * rule_.norms).square().sum() * rule_.tolerance * rule_.tolerance +
-                   kUpdatePolicy.least_move * rule_.unit);
+                   policy_.least_move * rule_.unit);
       if (!moves) {
         previous = now = 0;
         continue;
       }
-      moved_[part].add(chunk.keys[i], chunk.now, i);
-      if (chunk.is_named) row_of(target_.own, chunk.places[i]) = now;
+      stepped_.rows[part].add(chunk.keys[i], chunk.now.row(i));
+      const Index place = chunk.rows[i].place;
+      if (dense_ != nullptr && place != Chosen::kNotNamed) row_of(*dense_, place) = now;
     }
 
     auto& [move, products, counts] = totals_[part];
@@ -415,11 +425,7 @@ class Stepper {
     }
   }
 
-  void store() {
-    Model& model = target_.model;
-    const Weights factors = weights_of(as_vector(model.summary.scales[mode_]).cwiseInverse());
-    parallel_for(moved_.size(), [&](size_t part, int /*slot*/) { moved_[part].scale(factors); });
-    model.rows = Outbox::written(moved_, model.rows, mode_);
+  void store_sums() {
     for (size_t b = 0; b < bins_.size(); ++b) {
       OpenBin& bin = bins_[b];
       if (rebuilds()) {
@@ -432,26 +438,20 @@ class Stepper {
   }
 
   const Context context_;
-  const Layout& layout_;
+  const UpdatePolicy& policy_ = *context_.settings.update;
+  const Model& model_;
   const int mode_;
+  const OwnRows& own_;
   const ModeSums& sums_;
   const StepOptions options_;
-  const StepTarget target_;
   const std::span<OpenBin> bins_;
+  Matrix* const dense_;
   const Rule rule_;
   const Eigen::VectorXd time_norms_;
-
-  // A label's *place* is its number among these keys, which begin with the layout's own.
-  const std::span<const Key> own_ = layout_.keys(mode_);
-  tensor::Labels all_keys_;
-  Indexes named_;
-  Indexes others_;
-  LabelSet forced_;  // These rows are solved and stored even if no change pulls at them.
-  std::vector<char> restless_ = std::vector<char>(own_.size());
+  Stepped stepped_{{context_.settings.rank, bins_.size()}, rule_.unsummed};
 
   // Each has an item for each part of the work, and the last two have that for each open bin.
   std::vector<StepTotals> totals_;
-  std::vector<Outbox> moved_;
   std::vector<std::vector<Outbox>> active_;
   std::vector<std::vector<Outbox>> resting_;
 };
@@ -468,9 +468,9 @@ std::vector<Small*> StepTotals::parts() {
           &counts};
 }
 
-void step_rows(Context context, const Layout& layout, int mode, const Cache& cache,
-               const ModeSums& sums, StepOptions options, StepTarget target) {
-  Stepper(context, layout, mode, cache, sums, options, target).run();
+Stepped step_rows(Context context, const StepInput& input, StepOptions options,
+                  std::span<OpenBin> bins, Matrix* dense) {
+  return Stepper(context, input, options, bins, dense).run();
 }
 
 }  // namespace tidecp::cp

@@ -9,28 +9,20 @@
 
 #include <optional>
 
-#include "cp/solve/layout.h"
 #include "cp/update/cache.h"
-#include "cp/update/open_bins.h"
+#include "cp/update/outbox.h"
+#include "cp/update/own_rows.h"
+#include "cp/update/reader.h"
+#include "cp/update/settled.h"
 
 namespace tidecp::cp {
-
-// The MTTKRPs for the layout's own rows. A matrix that has no rows stands for zeros.
-struct ModeSums {
-  struct OfBin {
-    tensor::Matrix changes;             // Without the time factor.
-    std::optional<tensor::Matrix> all;  // The same for all of its cells, if they were read.
-  };
-
-  std::vector<OfBin> open;  // For each open bin. The time mode has none.
-  tensor::Matrix rest;      // Of the other changes.
-};
 
 // What a round does besides solving the rows that its changes pull at.
 struct StepOptions {
   bool aligns = false;      // It aligns the active rows, or in a flush all rows.
   bool is_complete = true;  // It has all the changes, and so can tell how the rows pull at time.
   bool solves_all_named = false;  // Also those rows that the changes do not pull at.
+  double least_pull = 0;  // The energy that the changes must add to a row, or it is left alone.
   // In a flush, the energy that may change before the next one. It then finds the restless rows.
   std::optional<double> period;
 };
@@ -58,19 +50,23 @@ struct StepTotals {
 
 struct Stepped {
   StepTotals totals;
-  Small unsummed;  // Rows with no open sums lack P times this, since they were not aligned.
-  tensor::LabelSet restless;  // Of the layout's own rows.
+  Small unsummed;            // Rows with no open sums lack P times this, as they were not aligned.
+  std::vector<Outbox> rows;  // Those that have moved.
+  Verdicts verdicts;         // In a flush, on the layout's own labels.
 };
 
-// Moves the rows in `own` and in the model, which stores them with the scales that they get from
-// `rescale`, and adds the changes to the open bins. A distrusted model only gains rows of zeros.
-struct StepTarget {
-  Model& model;
-  OpenSums& open;
-  tensor::Matrix& own;
-  absl::FunctionRef<void(Stepped& stepped)> rescale;
+// It borrows all of these.
+struct StepInput {
+  const Model& model;  // Before the round. A distrusted one only gains rows of zeros.
+  const Cache& cache;
+  int mode;
+  const OwnRows& own;
+  const ModeSums& sums;
 };
-void step_rows(Context context, const Layout& layout, int mode, const Cache& cache,
-               const ModeSums& sums, StepOptions options, StepTarget target);
+
+// It also adds the changes to the sums of the open `bins`, of which the time mode has none, and
+// writes the new rows of the layout's own labels to `dense`, unless that is null.
+Stepped step_rows(Context context, const StepInput& input, StepOptions options,
+                  std::span<OpenBin> bins, tensor::Matrix* dense);
 
 }  // namespace tidecp::cp

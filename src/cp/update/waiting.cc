@@ -6,10 +6,10 @@
 
 #include "cp/gate.h"
 #include "cp/outsize.h"
-#include "cp/update/audit.h"
+#include "cp/update/hosts.h"
 #include "cp/update/open_bins.h"
-#include "cp/update/policy.h"
 #include "cp/update/round.h"
+#include "cp/update_policy.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -24,14 +24,12 @@ constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar, &Totals:
 
 // What some rounds have added to the summary.
 struct Books {
-  double sifted_rounds = 0;  // How many of them have left changes to the flush.
   double inner = 0;
   Totals totals;
 
-  static Books of(const Summary& summary) { return {0, summary.inner, summary.accounts.now}; }
+  static Books of(const Summary& summary) { return {summary.inner, summary.accounts.now}; }
 
   void add(const Books& other, double times) {
-    sifted_rounds += times * other.sifted_rounds;
     inner += times * other.inner;
     for (const auto field : kTotals) totals.*field += times * other.totals.*field;
   }
@@ -40,11 +38,13 @@ struct Books {
 }  // namespace
 
 struct Waiting {
+  const UpdatePolicy* policy;
   // The model after the last flush. Tiles may have moved since. Rounds pass it on, so a model that
   // has the same one holds at least the same changes.
   std::shared_ptr<const Model> base;
   std::vector<std::shared_ptr<const Cells>> held;  // The changes of each round since.
   Books books;
+  bool has_unread = false;  // Some of those rounds have left changes to the flush.
 
   // The changes of the rounds from this one on.
   Cells changes(int modes, size_t first = 0) const {
@@ -56,31 +56,31 @@ struct Waiting {
 
 namespace {
 
-const UpdatePolicy& kPolicy = kUpdatePolicy;
-
-double most_waiting(const Model& model) {
-  return model.patience * kPolicy.allowances * allowance(model.summary);
+double most_waiting(const UpdatePolicy& policy, const Model& model) {
+  return model.patience * policy.allowances * allowance(model.summary);
 }
 
 // After a flush that led from `before` to `after`.
-double next_patience(const Model& before, const Model& after) {
+double next_patience(const UpdatePolicy& policy, const Model& before, const Model& after) {
+  if (after.upkeep.is_suspect && after.upkeep.unsolved == 0) return policy.least_patience;
   const double gain = residual_energy(before.summary) - residual_energy(after.summary);
-  const double filled = before.waiting->books.totals.changed / most_waiting(before);
-  const double room = std::sqrt(kPolicy.usual_gain * allowance(before.summary) / std::abs(gain));
+  const double filled = before.waiting->books.totals.changed / most_waiting(policy, before);
+  const double room = std::sqrt(policy.usual_gain * allowance(before.summary) / std::abs(gain));
   // A flush that came early, and gained little, says nothing against the present patience.
-  const double factor = std::max(filled * std::min(room, kPolicy.most_rise), std::min(room, 1.0));
+  const double factor = std::max(filled * std::min(room, policy.most_rise), std::min(room, 1.0));
   if (!std::isfinite(factor)) return before.patience;
   const double most =
-      kPolicy.most_surprises / (after.audit.surprises.value_or(0) * most_waiting(before));
-  return std::clamp(before.patience * std::min(factor, most), kPolicy.least_patience,
-                    kPolicy.most_patience);
+      policy.most_surprises / (after.upkeep.surprises.value_or(0) * most_waiting(policy, before));
+  return std::clamp(before.patience * std::min(factor, most), policy.least_patience,
+                    policy.most_patience);
 }
 
-double sample_step(const Model& model, const Cells& changes, size_t batches) {
+double sample_step(const UpdatePolicy& policy, const Model& model, const Cells& changes,
+                   size_t batches) {
   const double cells = std::max<double>(changes.pieces(), 1);
-  return std::min(most_waiting(model) / kPolicy.samples_a_flush,
-                  std::abs(changes.energy()) * std::min(kPolicy.cells_for_sample / cells,
-                                                        1 / (batches * kPolicy.least_samples)));
+  return std::min(most_waiting(policy, model) / policy.samples_a_flush,
+                  std::abs(changes.energy()) * std::min(policy.cells_for_sample / cells,
+                                                        1 / (batches * policy.least_samples)));
 }
 
 // Only what a flush needs of the model.
@@ -90,54 +90,56 @@ std::shared_ptr<const Model> base_of(const Model& model) {
 }
 
 Model take_in_small(Context context, const Model& model, const Cells& changes, const Cells* all) {
-  const Batch batch = Batch::of(changes).summed(context.team);
-  Model next = round(context, model, {changes, batch});
+  Model next = round(context, model, changes);
   const std::vector<Key> wanted = wanted_bins(next);
-  if (wanted.empty() || all == nullptr || batch.pieces == 0) return next;
-  return round(context, model,
-               {.changes = changes, .batch = batch, .read_bins = wanted, .all = all});
+  return wanted.empty() || all == nullptr ? next : round(context, model, changes, {wanted, all});
 }
 
-Model take_in_large(Context context, const Model& model, const Cells& changes, size_t batches = 1) {
-  Model next = model;
-  Sifted sifted{Cells(context.settings.modes, tensor::Values::kCount)};
-  if (!changes.empty()) {
-    next.settled = Settled::fitted(model.settled, changes.labels());
-    sifted = sift(changes, *next.settled, sample_step(model, changes, batches),
-                  mix(model.summary.nonzeros) + (context.team.seat() << 32));
-  }
-  Batch batch = Batch::of(changes);
-  batch.urgent = sifted.urgent;
-  batch.unsettled = sifted.by_mode;
-  batch = batch.summed(context.team);
+// Fits the model's verdicts to the changes, which are those of so many batches, and sifts them.
+Sifted sift_for(Context context, Model& model, const Cells& changes, size_t batches) {
+  const UpdatePolicy& policy = *context.settings.update;
+  if (!changes.empty()) model.settled = Settled::fitted(model.settled, changes.labels());
+  const bool is_erratic =
+      model.upkeep.surprises.value_or(0) * most_waiting(policy, model) > 2 * policy.most_surprises;
+  // After a few changes that have all been solved, a pause needs no flush.
+  const bool is_few =
+      !is_waiting(model) && changes.pieces() < policy.least_pieces * context.settings.effort;
+  return sift(context.settings.modes, changes, is_erratic || is_few ? nullptr : model.settled.get(),
+              sample_step(policy, model, changes, batches),
+              mix(model.summary.nonzeros) + (context.team.seat() << 32));
+}
+
+// Gives the changes a quick round, and holds them for the flush.
+Model hold(Context context, const Model& model, const Cells& changes, QuickReader& reader) {
+  const Batch& batch = reader.batch();
   if (batch.pieces == 0) return model;
-
-  RoundInput input{changes, batch};
-  next.audit.unaudited += batch.size();
-  // A large batch is a flush by itself, unless another may be under way.
-  if ((!model.waiting || model.waiting->held.empty()) && flush_urgency(model) < 1 &&
-      !awaits_flush(model) && batch.size() >= kPolicy.largest_batch * most_waiting(model)) {
-    input.flush = {std::max(most_waiting(model), batch.size()), residual_energy(model.summary)};
-    next = round(context, next, input);
-    next.waiting = std::make_shared<const Waiting>(Waiting{base_of(next)});
-    return next;
-  }
-  // Changes that wait are read twice, which pays only if the first time is much the cheaper.
-  const bool waits =
-      is_waiting(model) ||
-      (batch.pieces >= kPolicy.least_pieces * context.settings.effort * context.team.size() &&
-       batch.urgent < kPolicy.most_urgent * batch.pieces &&
-       model.audit.surprises.value_or(0) * most_waiting(model) <= 2 * kPolicy.most_surprises);
-  if (waits) input.sifted = &sifted;
-  next = round(context, next, input);
-
-  Waiting waiting = model.waiting ? *model.waiting : Waiting{base_of(model)};
+  Model next = quick_round(context, model, reader);
+  Waiting waiting =
+      model.waiting ? *model.waiting : Waiting{context.settings.update, base_of(model)};
   waiting.held.push_back(std::make_shared<const Cells>(changes));
   waiting.books.add(Books::of(next.summary), 1);
   waiting.books.add(Books::of(model.summary), -1);
-  waiting.books.sifted_rounds += waits;
+  waiting.has_unread |=
+      std::ranges::min(std::span(batch.unsettled).first(context.settings.modes - 1)) < batch.pieces;
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return next;
+}
+
+Model take_in_large(Context context, Model model, const Cells& changes) {
+  const UpdatePolicy& policy = *context.settings.update;
+  std::optional<QuickReader> reader(std::in_place, context, sift_for(context, model, changes, 1));
+  // A large batch is a flush by itself, unless another may be under way.
+  const double size = reader->batch().pieces * mean_energy(model.summary);
+  if (size < policy.largest_batch * most_waiting(policy, model) || size == 0 ||
+      flush_urgency(model) >= 1 || awaits_flush(model) ||
+      (model.waiting && !model.waiting->held.empty()))
+    return hold(context, model, changes, *reader);
+  reader.reset();
+  model =
+      flush_round(context, model, changes, {},
+                  {std::max(most_waiting(policy, model), size), 1, residual_energy(model.summary)});
+  model.waiting = std::make_shared<const Waiting>(Waiting{context.settings.update, base_of(model)});
+  return model;
 }
 
 Model take_in(Context context, const Model& model, const Cells& changes, const Cells* all) {
@@ -150,17 +152,13 @@ Model take_in(Context context, const Model& model, const Cells& changes, const C
                                  : take_in_small(context, model, changes, all);
 }
 
-// The bins that are likely to go on filling after a full refresh of `frozen`.
-std::vector<Key> filling_bins(Context context, const Model& swept, const Model& frozen) {
-  std::vector<Key> keys;
-  for (const OpenBin& bin : frozen.open ? frozen.open->bins : std::vector<OpenBin>()) {
-    if (bin.idle == 0) keys.push_back(bin.key);
-  }
-  if (!keys.empty()) return keys;
+// The bin that is likely to go on filling after a full refresh of `frozen`.
+Key filling_bin(Context context, const Model& swept, const Model& frozen) {
+  if (const std::vector<Key> keys = busy_bins(frozen); !keys.empty()) return std::ranges::max(keys);
   Key newest;
   for (const Key key : swept.rows.keys(context.settings.modes - 1)) newest = std::max(newest, key);
   for (const Key key : context.team.gather(newest)) newest = std::max(newest, key);
-  return {context.team.agree(newest)};
+  return context.team.agree(newest);
 }
 
 }  // namespace
@@ -177,30 +175,32 @@ Model absorb(Context context, const Model& model, const Cells& changes, const Ce
 
 Model ready_for_rounds(Context context, Model swept, const Model& frozen, const Cells& all) {
   const Cells none(context.settings.modes, all.values());
-  const Batch batch;
-  RoundInput input{none, batch, nullptr, filling_bins(context, swept, frozen), &all};
+  const BinsToRead reading{{filling_bin(context, swept, frozen)}, &all};
   swept.patience = frozen.patience;
-  swept.audit = frozen.audit;
-  if (may_lag(context, swept)) {
-    // The last sweep has moved a new component's time column after it had solved the hosts.
-    const bool has_new = swept.summary.next_id != frozen.summary.next_id;
-    swept = has_new ? solve_hosts(context, swept, all) : audit_hosts(context, swept, all);
-    input.flush = {most_waiting(swept), 0};
-    swept.settled = Settled::within(frozen.settled, all);
+  if (!may_lag(context, swept)) {
+    swept.open = round(context, swept, none, reading).open;
+    return swept;
   }
-  const Model summed = round(context, swept, input);
+  swept.upkeep = frozen.upkeep;
+  swept.settled = Settled::within(frozen.settled, all);
+  // The last sweep has moved a new component's time column after it had solved the hosts.
+  const bool has_new = swept.summary.next_id != frozen.summary.next_id;
+  swept = has_new ? solve_hosts(context, swept, all) : check_hosts(context, swept, all);
+  const Model summed = flush_round(context, swept, none, reading,
+                                   {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;
   swept.settled = summed.settled;
   return swept;
 }
 
 Flushed flush(Context context, const Model& frozen, const Cells* all) {
+  const UpdatePolicy& policy = *context.settings.update;
   if (!frozen.waiting) return {frozen, frozen, context.placement};
   const Waiting& waiting = *frozen.waiting;
   Model base = *waiting.base;
   base.rows = factors::redeal(context.team, base.rows, context.placement);
   base.settled = frozen.settled;
-  base.audit = frozen.audit;
+  base.upkeep = frozen.upkeep;
   base.patience = frozen.patience;
   // Refreshes may have corrected these since.
   Books books = Books::of(frozen.summary);
@@ -210,17 +210,14 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   base.summary.accounts.now = books.totals;
   base.summary.exact = false;
 
-  const Cells changes = waiting.changes(context.settings.modes);
-  const Batch batch = Batch::of(changes).summed(context.team);
-  RoundInput input{changes, batch};
-  input.flush = {most_waiting(frozen), residual_energy(frozen.summary)};
-  input.all = all;
-  if (all != nullptr)
-    input.read_bins = bins_to_read(frozen, kPolicy.first_reading * most_waiting(frozen));
-  Model after = round(context, base, input);
-  if (all != nullptr && !is_doubtful(after.summary) &&
-      after.audit.unaudited >= kPolicy.audit_after * after.summary.energy)
-    after = audit_hosts(context, after, *all);
+  const double period = most_waiting(policy, frozen);
+  BinsToRead reading{.all = all};
+  if (all != nullptr) reading.bins = bins_to_read(policy, frozen, policy.first_reading * period);
+  Model after = flush_round(
+      context, base, waiting.changes(context.settings.modes), reading,
+      {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
+       residual_energy(frozen.summary)});
+  if (all != nullptr && hosts_are_due(context, after)) after = check_hosts(context, after, *all);
   return {frozen, std::move(after), context.placement};
 }
 
@@ -240,10 +237,13 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   // A refresh may have corrected the live model meanwhile.
   after.summary.inner += (live.summary.inner - live.waiting->books.inner) -
                          (before.summary.inner - before.waiting->books.inner);
-  if (!before.waiting->held.empty()) after.patience = next_patience(before, after);
-  if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size())
-    after = take_in_large(context, after, live.waiting->changes(context.settings.modes, seen),
-                          live.waiting->held.size() - seen);
+  if (!before.waiting->held.empty())
+    after.patience = next_patience(*context.settings.update, before, after);
+  if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size()) {
+    const Cells later = live.waiting->changes(context.settings.modes, seen);
+    QuickReader reader(context, sift_for(context, after, later, live.waiting->held.size() - seen));
+    after = hold(context, after, later, reader);
+  }
   after.summary.accounts = accounts;
   after.summary.next_id = live.summary.next_id;
   after.watch = live.watch;
@@ -259,7 +259,7 @@ Legacy Legacy::of(const Model& model) {
 Model regroup(Model model, Legacy legacy) {
   model.waiting.reset();
   model.open.reset();
-  model.audit = {};
+  model.upkeep = {};
   model.patience = legacy.patience;
   if (legacy.waited > 0) call_for_sweep(model.summary);
   model.watch = nullptr;
@@ -270,33 +270,32 @@ Model regroup(Model model, Legacy legacy) {
   return model;
 }
 
-bool is_waiting(const Model& model) {
-  return model.waiting && model.waiting->books.sifted_rounds > 0;
-}
+bool is_waiting(const Model& model) { return model.waiting && model.waiting->has_unread; }
 
 bool awaits_flush(const Model& model) {
   return is_waiting(model) || (model.waiting && !wanted_bins(model).empty());
 }
 
 bool may_lag(Context context, const Model& model) {
-  return model.waiting ||
-         (model.summary.accounts.trusted() &&
-          model.summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort);
+  return model.waiting || (model.summary.accounts.trusted() &&
+                           model.summary.nonzeros >=
+                               context.settings.update->least_nonzeros * context.settings.effort);
 }
 
 double flush_urgency(const Model& model) {
   if (!model.waiting) return 0;
+  const UpdatePolicy& policy = *model.waiting->policy;
   const Totals& totals = model.waiting->books.totals;
   const auto share = [](double part, double whole) { return part > 0 ? part / whole : 0; };
-  const double filled = share(totals.changed, most_waiting(model));
+  const double filled = share(totals.changed, most_waiting(policy, model));
   const double burst =
-      std::min(filled * model.patience / kPolicy.least_patience,
-               share(totals.unfamiliar, kPolicy.most_unfamiliar * allowance(model.summary)));
-  const bool hastens = !model.audit.surprises || !wanted_bins(model).empty();
-  const double hastened = hastens ? std::min(kPolicy.haste * filled, 2.0) : 0;
-  // Batches that are flushes by themselves leave the audits to this one.
-  const double unaudited = share(model.audit.unaudited, 2 * most_waiting(model));
-  return std::max({filled, burst, hastened, std::min(unaudited, 2.0)});
+      std::min(filled * model.patience / policy.least_patience,
+               share(totals.unfamiliar, policy.most_unfamiliar * allowance(model.summary)));
+  const bool hastens = !model.upkeep.surprises || !wanted_bins(model).empty();
+  const double hastened = hastens ? std::min(policy.haste * filled, 2.0) : 0;
+  // Batches that are flushes by themselves leave the checks of hosts to this one.
+  const double unchecked = share(model.upkeep.unchecked, 2 * most_waiting(policy, model));
+  return std::max({filled, burst, hastened, std::min(unchecked, 2.0)});
 }
 
 }  // namespace tidecp::cp

@@ -246,10 +246,8 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
     member.model.summary.exact = false;  // A first step is corrected by less.
     const auto changes =
         tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
-    member.model = round({team, placement, {.rank = 2}}, member.model,
-                         {.changes = changes,
-                          .batch = Batch::of(changes).summed(team),
-                          .flush = FlushTerms{1, residual_energy(interim)}});
+    member.model = flush_round({team, placement, {.rank = 2}}, member.model, changes, {},
+                               {1, 0, residual_energy(interim)});
   });
 
   EXPECT_FALSE(is_waiting(root_model(replay)));
@@ -391,20 +389,22 @@ TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
   batch.append({key(1), key(2), key(0), key(77)}, 11);
   const tensor::Cells changes = member.store.apply(batch);
   const auto settled = Settled::fitted(member.model.settled, changes.labels());
-  const Sifted sifted = sift(changes, *settled, changes.energy() / 400, 1);
+  const Sifted sifted = sift(4, changes, settled.get(), changes.energy() / 400, 1);
 
-  const auto sum = [](const tensor::Cells& cells) {
-    const tensor::Entries entries = cells.entries();
-    return std::reduce(entries.counts.begin(), entries.counts.end());
+  const auto sum = [&](uint32_t unsettled) {
+    double total = 0;
+    for (const Sifted::Cell& cell : sifted.cells)
+      total += (cell.unsettled & unsettled) == unsettled ? cell.value : 0;
+    return total;
   };
-  EXPECT_EQ(sifted.urgent, 2);
-  EXPECT_EQ(sifted.by_mode, (std::array<double, kMaxModes>{2, 1, 0, 0}));
-  EXPECT_EQ(sum(sifted.unsettled_in(0)), 5 + 7);
-  EXPECT_EQ(sum(sifted.unsettled_in(1)), 7);
-  EXPECT_TRUE(sifted.unsettled_in(2).empty());
-  EXPECT_EQ(sifted.cells.labels(kTime).size(), 2);
-  EXPECT_LT(sifted.cells.pieces(), 400);
-  EXPECT_NEAR(sum(sifted.cells), sum(changes), 0.02 * sum(changes));
+  EXPECT_EQ(sifted.batch.unsettled, (std::array<double, kMaxModes>{2, 1, 0, 0}));
+  EXPECT_EQ(sum(1), 5 + 7);
+  EXPECT_EQ(sum(2), 7);
+  EXPECT_EQ(sum(4), 0);
+  EXPECT_EQ(sifted.labels[kTime].size(), 2);
+  EXPECT_LT(sifted.cells.size(), 400);
+  const double all = std::reduce(batch.counts.begin(), batch.counts.end());
+  EXPECT_NEAR(sum(0), all, 0.02 * all);
 }
 
 TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
@@ -509,20 +509,19 @@ TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
   for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);
   entries.append({key(6), key(0), key(0)}, 1);
   const auto cells = tensor::Cells::of(entries, tensor::Values::kCount);
-  const tensor::LabelSet none(100);
-  std::vector verdicts(2, Verdicts{none, none, none});
-  verdicts[0].restless.insert(cells.labels(0)[0] == key(6) ? 0 : 1);
+  std::vector verdicts(2, Verdicts(100));
+  verdicts[0][cells.labels(0)[0] == key(6) ? 0 : 1] = kRestless;
   const auto before =
       Settled::with(nullptr, {cells.labels(), cells.named(), false, verdicts, true});
 
   const std::vector after{tensor::Labels(std::vector{key(7), key(6), key(5)}),
                           tensor::Labels(std::vector{key(100), key(99)}), cells.labels(2)};
   const auto settled = Settled::fitted(before, after);
-  EXPECT_FALSE(settled->contains(0, 0));
-  EXPECT_FALSE(settled->contains(0, 1));  // It is restless.
-  EXPECT_TRUE(settled->contains(0, 2));
-  EXPECT_FALSE(settled->contains(1, 0));
-  EXPECT_TRUE(settled->contains(1, 1));
+  EXPECT_EQ(settled->at(0, 0), kUnjudged);
+  EXPECT_EQ(settled->at(0, 1), kRestless);
+  EXPECT_EQ(settled->at(0, 2), 0);
+  EXPECT_EQ(settled->at(1, 0), kUnjudged);
+  EXPECT_EQ(settled->at(1, 1), 0);
   EXPECT_EQ(Settled::fitted(settled, after), settled);
 }
 

@@ -1,14 +1,16 @@
-#include "cp/update/audit.h"
+#include "cp/update/hosts.h"
 
 #include <spdlog/spdlog.h>
 
 #include <numeric>
 
-#include "cp/solve/core.h"
+#include "cp/gate.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
-#include "cp/update/policy.h"
+#include "cp/update/own_rows.h"
+#include "cp/update/settled.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -16,15 +18,15 @@ namespace {
 using tensor::LabelSet;
 using tensor::Matrix;
 
-const UpdatePolicy& kPolicy = kUpdatePolicy;
 constexpr int kHostModes = 2;
 
 // Counts of rows over the team.
 struct Lag {
   double read = 0;     // Those that analysts read,
-  double lagging = 0;  // and those of them that were off.
+  double lagging = 0;  // those of them that lagged,
+  double near = 0;     // and those that nearly did, or more.
 
-  bool is_common() const { return lagging > kPolicy.most_lagging * read; }
+  bool is_common(Settings settings) const { return lagging > settings.update->most_lagging * read; }
 };
 
 // Compares rows of one mode with what their cells call for, and gives the model those that differ.
@@ -32,6 +34,7 @@ class Comparison {
  public:
   Comparison(Context context, int mode, Model& model)
       : team_(context.team),
+        policy_(*context.settings.update),
         mode_(mode),
         model_(model),
         solver_(context.settings.factors, normal_, unit_) {}
@@ -52,11 +55,12 @@ class Comparison {
     LabelSet changed(keys.size());
     for (size_t i = 0; i < keys.size(); ++i) {
       const auto is_off = [&](double share) { return errors[i] > share * share * wanted[i]; };
-      if (wanted[i] >= kPolicy.least_read * unit_) {
+      if (wanted[i] >= policy_.least_read * unit_) {
         ++figures_(0);
-        figures_(1) += is_off(kPolicy.lag);
+        figures_(1) += is_off(policy_.lag);
+        figures_(2) += is_off(policy_.near_lag);
       }
-      if (wanted[i] > 0 && is_off(kPolicy.tolerance) && errors[i] > kPolicy.least_move * unit_) {
+      if (wanted[i] > 0 && is_off(policy_.tolerance) && errors[i] > policy_.least_move * unit_) {
         changed.insert(i);
       } else {
         std::ranges::fill(step.row(i), 0.0F);
@@ -64,7 +68,7 @@ class Comparison {
     }
     const Small cross = tensor::cross(step, rows);
     added_ += tensor::gram(step) + cross + cross.transpose();
-    figures_(2) += dot(sums, step);
+    figures_(3) += dot(sums, step);
     scale_columns(best, scales.cwiseInverse());
     model_.rows =
         model_.rows.with(mode_, keys, best, [&](size_t i) { return changed.contains(i); });
@@ -75,8 +79,8 @@ class Comparison {
     sum_over(team_, {&added_, &figures_});
     grams_[mode_] += added_;
     summary_.grams = flattened(grams_);
-    summary_.inner += figures_(2);
-    return {figures_(0), figures_(1)};
+    summary_.inner += figures_(3);
+    return {figures_(0), figures_(1), figures_(2)};
   }
 
  private:
@@ -92,6 +96,7 @@ class Comparison {
   }
 
   Team& team_;
+  const UpdatePolicy& policy_;
   const int mode_;
   Model& model_;
   Summary& summary_ = model_.summary;
@@ -100,28 +105,18 @@ class Comparison {
   const double unit_ = unit_energy(summary_.energy, summary_.nonzeros);
   const RowSolver solver_;
   Small added_ = Small::Zero(normal_.rows(), normal_.cols());  // To the mode's Gram matrix.
-  Small figures_ = Small::Zero(3, 1);  // A Lag, and what is added to <X, M>.
+  Small figures_ = Small::Zero(4, 1);  // A Lag, and what is added to <X, M>.
 };
 
 // A mode before the last two may have very many labels, so its faint rows are left out.
-void read_mode(const Layout& layout, const Model& model, int mode, Shards& rows) {
-  const Summary& summary = model.summary;
-  rows.own.resize(layout.modes());
-  if (mode + 2 >= layout.modes()) {
-    rows.own[mode] = layout.read(model, mode);
-  } else {
-    Sorter sorter(layout.keys(mode).size(),
-                  hadamard(unflattened(summary.grams, summary.ids.size()), mode).diagonal(),
-                  kPolicy.least_peer * unit_energy(summary.energy, summary.nonzeros));
-    layout.read(model, mode,
-                [&](Matrix& some, const tensor::Subset* slab) { sorter.add_strong(some, slab); });
-    sorter.finish(mode, rows);
-  }
+void read_mode(Context context, const Layout& layout, const Model& model, int mode, Shards& rows) {
+  const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
+  OwnRows(layout, model, mode).read_into(rows, context.settings.update->least_peer * unit);
 }
 
-Shards shared_rows(const Layout& layout, const Model& model) {
+Shards shared_rows(Context context, const Layout& layout, const Model& model) {
   Shards rows;
-  for (int mode = 0; mode < layout.modes(); ++mode) read_mode(layout, model, mode, rows);
+  for (int mode = 0; mode < layout.modes(); ++mode) read_mode(context, layout, model, mode, rows);
   layout.share(rows);
   return rows;
 }
@@ -150,45 +145,73 @@ Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Mo
 Lag sample_sources(Context context, Model model, const tensor::Cells& all, double apart,
                    uint64_t seed) {
   const uint64_t ranges = 2 * context.team.size();
+  // A loud source may have a large share of all cells, and counts no more than any other.
+  const Settled::Pointer settled =
+      all.empty() ? nullptr : Settled::fitted(model.settled, all.labels());
   const tensor::Subset drawn(LabelSet::where(all.labels(0).size(), [&](size_t i) {
-    return row_position(0, all.labels(0)[i]) * ranges + seed < 0x1p64 / apart;
+    return row_position(0, all.labels(0)[i]) * ranges + seed < 0x1p64 / apart && settled &&
+           (settled->at(0, i) & kLoud) == 0;
   }));
   const Layout layout(context, all.among({&drawn}).narrowed());
-  Shards rows = shared_rows(layout, model);
+  Shards rows = shared_rows(context, layout, model);
   return solve_mode(context, layout, 0, rows, model);
+}
+
+bool is_cheap(Context context, const Model& model) {
+  return model.summary.nonzeros <= context.settings.update->cheap_cells * context.team.size();
 }
 
 }  // namespace
 
+bool hosts_are_due(Context context, const Model& model) {
+  const UpdatePolicy& policy = *context.settings.update;
+  const double energy = model.summary.energy;
+  return !is_doubtful(model.summary) && model.upkeep.unchecked >= policy.check_after * energy &&
+         (is_cheap(context, model) || model.upkeep.unsolved >= policy.solve_after * energy);
+}
+
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
+  const UpdatePolicy& policy = *context.settings.update;
   const Layout layout(context, all);
-  Shards rows = shared_rows(layout, model);
-  model.audit.is_suspect = false;
-  model.audit.unaudited = 0;
-  for (int pass = 0; pass < kPolicy.most_passes; ++pass) {
+  Shards rows = shared_rows(context, layout, model);
+  const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
+  model.upkeep.unchecked = model.upkeep.unsolved = 0;
+  for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
-    const Lag lag = solve_mode(context, layout, mode, rows, model);
+    Model solved = model;
+    const Lag lag = solve_mode(context, layout, mode, rows, solved);
     if (context.team.is_root())
       spdlog::debug("solved mode {}, in which {} of {} rows lagged", mode, lag.lagging, lag.read);
-    if (mode == 0) model.audit.read_sources = lag.read;
-    model.audit.is_suspect |= lag.is_common();
-    if (pass + 1 >= kHostModes && !lag.is_common()) break;
-    read_mode(layout, model, mode, rows);
+    // Even a small step of these rows may put the other mode's off again.
+    if (pass >= kHostModes && !lag.is_common(context.settings)) break;
+    model = std::move(solved);
+    if (mode == 0) model.upkeep.read_sources = lag.read;
+    model.upkeep.is_suspect |=
+        (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
+    if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;
+    read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
   }
+  // A dear pass needs new evidence.
+  model.upkeep.is_suspect &= is_cheap(context, model);
   return model;
 }
 
-Model audit_hosts(Context context, Model model, const tensor::Cells& all) {
-  model.audit.unaudited = 0;
-  if (!model.audit.is_suspect) {
+Model check_hosts(Context context, Model model, const tensor::Cells& all) {
+  const UpdatePolicy& policy = *context.settings.update;
+  model.upkeep.unchecked = 0;
+  if (!model.upkeep.is_suspect) {
     const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.energy));
     const double apart =
-        std::max(model.audit.read_sources / kPolicy.sampled_rows, kPolicy.least_apart);
+        std::max({model.upkeep.read_sources / policy.sampled_rows, policy.least_apart,
+                  model.summary.nonzeros / (policy.most_sampled_cells * context.team.size())});
     const Lag first = sample_sources(context, model, all, apart, seed);
-    model.audit.read_sources = apart * first.read;
-    if (!first.is_common() ||
-        !sample_sources(context, model, all, apart / kPolicy.closer, mix(seed)).is_common())
+    model.upkeep.read_sources = apart * first.read;
+    if (context.team.is_root())
+      spdlog::debug("of {} sampled sources, {} lagged", first.read, first.lagging);
+    if (!first.is_common(context.settings) ||
+        !sample_sources(context, model, all, apart / policy.closer, mix(seed))
+             .is_common(context.settings))
       return model;
   }
   return solve_hosts(context, std::move(model), all);

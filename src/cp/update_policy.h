@@ -7,11 +7,12 @@ namespace tidecp::cp {
 // The limits of rounds and flushes. Energies are in those of a typical cell unless they say so.
 struct UpdatePolicy {
   double least_read = 0.01;  // Analysts read a row from this energy on.
+  // In a large tensor a row is left alone if the changes of a whole flush would add less than this.
+  double least_pull = 4e-6;
 
   // When changes wait (waiting.h). The first two scale with Settings::effort.
   double least_nonzeros = 1e6;  // Nothing waits in a smaller tensor.
-  double least_pieces = 256;    // No wait starts with a smaller batch for each member,
-  double most_urgent = 0.5;     // or with one in which a larger share cannot wait.
+  double least_pieces = 256;    // No wait starts with a smaller batch for a member.
   double largest_batch = 0.5;   // A batch of this share of what may wait is a flush by itself.
 
   // The energy that may wait is this multiple of the gate's allowance, which is 1% of the tensor's
@@ -29,7 +30,7 @@ struct UpdatePolicy {
   double haste = 4;  // The first flush, and one that lacks open sums, comes so many times as soon.
 
   // The sample from which a round solves time is the largest that any of these calls for.
-  double cells_for_sample = 64;
+  double cells_for_sample = 256;
   double least_samples = 256;     // Of a member's batch.
   double samples_a_flush = 8192;  // Of all the energy that may wait.
 
@@ -40,6 +41,7 @@ struct UpdatePolicy {
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
   double least_strong = 10;  // The energy of a strong row. See settled.h.
+  double burst = 0.09;  // One batch's cells that have this share of a source's energy cannot wait.
   double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
   // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
   // Patience keeps them below the second share of the read rows, and if it cannot, nothing waits.
@@ -47,16 +49,17 @@ struct UpdatePolicy {
   double most_surprises = 0.003;
 
   // Open bins (open_bins.h). One opens with the first share of a round's changes. It closes once it
-  // has had under the second while the third share of the tensor's energy has changed.
+  // has had under the second while the tensor has grown by the third.
   size_t most_open_bins = 3;
   double opening_share = 0.1;
   double idle_share = 0.05;
   double most_idle = 0.005;
   // A flush reads an open bin again once it has the energy of so many flushes. It next does so when
-  // the bin has grown by the first factor, or by the second if that moved many rows.
+  // the bin has grown by the first share times the patience, or by the second if many rows moved.
   double first_reading = 1.5;
-  double calm_growth = 2;
-  double restless_growth = 1.2;
+  double calm_growth = 0.5;
+  double restless_growth = 0.15;
+  double missed = 0.04;  // A row has moved if it has by this share of itself.
   double least_open_share =
       0.15;  // From this share of a row on, its open cells speak for the rest.
 
@@ -69,26 +72,30 @@ struct UpdatePolicy {
   // itself and by this energy. In a flush only the energy counts.
   double tolerance = 0.005;
   double least_move = 1e-6;
-  double least_open_energy = 1e-6;  // Fainter sums in an open bin are dropped.
+  double least_open_energy = 1e-4;  // Fainter sums in an open bin are dropped.
   // Those sums follow the other modes only column by column. Components that nearly coincide would
   // magnify that error, so their differences get this ridge.
   double aligning_ridge = 0.01;
   double most_pull = 0.05;  // One round's rows may move an open bin's row by this share of it.
 
-  // Audits (audit.h). A row lags if it is off by the first share, and the second share of the read
-  // rows may.
-  double lag = 0.05;
-  double most_lagging = 0.01;
+  // Checks of the hosts (hosts.h). A row lags if it is off by the first share, and the second share
+  // of the read rows may.
+  double lag = 0.06;
+  double most_lagging = 0.007;
+  double near_lag = 0.03;  // Once they have, all are solved until as few are off by this share.
   // A sample has about so many read rows, and at most one source in so many. If too many lag, one
   // that is so many times as large decides.
   double sampled_rows = 256;
   double least_apart = 64;
+  double most_sampled_cells = 1e6;  // For each member.
   double closer = 6;
-  double least_peer = 1e-4;  // Fainter rows count as zeros in the sums of their peers.
-  int most_passes = 6;
-  double audit_after = 0.005;  // The share of the tensor's energy that changes between audits.
+  double least_peer = 1e-3;  // Fainter rows count as zeros in the sums of their peers.
+  int most_passes = 5;
+  // Any flush may read all cells if a member has no more than this. Otherwise the tensor must have
+  // changed by the second share since they were last read, so that costs follow the changes.
+  double cheap_cells = 2e7;
+  double solve_after = 0.1;
+  double check_after = 0.005;  // The share of the tensor's energy that changes between checks.
 };
-
-inline constexpr UpdatePolicy kUpdatePolicy;
 
 }  // namespace tidecp::cp

@@ -17,6 +17,9 @@ namespace tidecp::cp {
 Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Does that if a sample calls for it, or if many rows lagged the last time.
-Model audit_hosts(Context context, Model model, const tensor::Cells& all);
+Model check_hosts(Context context, Model model, const tensor::Cells& all);
+
+// Local. Whether a flush should end with one.
+bool hosts_are_due(Context context, const Model& model);
 
 }  // namespace tidecp::cp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cp/algebra.h"
+#include "cp/solve/layout.h"
+
+namespace tidecp::cp {
+
+// A model's rows for one mode of a layout's own labels. They are looked up once and stay packed,
+// since in a large tensor most are too faint to be worth a dense row. Local. It borrows the layout.
+class OwnRows {
+ public:
+  OwnRows(const Layout& layout, const Model& model, int mode);
+
+  std::span<const Key> keys() const { return keys_; }
+  const tensor::LabelSet& named() const { return named_; }  // The labels that some cell names.
+
+  // As it is stored. Null if the label is not named, or has no row.
+  const factors::Word* packed(tensor::Index place) const { return packed_[place]; }
+
+  float energy(size_t place) const { return energies_[place]; }  // What it puts into the model.
+
+  // The sum over the columns of the row's share of that column's squares.
+  double loudness(size_t place) const { return weighed(place, loudness_weights_); }
+
+  // Makes them that mode of `rows`. With a `least` energy, only those above it are its core, if it
+  // is a mode that can have one.
+  void read_into(Shards& rows, std::optional<double> least = {}) const;
+
+ private:
+  double weighed(size_t place, const Eigen::VectorXd& weights_of_stored) const;
+
+  int mode_;
+  factors::Rows stored_;
+  std::span<const Key> keys_;
+  tensor::LabelSet named_;
+  Eigen::VectorXd scales_;
+  Eigen::VectorXd loudness_weights_;
+  std::vector<const factors::Word*> packed_;
+  std::vector<float> energies_;
+};
+
+}  // namespace tidecp::cp

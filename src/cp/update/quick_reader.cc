@@ -1,0 +1,112 @@
+#include "cp/update/quick_reader.h"
+
+#include <algorithm>
+
+#include "tensor/loops.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Index;
+using tensor::Matrix;
+using Line = Eigen::Array<float, Matrix::kPadding, 1>;
+
+// One of the sums that a round needs.
+struct Wanted {
+  int mode;
+  std::optional<size_t> bin;  // An open bin, or else all the others.
+  std::optional<tensor::Subset> labels;
+};
+
+// Adds each cell's value times its rows in these modes to its row of `out`.
+void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Factors& factors,
+                  std::span<const int> modes, const Wanted& wanted, Matrix& out) {
+  constexpr size_t kAhead = 12;
+  const auto row_in = [&](int mode, const Sifted::Cell* cell) {
+    const tensor::Subset* subset = factors.subsets[mode];
+    return factors[mode].row(subset ? (*subset)[cell->index[mode]] : cell->index[mode]).data();
+  };
+  const auto row_out = [&](const Sifted::Cell* cell) {
+    return out.row(wanted.labels->before(cell->index[wanted.mode])).data();
+  };
+  std::array<const float*, kMaxModes> rows{};
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const Sifted::Cell* later = cells[std::min(i + kAhead, cells.size() - 1)];
+    const float* cold = wanted.mode == 1 ? row_out(later) : row_in(1, later);
+    for (size_t k = 0; k < modes.size(); ++k) rows[k] = row_in(modes[k], cells[i]);
+    float* sums = row_out(cells[i]);
+    for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) {
+      __builtin_prefetch(cold + r);
+      Line product = Line::Constant(cells[i]->value);
+      for (size_t k = 0; k < modes.size(); ++k) product *= Line::Map(rows[k] + r);
+      Line::Map(sums + r) += product;
+    }
+  }
+}
+
+}  // namespace
+
+QuickReader::QuickReader(Context context, Sifted sifted)
+    : Reader(context, tensor::Cells(tensor::Values::kCount, sifted.labels, {}).naming_all(),
+             sifted.batch),
+      cells_(std::move(sifted.cells)) {}
+
+void QuickReader::sum_all(const Shards& rows, std::span<const OpenBin> bins) {
+  const int time = layout().modes() - 1;
+  std::vector<Wanted> all{{time}};
+  for (int mode = 0; mode < time; ++mode) {
+    if (batch().unsettled[mode] == 0) continue;
+    if (has_other_bins(batch(), bins)) all.push_back({mode});
+    for (size_t b = 0; b < bins.size(); ++b) {
+      if (batch().pieces_in(bins[b].key) > 0) all.push_back({mode, b});
+    }
+  }
+  const std::vector<tensor::Labels>& labels = layout().cells().labels();
+  std::vector<size_t> bin_of(labels[time].size());
+  for (size_t i = 0; i < bin_of.size(); ++i)
+    bin_of[i] = std::ranges::find(bins, labels[time][i], &OpenBin::key) - bins.begin();
+
+  const tensor::Factors factors = layout().for_cells(rows);
+  std::vector<Layout::Addend> addends(all.size());
+  tensor::parallel_if_large(cells_.size(), all.size(), [&](size_t i, int /*slot*/) {
+    auto& [mode, bin, subset] = all[i];
+    std::vector<const Sifted::Cell*> chosen;
+    // The round adds to the sums of time, so they have a row for every label.
+    const size_t count = labels[mode].size();
+    tensor::LabelSet named = mode == time ? tensor::LabelSet::all(count) : tensor::LabelSet(count);
+    for (const Sifted::Cell& cell : cells_) {
+      if (mode != time && ((cell.unsettled >> mode & 1) == 0 ||
+                           bin_of[cell.index[time]] != bin.value_or(bins.size())))
+        continue;
+      chosen.push_back(&cell);
+      named.insert(cell.index[mode]);
+    }
+    std::vector<int> others;
+    for (int other = 0; other < (bin ? time : time + 1); ++other) {
+      if (other != mode) others.push_back(other);
+    }
+    subset.emplace(std::move(named));
+    addends[i] = {mode, Matrix(subset->size() + 1, rows.own[time].cols()), &*subset};
+    add_products(chosen, factors, others, all[i], addends[i].rows);
+  });
+
+  sums_.assign(time, {std::vector<ModeSums::OfBin>(bins.size())});
+  sums_.emplace_back();
+  const bool is_alone = layout().team().size() == 1;
+  std::vector<Matrix> totals =
+      is_alone ? std::vector<Matrix>() : layout().sum(std::exchange(addends, {}));
+  for (size_t i = 0; i < all.size(); ++i) {
+    ModeSums& sums = sums_[all[i].mode];
+    (all[i].bin ? sums.open[*all[i].bin].changes : sums.rest) =
+        is_alone ? Sums{std::move(addends[i].rows), std::move(all[i].labels)}
+                 : Sums{std::move(totals[i])};
+  }
+}
+
+ModeSums QuickReader::sum(int mode, Shards& rows, std::span<const OpenBin> bins,
+                          const PerMode& /*grams*/) {
+  if (sums_.empty()) sum_all(rows, bins);
+  return std::move(sums_[mode]);
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+
+#include "cp/solve/layout.h"
+#include "cp/update/open_bins.h"
+
+namespace tidecp::cp {
+
+// An MTTKRP for a layout's own labels. With no rows it is all zeros.
+struct Sums {
+  tensor::Matrix rows;
+  std::optional<tensor::Subset> labels;  // If given, only these have a row, as in tensor::Factors.
+};
+
+struct ModeSums {
+  struct OfBin {
+    Sums changes;             // Without the time factor.
+    std::optional<Sums> all;  // The same for all of the bin's cells, if they were read.
+  };
+
+  std::vector<OfBin> open;  // For each open bin. The time mode has none.
+  Sums rest;                // Of the other changes.
+
+  // In the time mode: for each open bin, the energy of this member's cells that are read, if any.
+  std::vector<double> read_energies;
+};
+
+// How a round reads its changes. Making one is collective.
+class Reader {
+ public:
+  virtual ~Reader() = default;
+
+  const Layout& layout() const { return layout_; }
+
+  // This member's part of the batch, and the team's. The energies of the team's may differ between
+  // the members by rounding.
+  const Batch& own_batch() const { return own_batch_; }
+  const Batch& batch() const { return batch_; }
+
+  // Whether each mode's sums are of all the changes, and of the rows as the modes before it left
+  // them. Otherwise all modes' sums are made at once, from the rows before the round.
+  virtual bool is_exact() const = 0;
+
+  // Collective. A round asks for time first, and then for some of the other modes.
+  virtual ModeSums sum(int mode, Shards& rows, std::span<const OpenBin> bins,
+                       const PerMode& grams) = 0;
+
+ protected:
+  // The members' parts of the batch travel with the keys.
+  Reader(Context context, tensor::Cells cells, Batch own_batch)
+      : own_batch_(std::move(own_batch)),
+        rider_{wire::encode(own_batch_), Batch::add},
+        layout_(context, std::move(cells), Layout::kSlabBytes, &rider_),
+        batch_(wire::decode<Batch>(rider_.value)) {}
+
+  Layout& changeable_layout() { return layout_; }
+
+ private:
+  Batch own_batch_;
+  Rider rider_;
+  Layout layout_;
+  Batch batch_;
+};
+
+}  // namespace tidecp::cp
