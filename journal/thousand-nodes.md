@@ -304,3 +304,8 @@ The preload needs an eighth of a full version in flight to count as a backlog, w
 - Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
 - Each of the 32 stripe writers takes batches from every node.
 - A checkpoint has a fragment from every node for every other, and its record a receipt from every node.
+
+## Release 0.6.0
+
+**With a core for each of 261 nodes, is p99 freshness under 3 s and that of reads under 300 ms, and does publishing resume within 30 s of losing 130?**
+They take the routes of 1,000. On one machine a node would have an eighth of a core, and no hop would cross a network.
