@@ -115,6 +115,22 @@ void take_over_model(const Attempt& attempt, Team& team, const ledger::Published
   share.model = cp::distrust(std::move(model));
 }
 
+// A checkpoint, and the log of release 0.5.0, have no watch, so only a full refresh could open the
+// gate. This one says that nothing is known beyond the books. A look can then open it too.
+void begin_watch(Share& share) {
+  const cp::Summary& summary = share.model.summary;
+  const cp::Accounts& accounts = summary.accounts;
+  constexpr double kUnsweptShare = 0.2;  // A full refresh is then due.
+  cp::WatchFigures figures{
+      .looked = accounts.checked,
+      .probes = cp::Probes{.through = accounts.checked, .lost_lead = summary.energy},
+      .swept = accounts.now.changed - (summary.exact ? 0 : kUnsweptShare * summary.energy)};
+  figures.looked.changed -= std::max(accounts.owed, 0.0) / cp::kLeadPerTurnover;
+  figures.looked.reach -= std::max(accounts.owed, 0.0) / cp::kLeadPerTurnover;
+  share.model.watch = std::make_shared<const cp::Watch>(cp::resume_watch(figures, share.model));
+  share.checked_through = share.through;
+}
+
 }  // namespace
 
 cp::ComponentId least_new_id(const Attempt& attempt) {
@@ -129,6 +145,10 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     gather_model(attempt, team, latest, remains.saved, remains.adopted, remains.known, share);
   }
   share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
+  if (!share.model.watch && !cp::is_inherited(share.model.summary) &&
+      cp::may_lag(attempt.context(team, *share.placement), share.model)) {
+    begin_watch(share);
+  }
 }
 
 }  // namespace tidecp::engine
