@@ -24,7 +24,7 @@ from promises.transport import Transport
 
 ZONES = 3
 SECONDS_BEFORE_FAULT = 5
-PHASES = re.compile("leads in term|computing on|rebuil|replaying|publishing again|copied|refusing|lost")
+PHASES = re.compile("leads in term|computing on|rebuil|replaying|publishing again|old periods|copied|refusing|are lost")
 
 
 def latest(cluster: Cluster, node: Node, part: str = "") -> Json:

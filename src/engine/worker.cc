@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/releases.h"
 #include "engine/balance/forecast.h"
+#include "engine/earlier_start.h"
 #include "engine/loop/rounds.h"
 #include "engine/recovery.h"
 
@@ -28,6 +29,16 @@ versions::RowCode agree_on_row_code(const Attempt& attempt, Team& team) {
                   [&](NodeId node) { return node == attempt.self() || node == backup; });
   }
   return code;
+}
+
+// The leader may be heard directly while the answers go to a helper that is gone.
+bool reaches_leader(const Site& site) {
+  const std::optional<NodeId> leader = site.ledger.consensus().leader();
+  if (!leader) return false;
+  const std::optional<NodeId> helper = site.rpc.router().detours().helper_for(*leader);
+  if (!helper || site.rpc.env().now() < site.rpc.last_heard(*helper) + 1s) return true;
+  site.rpc.doubt(*helper);  // So that it is probed, and heard if it lives.
+  return false;
 }
 
 }  // namespace
@@ -67,10 +78,7 @@ std::shared_ptr<const Share> Worker::published_share() const {
 void Worker::recall_latest() {
   const ledger::Published* latest = site_.ledger.state().latest();
   if (latest == nullptr) return;
-  const ledger::Figures& figures = latest->figures;
-  const ModelLog::Name name{
-      latest->version, latest->attempt, latest->through,
-      figures.was_staged_early.value ? ModelLog::kFitOfEarlyRows : figures.fit};
+  const auto name = ModelLog::Name::of(*latest);
   std::optional<ModelLog::Entry> entry = site_.model_log.find(name);
   if (!entry) return;
   spdlog::info("found its rows of version {} on the disk", name.version);
@@ -143,6 +151,11 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
   std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
+  if (auto earlier =
+          latest ? find_earlier_start(attempt, team, *latest, kept.has_value()) : std::nullopt) {
+    latest = std::move(earlier->version);
+    remembered = std::move(earlier->remembered);
+  }
   // A spared worker gives up its tiles, which the others rebuild as if it had restarted.
   if (kept && attempt.is_spared() && attempt.state().tiles_of(attempt.self()) > 0) {
     remembered = kept->remembered();
@@ -173,7 +186,7 @@ void Worker::tidy_forever() {
     const ledger::AttemptNumber attempt = state.work.attempt;
     site_.teams.drop_before(attempt);
     // Votes take detours too, and a helper may have gone while no team was there to notice.
-    if (site_.ledger.consensus().leader()) led_at = env.now();
+    if (reaches_leader(site_)) led_at = env.now();
     if (env.now() > led_at + kLeaderlessDetours) site_.rpc.router().detours().reset();
     const auto is_wanted = [&](Version version, uint64_t staged_in) {
       if (version > state.latest_version()) return staged_in >= attempt;

@@ -17,6 +17,12 @@ constexpr uint32_t kFormat = 1;
 constexpr uint64_t kPatchesPerFirst = 2;
 constexpr uint64_t kLeastFileBytes = 256 << 10;
 
+// A loss of power takes the entries of about this long, which is well within the time for which the
+// ledger retains a version. Other workers may lose more than this one, so a file outlives its
+// successor's start by the second figure, unless that ends sooner.
+constexpr Duration kSyncDelay = 2s;
+constexpr Duration kOverlap = 5s;
+
 // A file is a series of frames: a checksum, and a string with the format, a name and a Body.
 struct Body {
   std::optional<std::pair<cp::Summary, bool>> summary;  // And whether any changes waited.
@@ -49,22 +55,18 @@ std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, factors::Rows::P
   return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
 }
 
-// Throws kCorrupt if a frame up to the wanted one is damaged, or of another release's format.
-std::optional<ModelLog::Entry> search(BytesView file, const ModelLog::Name& name) {
-  factors::Rows rows;
+// Gives each frame's name and body to `goes_on`, until that returns false. Throws kCorrupt at a
+// frame that is damaged, or of another release's format.
+void read_frames(BytesView file,
+                 absl::FunctionRef<bool(const ModelLog::Name&, wire::Reader&)> goes_on) {
   for (wire::Reader frames(file); !frames.rest().empty();) {
     const auto sum = frames.get<uint64_t>();
     const BytesView content = frames.raw(frames.count());
     if (checksum(content) != sum) throw Error(Code::kCorrupt, "a checksum is wrong");
     wire::Reader reader(content);
     reader.format("a log of the model", kFormat, kFormat);
-    const auto found = reader.get<ModelLog::Name>();
-    if (found.version > name.version) break;
-    auto body = reader.get<Body>();
-    rows = rows.patched(body.patch);
-    if (found == name) return ModelLog::Entry{name, body.rest(), std::move(rows)};
+    if (!goes_on(reader.get<ModelLog::Name>(), reader)) return;
   }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -110,6 +112,11 @@ void ModelLog::write(const Entry& entry) {
   // A later version is staged only once the file's first is published.
   if (first_version_ && *first_version_ < entry.name.version) {
     first_version_.reset();
+    has_published_ = number_;
+    remove_before(number_ - 1);
+    overlap_ends_ = env_.now() + kOverlap;
+  } else if (!first_version_ && env_.now() >= overlap_ends_) {
+    overlap_ends_ = kNever;
     remove_before(number_);
   }
   auto patch = unlocked(env_, [&] { return entry.rows.patch_from(written_); });
@@ -118,6 +125,7 @@ void ModelLog::write(const Entry& entry) {
   const bool is_long = bytes_ - first_bytes_ > kPatchesPerFirst * first_bytes_ ||
                        2 * patch_bytes > entry.rows.bytes();
   if (!file_ || (is_long && !first_version_ && bytes_ > kLeastFileBytes)) {
+    remove_before(has_published_);
     file_ = env_.disk().open(file_name(++number_));
     first_version_ = entry.name.version;
     bytes_ = 0;
@@ -130,20 +138,66 @@ void ModelLog::write(const Entry& entry) {
   }
   if (is_first) first_bytes_ = bytes_;
   written_ = entry.rows;
+  sync_soon();
 }
 
-std::optional<ModelLog::Entry> ModelLog::find(const Name& name) {
+void ModelLog::sync_soon() {
+  if (!unsynced_.empty() && unsynced_.back() == file_) return;
+  unsynced_.push_back(file_);
+  if (unsynced_.size() > 2) unsynced_.erase(unsynced_.begin());  // That one is about to be removed.
+  if (unsynced_.size() > 1) return;
+  env_.spawn([this] {
+    env_.sleep(kSyncDelay);
+    try {
+      for (const auto& file : std::exchange(unsynced_, {})) file->sync();
+    } catch (const Error& error) {
+      spdlog::debug("could not sync the log of the model: {}", error.what());
+    }
+  });
+}
+
+// The newest comes first. Returns the number of the one at which it was done, or 0.
+uint64_t ModelLog::read_files(absl::FunctionRef<bool(BytesView)> is_done) {
   const std::vector<uint64_t> files = list_files();
   for (const uint64_t number : files | std::views::reverse) {
     try {
       const std::shared_ptr<File> file = env_.disk().open(file_name(number));
       const Bytes bytes = file->read(0, file->size());
-      if (auto entry = unlocked(env_, [&] { return search(bytes, name); })) return entry;
+      if (unlocked(env_, [&] { return is_done(bytes); })) return number;
     } catch (const Error& error) {
       spdlog::debug("{} ends early: {}", file_name(number), error.what());
     }
   }
-  return std::nullopt;
+  return 0;
+}
+
+std::optional<ModelLog::Entry> ModelLog::find(const Name& name) {
+  std::optional<Entry> entry;
+  const uint64_t number = read_files([&](BytesView file) {
+    factors::Rows rows;
+    read_frames(file, [&](const Name& found, wire::Reader& reader) {
+      if (found.version > name.version) return false;
+      const auto body = reader.get<Body>();
+      rows = rows.patched(body.patch);
+      if (found == name) entry = {name, body.rest(), rows};
+      return !entry;
+    });
+    return entry.has_value();
+  });
+  has_published_ = std::max(has_published_, number);
+  return entry;
+}
+
+std::vector<ModelLog::Name> ModelLog::names_from(Version first) {
+  std::vector<Name> names;
+  read_files([&](BytesView file) {
+    read_frames(file, [&](const Name& name, wire::Reader& /*body*/) {
+      if (name.version >= first) names.push_back(name);
+      return true;
+    });
+    return false;
+  });
+  return names;
 }
 
 // Ascending.

@@ -15,7 +15,7 @@ struct Remembered {
 
 // Writes the rows that this worker stages to its own disk, each time as a patch on the last. If all
 // nodes restart, the latest version is then readable at once, and rounds go on with no refresh.
-// These files are never synced, so they may lack any version.
+// These files are synced only every few seconds, and may lack any version.
 // Use it under the node's lock. It lives as long as the node.
 class ModelLog {
  public:
@@ -29,6 +29,11 @@ class ModelLog {
     ledger::StripeNumber through = 0;
     double fit = 0;
 
+    static Name of(const ledger::Published& published) {
+      const ledger::Figures& figures = published.figures;
+      return {published.version, published.attempt, published.through,
+              figures.was_staged_early.value ? kFitOfEarlyRows : figures.fit};
+    }
     bool operator==(const Name&) const = default;
   };
 
@@ -51,10 +56,15 @@ class ModelLog {
   // whether it is.
   bool await_written(Time deadline);
 
-  // The entry with that name, unless it or one before it is missing or damaged.
+  // The entry of a published version, unless it or one before it is missing or damaged.
   std::optional<Entry> find(const Name& name);
 
+  // Those that find() would find, from this version on.
+  std::vector<Name> names_from(Version first);
+
  private:
+  void sync_soon();
+  uint64_t read_files(absl::FunctionRef<bool(BytesView file)> is_done);
   void write(const Entry& entry);
   std::vector<uint64_t> list_files();
   void remove_before(uint64_t file);
@@ -71,7 +81,10 @@ class ModelLog {
   uint64_t bytes_ = 0;
   uint64_t first_bytes_ = 0;              // Of its first entry, which has all the rows.
   std::optional<Version> first_version_;  // Of that entry, while older files remain.
+  uint64_t has_published_ = 0;  // The newest file that is known to have a published version.
+  Time overlap_ends_ = kNever;  // The file before the newest stays until then.
   factors::Rows written_;
+  std::vector<std::shared_ptr<File>> unsynced_;
 };
 
 }  // namespace tidecp::engine

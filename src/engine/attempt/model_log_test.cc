@@ -80,6 +80,8 @@ TEST_F(ModelLogTest, HasTheLastTwoVersionsInAtMostTwoFiles) {
     EXPECT_TRUE(version == 1 || finds({version - 1, 1, version - 1}));
     EXPECT_LE(files().size(), 2);
   }
+  world_.run_for(5s);
+  stage({31, 1, 31});
   EXPECT_FALSE(finds({1, 1, 1}));
 }
 

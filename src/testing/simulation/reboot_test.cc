@@ -50,6 +50,22 @@ class Reboots : public Scenario {
   }
 };
 
+// The model logs lose their last entries. A save in those seconds rules the earlier ones out.
+TEST_F(Reboots, UnderLoadTheRoundsGoOnFromAnEarlierVersion) {
+  Plan plan = calm_plan(5);
+  plan.pause = 200ms;
+  found(plan);
+  clients().start();
+  for (int episode = 0; episode < 4; ++episode) {
+    world().run_for(15s);
+    cut_power();
+    for (const NodeId node : cluster().members()) cluster().start(node);
+    demand_progress(cluster(), clients(), cluster().members());
+  }
+  EXPECT_GT(cluster().marks()["the latest rows are lost, so rounds go on from version"], 0);
+  EXPECT_EQ(cluster().marks()["some rows are lost, so a full refresh solves them again"], 0);
+}
+
 TEST_F(Reboots, OneSlowDiskOnlyDelaysTheCluster) {
   found(5);
   for (const Duration sync_latency : {1s, 2s, 4s, 8s}) {
