@@ -91,9 +91,8 @@ std::optional<Job<bool>> send_rows(const Attempt& attempt, const ledger::Publish
 }
 
 // Collective. The regions to restore before the first version.
-std::vector<ledger::Region> needed_now(const Attempt& attempt, Team& team,
-                                       const ledger::Catalog& saved, const ledger::Region& adopted,
-                                       bool any_is_lost, Share& share) {
+OldPeriods::Needed needed_now(const Attempt& attempt, Team& team, const ledger::Catalog& saved,
+                              const ledger::Region& adopted, bool any_is_lost, Share& share) {
   double is_deferring = share.old_periods.has_cold() ? 1 : 0;
   if (!any_is_lost) team.sum({&is_deferring, 1});
   if (!any_is_lost && is_deferring == 0) return {};
@@ -232,27 +231,27 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
                              survived ? std::optional(share.remembered()) : remembered,
                              plan.survivors.size() > 0};
-  const std::vector<ledger::Region> needed =
+  const OldPeriods::Needed needed =
       needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
   Times took;
   std::optional<Job<bool>> sending;
-  const auto restore = [&](size_t task) {
-    if (task == 1) {
-      const Restored restored =
-          restore_cells(attempt, saved.checkpoints, needed, share.store.blank());
-      for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
-      took.cells = restored.took;
-      return;
-    }
+  const auto restore = [&] {
+    const Restored restored =
+        restore_cells(attempt, saved.checkpoints, needed.regions, share.store.blank(), needed.busy);
+    for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
+    took.cells = restored.took;
+  };
+  run_beside(attempt.env(), restore, [&](absl::FunctionRef<void()> await_store) {
     recover_model(attempt, team, *latest, remains, share);
     sending = send_rows(attempt, *latest, plan.survivors, share.model);
-    if (!lost.empty()) drop_changes_in({.ranges = lost}, attempt, share);
     took.rows = attempt.env().now() - started_at;
-  };
-  run_together(attempt.env(), 2, restore, Priority::kNormal);
-  for (const Stretch& stretch : stretches_to_replay(saved, share.through, share.checked_through)) {
-    if (!lost.empty()) replay(attempt, team, stretch, lost, share);
-  }
+    if (lost.empty()) return;
+    drop_changes_in({.ranges = lost}, attempt, share);
+    for (const Stretch& stretch :
+         stretches_to_replay(saved, share.through, share.checked_through)) {
+      replay(attempt, team, stretch, lost, await_store, share);
+    }
+  });
   if (ahead) share.model = cp::distrust(share.model);
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
   share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);

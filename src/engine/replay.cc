@@ -160,7 +160,7 @@ std::vector<Fetched> fetch(const Attempt& attempt, Reading reading) {
 // One step's entries are fetched, the last one's are dealt out, and those of the one before are
 // stored, all at the same time.
 void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
-            std::span<const Range> ranges, Share& share) {
+            std::span<const Range> ranges, absl::FunctionRef<void()> await_store, Share& share) {
   Env& env = attempt.env();
   std::vector<Reading> readings = locked(
       env, [&] { return plan_readings(attempt, team, stretch, ranges, share.window_start); });
@@ -187,7 +187,10 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
             deliver(team, std::exchange(stripes[i], {}), share.window_start, attempt.atom, seat_at)
                 .entries;
       },
-      [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
+      [&](size_t i) {
+        await_store();
+        store_replayed(attempt, stretch, std::move(entries[i]), share);
+      }};
   // Storing pauses while it reads a period. If few entries are kept, the others can go on for long.
   const size_t ahead = std::clamp(share.placement->size() / ranges.size(), kLeastAhead, kMostAhead);
   run_pipeline(env, steps, stages, Priority::kNormal, ahead);

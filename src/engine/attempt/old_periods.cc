@@ -12,6 +12,10 @@ using ledger::Region;
 using tensor::CellStore;
 using tensor::Times;
 
+// A late row reads a page of some 4,000 cells. From one for every third page, fetching all at once
+// is quicker.
+constexpr double kCellsForABusyRow = 12'000;
+
 // It reads no cell, unless some lie together with those of other times.
 CellTotals totals_in(const CellStore& store, size_t place, Times times) {
   const tensor::Tile& whole = store.tiles()[place];
@@ -74,20 +78,24 @@ void OldPeriods::learn_from_others(Team& team) {
   for (const Period& period : known) periods_.emplace_back(period.times, period.totals);
 }
 
-std::vector<Region> OldPeriods::defer_cold(Team& team, const Region& adopted,
-                                           ledger::StripeNumber since) {
+OldPeriods::Needed OldPeriods::defer_cold(Team& team, const Region& adopted,
+                                          ledger::StripeNumber since) {
   learn_from_others(team);
   std::vector<double> changers(periods_.size());
   std::ranges::transform(periods_, changers.begin(), [&](const Period& period) {
     return period.changed_in > std::min(since, counted_through_) ? 1 : 0;
   });
+  for (const Period& period : periods_) changers.push_back(period.entries);
   if (!periods_.empty()) team.sum(changers);
+  const std::span entries = std::span(changers).last(periods_.size());
 
   std::vector<Region> needed{adopted};
+  std::vector<Times> busy;
   std::vector<Region> warmed;  // An earlier recovery has deferred these.
   for (size_t i = 0; i < periods_.size(); ++i) {
     Period& period = periods_[i];
     period.is_cold = changers[i] == 0 && adopted.times.contains(period.times);
+    if (entries[i] * kCellsForABusyRow >= period.totals.nonzeros) busy.push_back(period.times);
     if (period.is_cold) {
       needed = ledger::without(needed, {period.times});
       std::ranges::copy(adopted.ranges, std::back_inserter(period.deferred));
@@ -97,7 +105,7 @@ std::vector<Region> OldPeriods::defer_cold(Team& team, const Region& adopted,
     }
   }
   std::ranges::move(warmed, std::back_inserter(needed));
-  return needed;
+  return {needed, busy};
 }
 
 CellTotals OldPeriods::total(Team& team, const CellStore& store) {
@@ -119,7 +127,9 @@ std::vector<Region> OldPeriods::note_entries(std::span<const tensor::Entries> en
     for (const Key time : part.keys.back()) {
       if (time > last) continue;
       Period& period = *std::ranges::lower_bound(periods_, time, {}, end_of);
-      if (period.times.contains(time)) period.changed_in = through;
+      if (!period.times.contains(time)) continue;
+      period.changed_in = through;
+      ++period.entries;
     }
   }
   std::vector<Region> named;

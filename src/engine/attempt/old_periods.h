@@ -12,14 +12,18 @@ namespace tidecp::engine {
 // No entry since the checkpoints lies in a deferred region, so those are the whole truth there.
 class OldPeriods {
  public:
+  struct Needed {
+    std::vector<ledger::Region> regions;  // The store must get these now.
+    std::vector<tensor::Times> busy;      // The log's late rows name most pages of these.
+  };
+
   // Collective. Counts the cells of these times, which ascend. No member defers any.
   void count(Team& team, std::span<const tensor::Times> times, const tensor::CellStore& store,
              ledger::StripeNumber through);
 
   // Collective. Defers the `adopted` ranges of the periods in the window that have had no entries
-  // after the stripe `since`. Returns the regions that the store must get now.
-  std::vector<ledger::Region> defer_cold(Team& team, const ledger::Region& adopted,
-                                         ledger::StripeNumber since);
+  // after the stripe `since`.
+  Needed defer_cold(Team& team, const ledger::Region& adopted, ledger::StripeNumber since);
 
   // Collective, once the store has all that is not deferred. On the root, returns what the team's
   // cells come to, with the cold periods as they were counted.
@@ -48,6 +52,7 @@ class OldPeriods {
     CellTotals totals;     // Over the team.
     bool is_cold = false;  // As of the last recovery. The rest is this worker's own.
     ledger::StripeNumber changed_in = 0;
+    uint64_t entries = 0;  // Since the count.
     std::vector<Range> deferred;
   };
 

@@ -34,6 +34,31 @@ void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, 
   });
 }
 
+void run_beside(Env& env, absl::FunctionRef<void()> first,
+                absl::FunctionRef<void(absl::FunctionRef<void()>)> second) {
+  const std::unique_ptr<Signal> ended = locked(env, [&] { return env.make_signal(); });
+  bool has_ended = false;
+  std::optional<Error> failure;
+  const auto await_first = [&] {
+    env.locked([&] { ended->wait_until(kNever, [&] { return has_ended; }); });
+    if (failure) throw Error(*failure);
+  };
+  const auto body = [&](size_t task) {
+    if (task == 0) return second(await_first);
+    try {
+      first();
+    } catch (const Error& error) {
+      failure = error;
+    }
+    env.locked([&] {
+      has_ended = true;
+      ended->notify();
+    });
+  };
+  run_together(env, 2, body, Priority::kNormal);
+  await_first();
+}
+
 void run_in_turn(size_t items, std::span<const Stage> stages) {
   for (size_t item = 0; item < items; ++item) {
     for (const Stage& stage : stages) stage(item);

@@ -15,6 +15,11 @@ Bytes from_any(Team& team, Bytes mine);
 // Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
 void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority);
 
+// Runs the two together. The second gets a function that waits for the first, and throws if that
+// did.
+void run_beside(Env& env, absl::FunctionRef<void()> first,
+                absl::FunctionRef<void(absl::FunctionRef<void()> await_first)> second);
+
 // A pipeline takes each item through the stages. A stage takes the items in order.
 using Stage = std::function<void(size_t item)>;
 using Pipeline = absl::FunctionRef<void(size_t items, std::span<const Stage> stages)>;

@@ -13,7 +13,7 @@ using ledger::Region;
 using ledger::Saved;
 
 // Reading, and parts of adopting, leave threads idle. So a few tasks fill each other's gaps.
-constexpr size_t kTasks = 4;
+constexpr size_t kTasks = 6;
 
 // A ReadSegments for those of one checkpoint. It borrows the attempt.
 auto reader(const Attempt& attempt) {
@@ -67,46 +67,66 @@ std::vector<Portion> divide(std::span<const Saved> checkpoints, std::span<const 
   return portions;
 }
 
-void restore(const Attempt& attempt, Portion& portion) {
-  if (portion.saved.checkpoint.is_sealed()) {
-    return attempt.saved_files().attach(portion.saved, portion.region, portion.cells);
+void restore(const Attempt& attempt, std::span<const tensor::Times> copied, Portion& portion) {
+  const Checkpoint& checkpoint = portion.saved.checkpoint;
+  if (!checkpoint.is_sealed()) {
+    return adopt_cells(locate_cells({&portion.saved, 1}, portion.region), reader(attempt),
+                       portion.cells);
   }
-  adopt_cells(locate_cells({&portion.saved, 1}, portion.region), reader(attempt), portion.cells);
+  attempt.saved_files().attach(portion.saved, portion.region, portion.cells);
+  if (std::ranges::any_of(copied, [&](tensor::Times it) { return it.meets(checkpoint.times); })) {
+    attempt.site.files.copy(portion.cells.tiles(), [&] { attempt.insist_on_current(); });
+  }
 }
 
-// A segment of an overlay has all periods of its tile, so several regions share one reading of it.
-void restore_overlay(const Attempt& attempt, const Saved& overlay, std::span<const Region> regions,
-                     std::span<tensor::CellStore> stores) {
-  std::map<SegmentPlace, Bytes> known;
-  const auto read_once = [&](std::span<const SegmentPlace> segments) {
-    if (regions.size() == 1) return reader(attempt)(segments);
-    std::vector<SegmentPlace> unknown(segments.begin(), segments.end());
-    std::erase_if(unknown, [&](const SegmentPlace& place) { return known.contains(place); });
-    std::vector<Bytes> bytes = unknown.empty() ? std::vector<Bytes>() : reader(attempt)(unknown);
-    for (size_t i = 0; i < unknown.size(); ++i) known[unknown[i]] = std::move(bytes[i]);
-    bytes.clear();
-    for (const SegmentPlace& place : segments) bytes.push_back(known[place]);
-    return bytes;
-  };
-  for (size_t i = 0; i < regions.size(); ++i) {
-    adopt_cells(locate_cells({&overlay, 1}, regions[i]), read_once, stores[i]);
+std::vector<Extract> locate_overlays(std::span<const Saved> checkpoints, const Region& region) {
+  std::vector<Extract> extracts;
+  for (const Saved& saved : checkpoints) {
+    if (saved.checkpoint.overlay)
+      std::ranges::move(locate_cells({&saved, 1}, region), std::back_inserter(extracts));
   }
+  return extracts;
+}
+
+using Segments = std::map<SegmentPlace, Bytes>;
+
+// A segment of an overlay has all periods of its tile, so several regions share one reading of it.
+// A single region may be a whole share, and reads them as it goes.
+Segments read_overlays(const Attempt& attempt, std::span<const Saved> checkpoints,
+                       std::span<const Region> regions) {
+  if (regions.size() == 1) return {};
+  std::map<const Checkpoint*, std::set<SegmentPlace>> wanted;
+  for (const Region& region : regions) {
+    for (const Extract& it : locate_overlays(checkpoints, region))
+      wanted[it.segment.checkpoint].insert(it.segment);
+  }
+  Segments segments;
+  for (const auto& [checkpoint, its] : wanted) {
+    const std::vector places(its.begin(), its.end());
+    std::vector<Bytes> bytes = reader(attempt)(places);
+    for (size_t i = 0; i < places.size(); ++i) segments[places[i]] = std::move(bytes[i]);
+  }
+  return segments;
 }
 
 }  // namespace
 
 Restored restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints,
-                       std::span<const Region> regions, const tensor::CellStore& blank) {
+                       std::span<const Region> regions, const tensor::CellStore& blank,
+                       std::span<const tensor::Times> copied) {
   std::vector<Portion> portions = divide(checkpoints, regions, blank);
   const Time began = attempt.env().now();
+  Segments overlays;
   std::atomic<size_t> next = 0;
-  const auto restore_all = [&](size_t /*task*/) {
+  const auto restore_all = [&](size_t task) {
+    if (task == 0) overlays = read_overlays(attempt, checkpoints, regions);
     for (size_t i = next++; i < portions.size(); i = next++) {
-      restore(attempt, portions[i]);
+      restore(attempt, copied, portions[i]);
       portions[i].done_after = attempt.env().now() - began;
     }
   };
-  run_together(attempt.env(), std::min(kTasks, portions.size()), restore_all, Priority::kNormal);
+  run_together(attempt.env(), std::min(kTasks, portions.size() + 1), restore_all,
+               Priority::kNormal);
   Restored restored{std::vector(regions.size(), blank)};
   auto& [stores, took] = restored;
   for (const Portion& portion : std::exchange(portions, {})) {
@@ -114,8 +134,14 @@ Restored restore_cells(const Attempt& attempt, std::span<const Saved> checkpoint
     Duration& longest = portion.saved.checkpoint.is_sealed() ? took.files : took.bins;
     longest = std::max(longest, portion.done_after);
   }
-  for (const Saved& saved : checkpoints) {
-    if (saved.checkpoint.overlay) restore_overlay(attempt, saved, regions, stores);
+  const auto read = [&](std::span<const SegmentPlace> places) {
+    if (!overlays.contains(places.front())) return reader(attempt)(places);
+    std::vector<Bytes> bytes(places.size());
+    std::ranges::transform(places, bytes.begin(), [&](SegmentPlace it) { return overlays.at(it); });
+    return bytes;
+  };
+  for (size_t i = 0; i < regions.size(); ++i) {
+    adopt_cells(locate_overlays(checkpoints, regions[i]), read, stores[i]);
   }
   took.all = attempt.env().now() - began;
   return restored;

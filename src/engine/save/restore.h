@@ -20,9 +20,10 @@ struct Restored {
 };
 
 // What the checkpoints hold of each region, in a copy of the `blank` store. Sealed cells stay in
-// their files, which need not be on this node's disk.
+// their files. Those of the `copied` times are brought to this node's disk.
 Restored restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                       std::span<const ledger::Region> regions, const tensor::CellStore& blank);
+                       std::span<const ledger::Region> regions, const tensor::CellStore& blank,
+                       std::span<const tensor::Times> copied = {});
 
 // The model with its rows in `ranges`, which ascend. The checkpoint may be one with no writers.
 cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
