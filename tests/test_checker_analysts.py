@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -134,3 +135,10 @@ def test_a_doctored_history_is_caught(name: str, doctor: Callable[[Record], None
     record = true_history()
     doctor(record)
     assert name in check(record, retain_hours=1, history_hours=2).violations
+
+
+def test_the_record_of_an_upgrade_is_judged_for_rows_outside_the_history() -> None:
+    record = replace(true_history(), settings=replace(SETTINGS, protocol=5))
+    assert "outside_history_is_true" not in check(record).violations
+    record.puts[1].reply.update(outside_history=1)
+    assert "outside_history_is_true" in check(record).violations

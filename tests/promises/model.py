@@ -132,17 +132,19 @@ class Models:
                 yield self._judge_outside(put, "outside_window", self._history.window_start)
 
     def outside_history_is_true(self) -> Verdicts:
-        """It bounds the count by starts that only rise, so it judges no record of an upgrade."""
         for put in self._history.record.puts:
-            if "outside_history" in put.reply and self._history.record.settings.protocol >= 6:
+            if "outside_history" in put.reply:
                 yield self._judge_outside(put, "outside_history", self._history.history_start)
 
     def _judge_outside(self, put: Put, field: str, start_of: Callable[[float], int]) -> str | None:
         history = self._history
         hours = self.entries.rows(history.record.texts[put.body])[0][3]
         first, last = put.reply["version"] - 1, history.first_asked_after(put.end)
-        following = history.versions[min(bisect.bisect_left(history.versions, last), len(history.versions) - 1)]
-        least, most = (int((hours < start_of(version)).sum()) for version in (first, following))
+        begin, end = bisect.bisect_right(history.versions, first), bisect.bisect_left(history.versions, last) + 1
+        # An upgrade lowers the history's start, which an acknowledgement knows one version before a reader does.
+        starts = [start_of(version) for version in (first, *history.versions[begin:end])]
+        lowest = min(starts + [start_of(version) for version in history.versions[end : end + 1]])
+        least, most = (int((hours < start).sum()) for start in (lowest, max(starts)))
         future, ahead = int((hours >= YEAR_2100).sum()), put.reply.get("ahead_of_clock")
         held = ahead == future or (ahead == 0 and not history.window_start(first))
         held = held and least <= put.reply.get(field, -1) - ahead <= most
