@@ -26,6 +26,7 @@ std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, do
 // Threads that race may lose a stranger, which is much cheaper than to prevent it.
 void CallerCounter::Intake::add(const Fibre& fibre) {
   const std::vector<tensor::Labels>& labels = reader_.labels;
+  __builtin_prefetch(&counter_.hopeless_[fibre.coming_dst], 1);
   if (std::exchange(source_, fibre.src) != fibre.src)
     source_is_sited_ = site_of(labels[flows::kSrc][fibre.src]) != 0;
   if (source_is_sited_) {

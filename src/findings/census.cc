@@ -44,7 +44,9 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
   Basis now{{}, reader.labels, reader.terms, reader.store.digest()};
   for (const tensor::Tile& tile : reader.store.tiles()) now.tiles.push_back(tile.range);
   const bool is_recount = changes != nullptr && leads_to(now, *changes);
+  std::optional<BusyHosts> adopted = std::exchange(adopted_, {});
   if (!is_recount) *this = {};
+  if (adopted) busy_ = *std::move(adopted);
   basis_ = std::move(now);
   crowds_.update(reader.labels[kDst]);
   busy_.update(reader.store, is_recount ? *changes : tensor::Cells(), reader.terms);

@@ -15,6 +15,9 @@ class Census {
   // for the store's digest. So no move, recovery or expiry can spoil a count.
   bool update(const FibreReader& reader, const tensor::Cells* changes);
 
+  // Takes these in place of its own, which the next update might have to count in all cells.
+  void adopt(BusyHosts busy) { adopted_ = std::move(busy); }
+
   CallerCounter& callers() { return callers_; }
 
   // These are collective, and only the root's results mean anything.
@@ -44,6 +47,7 @@ class Census {
   std::optional<Basis> basis_;
   Crowds crowds_;
   BusyHosts busy_;
+  std::optional<BusyHosts> adopted_;
   ScanSurvey scans_;
   CallerCounter callers_;
   std::map<Key, Clues> clues_;         // Of the sources that lie in one tile.

@@ -20,6 +20,9 @@ class DeepSurveyor {
   Surveyed survey_beacons(Team& team, const tensor::CellStore& store, const Book& book,
                           std::vector<Key> destinations, const Terms& terms = {});
 
+  // Saves the next full survey a pass over all cells.
+  void adopt(BusyHosts busy) { census_.adopt(std::move(busy)); }
+
  private:
   Census census_;
   BeaconSurvey beacons_;

@@ -78,16 +78,26 @@ void FibreReader::read_destinations(std::span<const Key> destinations,
   const tensor::LabelSet wanted = set_of(kDst, destinations);
   if (wanted.size() == 0) return;
   const flows::KeyRanges keys(runs_of(destinations));
-  const auto files = store.files();
-  tensor::Selection::Pages pages;
-  for (const auto& file : files) pages[file.get()];
-  parallel_for(files.size(), [&](size_t i, int /*slot*/) {
-    const sealed::Selection named(static_cast<const sealed::Reader&>(*files[i]),
-                                  std::array{Range()}, {nullptr, &keys});
-    pages.at(files[i].get()).assign(named.pages().begin(), named.pages().end());
+  std::map<const tensor::Binding*, tensor::Selection::InFile> in_files;
+  std::vector<const tensor::Binding*> bindings;
+  for (const Tile& tile : store.tiles()) {
+    for (const tensor::ExtentPointer& it : tile.extents) {
+      if (in_files.try_emplace(&it->binding()).second) bindings.push_back(&it->binding());
+    }
+  }
+  parallel_for(bindings.size(), [&](size_t i, int /*slot*/) {
+    const std::span indexes = bindings[i]->indexes(kDst);
+    auto& [pages, numbers] = in_files.at(bindings[i]);
+    numbers = tensor::LabelSet(indexes.size());
+    for (size_t number = 0; number < indexes.size(); ++number) {
+      if (indexes[number] < labels[kDst].size() && wanted.contains(indexes[number])) numbers.insert(number);
+    }
+    if (numbers.size() == 0) return;
+    const sealed::Selection named(static_cast<const sealed::Reader&>(*bindings[i]->file()), std::array{Range()}, {nullptr, &keys});
+    pages.assign(named.pages().begin(), named.pages().end());
   });
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
-    read(store.tiles()[i], {kDst, &wanted, &pages}, [&](const Fibre& it) { visitor(i, it); });
+    read(store.tiles()[i], {kDst, &wanted, &in_files}, [&](const Fibre& it) { visitor(i, it); });
   });
 }
 

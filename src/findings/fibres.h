@@ -22,6 +22,7 @@ struct Fibre {
   tensor::Index dst = 0;
   tensor::Index port = 0;
   std::span<const Cell> cells;  // In no order of time.
+  tensor::Index coming_dst = 0;  // That of a later fibre, whose counters it is time to fetch.
 
   double flows() const {
     double sum = 0;
@@ -82,11 +83,14 @@ class FibreJoiner {
   // Returns whether more is wanted.
   bool add(const tensor::Table& table) {
     const auto& index = table.index;
+    const size_t count = list_starts(table);
+    size_t taken = 0;
     for (size_t row = 0; row < table.size() && wants_more_; ++row) {
       const Fibre next{index[flows::kSrc][row], index[flows::kDst][row], index[flows::kPort][row]};
       if (next.dst != fibre_.dst || next.port != fibre_.port || next.src != fibre_.src) {
         finish();
         fibre_ = next;
+        fibre_.coming_dst = starts_[std::min(++taken + kFibresAhead, count - 1)];
       }
       if (table.after[row] != 0) cells_.push_back({index[flows::kHour][row], table.after[row]});
     }
@@ -100,7 +104,23 @@ class FibreJoiner {
   }
 
  private:
+  static constexpr size_t kFibresAhead = 8;
+
+  // Sets the first `starts_` to the destination of about each fibre, and returns how many.
+  size_t list_starts(const tensor::Table& table) {
+    const auto& hosts = table.index[flows::kDst];
+    const auto& ports = table.index[flows::kPort];
+    starts_.resize(std::max(starts_.size(), table.size() + 1));
+    size_t count = 1;
+    for (size_t row = 1; row < table.size(); ++row) {
+      starts_[count] = hosts[row];
+      count += ((hosts[row] ^ hosts[row - 1]) | (ports[row] ^ ports[row - 1])) != 0;
+    }
+    return count;
+  }
+
   Visit& visit_;
+  std::vector<tensor::Index> starts_;
   Fibre fibre_;
   std::vector<Fibre::Cell> cells_;
   bool wants_more_ = true;

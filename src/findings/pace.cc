@@ -39,27 +39,43 @@ Gaps gaps_of(std::span<const Beat> beats, uint64_t bin_seconds) {
   return gaps;
 }
 
+// Few counts are each compared with all, which takes no branch.
+double median_of(std::span<const Beat> beats) {
+  constexpr size_t kFew = 32;
+  const size_t middle = beats.size() / 2;
+  if (beats.size() > kFew) {
+    std::vector<double> counts(beats.size());
+    std::ranges::transform(beats, counts.begin(), &Beat::flows);
+    std::ranges::nth_element(counts, counts.begin() + static_cast<ptrdiff_t>(middle));
+    return counts[middle];
+  }
+  std::array<float, kFew> counts;
+  std::ranges::transform(beats, counts.begin(), &Beat::flows);
+  double median = 0;
+  for (size_t i = 0; i < beats.size(); ++i) {
+    uint32_t below = 0;
+    for (size_t k = 0; k < beats.size(); ++k) below += counts[k] < counts[i];
+    median = std::max(median, beats[i].flows * (below <= middle));
+  }
+  return median;
+}
+
 // Nothing if the counts keep no pace, with however few flows.
 std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
   Caller caller{.first_bin = beats.front().bin, .last_bin = beats.back().bin};
-  absl::InlinedVector<double, 32> counts;
-  for (const Beat& beat : beats) {
-    counts.push_back(beat.flows);
-    caller.flows += beat.flows;
-  }
-  std::ranges::nth_element(counts, counts.begin() + counts.size() / 2);
-  const double level = counts[counts.size() / 2];
+  for (const Beat& beat : beats) caller.flows += beat.flows;
+  const double level = median_of(beats);
   const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 || is_unbroken ? 1 : 0);
   // The last bin may still be filling.
   const size_t judged = beats.size() - (beats.back().flows < level - tolerance ? 1 : 0);
   double distance = 0;
   double squares = 0;
   for (const Beat& beat : beats) {
-    if (const double off = std::abs(beat.flows - level); off <= tolerance) {
-      ++caller.steady_bins;
-      distance += off;
-      squares += off * off;
-    }
+    const bool is_near = std::abs(beat.flows - level) <= tolerance;
+    const double off = std::abs(beat.flows - level) * is_near;
+    caller.steady_bins += is_near;
+    distance += off;
+    squares += off * off;
   }
   const double near = caller.steady_bins;
   if (near < kPolicy.steady_bins || near < kPolicy.steady_share * judged) return std::nullopt;
@@ -106,7 +122,10 @@ std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds)
 
 std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins,
                               uint64_t bin_seconds) {
-  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
+  if (fibre.cells.size() < kPolicy.steady_bins ||
+      (fibre.cells.size() < kPolicy.periodic_bins && fibre.flows() < kPolicy.steady_flows)) {
+    return std::nullopt;
+  }
   return timer_of(beats_of(fibre, bins), bin_seconds);
 }
 

@@ -172,6 +172,7 @@ struct Policy {
   // bins, for so many bins.
   double repeated_flows = 5;
   uint64_t undecided_bins = 3;
+  uint32_t repeats_of_service = 16;  // After so many, only full surveys judge it again.
 
   // A full survey reads only the sources that have changed, while the changes are at most so many
   // and this share of the cells. More would name nearly all sources.

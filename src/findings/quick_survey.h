@@ -30,6 +30,8 @@ class QuickSurveyor {
     return tripwire_.take_destinations();
   }
 
+  const BusyHosts& busy() const { return tripwire_.busy(); }
+
   // Whether the last survey had no room for some suspects, on any worker.
   bool has_suspects_left() const { return has_suspects_left_; }
 

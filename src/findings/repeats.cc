@@ -1,5 +1,7 @@
 #include "findings/repeats.h"
 
+#include <ranges>
+
 #include "findings/policy.h"
 #include "flows/schema.h"
 
@@ -13,39 +15,41 @@ void Repeats::prepare(const tensor::Labels& destinations, size_t bytes) {
     slots_.resize(2 * half);
     std::copy_n(slots_.data(), half, slots_.data() + half);
   }
-  if (!destinations.agrees_with(std::exchange(known_, destinations))) is_named_ = {};
-  is_named_.words.resize(destinations.size() / 32 + 1);
+  if (!destinations.agrees_with(std::exchange(known_, destinations))) is_service_ = {};
+  is_service_.words.resize(destinations.size() / 32 + 1);
 }
 
-// Hashes are of keys, so that they outlast a renumbering. The two loops overlap their cache misses.
+// Hashes are of keys, so that they outlast a renumbering. Each step is a loop of its own, so that
+// its cache misses overlap.
 void Repeats::watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels) {
-  std::array<std::pair<uint64_t, tensor::Index>, tensor::kBlockCells> risen;
+  std::array<const tensor::Tuple*, tensor::kBlockCells> risen;
   size_t size = 0;
   for (const auto& [cell, before, after] : pieces) {
-    if (after < kPolicy.repeated_flows || before >= kPolicy.repeated_flows ||
-        is_named_.contains(cell[kDst]))
-      continue;
-    const uint64_t spot = hash(
-        labels[kDst][cell[kDst]],
-        hash(labels[flows::kSrc][cell[flows::kSrc]], labels[flows::kPort][cell[flows::kPort]].low));
-    __builtin_prefetch(&slots_[spot & (slots_.size() - 1)]);
-    risen[size++] = {spot, cell[kDst]};
+    risen[size] = &cell;
+    size += int{after >= kPolicy.repeated_flows} & int{before < kPolicy.repeated_flows} &
+            int{!is_service_.contains(cell[kDst])};
   }
-  for (const auto& [spot, destination] : std::span(risen).first(size)) {
-    uint16_t& slot = slots_[spot & (slots_.size() - 1)];
-    const auto mark = static_cast<uint16_t>(spot >> 50 << 2);
+  const auto key = [&](size_t i, int mode) { return labels[mode][(*risen[i])[mode]]; };
+  for (size_t i = 0; i < size; ++i) labels[kDst].prefetch((*risen[i])[kDst]);
+  std::array<uint64_t, tensor::kBlockCells> spots;
+  for (size_t i = 0; i < size; ++i) {
+    spots[i] = hash(key(i, kDst), hash(key(i, flows::kSrc), key(i, flows::kPort).low));
+    __builtin_prefetch(&slots_[spots[i] & (slots_.size() - 1)]);
+  }
+  for (size_t i = 0; i < size; ++i) {
+    uint16_t& slot = slots_[spots[i] & (slots_.size() - 1)];
+    const auto mark = static_cast<uint16_t>(spots[i] >> 50 << 2);
     if ((slot & ~3) != mark) slot = mark;
     if ((slot & 3) == 3) continue;
     ++slot;
-    if ((slot & 3) < 3 || is_named_.contains(destination)) continue;
-    is_named_.insert(destination);
-    named_.push_back(labels[kDst][destination]);
+    if ((slot & 3) < 3 || named_.size() >= kPolicy.most_waiting) continue;
+    if (++named_[key(i, kDst)] >= kPolicy.repeats_of_service) is_service_.insert((*risen[i])[kDst]);
   }
 }
 
 std::vector<Key> Repeats::take() {
-  is_named_ = {};
-  return std::exchange(named_, {});
+  const auto named = std::views::keys(std::exchange(named_, {}));
+  return {named.begin(), named.end()};
 }
 
 }  // namespace tidecp::findings

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -26,8 +27,8 @@ class Repeats {
   // A fibre's slot has the bins that it was counted in, up to 3, below some bits of its hash.
   std::vector<uint16_t> slots_ = std::vector<uint16_t>(size_t{1} << 16);
   tensor::Labels known_;
-  tensor::LabelSet is_named_;
-  std::vector<Key> named_;
+  std::map<Key, uint32_t> named_;  // Each with the fibres that named it.
+  tensor::LabelSet is_service_;  // So many named it that its cells are no longer watched.
 };
 
 }  // namespace tidecp::findings

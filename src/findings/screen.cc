@@ -12,6 +12,7 @@ Screen::Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crow
     : labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void Screen::add(const Fibre& fibre) {
+  labels_[flows::kDst].prefetch(fibre.coming_dst);
   if (fibres_ == 0)
     may_span_sites_ = crowds_.has_sites() && site_of(labels_[flows::kSrc][fibre.src]) == 0;
   if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;

@@ -62,6 +62,8 @@ class Bench {
     const uint64_t hours = stream_.spec().hours;
     uint64_t stamp = 0;
     for (uint64_t hour = 0, first = 0; hour < hours; ++hour) {
+      // The first hours show which destinations are crowded.
+      if (team.is_root() && 4 * hour <= 3 * hours) seconds_.clear();
       for (const uint64_t end = stream_.batches() * (hour + 1) / hours; first < end;) {
         const uint64_t last =
             std::min(first + kBatchesInRound * workers_ * (proxy_script_ ? 50 : 1), end);
@@ -75,7 +77,9 @@ class Bench {
       time(team, "surveys of beacons",
            [&] { deeply.survey_beacons(team, store, {}, quickly.note_deep_start()); });
     }
+    if (team.is_root()) report(stream_.spec().entries / 4, "an entry of the last quarter");
     if (team.is_root()) fmt::print("before a full survey: {} MB at most\n", peak_megabytes());
+    deeply.adopt(quickly.busy());
     time(team, "a full survey", [&] { deeply.survey_all(team, store, {}); });
     if (team.is_root()) fmt::print("after it: {} MB\n", peak_megabytes());
     const tensor::Cells few =
@@ -84,12 +88,11 @@ class Bench {
          [&] { deeply.survey_all(team, store, {}, {}, &few); });
   }
 
-  void report() const {
-    const uint64_t cells = stream_.cells_before(stream_.batches());
-    for (const auto& [name, seconds] : seconds_) {
-      fmt::print("{}: {:.2f} s, {:.1f} ns an entry, {:.1f} a cell\n", name, seconds,
-                 1e9 * seconds / stream_.spec().entries, 1e9 * seconds / cells);
-    }
+  uint64_t cells() const { return stream_.cells_before(stream_.batches()); }
+
+  void report(uint64_t units, std::string_view unit) {
+    for (const auto& [name, seconds] : std::exchange(seconds_, {}))
+      fmt::print("{}: {:.2f} s, {:.1f} ns {}\n", name, seconds, 1e9 * seconds / units, unit);
   }
 
  private:
@@ -173,6 +176,6 @@ int main(int argc, char** argv) {
                                 workers, argument(4, 0));
   const auto traffic =
       tidecp::study::run_team(workers, [&](tidecp::Team& team) { bench.run(team); });
-  bench.report();
+  bench.report(bench.cells(), "a cell");
   fmt::print("all of them sent {:.1f} MB\n", traffic.bytes / 1e6);
 }

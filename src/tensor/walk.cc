@@ -51,6 +51,11 @@ class ExtentCursor {
         pages_(std::move(pages)),
         selection_(selection),
         cells_(extent.kind().modes) {
+    if (selection.in_files != nullptr) {
+      const Selection::InFile& own = selection.in_files->at(&extent.binding());
+      std::erase_if(pages_, [&](uint32_t it) { return !std::ranges::binary_search(own.pages, it); });
+      selection_.labels = &own.numbers;
+    }
     refill();
   }
 
@@ -72,15 +77,23 @@ class ExtentCursor {
     size_t end;
   };
 
+  void read(uint32_t page) {
+    cells_.resize(0);
+    const auto append = [&](const Run& run) {
+      for (size_t i = 0; i < run.blocks(); ++i) append_selected(run, i, selection_, cells_);
+    };
+    if (selection_.in_files == nullptr && selection_.labels != nullptr) return extent_.read({&page, 1}, append);
+    extent_.read_numbered({&page, 1}, append);
+    for (int mode = 0; mode < cells_.modes; ++mode)
+      translate(extent_.binding().indexes(mode).data(), cells_.index[mode]);
+  }
+
   void refill() {
     for (; sources_.empty() && next_page_ < pages_.size(); ++next_page_) {
       if (next_page_ % kPagesAhead == 0) {
         extent_.file()->read_ahead(tensor::slice(pages_, next_page_, 2 * kPagesAhead));
       }
-      cells_.resize(0);
-      extent_.read({&pages_[next_page_], 1}, [&](const Run& run) {
-        for (size_t i = 0; i < run.blocks(); ++i) append_selected(run, i, selection_, cells_);
-      });
+      read(pages_[next_page_]);
       const Labels& keys = extent_.binding().labels()[0];
       for_each_streak(std::span(cells_.index[0]), [&](size_t first, size_t end) {
         sources_.push_back({row_position(0, keys[cells_.index[0][first]]), first, end});
@@ -90,8 +103,8 @@ class ExtentCursor {
   }
 
   const Extent& extent_;
-  const std::vector<uint32_t> pages_;
-  const Selection selection_;
+  std::vector<uint32_t> pages_;
+  Selection selection_;
   size_t next_page_ = 0;
   Table cells_;
   std::vector<Source> sources_;  // Those of `cells_` that are left. The next is the last.
@@ -160,12 +173,7 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
   const PageFinder finder(extents, sources, selection.mode == 0 ? selection.labels : nullptr);
   std::deque<ExtentCursor> in_files;
   for (const ExtentPointer& extent : extents) {
-    std::vector<uint32_t> pages = finder.pages_of(*extent);
-    if (selection.pages != nullptr) {
-      const std::vector<uint32_t>& named = selection.pages->at(extent->file().get());
-      std::erase_if(pages, [&](uint32_t it) { return !std::ranges::binary_search(named, it); });
-    }
-    in_files.emplace_back(*extent, std::move(pages), selection);
+    in_files.emplace_back(*extent, finder.pages_of(*extent), selection);
   }
   RunCursor in_memory(selected(runs, selection), sources);
   RunSorter batch(kind);

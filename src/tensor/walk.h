@@ -13,9 +13,12 @@ struct Selection {
   int mode = 0;
   const LabelSet* labels = nullptr;
 
-  // If it is given, only these pages of each file have such cells. They ascend.
-  using Pages = std::map<const CellFile*, std::vector<uint32_t>>;
-  const Pages* pages = nullptr;
+  // The same cells in a file's own terms, by which the others are passed over far sooner.
+  struct InFile {
+    std::vector<uint32_t> pages;  // Ascending.
+    LabelSet numbers;
+  };
+  const std::map<const Binding*, InFile>* in_files = nullptr;
 };
 
 // Sources come in *batches* of whole slices, which ascend by position. The tables of a batch follow

@@ -65,17 +65,24 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
   suspected_.erase(suspected_.begin(),
                    suspected_.end() - std::min(suspected_.size(), findings::kPolicy.most_waiting));
   std::optional<ChangeList> changes;
+  std::optional<findings::BusyHosts> busy;
   if (depth == SurveyDepth::kFull) {
+    busy = quickly_->busy();
     changes = std::exchange(since_full_, ChangeList());
     room_for_changes_ = findings::kPolicy.kept_changes +
                         findings::kPolicy.kept_change_share * share.store.nonzeros();
   }
-  auto survey = [depth, changes, book = state.findings.book, proposal = proposal_of(attempt),
+  auto survey = [depth, changes, busy = std::move(busy), unwatched = changes_, book = state.findings.book, proposal = proposal_of(attempt),
                  suspected = depth == SurveyDepth::kFull ? std::vector<Key>()
                                                          : std::exchange(suspected_, {}),
                  batches = covered_batches(state), store = share.store, known = past_,
-                 surveyor = deeply_](const Attempt& attempt, Team& team) {
+                 surveyor = deeply_](const Attempt& attempt, Team& team) mutable {
     const findings::Terms terms = agree_on_terms(attempt, team, proposal);
+    if (busy) {
+      busy->update(store, unwatched.sum(attempt.settings), terms);
+      surveyor->adopt(*std::move(busy));
+    }
+    unwatched = {};
     const tensor::Cells changed = changes.value_or(ChangeList()).sum(attempt.settings);
     Deep deep{depth == SurveyDepth::kFull
                   ? surveyor->survey_all(team, store, *book, terms, changes ? &changed : nullptr)
