@@ -12,7 +12,7 @@ from statistics import fmean, pvariance
 
 Fibre = tuple[int, int, int]  # A source, a destination and a port. A host is an IPv4 address, with its site above it.
 Cells = dict[Fibre, dict[int, int]]  # The flows in each bin.
-Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with the lowest destination and port.
+Subject = tuple[str, int, int]  # A kind with a source or the lowest destination, and a port or 0.
 EVERYDAY = {53, 80, 123, 443}
 WEB = {80, 443}
 SURE_BITS = 24
@@ -189,9 +189,11 @@ def moving(cells: Cells, lonely: list[Fibre]) -> list[Fibre]:
     flows = {it: sum(cells[it].values()) for it in lonely}
     group = [it for it in lonely if len(cells[it]) >= 4 or flows[it] >= 8]
     group = [it for it in group if not 8 <= len(cells[it]) <= (evidence(cells[it]) or 0)]
-    group = steadiest_part(cells, sorted(group, key=lambda it: (-flows[it], it))[:24])
+    candidates = sorted(group, key=lambda it: (-flows[it], it))[:24]
+    group = steadiest_part(cells, candidates)
+    bar = 8 + math.log2(math.comb(len(candidates), len(group)))
     bins = summed(cells, group)
-    if not 2 <= len(group) <= 12 or len(bins) < 6 or (evidence(bins) or 0) < 8:
+    if not 2 <= len(group) <= 12 or len(bins) < 6 or (evidence(bins) or 0) < bar:
         return []
     return sorted(group) if 2 * len(bins) > (max(bins) - min(bins)) / 3600 + 1 or len(bins) >= 2 * len(group) else []
 
@@ -242,7 +244,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
             if (evidence(summed(cells, steady[it])) or 0) < SURE_BITS:
                 del steady[it]
     for first, own in steady.items():
-        found.setdefault(("beacon", first[1], first[2]), []).extend(own)
+        found.setdefault(("beacon", first[0] if len(own) > 1 else first[1], first[2]), []).extend(own)
 
     for target, parts in by_target.items():
         if is_distributed(target, parts):

@@ -150,6 +150,8 @@ def labels_of(finding: Json, mode: str) -> set[int]:
 
 
 def subject_of(finding: Json) -> Subject:
+    if finding["kind"] == "beacon" and len(finding["dst"]) > 1:
+        return "beacon", host_of(finding["src"][0]), finding["port"][0]
     if finding["kind"] in ("beacon", "distributed_scan"):
         return finding["kind"], min(labels_of(finding, "dst")), finding["port"][0]
     return finding["kind"], min(labels_of(finding, "src")), 0

@@ -34,13 +34,11 @@ void add_moving(ByHost<Tracks> candidates, const Lonely& lonely, const Terms& te
         std::erase_if(beacons[places.at({destination, port})].members,
                       [&](const Beacon::Member& it) { return it.caller.source == source; });
       }
-      const auto [place, is_new] = places.try_emplace({destinations.front(), port}, beacons.size());
-      if (is_new) beacons.push_back({destinations.front(), port, true});
-      Beacon& beacon = beacons[place->second];
-      beacon.members.push_back(Beacon::Member::of(std::move(timer), 0));
-      std::vector<Key>& others = beacon.other_destinations;
-      others.insert(others.end(), destinations.begin() + 1, destinations.end());
-      make_distinct(others);
+      beacons.push_back({destinations.front(),
+                         port,
+                         true,
+                         {Beacon::Member::of(std::move(timer), 0)},
+                         {destinations.begin() + 1, destinations.end()}});
     }
   }
 }

@@ -81,6 +81,30 @@ TEST(Evasion, FindsAMovingBeaconAsOneBesideItsHostsOtherCalls) {
   }
 }
 
+TEST(Evasion, FindsNoMovingBeaconAmongManyErraticFibres) {
+  std::mt19937_64 random(1);
+  Traffic traffic;
+  for (uint32_t fibre = 0; fibre < 200 * 24; ++fibre) {
+    for (int i = 0; i < 3; ++i)
+      traffic.add(ipv4(fibre / 24), ipv4(mix(fibre)), 443, random() % 8, 5 + random() % 20);
+  }
+  const auto moves = [](const Finding& it) { return it.destinations > 1; };
+  EXPECT_LE(std::ranges::count_if(traffic.survey(), moves), 4);
+}
+
+TEST(Evasion, AMovingBeaconKeepsItsIdAsItsAddressesComeAndGo) {
+  Book book;
+  SoloTeam team;
+  for (uint32_t first = 0; first < 24; first += 3) {
+    Traffic traffic;
+    for (uint32_t hour = first; hour < first + 12; ++hour)
+      traffic.add(kVictim, ipv4(mix(1 + hour / 3)), 443, hour, 12);
+    book.apply(compare(book, full_survey(team, traffic.store())), first + 1);
+    EXPECT_EQ(book.current_count(), 1);
+    EXPECT_EQ(book.history().size(), 1);
+  }
+}
+
 TEST(Evasion, FindsAScanOfStrangersOnTheWebAtOnceButNoProxy) {
   Traffic traffic;
   for (uint32_t i = 0; i < 30'000; ++i) {

@@ -90,10 +90,12 @@ void FibreReader::read_destinations(std::span<const Key> destinations,
     auto& [pages, numbers] = in_files.at(bindings[i]);
     numbers = tensor::LabelSet(indexes.size());
     for (size_t number = 0; number < indexes.size(); ++number) {
-      if (indexes[number] < labels[kDst].size() && wanted.contains(indexes[number])) numbers.insert(number);
+      if (indexes[number] < labels[kDst].size() && wanted.contains(indexes[number]))
+        numbers.insert(number);
     }
     if (numbers.size() == 0) return;
-    const sealed::Selection named(static_cast<const sealed::Reader&>(*bindings[i]->file()), std::array{Range()}, {nullptr, &keys});
+    const sealed::Selection named(static_cast<const sealed::Reader&>(*bindings[i]->file()),
+                                  std::array{Range()}, {nullptr, &keys});
     pages.assign(named.pages().begin(), named.pages().end());
   });
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {

@@ -21,7 +21,7 @@ struct Fibre {
   tensor::Index src = 0;
   tensor::Index dst = 0;
   tensor::Index port = 0;
-  std::span<const Cell> cells;  // In no order of time.
+  std::span<const Cell> cells;   // In no order of time.
   tensor::Index coming_dst = 0;  // That of a later fibre, whose counters it is time to fetch.
 
   double flows() const {

@@ -41,11 +41,13 @@ struct ByKind {
 };
 
 // Two findings with one subject are the same finding. A scan is known by its source, a beacon by
-// its lowest destination and its port, and a distributed scan by its target.
+// its destination and port, or by its source and port if it moves, and a distributed scan by its
+// target.
 struct Subject {
   Kind kind = Kind::kPortScan;
   Key host;
   // Zero for a scan, unless its target is a network. That has `port.high` bits for its hosts.
+  // A moving beacon has 1 there.
   Key port;
 
   bool is_network() const { return port.high != 0; }
@@ -120,6 +122,7 @@ struct Finding {
 
   Subject subject() const {
     if (kind == Kind::kDistributedScan) return target;
+    if (kind == Kind::kBeacon && dst.size() > 1) return {kind, src.at(0), {1, port.at(0).low}};
     return kind == Kind::kBeacon ? Subject{kind, dst.at(0), port.at(0)} : Subject{kind, src.at(0)};
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace tidecp::findings::format5 {
 namespace {
@@ -117,7 +118,13 @@ void attach(const Details& details, std::span<Finding> findings) {
 }
 
 void reduce(std::vector<Packed>& found) {
-  std::erase_if(found, [](const Packed& it) { return it.kind == Kind::kDistributedScan; });
+  // That release knows every beacon by its first destination and its port.
+  std::set<Subject> subjects;
+  std::erase_if(found, [&](const Packed& it) {
+    if (it.kind != Kind::kBeacon) return it.kind == Kind::kDistributedScan;
+    const findings::Finding beacon = it.shortened().unpack();
+    return !subjects.insert({it.kind, beacon.dst.front(), beacon.port.front()}).second;
+  });
   for (Packed& it : found) it = packed_of(Update::of({.put = {{it}}}).put.front());
 }
 

@@ -159,7 +159,13 @@ std::vector<MovingTimer> moving_timers(Key source, std::span<const Track> candid
                                        uint64_t bin_seconds) {
   std::vector<MovingTimer> timers;
   for (const Group& group : groups_of(source, candidates, bin_seconds)) {
-    if (std::optional<MovingTimer> moving = timer_among(group, bin_seconds))
+    std::optional<MovingTimer> moving = timer_among(group, bin_seconds);
+    if (!moving) continue;
+    // Among many ways to choose so many tracks, some give an even sum by chance.
+    double ways = 1;
+    for (size_t i = 0; i < moving->destinations.size(); ++i)
+      ways *= static_cast<double>(group.size() - i) / static_cast<double>(i + 1);
+    if (moving->timer.bits >= kPolicy.moving_bits + std::log2(ways))
       timers.emplace_back(*std::move(moving)).timer.caller.source = source;
   }
   return timers;

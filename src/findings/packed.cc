@@ -224,10 +224,12 @@ Subject Packed::subject() const {
   Subject subject{kind};
   wire::Reader reader(summary.view());
   if (kind == Kind::kDistributedScan) return reader.get<Subject>();
-  bool is_first = true;
+  size_t hosts = 0;
   visit_runs(reader, kAnyHost, [&](KeyRange run) {
-    if (std::exchange(is_first, false)) subject.host = run.first;
+    subject.host = run.first;
+    hosts += run.first == run.last ? 1 : 2;
   });
+  if (hosts > 1) return shortened().unpack().subject();
   if (kind == Kind::kBeacon)
     visit_mode(reader, {}, [&](KeyRange run) { subject.port = run.first; });
   return subject;

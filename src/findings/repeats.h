@@ -28,7 +28,7 @@ class Repeats {
   std::vector<uint16_t> slots_ = std::vector<uint16_t>(size_t{1} << 16);
   tensor::Labels known_;
   std::map<Key, uint32_t> named_;  // Each with the fibres that named it.
-  tensor::LabelSet is_service_;  // So many named it that its cells are no longer watched.
+  tensor::LabelSet is_service_;    // So many named it that its cells are no longer watched.
 };
 
 }  // namespace tidecp::findings

@@ -53,7 +53,8 @@ class ExtentCursor {
         cells_(extent.kind().modes) {
     if (selection.in_files != nullptr) {
       const Selection::InFile& own = selection.in_files->at(&extent.binding());
-      std::erase_if(pages_, [&](uint32_t it) { return !std::ranges::binary_search(own.pages, it); });
+      std::erase_if(pages_,
+                    [&](uint32_t it) { return !std::ranges::binary_search(own.pages, it); });
       selection_.labels = &own.numbers;
     }
     refill();
@@ -82,7 +83,8 @@ class ExtentCursor {
     const auto append = [&](const Run& run) {
       for (size_t i = 0; i < run.blocks(); ++i) append_selected(run, i, selection_, cells_);
     };
-    if (selection_.in_files == nullptr && selection_.labels != nullptr) return extent_.read({&page, 1}, append);
+    if (selection_.in_files == nullptr && selection_.labels != nullptr)
+      return extent_.read({&page, 1}, append);
     extent_.read_numbered({&page, 1}, append);
     for (int mode = 0; mode < cells_.modes; ++mode)
       translate(extent_.binding().indexes(mode).data(), cells_.index[mode]);

@@ -3,6 +3,7 @@
 import itertools
 import json
 import math
+from ipaddress import ip_network
 from collections import defaultdict
 from urllib.parse import parse_qs, urlsplit
 
@@ -18,7 +19,12 @@ Cell = tuple[int, int, int]  # A destination's address, a port and a time bin, w
 
 
 def _subject(finding: Json) -> tuple[object, ...]:
-    labels = finding["dst"] + finding["port"] if finding["kind"] == "beacon" else finding["src"]
+    labels = finding["src"]
+    if finding["kind"] == "beacon":
+        labels = finding["dst" if finding["counts"]["destinations"] == 1 else "src"] + finding["port"]
+    elif finding["kind"] == "distributed_scan":
+        network = ip_network(f"{finding['dst'][0]}/{112 if ':' in finding['dst'][0] else 16}", strict=False)
+        labels = [network, *finding["port"]] if finding["counts"]["ports"] == 1 else finding["dst"]
     return finding["kind"], *labels
 
 

@@ -72,7 +72,8 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
     room_for_changes_ = findings::kPolicy.kept_changes +
                         findings::kPolicy.kept_change_share * share.store.nonzeros();
   }
-  auto survey = [depth, changes, busy = std::move(busy), unwatched = changes_, book = state.findings.book, proposal = proposal_of(attempt),
+  auto survey = [depth, changes, busy = std::move(busy), unwatched = changes_,
+                 book = state.findings.book, proposal = proposal_of(attempt),
                  suspected = depth == SurveyDepth::kFull ? std::vector<Key>()
                                                          : std::exchange(suspected_, {}),
                  batches = covered_batches(state), store = share.store, known = past_,

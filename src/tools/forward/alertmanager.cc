@@ -33,7 +33,10 @@ json::object labels_of(const Event& event) {
                       {"kind", kind}};
   if (kind == "port_scan" || kind == "host_scan") labels["src"] = joined(finding.at("src"));
   const auto add_first = [&](const char* mode) { labels[mode] = plain(finding.at(mode).at(0)); };
-  if (kind == "beacon") std::ranges::for_each(std::array{"dst", "port"}, add_first);
+  if (kind == "beacon") {
+    add_first(finding.at("counts").at("destinations") == 1 ? "dst" : "src");
+    add_first("port");
+  }
   if (kind == "distributed_scan") add_first(finding.at("counts").at("ports") == 1 ? "port" : "dst");
   return labels;
 }
