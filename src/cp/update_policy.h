@@ -25,8 +25,14 @@ struct UpdatePolicy {
   double usual_gain = 0.15;
   double most_rise = 1.5;
   // Patience learns too late of a burst, so the least applies once the rounds have left this share
-  // of the allowance unexplained and unfamiliar.
+  // of the allowance, times the square of any patience above 1, unexplained and unfamiliar.
   double most_unfamiliar = 0.45;
+  // A flush takes about so many bytes for each change and for each label of mode 1, and so many
+  // dense rows for each other label. Patience falls until that fits, but not below the last figure.
+  double change_bytes = 25;
+  double label_bytes = 96;
+  double dense_rows = 3;
+  double least_patience_for_memory = 0.1;
   double haste = 4;  // The first flush, and one that lacks open sums, comes so many times as soon.
 
   // The sample from which a round solves time is the largest that any of these calls for.
@@ -91,11 +97,12 @@ struct UpdatePolicy {
   double closer = 6;
   double least_peer = 1e-3;  // Fainter rows count as zeros in the sums of their peers.
   int most_passes = 5;
-  // Any flush may read all cells if a member has no more than this. Otherwise the tensor must have
+  // Any flush may read all cells if there are no more than this. Otherwise the tensor must have
   // changed by the second share since they were last read, so that costs follow the changes.
   double cheap_cells = 2e7;
   double solve_after = 0.1;
-  double check_after = 0.005;  // The share of the tensor's energy that changes between checks.
+  double most_lagging_if_dear = 0.05;  // With no more, one pass for each mode is then enough.
+  double check_after = 0.003;  // The share of the tensor's energy that changes between checks.
 };
 
 }  // namespace tidecp::cp

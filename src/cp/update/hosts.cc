@@ -121,22 +121,29 @@ Shards shared_rows(Context context, const Layout& layout, const Model& model) {
   return rows;
 }
 
+// Whether any flush may read all cells.
+bool is_cheap(Context context, const Model& model) {
+  return model.summary.nonzeros <= context.settings.update->cheap_cells;
+}
+
 // The layout has all cells of the labels that it names in this mode.
 Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Model& model) {
   Comparison comparison(context, mode, model);
   const std::span<const Key> own = layout.keys(mode);
-  if (mode + 2 >= layout.modes()) {
-    Matrix sums;
-    layout.mttkrp(rows, mode, sums);
-    comparison.add(own, sums);
-    return comparison.finish();
-  }
-  layout.mttkrp(rows, mode, nullptr, [&](Matrix& sums, const tensor::Subset* slab) {
+  const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
     std::vector<Key> some;
     for (const tensor::Index i : slab != nullptr ? slab->labels().indexes() : Indexes())
       some.push_back(own[i]);
     comparison.add(slab != nullptr ? some : own, sums);
-  });
+  };
+  // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
+  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model))) {
+    Matrix sums;
+    layout.mttkrp(rows, mode, sums);
+    compare(sums, rows.core[mode].get());
+  } else {
+    layout.mttkrp(rows, mode, nullptr, compare);
+  }
   return comparison.finish();
 }
 
@@ -155,10 +162,6 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
   const Layout layout(context, all.among({&drawn}).narrowed());
   Shards rows = shared_rows(context, layout, model);
   return solve_mode(context, layout, 0, rows, model);
-}
-
-bool is_cheap(Context context, const Model& model) {
-  return model.summary.nonzeros <= context.settings.update->cheap_cells * context.team.size();
 }
 
 }  // namespace
@@ -188,7 +191,9 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     if (mode == 0) model.upkeep.read_sources = lag.read;
     model.upkeep.is_suspect |=
         (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
-    if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;
+    const double most =
+        is_cheap(context, model) ? policy.most_lagging : policy.most_lagging_if_dear;
+    if (pass + 1 >= kHostModes && lag.lagging <= most * lag.read) break;
     read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
   }

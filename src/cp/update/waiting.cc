@@ -75,6 +75,23 @@ double next_patience(const UpdatePolicy& policy, const Model& before, const Mode
                     policy.most_patience);
 }
 
+// The patience with which every member could afford a flush, judging by one of these changes.
+double affordable_patience(Context context, const Model& model, const Cells& changes) {
+  const UpdatePolicy& policy = *context.settings.update;
+  const double pieces = changes.pieces();
+  double bytes = 1 + policy.change_bytes * pieces;
+  for (int mode = 0; mode < changes.modes(); ++mode) {
+    bytes += std::min<double>(changes.labels(mode).size(), pieces) *
+             (mode == 1 ? policy.label_bytes
+                        : policy.dense_rows * sizeof(float) * context.settings.rank);
+  }
+  const std::vector<double> rooms = context.team.gather(context.settings.flush_bytes / bytes);
+  const double room = context.team.agree(rooms.empty() ? 0.0 : std::ranges::min(rooms));
+  const double patience =
+      room * model.waiting->books.totals.changed / (policy.allowances * allowance(model.summary));
+  return patience > 0 ? std::max(patience, policy.least_patience_for_memory) : HUGE_VAL;
+}
+
 double sample_step(const UpdatePolicy& policy, const Model& model, const Cells& changes,
                    size_t batches) {
   const double cells = std::max<double>(changes.pieces(), 1);
@@ -201,6 +218,8 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   base.rows = factors::redeal(context.team, base.rows, context.placement);
   base.settled = frozen.settled;
   base.upkeep = frozen.upkeep;
+  base.upkeep.unchecked -= waiting.books.totals.changed;
+  base.upkeep.unsolved -= waiting.books.totals.changed;
   base.patience = frozen.patience;
   // Refreshes may have corrected these since.
   Books books = Books::of(frozen.summary);
@@ -213,16 +232,18 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   const double period = most_waiting(policy, frozen);
   BinsToRead reading{.all = all};
   if (all != nullptr) reading.bins = bins_to_read(policy, frozen, policy.first_reading * period);
+  const Cells changes = waiting.changes(context.settings.modes);
   Model after = flush_round(
-      context, base, waiting.changes(context.settings.modes), reading,
+      context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
   if (all != nullptr && hosts_are_due(context, after)) after = check_hosts(context, after, *all);
-  return {frozen, std::move(after), context.placement};
+  return {frozen, std::move(after), context.placement,
+          affordable_patience(context, frozen, changes)};
 }
 
 std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
-  auto& [before, after, placement] = flushed;
+  auto& [before, after, placement, most_patience] = flushed;
   if (!live.waiting || !before.waiting || live.waiting->base != before.waiting->base) {
     return std::nullopt;
   }
@@ -238,7 +259,8 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   after.summary.inner += (live.summary.inner - live.waiting->books.inner) -
                          (before.summary.inner - before.waiting->books.inner);
   if (!before.waiting->held.empty())
-    after.patience = next_patience(*context.settings.update, before, after);
+    after.patience =
+        std::min(next_patience(*context.settings.update, before, after), most_patience);
   if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size()) {
     const Cells later = live.waiting->changes(context.settings.modes, seen);
     QuickReader reader(context, sift_for(context, after, later, live.waiting->held.size() - seen));
@@ -288,9 +310,10 @@ double flush_urgency(const Model& model) {
   const Totals& totals = model.waiting->books.totals;
   const auto share = [](double part, double whole) { return part > 0 ? part / whole : 0; };
   const double filled = share(totals.changed, most_waiting(policy, model));
-  const double burst =
-      std::min(filled * model.patience / policy.least_patience,
-               share(totals.unfamiliar, policy.most_unfamiliar * allowance(model.summary)));
+  const double burst = std::min(
+      filled * model.patience / policy.least_patience,
+      share(totals.unfamiliar, policy.most_unfamiliar * std::pow(std::max(model.patience, 1.0), 2) *
+                                   allowance(model.summary)));
   const bool hastens = !model.upkeep.surprises || !wanted_bins(model).empty();
   const double hastened = hastens ? std::min(policy.haste * filled, 2.0) : 0;
   // Batches that are flushes by themselves leave the checks of hosts to this one.

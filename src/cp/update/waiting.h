@@ -30,7 +30,8 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
 struct Flushed {
   Model before;
   Model after;
-  partition::Placement placement;  // Of their rows.
+  partition::Placement placement;   // Of their rows.
+  double most_patience = HUGE_VAL;  // With which the next flush fits in memory.
 };
 
 // Solves the rows for all changes since the last flush. `all` is as for absorb().

@@ -8,6 +8,7 @@
 #include "cp/solve/row_ops.h"
 #include "cp/update/round.h"
 #include "cp/update/sift.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -43,10 +44,10 @@ void settle(Replay& replay) {
 }
 
 // The last hour is half full.
-Replay grown(size_t members) {
-  Replay replay({.settings = {.rank = 2, .effort = 0.002},
-                 .values = tensor::Values::kCount,
-                 .members = members});
+Replay grown(size_t members, Settings settings = {}) {
+  settings.rank = 2;
+  settings.effort = 0.002;
+  Replay replay({.settings = settings, .values = tensor::Values::kCount, .members = members});
   tensor::Entries all = service(kHours, 0, 2);
   for (uint64_t hour = 0; hour < kHours; ++hour) {
     all.append(service(hour, 0, 1));
@@ -126,8 +127,7 @@ TEST_P(WaitingTest, SourcesThatGetManyLateFlowsHaveTheirRows) {
   EXPECT_GE(rows.right, 0.99 * rows.strong);
 }
 
-TEST_P(WaitingTest, AFlushFindsRowsThatLagForNoKnownReasonAndSolvesThem) {
-  Replay replay = grown(GetParam());
+void spoil_sources(Replay& replay) {
   for (Replay::Member& member : replay.members()) {
     // The column's norm stays, or nearly so.
     factors::Table table = member.model.rows.all(0);
@@ -137,6 +137,23 @@ TEST_P(WaitingTest, AFlushFindsRowsThatLagForNoKnownReasonAndSolvesThem) {
     member.model.rows = member.model.rows.with(0, table.keys, table.values);
   }
   ASSERT_LT(replay.row_accuracy(0).right, 10);
+}
+
+TEST_P(WaitingTest, WhereThatIsDearAllCellsAreReadOnlyOnceEnoughHaveChanged) {
+  const UpdatePolicy policy{.cheap_cells = 0, .solve_after = 0.025};
+  Replay replay = grown(GetParam(), {.update = &policy});
+  const double before = replay.summary().energy;
+  spoil_sources(replay);
+  for (uint64_t part = 0; replay.row_accuracy(0).right < kClients; flush_now(replay)) {
+    ASSERT_LT(replay.summary().energy, 1.05 * before);
+    while (!is_due(replay)) replay.round(service(kHours + 1, part++));
+  }
+  EXPECT_GT(replay.summary().energy, 1.025 * before);
+}
+
+TEST_P(WaitingTest, AFlushFindsRowsThatLagForNoKnownReasonAndSolvesThem) {
+  Replay replay = grown(GetParam());
+  spoil_sources(replay);
   for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
   flush_now(replay);
   for (const int mode : {0, 1}) {
@@ -456,6 +473,19 @@ TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
   }
   flush_now(replay);
   EXPECT_LT(root_model(replay).patience, patience);
+}
+
+TEST_P(WaitingTest, FewerChangesWaitWhereMemoryIsShort) {
+  const auto parts_between_flushes = [&](double flush_bytes) {
+    Replay replay = grown(GetParam(), {.flush_bytes = flush_bytes});
+    uint64_t part = 0;
+    while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
+    flush_now(replay);
+    const uint64_t first = part;
+    while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
+    return part - first;
+  };
+  EXPECT_LT(2 * parts_between_flushes(2e4), parts_between_flushes(1e9));
 }
 
 TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
