@@ -171,7 +171,8 @@ void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& 
 }  // namespace
 
 bool Scope::contains(const Subject& subject) const {
-  if (is_full() || subject.kind == Kind::kDistributedScan) return is_full();
+  const bool is_moving = subject.kind == Kind::kBeacon && subject.port.high != 0;
+  if (is_full() || subject.kind == Kind::kDistributedScan || is_moving) return is_full();
   return std::ranges::binary_search(subject.kind == Kind::kBeacon ? destinations : *sources,
                                     subject.host);
 }

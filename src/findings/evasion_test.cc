@@ -100,6 +100,8 @@ TEST(Evasion, AMovingBeaconKeepsItsIdAsItsAddressesComeAndGo) {
     for (uint32_t hour = first; hour < first + 12; ++hour)
       traffic.add(kVictim, ipv4(mix(1 + hour / 3)), 443, hour, 12);
     book.apply(compare(book, full_survey(team, traffic.store())), first + 1);
+    traffic.add(kAttacker, kVictim, 22, first);
+    EXPECT_THAT(compare(book, beacon_survey(team, traffic.store(), book)).ended, IsEmpty());
     EXPECT_EQ(book.current_count(), 1);
     EXPECT_EQ(book.history().size(), 1);
   }

@@ -3,8 +3,8 @@
 import itertools
 import json
 import math
-from ipaddress import ip_network
 from collections import defaultdict
+from ipaddress import ip_network
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np

@@ -34,13 +34,14 @@ void SurveySchedule::note_time(const Situation& now) {
   const Duration passed = now.now - std::exchange(noted_at_, now.now);
   recent_time_ -=
       std::min(recent_time_, std::chrono::duration_cast<Duration>(kPolicy.forgiven_share * passed));
-  recent_time_ += now.surveys.full_time - std::exchange(full_time_, now.surveys.full_time);
+  const Duration took = now.surveys.full_time - std::exchange(full_time_, now.surveys.full_time);
+  recent_time_ += took;
+  longest_time_ = std::max(longest_time_, took);
 }
 
 // However fast the hours pass, each is counted before it leaves the window.
 bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
-  const Duration pause =
-      std::max(std::min(recent_time_, rest / kPolicy.idle_haste), kPolicy.least_pause);
+  const Duration pause = std::max(std::min(recent_time_ - std::min(recent_time_, longest_time_), rest / kPolicy.idle_haste), kPolicy.least_pause);
   if (now.quiet >= pause) return full_.is_due(now.now, least_rest(now) / kPolicy.idle_haste);
   const bool is_leaving = counted_time_ && now.surveys.window_start >= *counted_time_ &&
                           now.surveys.window_start != Key();

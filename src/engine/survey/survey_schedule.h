@@ -84,6 +84,7 @@ class SurveySchedule {
   Duration recent_time_{};           // Of the full surveys, less what has been forgiven,
   Duration full_time_{};             // and of all of them,
   Time noted_at_;                    // as of then.
+  Duration longest_time_{};  // So much is free, since every load ends with one long survey.
   std::optional<uint64_t> stamp_;
   bool has_published_ = false;
 };

@@ -45,7 +45,7 @@ TEST(SurveySchedule, TakesTheFirstPauseAtOnceButNotEachOfAFeedThatHasMany) {
     now.surveys.full_time += 2s;
   }
   EXPECT_EQ(ticks.at(0), 2);
-  EXPECT_LE(ticks.size(), 8);
+  EXPECT_LE(ticks.size(), 9);
 }
 
 TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {

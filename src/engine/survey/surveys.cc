@@ -7,6 +7,10 @@
 namespace tidecp::engine {
 namespace {
 
+// Less memory than the first would cost findings. The second stands for no limit.
+constexpr double kLeastBytes = 32 << 20;
+constexpr double kMostBytes = 1e18;
+
 // What a worker's ledger says of the terms of a survey.
 struct Proposal {
   std::vector<findings::KnownGood::Rule> known_good;
@@ -18,7 +22,7 @@ struct Proposal {
 findings::Terms agree_on_terms(const Attempt& attempt, Team& team, const Proposal& own) {
   const Proposal agreed = team.agree(own);
   return {findings::KnownGood(agreed.known_good), agreed.retained_bins, agreed.bin_seconds,
-          static_cast<uint64_t>(std::min(attempt.budget().survey, 1e18))};
+          static_cast<uint64_t>(std::clamp(attempt.budget().survey, kLeastBytes, kMostBytes))};
 }
 
 Proposal proposal_of(const Attempt& attempt) {
