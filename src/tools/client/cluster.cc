@@ -18,6 +18,10 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kShunAfterAnswer = 2s;
 constexpr Duration kShunAfterSilence = 20s;
 
+// With the second that a request first waits, this is about as long as the cluster itself waits.
+constexpr Duration kProbeLimit = 1500ms;
+constexpr Duration kBetweenProbes = 1s;
+
 Settings settings_of(const json::value& document) {
   try {
     // Release 0.5.0 has only signed factors, and does not name them.
@@ -144,6 +148,25 @@ std::string Cluster::pick(std::string_view other_than) {
     if (best == nullptr || node.shunned_until < best->shunned_until) best = &node;
   }
   return best != nullptr ? best->url : nodes_.front().url;
+}
+
+bool Cluster::should_leave(const std::string& url) {
+  std::unique_lock lock(mutex_);
+  const Time now = Clock::now();
+  const auto is_better = [&](const Node& it) { return it.url != url && it.shunned_until <= now; };
+  auto node = std::ranges::find(nodes_, url, &Node::url);
+  if (node == nodes_.end() || std::ranges::none_of(nodes_, is_better)) return false;
+  if (now < node->next_probe) return node->is_silent;
+  node->next_probe = now + kProbeLimit + kBetweenProbes;
+  node->is_silent &= now < node->shunned_until;
+  lock.unlock();
+  const bool is_silent = Connection(url, credentials()).has_hung(kProbeLimit);
+  lock.lock();
+  if (node = std::ranges::find(nodes_, url, &Node::url); node != nodes_.end()) {
+    node->next_probe = Clock::now() + kBetweenProbes;
+    node->is_silent = is_silent;
+  }
+  return is_silent;
 }
 
 void Cluster::report_failure(const std::string& url, const Response& response) {

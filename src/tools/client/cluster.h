@@ -60,11 +60,17 @@ class Cluster {
   // One that serves another cluster is reported in the log, once.
   void report_failure(const std::string& url, const Response& response = {});
 
+  // Whether a request should leave this node for another, since it has gone silent. All callers
+  // share one probe a second, and only the one who sends it waits.
+  bool should_leave(const std::string& url);
+
  private:
   struct Node {
     std::string url;
     Time shunned_until;
     bool was_foreign = false;
+    Time next_probe;
+    bool is_silent = false;  // By the last probe.
   };
 
   void add(std::string_view url);

@@ -119,7 +119,18 @@ class Connection::Impl {
     }
   }
 
+  bool has_hung(Duration limit) const {
+    Impl probe(url, {.ca_file = credentials_.ca_file}, limit);
+    try {
+      probe.call("GET", "/healthz", {}, {}, nullptr);
+    } catch (const Error&) {
+      return probe.timed_out_;
+    }
+    return false;
+  }
+
   const std::string url;
+  std::function<bool()> is_hopeless;
 
  private:
   // Runs one asynchronous operation to its end, since only those can time out.
@@ -129,23 +140,16 @@ class Connection::Impl {
     tcp_->expires_after(timeout);
     start([&result](beast::error_code error, const auto&...) { result = error; });
     io_.restart();
-    io_.run_for(kSignOfLife);
-    while (!io_.stopped() && !(timeout > 2 * kSignOfLife && has_hung())) io_.run_for(kSignOfLife);
+    const auto gives_up = [&] {
+      return is_hopeless ? is_hopeless() : timeout > 2 * kSignOfLife && has_hung(kSignOfLife);
+    };
+    io_.run_for(is_hopeless ? 1s : kSignOfLife);
+    while (!io_.stopped() && !gives_up()) io_.run_for(is_hopeless ? 100ms : kSignOfLife);
+    io_.poll();  // The answer may have come meanwhile.
     if (io_.stopped()) return result;
     tcp_->close();
     io_.run();
     return beast::error::timeout;
-  }
-
-  // A node that refuses the call is not hung: one that is stopping does so, and ends its replies.
-  bool has_hung() const {
-    Impl probe(url, {.ca_file = credentials_.ca_file}, kSignOfLife);
-    try {
-      probe.call("GET", "/healthz", {}, {}, nullptr);
-    } catch (const Error&) {
-      return probe.timed_out_;
-    }
-    return false;
   }
 
   static void require(beast::error_code error) {
@@ -236,6 +240,12 @@ Connection& Connection::operator=(Connection&&) noexcept = default;
 Connection::~Connection() = default;
 
 const std::string& Connection::url() const { return impl_->url; }
+
+void Connection::give_up_if(std::function<bool()> is_hopeless) {
+  impl_->is_hopeless = std::move(is_hopeless);
+}
+
+bool Connection::has_hung(Duration limit) const { return impl_->has_hung(limit); }
 
 Response Connection::get(std::string_view target) { return request("GET", target); }
 

@@ -45,6 +45,14 @@ class Connection {
 
   const std::string& url() const;
 
+  // A call that has waited a second asks this now and then, and gives up if it holds. It may be
+  // null.
+  void give_up_if(std::function<bool()> is_hopeless);
+
+  // Whether the node fails to answer /healthz within this time. One that refuses the call is not
+  // hung: a node that is stopping does so, and ends its replies.
+  bool has_hung(Duration limit) const;
+
   // `target` is a path and query, already percent-encoded.
   Response get(std::string_view target);
   Response post(std::string_view target, std::string_view content_type = {}, BytesView body = {});

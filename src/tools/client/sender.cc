@@ -48,9 +48,12 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
   const std::string target = fmt::format("/v1/batches/{}/{}{}{}", percent_encode(producer), seq,
                                          query.empty() ? "" : "?", query);
   const Time deadline = Clock::now() + options_.patience;
+  bool has_failed = false;  // A link that is merely slow must not lose every try.
   for (Duration backoff = 5ms;; backoff = std::min<Duration>(2 * backoff, 400ms)) {
     if (!connection_)
       connection_.emplace(cluster_.pick(), cluster_.credentials(), options_.attempt_timeout);
+    const auto is_silent = [this] { return cluster_.should_leave(connection_->url()); };
+    connection_->give_up_if(has_failed ? nullptr : std::function<bool()>(is_silent));
     Response response;
     try {
       response = connection_->put(target, content_type, body);
@@ -63,6 +66,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
         throw Error(Code::kTooLarge, "{}", error.what());
       }
       ++(refused ? counters_.refusals : counters_.failures);
+      has_failed |= !refused && response.status == 0;
       if (!refused) cluster_.report_failure(connection_->url(), response);
       connection_.reset();  // Even a refusal may be this node's alone.
       const Duration pause = refused ? retry_after(response) : backoff;

@@ -97,6 +97,15 @@ TEST(Sender, LeavesAHungNodeForAnother) {
   EXPECT_GE(hung.connections(), 1);
 }
 
+// The patience is too short for a second try after the timeout.
+TEST(Sender, LeavesAHungNodeLongBeforeItsTimeout) {
+  FakeNode hung(script({{0}}));
+  FakeNode alive(script({kAck}));
+  Cluster cluster({hung.url(), alive.url()}, {});
+  Sender sender(cluster, {.attempt_timeout = 20s, .patience = 19s});
+  EXPECT_EQ(sender.send("p", 0, "text/csv", "body").url, alive.url());
+}
+
 TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
   FakeNode node(script({{400, R"({"error": "line 2: bad"})"}, {409}, {410}, {503}}));
   Cluster cluster({node.url()}, {});
