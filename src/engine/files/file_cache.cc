@@ -292,7 +292,7 @@ void FileCache::shrink_wasteful(std::span<const tensor::Tile> in_use) {
   for (const auto& [stem, need] : unlocked(env_, [&] { return needs_of(in_use); })) {
     Time& needed_at = entries_.at(stem).needed_at;
     if (!need.file->is_wasteful(need.chunks.size())) needed_at = env_.now();
-    if (env_.now() <= needed_at + policy_.unused_life) continue;
+    if (env_.now() <= needed_at + policy_.borrowed_life()) continue;
     needed_at = env_.now();
     env_.unlocked([this, &wasteful = need] {
       wasteful.file->clear();
@@ -304,12 +304,14 @@ void FileCache::shrink_wasteful(std::span<const tensor::Tile> in_use) {
 void FileCache::remove_unneeded() {
   in_turn([this] {
     const std::vector<std::string> names = env_.disk().list();
-    const Duration life = has_room() ? policy_.unused_life : 0s;
+    const bool is_roomy = has_room();
     const std::set<std::string> current = stems_in(ledger_.state().catalog);
     std::set<std::string> kept;
     for (const std::string& name : names) {
       if (!name.starts_with(kPrefix)) continue;
       const std::string stem = name.substr(0, name.find('.'));
+      const Duration usual_life = name == stem ? policy_.unused_life : policy_.borrowed_life();
+      const Duration life = is_roomy ? usual_life : 0s;
       Entry& entry = entries_[stem];
       if (!entry.open_at || !entry.user.expired()) entry.open_at = env_.now();
       if (entry.user.expired() &&

@@ -31,7 +31,9 @@ struct FilePolicy {
   double spare_share = 1.0 / 8;
 
   // What a worker has stopped using stays on its disk for this long, since its tiles may return.
+  // What it had only borrowed of others' files stays a tenth as long.
   Duration unused_life = 10min;
+  Duration borrowed_life() const { return unused_life / 10; }
 };
 
 }  // namespace tidecp::engine

@@ -99,7 +99,7 @@ void SavedFiles::attach(std::vector<FilePart> parts, CellStore& store) const {
       return is_alike;
     });
     std::ranges::sort(ranges);
-    store.attach(source_.open(first.file), ranges, first.region.times, first.through);
+    store.attach(source_.open_to_keep(first.file), ranges, first.region.times, first.through);
   }
 }
 
