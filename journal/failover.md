@@ -87,9 +87,54 @@ and its worst freshness was 19.8 s. The replay still follows the lost nodes' sha
 Nine nodes of two threads in three zones held 64M to 67M nonzeros, at a load of about 25. A zone that went silent with the leader gave a worst freshness of 4.4 s, and four killed nodes with the leader 3.1 s.
 Neither stream had a refusal in its remaining 11 s. Every component kept its id in these runs, and in those of the table.
 
+## At a billion cells a node
+
+Nine machines of 8 cores held 24 hours of 375M cells, under 1.5M entries/s. Their links carry about 90 MB/s. Each row is one run, in seconds from the new attempt.
+
+| | Log, MB | Rows | Files | Their late rows | The log | First version |
+|---|---|---|---|---|---|---|
+| One is killed (bd558281) | 749 | 0.1 | 2.0 | 2.4 | 3.9 | 5.5 |
+| The same, with cold periods deferred and rows sent early | 1,301 | 0.3 | 1.0 | 1.4 | 3.1 | 4.2 |
+| Two are killed (bd558281) | 361 | 0.4 | 3.4 | 5.7 | 7.2 | 8.9 |
+| The same, with both changes | 1,747 | 0.3 | 0.9 | 1.2 | 4.3 | 4.9 |
+
+The worst freshness went from 6.5 to 5.0 s for one, and from 9.8 to 6.4 s for two. [The gate](gate-through-failures.md) stood before none of these versions.
+
+### Cold periods
+
+An heir binds all labels of each file that it shares in, so all eight fetched the keys of all 24 hours. Only the hours that late rows name are needed for a round.
+
+| Option | Outcome |
+|---|---|
+| Bind a file lazily, inside the store | Not built. No reader would need a special case, but most tiles end inside a page, whose totals need the keys |
+| Have every node bind every file beforehand | Not built. It takes eight times the bindings' memory |
+| [Arrears](arrears.md) as they were | Their check came only after some versions |
+| **Arrears with the periods' totals** | After each save the workers add up each sealed period. One that has had no entry since still has those totals, so all else is checked before the first version |
+
+If that check fails, as when only a lost tile had a stray old row, everything is restored and checked again. So a wrong guess of what is cold costs only time.
+A stream whose late rows name every hour gains nothing.
+
+FLAT
+
+### Rows
+
+A new attempt coded all rows anew in its first round, and sent them whole to any new backup: 53 MB a node here. That now runs beside the restore. The time from the log's end to the version fell from 1.5 s to between 0.6 and 1.0.
+After one failure the old fragments still outlast any minority of the remaining workers, so only a patch is coded. The two changes were not timed apart.
+
+### The log
+
+The replay took 1.5 s for 1.3M entries an heir, which is a tenth of a second of its cores. We suspect the late rows: each reads a page over the network, and reads it again in the next step.
+So the pages of the hours that get many are now fetched whole beside the open bin, and the replay's reading and dealing start at once. **Neither was timed at this size.**
+
+The log is at most 192 MiB a worker, whatever the tensor. Within that the replay still follows it. Only a second worker that applies every entry would end that, at twice the cost of each entry.
+
+### Senders
+
+With the leader silent, versions were back after 7.5 s, but the worst freshness was 11.6 s: the batches on their way to it waited for their timeout. A sender that has waited a second now asks `/healthz`,
+and leaves after 1.5 s without an answer. The Python client does not.
+
 ## What is left
 
-- **The gate.** A failure loses the recent changes that a probe reads, so the next check is a look at all cells, and that waits for the heirs' files. At this size the gate has room for under a second of the stream, so the first version waits for both.
-  That is most of the time from "rebuilt" on, and it grows with the tensor whenever the recovery outlasts the gate's room.
-- **The upgrade from 0.5.0 still refreshes the model.** That release has no message that gives the gate's books, and without them nothing bounds a refit's lead.
-- **Not measured:** what the extra exchange costs a round, above all at 1,000 nodes, where it is four more hops.
+- **A silent machine still costs 2.1 s before anything begins,** so 5 s in all is unlikely at this size.
+- A failure ends a running refresh, and a returning node waits for one that moves the window. That was 78 s in one run.
+- **A rolling upgrade from 0.5.0 still refreshes the model.** That release has no message that gives the gate's books, and without them nothing bounds a refit's lead.

@@ -87,8 +87,7 @@ A rolling restart leaves borrowed chunks for ten minutes, which was not measured
 
 ## What is left
 
-- **A restart of all can still need a full refresh before its first version.** The cells were back 3 to 5 s after the start in every run. But in two of six the gate was then closed, and the refresh took 8 and 10 s more.
-  The likely cause is that the changes that waited, and the last refresh's watch, die with the processes. That refresh does follow the tensor, and at a billion would probably pass 30 s.
+- A restart of all then still needed a full refresh in two runs of six. [That has ended](gate-through-failures.md).
 - The open bin is still saved whole several times, as a checkpoint, before it is sealed once.
 - What sealing costs a bulk load was not measured alone.
 - Whoever borrows a stopping node's tiles copies their pages before the hand-over. Leaving that until a pass needs them would gain little, since each change of workers calls for such a pass.
