@@ -114,8 +114,6 @@ An heir binds all labels of each file that it shares in, so all eight fetched th
 If that check fails, as when only a lost tile had a stray old row, everything is restored and checked again. So a wrong guess of what is cold costs only time.
 A stream whose late rows name every hour gains nothing.
 
-FLAT
-
 ### Rows
 
 A new attempt coded all rows anew in its first round, and sent them whole to any new backup: 53 MB a node here. That now runs beside the restore. The time from the log's end to the version fell from 1.5 s to between 0.6 and 1.0.
