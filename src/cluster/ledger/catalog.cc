@@ -10,10 +10,16 @@ namespace {
 
 // Takes what `newer` replaces out of the older checkpoints, and returns where it is current.
 std::vector<Region> supersede(std::span<Saved> older, const Checkpoint& newer) {
+  if (newer.is_lasting_overlay()) {
+    for (Saved& saved : older) {
+      if (saved.checkpoint.overlay) saved.current = without(saved.current, {newer.times});
+    }
+    return {{newer.times}};
+  }
   if (newer.overlay) {
     for (Saved& saved : older) {
       ++saved.overlays;
-      if (saved.checkpoint.overlay) saved.current.clear();
+      if (saved.checkpoint.ends_save()) saved.current.clear();
       if (newer.window_start > Key()) {
         saved.current = without(saved.current, {{.last = key_before(*newer.window_start)}});
       }
@@ -143,7 +149,7 @@ fragments::Era Catalog::add(Checkpoint newer, bool degraded) {
     checkpoints.erase(checkpoints.begin() + static_cast<ptrdiff_t>(place));
   }
 
-  const Checkpoint& complete = newest().overlay ? newest() : checkpoints.front().checkpoint;
+  const Checkpoint& complete = newest().ends_save() ? newest() : checkpoints.front().checkpoint;
   if (complete.through < saved_through) return later;
   saved_window_start = std::max(saved_window_start, complete.window_start);
   std::deque<Stripe> rest = std::exchange(stripes, {});

@@ -25,6 +25,8 @@ struct SealedFile {
 //   stripes up to `through`. If it is *sealed*, they are in files, and it has no writers.
 // - An overlay: every cell that has changed since it was saved in that way. It replaces the overlay
 //   before it, and the stripes up to `through`. If no cell has changed it has no writers.
+// - A *lasting* overlay: the same for one sealed period. It replaces other overlays only in its
+//   times, and later ones need only what has changed since. Release 0.5.0 has none.
 // - The model. Releases up to 0.3.0 saved it together with cells.
 struct Checkpoint {
   struct Tile {
@@ -57,6 +59,8 @@ struct Checkpoint {
   std::vector<fragments::Extent> parts;
 
   bool is_sealed() const { return !files.empty(); }
+  bool is_lasting_overlay() const { return overlay && times != tensor::Times(); }
+  bool ends_save() const { return overlay && !is_lasting_overlay(); }
   bool is_written() const {
     return writers.size() == (parts.empty() ? receipts.size() : parts.size());
   }

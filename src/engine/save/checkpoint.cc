@@ -226,7 +226,7 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
     if (!checkpoint.has_model) share.model = {};
     const SaveOutcome outcome = write_and_record(attempt, team, share, version, checkpoint);
     if (!is_recorded(outcome)) return outcome;
-    if (checkpoint.overlay) break;
+    if (checkpoint.ends_save()) break;
   }
   if (team.is_root()) report(plan);
   return team.agree(plan.outcome);

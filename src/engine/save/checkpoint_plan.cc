@@ -111,9 +111,9 @@ Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cel
   const uint64_t overlaid = changed * (period.overlays + 2);
   bool wants_files = sealing.suits(period.times, period.is_sealed);
   if (period.is_sealed) {
-    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells);
+    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells || period.lasting);
     wants_files &=
-        period.is_lost || overlaid > policy.sealing_cost * nonzeros || nonzeros < period.cells ||
+        period.is_lost || nonzeros < period.cells ||
         inventory.scatter[place] > policy.most_scatter * nonzeros ||
         inventory.worst_scatter[place] * request.workers > policy.most_own_scatter * nonzeros;
   } else {
@@ -228,6 +228,28 @@ void plan_rewrite(const SaveRequest& request, const Reviewed& reviewed, uint64_t
   if (!unsealed.empty()) plan_whole(request, period, unsealed, plan);
 }
 
+// It is due once the overlays since the last have cost about as much as it would.
+bool needs_lasting_overlay(const SaveRequest& request, const Reviewed& reviewed) {
+  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
+  const Period& period = reviewed.period;
+  const Period::Lasting last = period.lasting.value_or(Period::Lasting());
+  const double overlaid = reviewed.changed * (period.overlays + 1) * policy.bytes_per_overlaid_cell;
+  return last.is_weak ||
+         (period.is_sealed && overlaid > last.bytes + policy.lasting_overlay_cost * request.least_bytes);
+}
+
+void add_lasting_overlays(const ledger::State& state, std::span<Period> periods) {
+  for (const Saved& saved : state.catalog.checkpoints) {
+    if (!saved.checkpoint.is_lasting_overlay()) continue;
+    for (Period& period : periods) {
+      const auto meets = [&](const ledger::Region& it) { return it.times.meets(period.times); };
+      if (std::ranges::none_of(saved.current, meets)) continue;
+      period.lasting = {saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)};
+      period.overlays = saved.overlays;
+    }
+  }
+}
+
 // From the first to the last time in which a checkpoint is current.
 tensor::Times current_times(const Saved& saved) {
   tensor::Times times = saved.current.front().times;
@@ -287,6 +309,7 @@ std::vector<Period> periods_of(const ledger::State& state) {
     period.bytes += part.bytes;
     period.is_sealed |= part.is_sealed;
   }
+  add_lasting_overlays(state, periods);
   periods.front().times.first = {};  // All before it has expired.
   return periods;
 }
@@ -296,7 +319,7 @@ Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> 
   for (const Period& period : periods) {
     uint64_t& changed = inventory.changed.emplace_back();
     for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
-      changed += store.changed(tile, period.times, period.through);
+      changed += store.changed(tile, period.times, period.saved_through());
     }
     inventory.scatter.push_back(scatter_of(store, period.times));
   }
@@ -337,10 +360,16 @@ SavePlan plan_save(const SaveRequest& request) {
   Sealing sealing(request);
   std::vector<Checkpoint::Changes> overlay;
   for (const Reviewed& reviewed : review(request, least_cells, sealing)) {
-    if (reviewed.period.rewrite) {
+    const Period& period = reviewed.period;
+    if (period.rewrite) {
       plan_rewrite(request, reviewed, least_cells, sealing, plan);
+    } else if (needs_lasting_overlay(request, reviewed)) {
+      plan.push_back({.tiles = all_tiles(request.placement, true),
+                      .has_model = false,
+                      .times = period.times,
+                      .overlay = std::vector{Checkpoint::Changes{period.times, period.through}}});
     } else if (reviewed.changed > 0) {
-      overlay.push_back({reviewed.period.times, reviewed.period.through});
+      overlay.push_back({period.times, period.saved_through()});
     }
   }
   plan.push_back({.tiles = {}, .has_model = false, .overlay = overlay});

@@ -4,6 +4,7 @@
 // ones. A period is saved whole only if it has changed much, or if its checkpoints are weak. What
 // has changed in all the others goes into one *overlay*. A large period that has gone quiet is
 // *sealed*: it is saved as files, which the workers then use in place of its cells in memory.
+// Many late rows of such a period get a *lasting* overlay, so that not every save repeats them.
 
 #include <map>
 
@@ -29,8 +30,10 @@ struct CheckpointPolicy {
   // Under a slow feed, a save that may have something to seal comes this soon.
   Duration longest_wait_to_seal = 5min;
 
-  // Sealing a cell costs about as much as so many overlays of it.
-  double sealing_cost = 1;
+  // A cell takes this much in an overlay. A further checkpoint costs as much as the second figure's
+  // share of SaveRequest::least_bytes.
+  uint64_t bytes_per_overlaid_cell = 10;
+  double lasting_overlay_cost = 0.5;
 
   // A period is sealed again once its scatter_of() is this share of its cells, or the second share
   // of one worker's.
@@ -108,6 +111,16 @@ struct Period {
   bool is_sealed = false;
   bool is_lost = false;     // See is_lost().
   bool may_vanish = false;  // Its cells may cancel, which an overlay cannot say.
+
+  struct Lasting {
+    ledger::StripeNumber through = 0;
+    uint64_t bytes = 0;
+    bool is_weak = false;
+  };
+  std::optional<Lasting> lasting;  // Its overlay of that kind, from which `overlays` then count.
+
+  // The next overlay needs the changes after this stripe.
+  ledger::StripeNumber saved_through() const { return lasting ? lasting->through : through; }
 };
 
 // They ascend, and cover all times.

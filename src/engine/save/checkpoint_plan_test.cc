@@ -289,6 +289,28 @@ std::vector<fragments::ObjectId> objects_at(const Disks& disks, uint64_t time) {
   return ids;
 }
 
+TEST(CheckpointPlan, ASealedBinsLateRowsAreNotWrittenInEverySave) {
+  Disks disks(10'000);
+  disks.seals = true;
+  for (uint64_t time = 1; time <= 2; ++time) disks.add(time, 60'000);
+  disks.save();
+  disks.swap_files();
+  const auto bytes_of_save = [&](size_t late_rows) {
+    disks.add(1, late_rows);
+    disks.written_bytes = 0;
+    disks.save();
+    EXPECT_TRUE(disks.is_restorable());
+    return disks.written_bytes;
+  };
+  const uint64_t first = bytes_of_save(3000);
+  for (int save = 0; save < 3; ++save) EXPECT_LT(bytes_of_save(5), first / 5);
+  for (ledger::Saved& saved : disks.state.catalog.checkpoints) {
+    saved.damaged = saved.checkpoint.is_lasting_overlay();
+  }
+  EXPECT_GT(bytes_of_save(0), first / 2);
+  EXPECT_FALSE(disks.state.catalog.is_damaged());
+}
+
 TEST(CheckpointPlan, AnOldBinIsWrittenOnceAndExpiresWithNoWrite) {
   Disks disks(10'000);
   for (uint64_t time = 1; time <= 3; ++time) disks.add(time, 60'000);

@@ -44,6 +44,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a checkpoint was written while degraded",
            "checkpoints rolled",
            "an overlay held late rows",
+           "an overlay outlived a save",
            "a sealed bin outlived several saves",
            "a save was cut short",
            "a new membership waited for a checkpoint",

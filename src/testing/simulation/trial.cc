@@ -55,6 +55,7 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     mark_if(checkpoint.is_sealed(), "a bin was sealed in files");
     if (checkpoint.bytes() == 0 || checkpoint.has_model) continue;
     mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
+    mark_if(checkpoint.is_lasting_overlay() && saved.overlays > 1, "an overlay outlived a save");
     mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
     mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.work.attempt,
             "a save was cut short");
