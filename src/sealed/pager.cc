@@ -131,9 +131,7 @@ void Pager::unpack_run(const Run& run, Range slices) {
       run.append_blocks(block, block + 1, loose_);
       columns.fill(loose_.index[1].data());
       for (int mode = 1; mode < loose_.modes; ++mode) {
-        for (const Index index : loose_.index[mode])
-          __builtin_prefetch(&numbering_.numbers[mode][index]);
-        tensor::translate(numbering_.numbers[mode].data(), loose_.index[mode]);
+        tensor::translate_cold(numbering_.numbers[mode].data(), loose_.index[mode]);
         columns[mode - 1] = loose_.index[mode].data();
       }
     };

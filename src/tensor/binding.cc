@@ -94,7 +94,7 @@ void Binding::translate(int mode, std::span<uint32_t> numbers) const {
   if (indexes_[mode].size() == 1 || (mode == 0 && numbers.front() == numbers.back())) {
     return void(std::ranges::fill(numbers, Index{indexes[numbers.front()]}));
   }
-  tensor::translate(indexes, numbers);
+  mode == 1 ? translate_cold(indexes, numbers) : tensor::translate(indexes, numbers);
 }
 
 std::shared_ptr<const Binding::Named> Binding::named_by(Totals cells,

@@ -47,7 +47,7 @@ void add_mttkrp(const FileSieve& sieve, const Operands& factors, int mode, Matri
     sieve.read(some, [&](Block& block) {
       for (int k = 0; k < factors.modes; ++k) {
         if (rows[k].size() > most_rows)
-          translate(rows[k].data(), slice(block.index[k], 0, block.size));
+          translate_cold(rows[k].data(), slice(block.index[k], 0, block.size));
       }
       visitor(block);
     });

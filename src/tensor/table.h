@@ -86,6 +86,12 @@ inline void translate(const uint32_t* table, std::span<uint32_t> numbers) {
   for (uint32_t& number : numbers) number = table[number];
 }
 
+// The same for a table that is larger than the cache.
+inline void translate_cold(const uint32_t* table, std::span<uint32_t> numbers) {
+  for (const uint32_t number : numbers) __builtin_prefetch(table + number);
+  translate(table, numbers);
+}
+
 // Sets to[i] to from[rows[i]].
 template <class T>
 void gather(const T* from, std::span<const uint32_t> rows, T* to) {

@@ -24,6 +24,8 @@ void append(const Block& block, uint32_t stride, Terms& terms) {
   const auto last = hn::Set(d, held + size - 1);
   size_t slices = terms.slices.size;
   size_t fibers = terms.fibers.size;
+  const auto time = hn::Set(d, block.index[kModes - 1][0]);
+  auto has_other_time = hn::Lt(time, time);
   for (size_t i = 0; i < size; i += hn::Lanes(d)) {
     const auto cells = hn::Add(hn::Iota(d, 0), hn::Set(d, held + i));
     const auto list = [&](auto same, Terms::Column& lasts, size_t& count) HWY_ATTR {
@@ -36,6 +38,9 @@ void append(const Block& block, uint32_t stride, Terms& terms) {
       const Index* at = &block.index[k][i];
       hn::StoreU(hn::Mul(hn::Load(d, at), hn::Set(d, stride / 2)), d, &terms.offsets[k][held + i]);
       if (k + 1 < kModes) same = hn::And(same, hn::Eq(hn::Load(d, at), hn::LoadU(d, at + 1)));
+      if (k + 1 == kModes) {
+        has_other_time = hn::Or(has_other_time, hn::AndNot(hn::Lt(last, cells), hn::Ne(hn::Load(d, at), time)));
+      }
       if (k == 0) list(same, terms.slices.ends, slices);
     }
     list(same, terms.fibers.ends, fibers);
@@ -45,6 +50,8 @@ void append(const Block& block, uint32_t stride, Terms& terms) {
   terms.slices.size = slices + 1;
   terms.fibers.size = fibers + 1;
   terms.size = held + size;
+  const Terms::Column& times = terms.offsets[kModes - 1];
+  terms.has_one_time &= hn::AllFalse(d, has_other_time) && times[held] == times[0];
 }
 
 void append_terms(const Block& block, const Operands& factors, Terms& terms) {
@@ -72,7 +79,8 @@ class Panel {
       add_groups<kModes - 1>(terms, terms.fibers.lasts(), fetch_fiber, nothing);
       for (size_t i = terms.fibers.size; i < next.fibers.size; ++i) fetch_fiber(i);
     } else {
-      add_groups<1>(terms, terms.slices.lasts(), nothing, fetch_cell);
+      terms.has_one_time ? add_groups<1, kModes - 1>(terms, terms.slices.lasts(), nothing, fetch_cell)
+                         : add_groups<1>(terms, terms.slices.lasts(), nothing, fetch_cell);
       for (size_t i = terms.size; i < next.size; ++i) fetch_cell(i);
     }
   }
@@ -107,30 +115,34 @@ class Panel {
     for (int v = 0; v < kVectors; ++v) hn::Store(sum[v], Floats(), row + v * kLanes);
   }
 
-  // The cells of a group share the first `kShared` modes.
-  template <int kShared, class EachGroup, class EachCell>
+  // The cells of a group share the first `kShared` modes, and those from `kEnd` on.
+  template <int kShared, int kEnd = kModes, class EachGroup, class EachCell>
   HWY_INLINE void add_groups(const Terms& terms, std::span<const uint32_t> lasts,
                              EachGroup each_group, EachCell each_cell) const {
-    constexpr bool kOneRow = kMode < kShared;
+    constexpr bool kOneRow = kMode < kShared || kMode >= kEnd;
+    const auto multiply_shared = [&](size_t i, Row& product) HWY_ATTR {
+      multiply<0, kShared>(terms, i, product);
+      multiply<kEnd, kModes>(terms, i, product);
+    };
     for (size_t number = 0, i = 0; number < lasts.size(); ++number) {
       each_group(number);
       const size_t last = lasts[number];
       // The sum of the cells' own products if they go to one row, or else the shared product.
       Row group;
       for (auto& part : group) part = hn::Set(Floats(), kOneRow ? 0 : 1);
-      if (!kOneRow) multiply<0, kShared>(terms, last, group);
+      if (!kOneRow) multiply_shared(last, group);
       HWY_UNROLL(1) do {
         each_cell(i);
         const auto value = hn::Set(Floats(), terms.values[i]);
         Row term;
         for (int v = 0; v < kVectors; ++v) term[v] = kOneRow ? value : hn::Mul(value, group[v]);
-        multiply<kShared, kModes>(terms, i, term);
+        multiply<kShared, kEnd>(terms, i, term);
         if (!kOneRow) add_to_row(terms, i, term);
         for (int v = 0; kOneRow && v < kVectors; ++v) group[v] = hn::Add(group[v], term[v]);
       }
       while (i++ < last);
       if (!kOneRow) continue;
-      multiply<0, kShared>(terms, last, group);
+      multiply_shared(last, group);
       add_to_row(terms, last, group);
     }
   }
