@@ -201,10 +201,14 @@ double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t 
 }
 
 SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion) {
+  // The heirs of a node that is stopping would have to fetch any file that it wrote now.
+  const ledger::State& state = attempt.state();
+  const auto is_leaving = [&](NodeId node) { return state.is_stopping(node); };
   // The log must be freed even if sealing keeps failing.
   return {.with_model = model_is_due(attempt, occasion.idle),
-          .with_files = attempt.state().roster.protocol() >= kLevel6 &&
-                        occasion.last_save != SaveOutcome::kFailedToSeal,
+          .with_files = state.roster.protocol() >= kLevel6 &&
+                        occasion.last_save != SaveOutcome::kFailedToSeal &&
+                        std::ranges::none_of(*attempt.workers, is_leaving),
           .is_quiet = occasion.is_quiet};
 }
 
