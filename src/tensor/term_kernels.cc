@@ -39,7 +39,8 @@ void append(const Block& block, uint32_t stride, Terms& terms) {
       hn::StoreU(hn::Mul(hn::Load(d, at), hn::Set(d, stride / 2)), d, &terms.offsets[k][held + i]);
       if (k + 1 < kModes) same = hn::And(same, hn::Eq(hn::Load(d, at), hn::LoadU(d, at + 1)));
       if (k + 1 == kModes) {
-        has_other_time = hn::Or(has_other_time, hn::AndNot(hn::Lt(last, cells), hn::Ne(hn::Load(d, at), time)));
+        has_other_time =
+            hn::Or(has_other_time, hn::AndNot(hn::Lt(last, cells), hn::Ne(hn::Load(d, at), time)));
       }
       if (k == 0) list(same, terms.slices.ends, slices);
     }
@@ -79,8 +80,9 @@ class Panel {
       add_groups<kModes - 1>(terms, terms.fibers.lasts(), fetch_fiber, nothing);
       for (size_t i = terms.fibers.size; i < next.fibers.size; ++i) fetch_fiber(i);
     } else {
-      terms.has_one_time ? add_groups<1, kModes - 1>(terms, terms.slices.lasts(), nothing, fetch_cell)
-                         : add_groups<1>(terms, terms.slices.lasts(), nothing, fetch_cell);
+      terms.has_one_time
+          ? add_groups<1, kModes - 1>(terms, terms.slices.lasts(), nothing, fetch_cell)
+          : add_groups<1>(terms, terms.slices.lasts(), nothing, fetch_cell);
       for (size_t i = terms.size; i < next.size; ++i) fetch_cell(i);
     }
   }

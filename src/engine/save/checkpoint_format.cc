@@ -69,13 +69,15 @@ uint64_t usual_bytes(const SegmentPlace& place) {
   return receipt.bytes / std::max<uint32_t>(receipt.segments, 1);
 }
 
-// Removes the extracts to read next. A read asks k holders however little it wants, and in a large
-// cluster k is hundreds and segments are small. So those go many at a time.
+// Removes the extracts to read next, which are of one checkpoint. A read asks k holders however
+// little it wants, and in a large cluster k is hundreds and segments are small. So those go many at
+// a time.
 std::span<const Extract> take_some(std::span<const Extract>& extracts) {
   constexpr uint64_t kEnoughBytes = 4 << 20;
   size_t count = 0;
   for (uint64_t bytes = 0;
        count < extracts.size() && (count < segments_at_once() || bytes < kEnoughBytes); ++count) {
+    if (extracts[count].segment.checkpoint != extracts[0].segment.checkpoint) break;
     bytes += usual_bytes(extracts[count].segment);
   }
   return std::exchange(extracts, extracts.subspan(count)).first(count);

@@ -111,7 +111,8 @@ Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cel
   const uint64_t overlaid = changed * (period.overlays + 2);
   bool wants_files = sealing.suits(period.times, period.is_sealed);
   if (period.is_sealed) {
-    period.rewrite |= period.may_vanish && (changed > 0 || nonzeros != period.cells || period.lasting);
+    period.rewrite |=
+        period.may_vanish && (changed > 0 || nonzeros != period.cells || period.lasting);
     wants_files &=
         period.is_lost || nonzeros < period.cells ||
         inventory.scatter[place] > policy.most_scatter * nonzeros ||
@@ -234,8 +235,8 @@ bool needs_lasting_overlay(const SaveRequest& request, const Reviewed& reviewed)
   const Period& period = reviewed.period;
   const Period::Lasting last = period.lasting.value_or(Period::Lasting());
   const double overlaid = reviewed.changed * (period.overlays + 1) * policy.bytes_per_overlaid_cell;
-  return last.is_weak ||
-         (period.is_sealed && overlaid > last.bytes + policy.lasting_overlay_cost * request.least_bytes);
+  return last.is_weak || (period.is_sealed && overlaid > last.bytes + policy.lasting_overlay_cost *
+                                                                          request.least_bytes);
 }
 
 void add_lasting_overlays(const ledger::State& state, std::span<Period> periods) {
