@@ -54,6 +54,13 @@ struct UpdatePolicy {
   double surprising_move = 0.08;
   double most_surprises = 0.003;
 
+  // A round of a large team foresees its step in time, if the open bins have this share of the
+  // changes. That step may then scale the other modes' columns by at most the third share, and by
+  // an energy of the fourth share of the changes'.
+  double least_foreseen_share = 0.75;
+  double most_foreseen_scaling = 0.15;
+  double most_foreseen_energy = 0.05;
+
   // Open bins (open_bins.h). One opens with the first share of a round's changes. It closes once it
   // has had under the second while the tensor has grown by the third.
   size_t most_open_bins = 3;

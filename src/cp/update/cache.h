@@ -34,10 +34,13 @@ class Cache {
   // The old cells' MTTKRP in one time bin, without the time factor, is (P_n * its row) times this.
   Small within_bin(int mode) const { return hadamard({shared_.begin(), shared_.end() - 1}, mode); }
 
-  // Records the move. The untouched rows lack P_n times `lacking`, as when a time bin grows without
-  // them, and the best that can be done without touching them is to scale each column. Records
-  // that as well, and returns the factors.
-  Eigen::VectorXd advance(int mode, const Move& move, const Small& lacking);
+  // The untouched rows lack P_n times `lacking`, as when a time bin grows without them, and the best
+  // that can be done without touching them is to scale each column by these. `touched` is P'P of
+  // the other rows.
+  Eigen::VectorXd best_scales(int mode, const Small& touched, const Small& lacking) const;
+
+  // Records the move, in which the untouched rows got that `scale`.
+  void advance(int mode, const Move& move, const Eigen::VectorXd& scale);
 
   const PerMode& shared() const { return shared_; }                       // P'A
   const PerMode& grams() const { return grams_; }                         // A'A

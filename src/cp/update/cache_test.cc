@@ -54,7 +54,7 @@ TEST_F(CacheTest, FollowsTheOtherModesAsTheyMove) {
   Matrix step = moved;
   subtract(moved, factors.rows.own[1], step);
   cache.advance(1, {factors.grams[1], tensor::cross(factors.rows.own[1], step), tensor::gram(step)},
-                cache.shortfall(1));
+                Eigen::VectorXd::Ones(3));
   factors.rows.own[1] = moved;
 
   EXPECT_LT(relative_error(cache.mttkrp(0, factors.rows.own[0]), direct(factors, 0)), 3e-4);

@@ -44,14 +44,28 @@ void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Fact
   }
 }
 
+// Rounds to so few bits that a sum over any team is exact, and thus the same in any order.
+double exactly_summable(double value, double limit) {
+  constexpr int kBits = std::numeric_limits<double>::digits - std::bit_width(size_t{kMaxNodes}) - 1;
+  if (!std::isnormal(limit)) return 0;
+  const double grain = std::ldexp(1.0, std::ilogb(limit) - kBits);
+  return std::round(std::clamp(value, -limit, limit) / grain) * grain;
+}
+
 }  // namespace
+
+// This member's part of each sum. An addend borrows the labels of what is wanted.
+struct QuickReader::Parts {
+  std::vector<Wanted> wanted;
+  std::vector<Layout::Addend> addends;
+};
 
 QuickReader::QuickReader(Context context, Sifted sifted)
     : Reader(context, tensor::Cells(tensor::Values::kCount, sifted.labels, {}).naming_all(),
              sifted.batch),
       cells_(std::move(sifted.cells)) {}
 
-void QuickReader::sum_all(const Shards& rows, std::span<const OpenBin> bins) {
+QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const OpenBin> bins) const {
   const int time = layout().modes() - 1;
   std::vector<Wanted> all{{time}};
   for (int mode = 0; mode < time; ++mode) {
@@ -89,12 +103,61 @@ void QuickReader::sum_all(const Shards& rows, std::span<const OpenBin> bins) {
     addends[i] = {mode, Matrix(subset->size() + 1, rows.own[time].cols()), &*subset};
     add_products(chosen, factors, others, all[i], addends[i].rows);
   });
+  return {std::move(all), std::move(addends)};
+}
 
-  sums_.assign(time, {std::vector<ModeSums::OfBin>(bins.size())});
+Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& rows, std::span<const OpenBin> bins) const {
+  const int time = layout().modes() - 1;
+  const tensor::Factors factors = layout().for_cells(rows);
+  const tensor::Subset* copied = factors.subsets[mode];
+  Small sums = Small::Zero(rows.own[time].cols(), bins.size());
+  const auto row_of = [&](const Matrix& matrix, size_t i) {
+    return Eigen::VectorXf::Map(matrix.row(i).data(), sums.rows()).cast<double>();
+  };
+  for (size_t part = 0; part < parts.wanted.size(); ++part) {
+    const Wanted& wanted = parts.wanted[part];
+    if (wanted.mode != mode || (mode != time && !wanted.bin)) continue;
+    for (size_t place = 0; const Index label : wanted.labels->labels().indexes()) {
+      const auto row = row_of(parts.addends[part].rows, place++);
+      if (wanted.bin) {
+        sums.col(*wanted.bin) += row.cwiseProduct(row_of(factors[mode], copied ? (*copied)[label] : label));
+        continue;
+      }
+      const auto bin = std::ranges::find(bins, layout().cells().labels(time)[label], &OpenBin::key);
+      if (bin != bins.end()) sums.col(bin - bins.begin()) = row;
+    }
+  }
+  return sums;
+}
+
+std::optional<Preview> QuickReader::preview(const Shards& shared, std::span<const OpenBin> bins, const Small& rows, const Eigen::VectorXd& limits) {
+  Parts parts = own_parts(shared, bins);
+  std::vector<double> values(rows.data(), rows.data() + rows.size());
+  for (int mode = 0; mode < layout().modes(); ++mode) {
+    const Small sums = own_time_sums(parts, mode, shared, bins);
+    for (Eigen::Index i = 0; i < sums.size(); ++i) values.push_back(exactly_summable(sums(i), limits(i % sums.rows())));
+  }
+  Rider rider = Rider::of_sums(values);
+  sum_all(std::move(parts), bins.size(), &rider);
+
+  const auto totals = wire::decode<std::vector<double>>(rider.value);
+  check(totals.size() == values.size(), "a sum has the size of its addends");
+  const double* next = totals.data();
+  const auto take = [&](Eigen::Index height) -> Small {
+    return Small::Map(std::exchange(next, next + height * bins.size()), height, bins.size());
+  };
+  Preview preview{take(rows.rows())};
+  for (int mode = 0; mode < layout().modes(); ++mode) preview.time_sums.push_back(take(limits.size()));
+  return preview;
+}
+
+void QuickReader::sum_all(Parts parts, size_t open_bins, Rider* rider) {
+  auto& [all, addends] = parts;
+  sums_.assign(layout().modes() - 1, {std::vector<ModeSums::OfBin>(open_bins)});
   sums_.emplace_back();
   const bool is_alone = layout().team().size() == 1;
   std::vector<Matrix> totals =
-      is_alone ? std::vector<Matrix>() : layout().sum(std::exchange(addends, {}));
+      is_alone ? std::vector<Matrix>() : layout().sum(std::exchange(addends, {}), rider);
   for (size_t i = 0; i < all.size(); ++i) {
     ModeSums& sums = sums_[all[i].mode];
     (all[i].bin ? sums.open[*all[i].bin].changes : sums.rest) =
@@ -105,7 +168,7 @@ void QuickReader::sum_all(const Shards& rows, std::span<const OpenBin> bins) {
 
 ModeSums QuickReader::sum(int mode, Shards& rows, std::span<const OpenBin> bins,
                           const PerMode& /*grams*/) {
-  if (sums_.empty()) sum_all(rows, bins);
+  if (sums_.empty()) sum_all(own_parts(rows, bins), bins.size(), nullptr);
   return std::move(sums_[mode]);
 }
 

@@ -26,6 +26,15 @@ struct ModeSums {
   std::vector<double> read_energies;
 };
 
+// What all members learn of the open bins while the sums travel, with the same bits on each. Every
+// matrix has a column for each of those bins.
+struct Preview {
+  Small rows;  // The sum of what the members gave.
+
+  // By mode, the sums of time over just the changes that the mode's own sums have.
+  PerMode time_sums;
+};
+
 // How a round reads its changes. Making one is collective.
 class Reader {
  public:
@@ -41,6 +50,13 @@ class Reader {
   // Whether each mode's sums are of all the changes, and of the rows as the modes before it left
   // them. Otherwise all modes' sums are made at once, from the rows before the round.
   virtual bool is_exact() const = 0;
+
+  // Collective, and before any sum(). `limits` bounds each column of a member's time sums. Only one
+  // member may give a nonzero for each entry of `rows`. There is none if the reader is exact.
+  virtual std::optional<Preview> preview(const Shards& /*shared*/, std::span<const OpenBin> /*bins*/,
+                                         const Small& /*rows*/, const Eigen::VectorXd& /*limits*/) {
+    return std::nullopt;
+  }
 
   // Collective. A round asks for time first, and then for some of the other modes.
   virtual ModeSums sum(int mode, Shards& rows, std::span<const OpenBin> bins,

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "cp/solve/row_ops.h"
+#include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/books.h"
 #include "cp/update/step.h"
@@ -39,6 +40,36 @@ struct Manner {
   std::optional<double> sure_residual;  // See discount(), which applies only if this is given.
 };
 
+// One member's step in time, until it is summed. The last three have a column for each open bin.
+struct TimeStep {
+  Stepped stepped;
+  Small figures;  // The batch's energy, its turnover, and its product with a usual bin.
+  Small read_energies;
+  Small previous;  // See Round::open_rows().
+  Small now;
+
+  std::vector<Small*> parts() {
+    std::vector<Small*> all = stepped.totals.parts();
+    all.insert(all.end(), {&figures, &read_energies, &previous, &now});
+    return all;
+  }
+};
+
+// What every member expects of the step in time, from a Preview.
+struct Foresight {
+  Cache cache;
+  Small previous;
+  Small now;
+  PerMode lacking;  // For each other mode, as in Cache::best_scales(), before it is aligned.
+};
+
+// As far as a component's changes wait, they will make up for the shortfall of its rows. The
+// arguments are its products with the changes that are taken, and with all.
+Small share_taken(const VectorXd& of_taken, const VectorXd& of_all) {
+  const VectorXd shares = (of_all.array() > 0).select((of_taken.array() / of_all.array()).max(0).min(1), 0);
+  return shares.asDiagonal();
+}
+
 // A round under way.
 class Round {
  public:
@@ -50,8 +81,7 @@ class Round {
   Model run() {
     if (batch_.pieces == 0 && manner_.read_bins.empty()) return model_;
     read_rows();
-    solve_time();
-    solve_other_modes();
+    solve_all_modes();
     for (OpenBin& bin : open_.bins) close_books(bin);
     next_.open = std::make_shared<const OpenSums>(std::move(open_));
     book(next_.summary, cache_, batch_, {inner_.sum(), usual_});
@@ -85,16 +115,37 @@ class Round {
     if (reader_.is_exact()) open_.redeal(context_);
   }
 
+  // A sum over a large team takes as many hops as the rest of a round. So if the step in time can be
+  // foreseen, the other modes do not wait for its sum. journal/calm-rounds.md has the figures.
+  void solve_all_modes() {
+    std::optional<Preview> preview;
+    if (may_foresee()) {
+      const VectorXd squares = before_.energy * hadamard(cache_.grams(), time_).diagonal();
+      preview = reader_.preview(rows_, open_.bins, open_rows(), squares.cwiseSqrt());
+    }
+    const Small pulls = take_pulls(preview ? preview->rows : open_rows());
+    TimeStep time = step_time(pulls);
+    if (const auto foresight = preview ? foresee(*preview, pulls) : std::nullopt)
+      return solve_with_one_sum(time, *foresight);
+    sum_over(context_.team, time.parts());
+    write(time_, time.stepped, VectorXd::Ones(rank_));
+    book_time(time);
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      if (batch_.pieces_in(open_.bins[b].key) == 0) time.now.col(b) = time.previous.col(b).head(rank_);
+    }
+    follow_time(time.previous, time.now);
+    const std::vector<int> modes = other_modes();
+    const size_t together = reader_.is_exact() ? 1 : modes.size();
+    for (size_t first = 0; first < modes.size(); first += together) solve_together(std::span(modes).subspan(first, together));
+  }
+
   // Mode 1 has the most rows to send, and those of the last mode are not sent back.
-  void solve_other_modes() {
+  std::vector<int> other_modes() const {
     std::vector<int> order{0};
     for (int mode = time_ - 1; mode > 0; --mode) order.push_back(mode);
-    if (reader_.is_exact()) {
-      for (const int mode : order) solve_together({&mode, 1});
-      return;
-    }
-    std::erase_if(order, [&](int mode) { return !options_.aligns && batch_.unsettled[mode] == 0; });
-    if (!order.empty()) solve_together(order);
+    if (reader_.is_exact() || options_.aligns) return order;
+    std::erase_if(order, [&](int mode) { return batch_.unsettled[mode] == 0; });
+    return order;
   }
 
   void close_books(OpenBin& bin) const {
@@ -150,7 +201,7 @@ class Round {
     return pulls;
   }
 
-  void solve_time() {
+  TimeStep step_time(const Small& pulls) {
     ModeSums sums = reader_.sum(time_, rows_, open_.bins, cache_.grams());
     Matrix& pulled = sums.rest.rows;
     const Batch& mine = reader_.own_batch();
@@ -158,8 +209,6 @@ class Round {
     sums.read_energies.resize(open_.bins.size());
     Small read_energies = as_vector(sums.read_energies);
     if (!before_.usual_bin.empty()) figures(2) = totals(pulled).dot(as_vector(before_.usual_bin));
-    Small previous = open_rows();
-    const Small pulls = take_pulls(previous);
     const auto for_each_open_entry = [&](auto visit) {
       for (size_t b = 0; b < open_.bins.size(); ++b) {
         const std::optional<size_t> place = place_of(open_.bins[b]);
@@ -175,35 +224,91 @@ class Round {
     Small now = Small::Zero(rank_, open_.bins.size());
     for_each_open_entry([&](size_t place, int r, size_t b) { now(r, b) = rows(place, r); });
     stepped.totals.products.col(1) -= pulls.cwiseProduct(now).rowwise().sum();
-    std::vector<Small*> parts = stepped.totals.parts();
-    parts.insert(parts.end(), {&figures, &read_energies, &previous, &now});
-    sum_over(context_.team, parts);
-
-    std::tie(batch_.energy, batch_.turnover, usual_) =
-        std::tuple(figures(0), figures(1), figures(2));
-    inner_ = stepped.totals.products.col(1);
-    const VectorXd scales = store(time_, stepped, cache_.shortfall(time_));
-    for (size_t b = 0; b < open_.bins.size(); ++b) {
-      if (batch_.pieces_in(open_.bins[b].key) == 0)
-        now.col(b) = previous.col(b).head(rank_).cwiseProduct(scales);
-    }
-    follow_time(previous, now, read_energies);
+    return {std::move(stepped), figures, read_energies, open_rows(), now};
   }
 
-  // Gives the model the rows that have moved, and the others, which lack P times `lacking`, the
-  // scales that it returns.
-  VectorXd store(int mode, Stepped& stepped, const Small& lacking) {
-    VectorXd factors = cache_.advance(mode, stepped.totals.move, lacking);
+  // For a step that is summed. Time moves first, so its untouched rows lack nothing.
+  void book_time(const TimeStep& time) {
+    std::tie(batch_.energy, batch_.turnover, usual_) = std::tuple(time.figures(0), time.figures(1), time.figures(2));
+    inner_ = time.stepped.totals.products.col(1);
+    cache_.advance(time_, time.stepped.totals.move, VectorXd::Ones(rank_));
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      OpenBin& bin = open_.bins[b];
+      bin.energy += batch_.size() * batch_.pieces_in(bin.key) / std::max(batch_.pieces, 1.0);
+      if (reads(bin)) bin.energy = time.read_energies(b);
+    }
+  }
+
+  // Signed components may cancel, and then a small error in a scale is a large one in the model.
+  bool may_foresee() const {
+    double open_pieces = 0;
+    for (const OpenBin& bin : open_.bins) open_pieces += batch_.pieces_in(bin.key);
+    return context_.settings.nonnegative() && context_.team.hops().size() > 1 &&
+           open_pieces >= policy_.least_foreseen_share * batch_.pieces;
+  }
+
+  // Solves the open bins as their owners do. There is nothing if that asks much of the other modes.
+  std::optional<Foresight> foresee(const Preview& preview, const Small& pulls) const {
+    const Small previous = preview.rows.topRows(rank_);
+    const Small& sums = preview.time_sums[time_];
+    Matrix pull(open_.bins.size(), rank_);
+    Matrix rows = pull;
+    const auto row_of = [&](Matrix& matrix, size_t b) { return Eigen::VectorXf::Map(matrix.row(b).data(), rank_); };
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      row_of(pull, b) = (sums.col(b) + pulls.col(b)).cast<float>();
+      row_of(rows, b) = previous.col(b).cast<float>();
+    }
+    RowSolver(context_.settings.factors, hadamard(cache_.grams(), time_), unit_).step(pull, rows);
+
+    Foresight foresight{cache_, preview.rows, previous};
+    for (size_t b = 0; b < open_.bins.size(); ++b) {
+      if (batch_.pieces_in(open_.bins[b].key) > 0) foresight.now.col(b) = row_of(rows, b).cast<double>();
+    }
+    const Small step = foresight.now - previous;
+    foresight.cache.advance(time_, {previous * previous.transpose(), previous * step.transpose(), step * step.transpose()}, VectorXd::Ones(rank_));
+
+    const auto product = [&](const Small& some) -> VectorXd { return some.cwiseProduct(foresight.now).rowwise().sum(); };
+    const ArrayXd energies = hadamard(cache_.grams()).diagonal();
+    const double most = policy_.most_foreseen_energy * batch_.pieces * mean_energy(before_);
+    for (int mode = 0; mode < time_; ++mode) {
+      foresight.lacking.emplace_back(foresight.cache.shortfall(mode) * share_taken(product(preview.time_sums[mode]), product(sums)));
+      const ArrayXd moves = foresight.cache.best_scales(mode, Small::Zero(rank_, rank_), foresight.lacking.back()).array() - 1;
+      const bool is_calm = (moves.abs() <= policy_.most_foreseen_scaling).all() && (moves.square() * energies).sum() <= most;
+      if (!is_calm) return std::nullopt;
+    }
+    return foresight;
+  }
+
+  // The untouched rows get the scales that would suit all rows. The books are exact all the same.
+  void solve_with_one_sum(TimeStep& time, const Foresight& foresight) {
+    const Cache start = std::exchange(cache_, foresight.cache);
+    follow_time(foresight.previous, foresight.now);
+    const std::vector<int> modes = other_modes();
+    std::vector<Stepped> steps = step_together(modes);
+    write(time_, time.stepped, VectorXd::Ones(rank_));
+    std::vector<VectorXd> scales;
+    for (size_t i = 0; i < modes.size(); ++i) {
+      scales.push_back(cache_.best_scales(modes[i], Small::Zero(rank_, rank_), foresight.lacking[modes[i]] + steps[i].unsummed));
+      write(modes[i], steps[i], scales[i]);
+    }
+    if (context_.before_last_sum != nullptr) (*context_.before_last_sum)(next_.rows);
+    sum_totals(steps, time.parts());
+    cache_ = start;
+    book_time(time);
+    for (size_t i = 0; i < modes.size(); ++i) book_mode(modes[i], steps[i], scales[i]);
+  }
+
+  // Gives the model the rows that have moved, and the others these scales.
+  void write(int mode, Stepped& stepped, const VectorXd& factors) {
     auto scales = as_vector(next_.summary.scales[mode]);
     scales.array() *= factors.array();
     parallel_for(stepped.rows.size(),
                  [&](size_t i, int /*slot*/) { stepped.rows[i].scale(scales.cwiseInverse()); });
     next_.rows = Outbox::written(stepped.rows, next_.rows, mode);
-    return factors;
   }
 
   // Gives the open bins their new rows, and decides whether the round aligns the other modes.
-  void follow_time(const Small& previous, const Small& now, const Small& read_energies) {
+  void follow_time(const Small& previous, const Small& now) {
     const Small rows = previous.topRows(rank_);
     const auto closed = [&](const Small& all, const Small& open) -> ArrayXd {
       return all.diagonal() - (1 - kOpenWeight) * rows.cwiseProduct(open).rowwise().sum();
@@ -216,11 +321,7 @@ class Round {
         bin.state = previous(rank_, b) > 0 ? State::kUnread : State::kSummed;
         bin.aligned = rows.col(b);
       }
-      bin.energy += batch_.size() * batch_.pieces_in(bin.key) / std::max(batch_.pieces, 1.0);
-      if (reads(bin)) {
-        bin.state = bin.is_summed() ? State::kReread : State::kSummed;
-        bin.energy = read_energies(b);
-      }
+      if (reads(bin)) bin.state = bin.is_summed() ? State::kReread : State::kSummed;
       bin.row = now.col(b);
       bin.aligned.array() *= scales.array();
       if (reads(bin) || bin.has_drifted(policy_, cache_.grams(), unit_)) {
@@ -233,40 +334,50 @@ class Round {
     }
   }
 
-  void solve_together(std::span<const int> modes) {
+  std::vector<Stepped> step_together(std::span<const int> modes) {
     std::vector<Stepped> steps;
-    PerMode shortfalls;
     for (const int mode : modes) {
       const ModeSums sums = reader_.sum(mode, rows_, open_.bins, cache_.grams());
       const bool is_read_again = reader_.is_exact() && mode != 1;
-      shortfalls.push_back(cache_.shortfall(mode));
       steps.push_back(step_rows(context_, {model_, cache_, mode, own_[mode], sums}, options_,
                                 open_.bins, is_read_again ? &rows_.own[mode] : nullptr));
       if (is_read_again) layout_.share(rows_, mode);
     }
-    std::vector<Small*> parts;
+    return steps;
+  }
+
+  void sum_totals(std::span<Stepped> steps, std::vector<Small*> parts = {}) const {
     for (Stepped& stepped : steps)
       std::ranges::copy(stepped.totals.parts(), std::back_inserter(parts));
     sum_over(context_.team, parts);
+  }
 
-    const ArrayXd pulls = inner_;
+  void solve_together(std::span<const int> modes) {
+    std::vector<Stepped> steps = step_together(modes);
+    sum_totals(steps);
+    PerMode lacking;
     for (size_t i = 0; i < modes.size(); ++i) {
-      const auto& [move, products, counts] = steps[i].totals;
-      // As far as a component's changes wait, they will make up for the shortfall of its rows.
-      VectorXd taken = VectorXd::Ones(rank_);
-      if (!reader_.is_exact())
-        taken = (pulls > 0).select((products.col(0).array() / pulls).max(0).min(1), 0);
-      // Differences lose more to rounding, but only they allow for the rows that were left alone.
-      inner_ = options_.solves_all_named ? VectorXd(products.col(1))
-                                         : inner_ + products.col(1) - products.col(0);
-      const Small gram = cache_.grams()[modes[i]];
-      follow_mode(modes[i], gram,
-                  store(modes[i], steps[i], shortfalls[i] * taken.asDiagonal() + steps[i].unsummed),
-                  products);
-      verdicts[modes[i]] = std::move(steps[i].verdicts);
-      shares_ =
-          shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
+      const Small taken = reader_.is_exact() ? Small::Identity(rank_, rank_) : share_taken(steps[i].totals.products.col(0), inner_);
+      lacking.emplace_back(cache_.shortfall(modes[i]) * taken + steps[i].unsummed);
     }
+    for (size_t i = 0; i < modes.size(); ++i) {
+      const VectorXd scales = cache_.best_scales(modes[i], steps[i].totals.move.previous_by_previous, lacking[i]);
+      write(modes[i], steps[i], scales);
+      book_mode(modes[i], steps[i], scales);
+    }
+  }
+
+  // For a step that is summed, and whose untouched rows got these `scales`.
+  void book_mode(int mode, Stepped& stepped, const VectorXd& scales) {
+    const auto& [move, products, counts] = stepped.totals;
+    // Differences lose more to rounding, but only they allow for the rows that were left alone.
+    inner_ = options_.solves_all_named ? VectorXd(products.col(1))
+                                       : inner_ + products.col(1) - products.col(0);
+    const Small gram = cache_.grams()[mode];
+    cache_.advance(mode, move, scales);
+    follow_mode(mode, gram, scales, products);
+    verdicts[mode] = std::move(stepped.verdicts);
+    shares_ = shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
   }
 
   // Carries the open bins' sums over a move of one mode, whose untouched rows got these `scales`.

@@ -1,0 +1,113 @@
+// Calm rounds on teams that use a lattice, where rows are staged before the round's last sum.
+
+#include <fmt/ranges.h>
+
+#include "testing/simulation/scenario_test.h"
+#include "tools/generator/stream.h"
+
+namespace tidecp::simulation {
+namespace {
+
+constexpr Duration kHop = 20ms;
+
+class CalmRounds : public Scenario {
+ protected:
+  // Afterwards the cluster holds a steady stream up to the middle of an hour.
+  void load(NodeId nodes, net::Topology topology) {
+    Plan plan = calm_plan(nodes);
+    plan.options.topology = topology;
+    plan.options.settings.factors = factors::Kind::kNonnegative;
+    plan.network = {.latency = 1us, .bytes_per_second = 1e12};
+    plan.drive.latency = plan.drive.sync_latency = 1us;
+    plan.compute = 0us;
+    trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
+    world().run_until([&] { return state().work.workers->size() == nodes; }, 60s, 10ms);
+    publish(stream_.sample(0, next_, 1));
+    world().run_for(2s);
+    for (const NodeId node : cluster().members()) world().fabric().delay(node, kHop, Lane::kRound);
+  }
+
+  void TearDown() override { trial_.reset(); }  // The clients' record lacks these batches.
+
+  // Only the messages of the rounds' lane take time. So the time from an admission to its version
+  // tells how many of them came in a row.
+  int median_hops() {
+    std::vector<int> hops(15);
+    for (int& count : hops) count = (publish_next() + kHop / 2) / kHop;
+    fmt::print("hops in a row: {}\n", fmt::join(hops, " "));
+    std::ranges::sort(hops);
+    return hops[hops.size() / 2];
+  }
+
+  // Returns as soon as such a version is published, while its sum is still on the way down.
+  bool publish_early_rows() {
+    for (int round = 0; round < 10; ++round) {
+      publish_next();
+      if (state().latest()->figures.was_staged_early.value) return true;
+    }
+    return false;
+  }
+
+  // A team that lacked rows or the summary would have had to refresh.
+  void expect_resumption_with_the_same_model() {
+    const ledger::Published last = *state().latest();
+    ASSERT_TRUE(world().run_until([&] { return state().latest_version() > last.version; }, 60s));
+    EXPECT_FALSE(state().latest()->figures.fit_is_exact);
+    EXPECT_EQ(state().latest()->figures.fit, last.figures.fit);
+    EXPECT_EQ(state().latest()->figures.cell_digest, last.figures.cell_digest);
+  }
+
+ private:
+  Duration publish_next() { return publish(stream_.batch(next_++)); }
+
+  // Returns the time from the batch's admission to its version.
+  Duration publish(const tensor::Entries& entries) {
+    const ledger::StripeNumber stripe = state().catalog.last() + 1;
+    world().run_for(10 * kHop);
+    world().spawn([this, entries, stripe] {
+      cluster().ask(0, [&](node::Node& node) { node.batches().put("p", stripe, entries); });
+    });
+    EXPECT_TRUE(world().run_until([&] { return state().catalog.last() == stripe; }, 60s, kHop / 10));
+    const Time admitted_at = world().now();
+    EXPECT_TRUE(world().run_until([&] { return state().published_through() == stripe; }, 60s, kHop / 10));
+    return world().now() - admitted_at;
+  }
+
+  const generator::Stream stream_{{.entries = 200'000, .batch_entries = 80, .hours = 8, .scenario = generator::Scenario::kSteady}};
+  uint64_t next_ = stream_.batches() * 15 / 16;
+};
+
+// A larger batch adds two hops for its forecast, and an exchange if tiles are cut for it.
+TEST_F(CalmRounds, TakeFewHopsOn27Nodes) {
+  load(27, {});
+  EXPECT_LE(median_hops(), 14);
+}
+
+// As on 1,000 nodes, an exchange has four hops and the tree three levels.
+TEST_F(CalmRounds, TakeFewHopsOnTheRoutesOfAThousand) {
+  load(36, {.most_watched = 16, .most_connected = 16, .fan_out = 3, .least_writers = 2});
+  EXPECT_LE(median_hops(), 24);
+}
+
+TEST_F(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {
+  load(7, {.most_direct = 2, .fan_out = 2});
+  ASSERT_TRUE(publish_early_rows());
+  const Version version = state().latest_version();
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  for (const NodeId node : cluster().members()) cluster().start(node);
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() == version; }, 60s));
+  expect_resumption_with_the_same_model();
+}
+
+// The root stops too, so the first survivors in the order of seats have only the old summary.
+TEST_F(CalmRounds, OutliveTheLossOfTheSumOnItsWayDown) {
+  load(7, {.most_direct = 2, .fan_out = 2});
+  ASSERT_TRUE(publish_early_rows());
+  cluster().stop(1);
+  world().run_for(2 * kHop);
+  cluster().stop(0);
+  expect_resumption_with_the_same_model();
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
