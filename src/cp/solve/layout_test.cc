@@ -106,7 +106,7 @@ void compare_one_exchange_with_many(Team& team) {
   const std::array<double, 2> mine{1, std::exp2(team.seat())};
   const Bytes of_all =
       wire::encode(std::vector<double>{1.0 * team.size(), std::exp2(team.size()) - 1});
-  Rider with_keys = Rider::of_sums(mine);
+  Rider with_keys{wire::encode(std::span(mine)), Team::add};
   const Layout layout(context, cells, Layout::kSlabBytes, &with_keys);
   EXPECT_EQ(with_keys.value, of_all);
 
@@ -120,7 +120,7 @@ void compare_one_exchange_with_many(Team& team) {
     tensor::mttkrp(layout.cells(), layout.for_cells(rows), mode, addends.back().rows);
     layout.mttkrp(rows, mode, expected.emplace_back());
   }
-  Rider with_sums = Rider::of_sums(mine);
+  Rider with_sums{wire::encode(std::span(mine)), Team::add};
   const std::vector<Matrix> found = layout.sum(std::move(addends), &with_sums);
   for (size_t i = 0; i < modes.size(); ++i) expect_near(found[i], expected[i]);
   EXPECT_EQ(with_sums.value, of_all);

@@ -26,8 +26,6 @@ Bytes take_off(Bytes& part) {
 
 }  // namespace
 
-Rider Rider::of_sums(std::span<const double> values) { return {wire::encode(values), Team::add}; }
-
 std::vector<Bytes> take_hop(Team& team, std::span<const size_t> receivers, std::vector<Bytes> parts,
                             std::span<const size_t> senders, Rider* rider) {
   if (rider == nullptr) return team.exchange_with(receivers, std::move(parts), senders);

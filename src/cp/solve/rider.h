@@ -12,9 +12,6 @@ namespace tidecp::cp {
 struct Rider {
   Bytes value;  // This member's, and after the last of the team's hops that of all.
   std::function<Bytes(Bytes earlier, Bytes later)> merge;
-
-  // One whose value is an encoded std::vector<double>, and which adds those up.
-  static Rider of_sums(std::span<const double> values);
 };
 
 // Collective. Team::exchange_with() over all the links of a hop. The rider may be null.

@@ -18,7 +18,7 @@ Eigen::VectorXd Cache::best_scales(int mode, const Small& touched, const Small& 
   Small system = untouched.cwiseProduct(normal);
   system.diagonal() += 1e-3 * grams_[mode].diagonal().cwiseProduct(normal.diagonal());
   const Eigen::VectorXd pull = untouched.cwiseProduct(lacking).colwise().sum();
-  return       (1 + (ridge_inverse(system, kRidge) * pull).array()).max(0.25).min(4);
+  return (1 + (ridge_inverse(system, kRidge) * pull).array()).max(0.25).min(4);
 }
 
 void Cache::advance(int mode, const Move& move, const Eigen::VectorXd& scale) {

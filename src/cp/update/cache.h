@@ -34,9 +34,9 @@ class Cache {
   // The old cells' MTTKRP in one time bin, without the time factor, is (P_n * its row) times this.
   Small within_bin(int mode) const { return hadamard({shared_.begin(), shared_.end() - 1}, mode); }
 
-  // The untouched rows lack P_n times `lacking`, as when a time bin grows without them, and the best
-  // that can be done without touching them is to scale each column by these. `touched` is P'P of
-  // the other rows.
+  // The untouched rows lack P_n times `lacking`, as when a time bin grows without them, and the
+  // best that can be done without touching them is to scale each column by these. `touched` is P'P
+  // of the other rows.
   Eigen::VectorXd best_scales(int mode, const Small& touched, const Small& lacking) const;
 
   // Records the move, in which the untouched rows got that `scale`.

@@ -44,12 +44,20 @@ void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Fact
   }
 }
 
-// Rounds to so few bits that a sum over any team is exact, and thus the same in any order.
-double exactly_summable(double value, double limit) {
-  constexpr int kBits = std::numeric_limits<double>::digits - std::bit_width(size_t{kMaxNodes}) - 1;
-  if (!std::isnormal(limit)) return 0;
-  const double grain = std::ldexp(1.0, std::ilogb(limit) - kBits);
-  return std::round(std::clamp(value, -limit, limit) / grain) * grain;
+// A preview travels as whole numbers, which are short, and have the same sum in any order.
+constexpr double kGrainsInLimit = 0x1p32;
+
+int64_t in_grains(double value, double limit) {
+  const double share = value / limit;
+  return std::isnan(share) ? 0 : std::llround(std::clamp(share, -1.0, 1.0) * kGrainsInLimit);
+}
+
+Bytes add_whole_numbers(const Bytes& earlier, const Bytes& later) {
+  auto sums = wire::decode<std::vector<int64_t>>(earlier);
+  const auto more = wire::decode<std::vector<int64_t>>(later);
+  if (more.size() != sums.size()) throw Error(Code::kCorrupt, "previews of different sizes");
+  std::ranges::transform(sums, more, sums.begin(), std::plus<uint64_t>());
+  return wire::encode(sums);
 }
 
 }  // namespace
@@ -106,7 +114,8 @@ QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const Op
   return {std::move(all), std::move(addends)};
 }
 
-Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& rows, std::span<const OpenBin> bins) const {
+Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& rows,
+                                 std::span<const OpenBin> bins) const {
   const int time = layout().modes() - 1;
   const tensor::Factors factors = layout().for_cells(rows);
   const tensor::Subset* copied = factors.subsets[mode];
@@ -120,7 +129,8 @@ Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& row
     for (size_t place = 0; const Index label : wanted.labels->labels().indexes()) {
       const auto row = row_of(parts.addends[part].rows, place++);
       if (wanted.bin) {
-        sums.col(*wanted.bin) += row.cwiseProduct(row_of(factors[mode], copied ? (*copied)[label] : label));
+        sums.col(*wanted.bin) +=
+            row.cwiseProduct(row_of(factors[mode], copied ? (*copied)[label] : label));
         continue;
       }
       const auto bin = std::ranges::find(bins, layout().cells().labels(time)[label], &OpenBin::key);
@@ -130,24 +140,27 @@ Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& row
   return sums;
 }
 
-std::optional<Preview> QuickReader::preview(const Shards& shared, std::span<const OpenBin> bins, const Small& rows, const Eigen::VectorXd& limits) {
+std::optional<Preview> QuickReader::preview(const Shards& shared, std::span<const OpenBin> bins,
+                                            const Small& rows, const Eigen::VectorXd& limits) {
   Parts parts = own_parts(shared, bins);
-  std::vector<double> values(rows.data(), rows.data() + rows.size());
+  std::vector<int64_t> numbers;
+  for (const double entry : rows.reshaped()) numbers.push_back(std::bit_cast<int64_t>(entry + 0.0));
   for (int mode = 0; mode < layout().modes(); ++mode) {
     const Small sums = own_time_sums(parts, mode, shared, bins);
-    for (Eigen::Index i = 0; i < sums.size(); ++i) values.push_back(exactly_summable(sums(i), limits(i % sums.rows())));
+    for (Eigen::Index i = 0; i < sums.size(); ++i)
+      numbers.push_back(in_grains(sums(i), limits(i % sums.rows())));
   }
-  Rider rider = Rider::of_sums(values);
+  Rider rider{wire::encode(numbers), add_whole_numbers};
   sum_all(std::move(parts), bins.size(), &rider);
 
-  const auto totals = wire::decode<std::vector<double>>(rider.value);
-  check(totals.size() == values.size(), "a sum has the size of its addends");
-  const double* next = totals.data();
-  const auto take = [&](Eigen::Index height) -> Small {
-    return Small::Map(std::exchange(next, next + height * bins.size()), height, bins.size());
-  };
-  Preview preview{take(rows.rows())};
-  for (int mode = 0; mode < layout().modes(); ++mode) preview.time_sums.push_back(take(limits.size()));
+  numbers = wire::decode<std::vector<int64_t>>(rider.value);
+  size_t next = 0;
+  Preview preview{rows, PerMode(layout().modes(), Small(limits.size(), bins.size()))};
+  for (double& entry : preview.rows.reshaped()) entry = std::bit_cast<double>(numbers.at(next++));
+  for (Small& sums : preview.time_sums) {
+    for (Eigen::Index i = 0; i < sums.size(); ++i)
+      sums(i) = numbers.at(next++) / kGrainsInLimit * limits(i % sums.rows());
+  }
   return preview;
 }
 

@@ -12,7 +12,8 @@ class QuickReader final : public Reader {
   QuickReader(Context context, Sifted sifted);
 
   bool is_exact() const override { return false; }
-  std::optional<Preview> preview(const Shards& shared, std::span<const OpenBin> bins, const Small& rows, const Eigen::VectorXd& limits) override;
+  std::optional<Preview> preview(const Shards& shared, std::span<const OpenBin> bins,
+                                 const Small& rows, const Eigen::VectorXd& limits) override;
   ModeSums sum(int mode, Shards& rows, std::span<const OpenBin> bins,
                const PerMode& grams) override;
 
@@ -20,7 +21,8 @@ class QuickReader final : public Reader {
   struct Parts;
 
   Parts own_parts(const Shards& rows, std::span<const OpenBin> bins) const;
-  Small own_time_sums(const Parts& parts, int mode, const Shards& rows, std::span<const OpenBin> bins) const;
+  Small own_time_sums(const Parts& parts, int mode, const Shards& rows,
+                      std::span<const OpenBin> bins) const;
   void sum_all(Parts parts, size_t open_bins, Rider* rider);
 
   std::vector<Sifted::Cell> cells_;

@@ -53,8 +53,9 @@ class Reader {
 
   // Collective, and before any sum(). `limits` bounds each column of a member's time sums. Only one
   // member may give a nonzero for each entry of `rows`. There is none if the reader is exact.
-  virtual std::optional<Preview> preview(const Shards& /*shared*/, std::span<const OpenBin> /*bins*/,
-                                         const Small& /*rows*/, const Eigen::VectorXd& /*limits*/) {
+  virtual std::optional<Preview> preview(const Shards& /*shared*/,
+                                         std::span<const OpenBin> /*bins*/, const Small& /*rows*/,
+                                         const Eigen::VectorXd& /*limits*/) {
     return std::nullopt;
   }
 

@@ -66,7 +66,8 @@ struct Foresight {
 // As far as a component's changes wait, they will make up for the shortfall of its rows. The
 // arguments are its products with the changes that are taken, and with all.
 Small share_taken(const VectorXd& of_taken, const VectorXd& of_all) {
-  const VectorXd shares = (of_all.array() > 0).select((of_taken.array() / of_all.array()).max(0).min(1), 0);
+  const VectorXd shares =
+      (of_all.array() > 0).select((of_taken.array() / of_all.array()).max(0).min(1), 0);
   return shares.asDiagonal();
 }
 
@@ -115,8 +116,8 @@ class Round {
     if (reader_.is_exact()) open_.redeal(context_);
   }
 
-  // A sum over a large team takes as many hops as the rest of a round. So if the step in time can be
-  // foreseen, the other modes do not wait for its sum. journal/calm-rounds.md has the figures.
+  // A sum over a large team takes as many hops as the rest of a round. So if the step in time can
+  // be foreseen, the other modes do not wait for its sum. journal/calm-rounds.md has the figures.
   void solve_all_modes() {
     std::optional<Preview> preview;
     if (may_foresee()) {
@@ -131,12 +132,14 @@ class Round {
     write(time_, time.stepped, VectorXd::Ones(rank_));
     book_time(time);
     for (size_t b = 0; b < open_.bins.size(); ++b) {
-      if (batch_.pieces_in(open_.bins[b].key) == 0) time.now.col(b) = time.previous.col(b).head(rank_);
+      if (batch_.pieces_in(open_.bins[b].key) == 0)
+        time.now.col(b) = time.previous.col(b).head(rank_);
     }
     follow_time(time.previous, time.now);
     const std::vector<int> modes = other_modes();
     const size_t together = reader_.is_exact() ? 1 : modes.size();
-    for (size_t first = 0; first < modes.size(); first += together) solve_together(std::span(modes).subspan(first, together));
+    for (size_t first = 0; first < modes.size(); first += together)
+      solve_together(std::span(modes).subspan(first, together));
   }
 
   // Mode 1 has the most rows to send, and those of the last mode are not sent back.
@@ -229,7 +232,8 @@ class Round {
 
   // For a step that is summed. Time moves first, so its untouched rows lack nothing.
   void book_time(const TimeStep& time) {
-    std::tie(batch_.energy, batch_.turnover, usual_) = std::tuple(time.figures(0), time.figures(1), time.figures(2));
+    std::tie(batch_.energy, batch_.turnover, usual_) =
+        std::tuple(time.figures(0), time.figures(1), time.figures(2));
     inner_ = time.stepped.totals.products.col(1);
     cache_.advance(time_, time.stepped.totals.move, VectorXd::Ones(rank_));
     for (size_t b = 0; b < open_.bins.size(); ++b) {
@@ -253,7 +257,9 @@ class Round {
     const Small& sums = preview.time_sums[time_];
     Matrix pull(open_.bins.size(), rank_);
     Matrix rows = pull;
-    const auto row_of = [&](Matrix& matrix, size_t b) { return Eigen::VectorXf::Map(matrix.row(b).data(), rank_); };
+    const auto row_of = [&](Matrix& matrix, size_t b) {
+      return Eigen::VectorXf::Map(matrix.row(b).data(), rank_);
+    };
     for (size_t b = 0; b < open_.bins.size(); ++b) {
       row_of(pull, b) = (sums.col(b) + pulls.col(b)).cast<float>();
       row_of(rows, b) = previous.col(b).cast<float>();
@@ -262,18 +268,29 @@ class Round {
 
     Foresight foresight{cache_, preview.rows, previous};
     for (size_t b = 0; b < open_.bins.size(); ++b) {
-      if (batch_.pieces_in(open_.bins[b].key) > 0) foresight.now.col(b) = row_of(rows, b).cast<double>();
+      if (batch_.pieces_in(open_.bins[b].key) > 0)
+        foresight.now.col(b) = row_of(rows, b).cast<double>();
     }
     const Small step = foresight.now - previous;
-    foresight.cache.advance(time_, {previous * previous.transpose(), previous * step.transpose(), step * step.transpose()}, VectorXd::Ones(rank_));
+    foresight.cache.advance(
+        time_,
+        {previous * previous.transpose(), previous * step.transpose(), step * step.transpose()},
+        VectorXd::Ones(rank_));
 
-    const auto product = [&](const Small& some) -> VectorXd { return some.cwiseProduct(foresight.now).rowwise().sum(); };
+    const auto product = [&](const Small& some) -> VectorXd {
+      return some.cwiseProduct(foresight.now).rowwise().sum();
+    };
     const ArrayXd energies = hadamard(cache_.grams()).diagonal();
     const double most = policy_.most_foreseen_energy * batch_.pieces * mean_energy(before_);
     for (int mode = 0; mode < time_; ++mode) {
-      foresight.lacking.emplace_back(foresight.cache.shortfall(mode) * share_taken(product(preview.time_sums[mode]), product(sums)));
-      const ArrayXd moves = foresight.cache.best_scales(mode, Small::Zero(rank_, rank_), foresight.lacking.back()).array() - 1;
-      const bool is_calm = (moves.abs() <= policy_.most_foreseen_scaling).all() && (moves.square() * energies).sum() <= most;
+      foresight.lacking.emplace_back(foresight.cache.shortfall(mode) *
+                                     share_taken(product(preview.time_sums[mode]), product(sums)));
+      const ArrayXd moves =
+          foresight.cache.best_scales(mode, Small::Zero(rank_, rank_), foresight.lacking.back())
+              .array() -
+          1;
+      const bool is_calm = (moves.abs() <= policy_.most_foreseen_scaling).all() &&
+                           (moves.square() * energies).sum() <= most;
       if (!is_calm) return std::nullopt;
     }
     return foresight;
@@ -288,7 +305,8 @@ class Round {
     write(time_, time.stepped, VectorXd::Ones(rank_));
     std::vector<VectorXd> scales;
     for (size_t i = 0; i < modes.size(); ++i) {
-      scales.push_back(cache_.best_scales(modes[i], Small::Zero(rank_, rank_), foresight.lacking[modes[i]] + steps[i].unsummed));
+      scales.push_back(cache_.best_scales(modes[i], Small::Zero(rank_, rank_),
+                                          foresight.lacking[modes[i]] + steps[i].unsummed));
       write(modes[i], steps[i], scales[i]);
     }
     if (context_.before_last_sum != nullptr) (*context_.before_last_sum)(next_.rows);
@@ -357,11 +375,13 @@ class Round {
     sum_totals(steps);
     PerMode lacking;
     for (size_t i = 0; i < modes.size(); ++i) {
-      const Small taken = reader_.is_exact() ? Small::Identity(rank_, rank_) : share_taken(steps[i].totals.products.col(0), inner_);
+      const Small taken = reader_.is_exact() ? Small::Identity(rank_, rank_)
+                                             : share_taken(steps[i].totals.products.col(0), inner_);
       lacking.emplace_back(cache_.shortfall(modes[i]) * taken + steps[i].unsummed);
     }
     for (size_t i = 0; i < modes.size(); ++i) {
-      const VectorXd scales = cache_.best_scales(modes[i], steps[i].totals.move.previous_by_previous, lacking[i]);
+      const VectorXd scales =
+          cache_.best_scales(modes[i], steps[i].totals.move.previous_by_previous, lacking[i]);
       write(modes[i], steps[i], scales);
       book_mode(modes[i], steps[i], scales);
     }
