@@ -1,5 +1,7 @@
 # Refusing before the memory limit
 
+Release 0.6.0 replaced the estimate and the reserve below with [prices and budgets](memory-budgets.md).
+
 ## The problem
 
 Release 0.3.0 refused batches while a node's resident memory was over 85% of its limit. That says nothing about what accepted work

@@ -1,5 +1,7 @@
 # Room for any minority, and nodes of unequal size
 
+Release 0.6.0 replaced the estimate and the reserve below with [prices and budgets](memory-budgets.md).
+
 Five bugs had two causes. Room was kept for one failed peer, where the promise is any minority. And what the tensor takes was known only to the
 nodes that held it, so the knowledge was gone just when it was needed: after their crash, or a restart of all.
 

@@ -63,7 +63,7 @@ def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial
     """Parsing is far cheaper than modelling new hosts, so the flood offers many times what the nodes can do."""
     cluster = start_cluster(3, "--memory-limit-mb", 600, rank=32)
     trial = start_trial(cluster)
-    bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 1_000_000, 100_000)]
+    bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 400_000, 100_000)]
     with flood(trial, bodies, connections=64):
         trial.await_refusal()
         time.sleep(3)

@@ -12,3 +12,5 @@
 survivors took all the cells and began a verification with no new peak. We did not lower the reserve, since nothing tells the fixed part of a rise from the rest, and the error would kill nodes.
 
 **Test:** Its script in `tests/known_issues/`.
+
+**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). A failure's headroom is now disk, so three nodes keep none in memory. The same stream reached 1.97M cells with a peak of 87% (one run). Test: `test_three_small_nodes_hold_more_than_a_million_cells`.

@@ -24,3 +24,5 @@ These were not built:
 
 **Tests:** `SmallReplacement.DISABLED_GetsNoRowsWhileTheOthersRecover` and `DISABLED_GetsNoTilesAfterAStopOfAll` in `simulation_test`, which are expected to fail. Both passed with the dropped fix.
 `GetsNoRowsAndNoTilesAfterAVersionWithoutTheOldMachine` shows that waiting for a version avoids the bug.
+
+**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). Each boot records its room. Copies go only to a node that has room for them, and the leader may spare an owner of tiles. Both tests are enabled.

@@ -33,15 +33,21 @@ std::vector<double> rooms_of(std::span<const NodeId> nodes, const ledger::Roster
 
 Prices::Prices(const MemoryPolicy& policy, size_t rank, size_t scouts, bool is_in_team)
     : policy_(policy),
-      dense_row_(
-          padded_bytes(rank) * (is_in_team ? policy.dense_copies_in_team : policy.dense_copies) +
-          padded_bytes(scouts) * (is_in_team ? policy.scout_copies_in_team : policy.scout_copies)),
+      dense_row_(padded_bytes(rank) *
+                 (is_in_team ? policy.dense_copies_in_team : policy.dense_copies)),
+      scout_row_(padded_bytes(scouts) *
+                 (is_in_team ? policy.scout_copies_in_team : policy.scout_copies)),
       packed_copies_(is_in_team ? policy.packed_copies_in_team : policy.packed_copies) {}
 
 double Prices::of(const Holdings& holdings) const {
   return policy_.cell_copies * holdings.cell_bytes + packed_copies_ * holdings.packed_row_bytes +
          policy_.label_bytes * holdings.labels + policy_.row_overhead_bytes * holdings.rows +
-         of_dense_rows(holdings.rows);
+         of_dense_rows(holdings);
+}
+
+double Prices::of_dense_rows(const Holdings& holdings) const {
+  const double sampled = policy_.cells_a_row_to_thin * holdings.rows / (holdings.cells + 1);
+  return holdings.rows * (dense_row_ + std::min(sampled, 1.0) * scout_row_);
 }
 
 double Prices::of_new_label() const { return of(kNewLabel); }

@@ -39,8 +39,9 @@ struct MemoryPolicy {
   double dense_copies_in_team = 2.75;
   double scout_copies = 1;
   double scout_copies_in_team = 1.5;
-  double row_overhead_bytes = 40;  // A row's indexes.
-  double label_bytes = 30;         // The lists and routes of each label that a node's cells name.
+  double cells_a_row_to_thin = 16;  // From here on, scouts have rows for a sample of the labels.
+  double row_overhead_bytes = 40;   // A row's indexes.
+  double label_bytes = 30;          // The lists and routes of each label that a node's cells name.
 
   double entry_bytes = 128;  // An entry takes this from its queue until a round has stored it.
 
@@ -69,6 +70,7 @@ struct Holdings {
   uint64_t packed_row_bytes = 0;
   uint64_t labels = 0;  // That its cells name.
   uint64_t rows = 0;    // That it owns.
+  uint64_t cells = 0;
 };
 
 class Prices {
@@ -76,12 +78,13 @@ class Prices {
   Prices(const MemoryPolicy& policy, size_t rank, size_t scouts, bool is_in_team);
 
   double of(const Holdings& holdings) const;
-  double of_dense_rows(uint64_t rows) const { return rows * dense_row_; }  // A part of that.
+  double of_dense_rows(const Holdings& holdings) const;  // A part of that.
   double of_new_label() const;
 
  private:
   const MemoryPolicy& policy_;
   double dense_row_;
+  double scout_row_;
   double packed_copies_;
 };
 

@@ -92,7 +92,7 @@ void MemoryWatch::look() {
   const std::optional<intake::Holdings> held = holdings();
   if (held) {
     price_ = prices().of(*held);
-    price_of_dense_rows_ = prices().of_dense_rows(held->rows);
+    price_of_dense_rows_ = prices().of_dense_rows(*held);
   }
   const std::optional<double> shares = held ? shares_like_own() : std::nullopt;
   const double room = cluster_room(excess_allowed_);
@@ -132,7 +132,8 @@ std::optional<intake::Holdings> MemoryWatch::holdings() const {
   const uint64_t labels = progress.stored_labels - progress.dead_labels;
   // Each label that it has met since the count may be new to the whole cluster.
   const uint64_t rows = counted_.rows + labels - std::min(labels, counted_.labels);
-  return intake::Holdings{progress.stored_bytes - packed, packed, labels, rows};
+  return intake::Holdings{progress.stored_bytes - packed, packed, labels, rows,
+                          progress.stored_cells};
 }
 
 // How many shares like its own make the tensor. One that is far below an even share cannot tell.

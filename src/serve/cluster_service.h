@@ -38,7 +38,7 @@ struct NodeMetrics {
   uint64_t row_bytes = 0;
   uint64_t memory_bytes = 0;
   uint64_t peak_memory_bytes = 0;
-  uint64_t needed_memory_bytes = 0;  // For a refresh, once it has taken over from a failed peer.
+  uint64_t needed_memory_bytes = 0;  // The limit at which the cluster would be full.
   uint64_t disk_bytes = 0;
   uint64_t control_bytes_sent = 0;  // These three add up to peer_bytes_sent.
   uint64_t round_bytes_sent = 0;
