@@ -21,7 +21,7 @@ def test_a_young_tensor_is_not_gathered_on_a_node_that_cannot_hold_it(start_clus
 
 def test_nor_is_one_of_rank_1_whose_rows_are_mostly_padding(start_cluster: StartCluster) -> None:
     cluster = start_cluster(5, "--memory-limit-mb", 300, "--modes", 5, rank=1)
-    body = "mode1,mode2,mode3,mode4,mode5,value\n" + "".join(f"{i},{i},{i},{i},0,1\n" for i in range(260_000))
+    body = "mode1,mode2,mode3,mode4,mode5,value\n" + "".join(f"{i},{i},{i},{i},0,1\n" for i in range(320_000))
     latest(cluster, eventually("a 200", lambda: ask(cluster, "PUT", "/v1/batches/p/0", body).json().get("version")))
     assert max(map(peak_bytes, cluster.nodes)) < 300 * MIB
 

@@ -33,10 +33,9 @@ std::vector<double> rooms_of(std::span<const NodeId> nodes, const ledger::Roster
 
 Prices::Prices(const MemoryPolicy& policy, size_t rank, size_t scouts, bool is_in_team)
     : policy_(policy),
-      dense_row_(padded_bytes(rank) *
-                 (is_in_team ? policy.dense_copies_in_team : policy.dense_copies)),
-      scout_row_(padded_bytes(scouts) *
-                 (is_in_team ? policy.scout_copies_in_team : policy.scout_copies)),
+      dense_row_(
+          padded_bytes(rank) * (is_in_team ? policy.dense_copies_in_team : policy.dense_copies) +
+          padded_bytes(scouts) * (is_in_team ? policy.scout_copies_in_team : policy.scout_copies)),
       packed_copies_(is_in_team ? policy.packed_copies_in_team : policy.packed_copies) {}
 
 double Prices::of(const Holdings& holdings) const {
@@ -46,8 +45,8 @@ double Prices::of(const Holdings& holdings) const {
 }
 
 double Prices::of_dense_rows(const Holdings& holdings) const {
-  const double sampled = policy_.cells_a_row_to_thin * holdings.rows / (holdings.cells + 1);
-  return holdings.rows * (dense_row_ + std::min(sampled, 1.0) * scout_row_);
+  const double unpacked = policy_.cells_a_row_to_thin * holdings.rows / (holdings.cells + 1.0);
+  return holdings.rows * dense_row_ * std::clamp(unpacked, policy_.least_unpacked_share, 1.0);
 }
 
 double Prices::of_new_label() const { return of(kNewLabel); }

@@ -39,9 +39,14 @@ struct MemoryPolicy {
   double dense_copies_in_team = 2.75;
   double scout_copies = 1;
   double scout_copies_in_team = 1.5;
-  double cells_a_row_to_thin = 16;  // From here on, scouts have rows for a sample of the labels.
-  double row_overhead_bytes = 40;   // A row's indexes.
-  double label_bytes = 30;          // The lists and routes of each label that a node's cells name.
+
+  // With more cells for each row than this, a refresh unpacks only its core and a sample. It is
+  // then given a falling share of those copies. A core that needs more spills.
+  double cells_a_row_to_thin = 16;
+  double least_unpacked_share = 1.0 / 3;
+
+  double row_overhead_bytes = 40;  // A row's indexes.
+  double label_bytes = 30;         // The lists and routes of each label that a node's cells name.
 
   double entry_bytes = 128;  // An entry takes this from its queue until a round has stored it.
 
@@ -84,7 +89,6 @@ class Prices {
  private:
   const MemoryPolicy& policy_;
   double dense_row_;
-  double scout_row_;
   double packed_copies_;
 };
 

@@ -27,6 +27,14 @@ TEST(MemoryPlan, AShareAndAllBudgetsFitTheLimitHoweverFullTheRoomIs) {
   }
 }
 
+// These are about a day of the standard stream, whose heap peaked at 1,270 MB.
+TEST(Prices, OfALargeTensorAreNearWhatItTakes) {
+  const Holdings day{200'000'000, 190'000'000, 2'700'000, 2'700'000, 300'000'000};
+  const double price = Prices(kUsual, 32, 32, /*is_in_team=*/false).of(day);
+  EXPECT_GT(price, 1270e6);
+  EXPECT_LT(price, 1.25 * 1270e6);
+}
+
 class ClusterRoom : public testing::Test {
  protected:
   void found(const std::vector<uint64_t>& rooms) {
