@@ -6,6 +6,7 @@
 
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
+#include "cp/update/judge.h"
 #include "cp/update_policy.h"
 #include "tensor/loops.h"
 
@@ -16,22 +17,8 @@ using factors::Word;
 using tensor::Index;
 using tensor::LabelSet;
 using tensor::Matrix;
-using Weights = Eigen::Array<float, 1, Eigen::Dynamic>;
 
-// Rows are worked on this many at a time, so that they stay in the processor's cache.
-constexpr size_t kChunkRows = 256;
 constexpr size_t kPartsPerThread = 4;
-
-auto row_of(const Matrix& a, size_t i) { return Weights::Map(a.row(i).data(), a.cols()); }
-auto row_of(Matrix& a, size_t i) { return Weights::Map(a.row(i).data(), a.cols()); }
-
-Weights weights_of(const Eigen::VectorXd& values) { return values.transpose().cast<float>(); }
-
-// to += from, with each column times its weight.
-void add_scaled(const Matrix& from, const Eigen::VectorXd& by, Matrix& to) {
-  const Weights weights = weights_of(by);
-  for (size_t i = 0; i < to.rows(); ++i) row_of(to, i) += row_of(from, i) * weights;
-}
 
 // The small matrices of one step.
 struct Rule {
@@ -56,7 +43,7 @@ struct Rule {
     Eigen::ArrayXd shrinkage = unsummed.diagonal().cwiseProduct(inverse_diagonal(normal));
     const Eigen::VectorXd matters = (shrinkage.abs() > tolerance).cast<double>();
     unsummed *= matters.asDiagonal();
-    if_left = weights_of(1 + shrinkage * matters.array());
+    if_left = 1 + shrinkage * matters.array();
   }
 
   Small normal;
@@ -66,41 +53,8 @@ struct Rule {
   double tolerance;
   Small damping;
   Small unsummed = Small::Zero(normal.rows(), normal.cols());
-  Weights if_left;  // About the scale of a row that is left alone.
-  Weights norms = weights_of(normal.diagonal().cwiseAbs().cwiseSqrt());
-  Weights inverse_norms = weights_of(cp::inverse_norms(normal));
-};
-
-// A row that is worked on.
-struct Chosen {
-  static constexpr Index kNotNamed = tensor::Dictionary::kAbsent;
-
-  Key key;
-  Index place;         // Among the layout's own labels.
-  const Word* packed;  // Null if it does not exist yet.
-};
-
-// What one thread holds of some rows.
-struct Chunk {
-  std::span<const Chosen> rows;
-  std::vector<Key> keys;
-  Matrix previous, now, news, pull, spare;
-  Matrix missed;  // What the open sums had missed, times the rows of their bins.
-
-  struct OfBin {
-    Matrix changes, active, all;
-  };
-  std::vector<OfBin> open;
-
-  void pick(const Sums& from, Matrix& to) const {
-    to.reset(rows.size(), previous.cols());
-    for (size_t i = 0; from.rows.rows() > 0 && i < rows.size(); ++i) {
-      const Index place = rows[i].place;
-      if (place == Chosen::kNotNamed) continue;
-      std::copy_n(from.rows.row(from.labels ? (*from.labels)[place] : place).data(), to.stride(),
-                  to.row(i).data());
-    }
-  }
+  Eigen::VectorXd if_left;  // About the scale of a row that is left alone.
+  Eigen::VectorXd norms = normal.diagonal().cwiseAbs().cwiseSqrt();
 };
 
 class Stepper {
@@ -116,12 +70,14 @@ class Stepper {
         bins_(bins),
         dense_(dense),
         rule_(context.settings, model_.summary, mode_, input.cache, bins_, options),
-        time_norms_(input.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt()) {}
+        time_norms_(input.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt()) {
+    if (options.period) judge_.emplace(policy_, input, bins, *options.period);
+  }
 
   Stepped run() && {
-    if (options_.period) judge_sizes();
+    if (judge_) stepped_.verdicts = judge_->by_size();
     const std::vector<Chosen> rows = choose_rows();
-    const size_t chunks = tensor::divide_up(rows.size(), kChunkRows);
+    const size_t chunks = tensor::divide_up(rows.size(), Chunk::kRows);
     const size_t parts = std::min<size_t>(chunks, kPartsPerThread * thread_count());
     totals_.assign(parts, stepped_.totals);
     stepped_.rows.resize(parts);
@@ -131,10 +87,9 @@ class Stepper {
     parallel_for(parts, [&](size_t part, int slot) {
       Chunk& chunk = by_slot[slot];
       for (size_t i = part; i < chunks; i += parts) {
-        load(tensor::slice(rows, i * kChunkRows, kChunkRows), chunk);
+        load(tensor::slice(rows, i * Chunk::kRows, Chunk::kRows), chunk);
         solve(chunk);
-        keep_sums(chunk, part);
-        if (options_.period) count_rows(chunk, totals_[part].counts);
+        keep_sums(chunk, judge(chunk, part), part);
         keep_rows(chunk, part);
       }
     });
@@ -148,22 +103,6 @@ class Stepper {
 
  private:
   bool rebuilds() const { return options_.aligns && options_.period; }
-
-  // The verdicts that the rows' sizes before the step give.
-  void judge_sizes() {
-    stepped_.verdicts.resize(own_.keys().size());
-    const double cell = mean_energy(model_.summary);
-    for_each_row(stepped_.verdicts.size(), [&](size_t place) {
-      const double energy = own_.energy(place);
-      if (energy <= policy_.least_peer * rule_.unit) return;
-      Verdict& verdict = stepped_.verdicts[place] = kAudible;
-      if (energy >= policy_.least_strong * rule_.unit) verdict |= kStrong;
-      if (energy >= policy_.least_read * rule_.unit && own_.loudness(place) >= policy_.least_loud)
-        verdict |= kLoud;
-      const double burst = policy_.burst * energy / cell;
-      if (mode_ == 0 && burst >= 1) verdict |= std::min(std::ilogb(burst), kNoBurst) << kBurstShift;
-    });
-  }
 
   // The places of the rows that the changes pull at hard enough.
   LabelSet pulled_rows() const {
@@ -240,16 +179,7 @@ class Stepper {
   }
 
   void load(std::span<const Chosen> rows, Chunk& chunk) const {
-    chunk.rows = rows;
-    chunk.keys.resize(rows.size());
-    for (const Chosen& row : rows) __builtin_prefetch(row.packed);
-    chunk.previous.reset(rows.size(), context_.settings.rank);
-    for (size_t i = 0; i < rows.size(); ++i) {
-      chunk.keys[i] = rows[i].key;
-      if (rows[i].packed != nullptr)
-        factors::unpack_row(rows[i].packed, chunk.previous.cols(), chunk.previous.row(i).data());
-    }
-    scale_columns(chunk.previous, as_vector(model_.summary.scales[mode_]));
+    chunk.start(rows, as_vector(model_.summary.scales[mode_]));
     chunk.pick(sums_.rest, chunk.news);
     if (options_.aligns) chunk.missed.reset(rows.size(), chunk.news.cols());
     for (size_t b = 0; b < bins_.size(); ++b) {
@@ -294,83 +224,19 @@ class Stepper {
     rule_.solver.step(chunk.pull, chunk.now);
   }
 
-  // Which rows the changes until the next flush may move much. Those are taken to be like the last
-  // ones, or like the open bins' cells. They move a row twice over, since the bin's row grows too.
-  std::vector<bool> find_restless(const Chunk& chunk, double period) const {
-    const auto norm = [](const auto& row) { return row.matrix().norm(); };
-    std::vector<float> moves(chunk.keys.size());
-    for (size_t b = 0; b < bins_.size(); ++b) {
-      const OpenBin& bin = bins_[b];
-      if (!bin.is_summed() || bin.idle > 0 || bin.energy <= 0) continue;
-      const double growth = std::min(period / bin.energy, 1 / policy_.least_fill);
-      const Weights weights =
-          2 * rule_.inverse_norms *
-          weights_of(
-              ((1 + growth / 2) * bin.row.cwiseAbs()).cwiseMax(policy_.least_fill * time_norms_));
-      // A component that has yet to begin the bin may fill it at any time.
-      const Weights leap =
-          rule_.inverse_norms *
-          weights_of((policy_.leap * time_norms_ - bin.row.cwiseAbs()).cwiseMax(0));
-      const Weights of_all = leap.max(growth * weights);
-      for (size_t i = 0; i < moves.size(); ++i) {
-        moves[i] += std::max<float>(norm(row_of(chunk.open[b].changes, i) * weights),
-                                    norm(row_of(chunk.open[b].all, i) * of_all));
-      }
+  // Outside a flush every row counts as restless.
+  Verdicts judge(const Chunk& chunk, size_t part) {
+    Verdicts verdicts(chunk.rows.size(), kRestless);
+    if (!judge_) return verdicts;
+    verdicts = judge_->by_step(chunk, totals_[part].counts);
+    for (size_t i = 0; i < verdicts.size(); ++i) {
+      const Index place = chunk.rows[i].place;
+      if (place != Chosen::kNotNamed) stepped_.verdicts[place] |= verdicts[i];
     }
-    const double least = std::sqrt(policy_.least_restless * rule_.unit);
-    std::vector<bool> restless(moves.size());
-    for (size_t i = 0; i < moves.size(); ++i) {
-      const float move = std::max(moves[i], norm(row_of(chunk.news, i) * rule_.inverse_norms));
-      const float size = norm(row_of(chunk.now, i) * rule_.norms);
-      restless[i] = move > policy_.restless_move * size && size + move > least;
-    }
-    return restless;
+    return verdicts;
   }
 
-  void count_rows(const Chunk& chunk, Small& counts) const {
-    const auto energy = [&](const auto& row) { return (row * rule_.norms).square().sum(); };
-    const auto was_restless = [&](Key key) {
-      return std::ranges::any_of(bins_, [&](auto& bin) { return bin.active.contains(mode_, key); });
-    };
-    for (size_t i = 0; i < chunk.keys.size(); ++i) {
-      const double had = energy(row_of(chunk.previous, i));
-      if (had < policy_.least_read * rule_.unit) continue;
-      ++counts(StepTotals::kRead);
-      counts(StepTotals::kSurprises) +=
-          had >= policy_.least_strong * rule_.unit &&
-          energy(row_of(chunk.now, i) - row_of(chunk.previous, i)) >
-              policy_.surprising_move * policy_.surprising_move * had &&
-          !was_restless(chunk.keys[i]);
-    }
-    for (size_t b = 0; b < bins_.size(); ++b) {
-      if (bins_[b].state == OpenBin::State::kReread) count_missed(chunk, b, counts);
-    }
-  }
-
-  void count_missed(const Chunk& chunk, size_t b, Small& counts) const {
-    const Weights in_bin = weights_of(bins_[b].row) * rule_.inverse_norms;
-    for (size_t i = 0; i < chunk.keys.size(); ++i) {
-      const float size = (row_of(chunk.now, i) * rule_.norms).matrix().norm();
-      if (size * size < policy_.least_read * rule_.unit) continue;
-      const float missed = (row_of(chunk.missed, i) * rule_.inverse_norms).matrix().norm() / size;
-      const float open = (row_of(chunk.open[b].all, i) * in_bin).matrix().norm() / size;
-      counts(StepTotals::kCorrected) += missed > policy_.missed;
-      counts(StepTotals::kSuspect) +=
-          open > policy_.least_open_share && missed * (1 - open) > policy_.missed * open;
-    }
-  }
-
-  void keep_sums(Chunk& chunk, size_t part) {
-    const std::vector<bool> restless = options_.period ? find_restless(chunk, *options_.period)
-                                                       : std::vector(chunk.keys.size(), true);
-    for (size_t i = 0; options_.period && i < restless.size(); ++i) {
-      if (chunk.rows[i].place == Chosen::kNotNamed) continue;
-      const bool is_audible =
-          (row_of(chunk.now, i) * rule_.norms).square().sum() >= policy_.least_peer * rule_.unit;
-      stepped_.verdicts[chunk.rows[i].place] |= restless[i]  ? kRestless | kAudible
-                                                : is_audible ? kAudible
-                                                             : 0;
-    }
+  void keep_sums(Chunk& chunk, const Verdicts& verdicts, size_t part) {
     const Eigen::VectorXd weights =
         inverse_diagonal(rule_.normal).cwiseProduct(time_norms_.cwiseAbs2());
     for (size_t b = 0; b < bins_.size(); ++b) {
@@ -384,29 +250,33 @@ class Stepper {
                                std::bit_and());
       }
       scale_columns(sums, bins_[b].scales[mode_].cwiseInverse());
-      for (const Index i : kept.indexes())
-        (rebuilds() && !restless[i] ? resting_ : active_)[b][part].add(chunk.keys[i], sums.row(i));
+      for (const Index i : kept.indexes()) {
+        const bool rests = rebuilds() && (verdicts[i] & kRestless) == 0;
+        (rests ? resting_ : active_)[b][part].add(chunk.keys[i], sums.row(i));
+      }
     }
   }
 
   void keep_rows(Chunk& chunk, size_t part) {
     const LabelSet pulled = LabelSet::nonzero(chunk.news);
+    std::optional<Eigen::Array<bool, Eigen::Dynamic, 1>> is_off;
+    if (options_.aligns) {
+      chunk.spare = chunk.now;
+      add_scaled(chunk.previous, -rule_.if_left, chunk.spare);
+      is_off = row_norms(chunk.spare, rule_.norms).square() >
+               row_norms(chunk.previous, rule_.tolerance * rule_.norms).square() +
+                   static_cast<float>(policy_.least_move * rule_.unit);
+    }
     for (size_t i = 0; i < chunk.keys.size(); ++i) {
-      auto previous = row_of(chunk.previous, i);
-      auto now = row_of(chunk.now, i);
-      const bool moves =
-          pulled.contains(i) || is_forced(chunk.rows[i].place) ||
-          (options_.aligns &&
-           ((now - previous * rule_.if_left) * rule_.norms).square().sum() >
-               (previous * rule_.norms).square().sum() * rule_.tolerance * rule_.tolerance +
-                   policy_.least_move * rule_.unit);
-      if (!moves) {
-        previous = now = 0;
+      const Index place = chunk.rows[i].place;
+      if (!pulled.contains(i) && !is_forced(place) && !(is_off && (*is_off)[i])) {
+        std::ranges::fill(chunk.previous.row(i), 0.0F);
+        std::ranges::fill(chunk.now.row(i), 0.0F);
         continue;
       }
       stepped_.rows[part].add(chunk.keys[i], chunk.now.row(i));
-      const Index place = chunk.rows[i].place;
-      if (dense_ != nullptr && place != Chosen::kNotNamed) row_of(*dense_, place) = now;
+      if (dense_ != nullptr && place != Chosen::kNotNamed)
+        std::ranges::copy(chunk.now.row(i), dense_->row(place).begin());
     }
 
     auto& [move, products, counts] = totals_[part];
@@ -448,6 +318,7 @@ class Stepper {
   Matrix* const dense_;
   const Rule rule_;
   const Eigen::VectorXd time_norms_;
+  std::optional<Judge> judge_;  // Only a flush has one.
   Stepped stepped_{{context_.settings.rank, bins_.size()}, rule_.unsummed};
 
   // Each has an item for each part of the work, and the last two have that for each open bin.
