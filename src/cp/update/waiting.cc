@@ -56,8 +56,18 @@ struct Waiting {
 
 namespace {
 
+double surprises(const Model& model) { return model.upkeep.surprises.value_or(0); }
+
 double most_waiting(const UpdatePolicy& policy, const Model& model) {
-  return model.patience * policy.allowances * allowance(model.summary);
+  const double usual = policy.allowances * allowance(model.summary);
+  const double unsurprising =
+      surprises(model) > 0 ? policy.most_surprises / surprises(model) : HUGE_VAL;
+  return std::min(model.patience * usual, std::max(unsurprising, policy.least_patience * usual));
+}
+
+// Whether even the shortest wait has too many surprises.
+bool is_erratic(const UpdatePolicy& policy, const Model& model) {
+  return surprises(model) * most_waiting(policy, model) > 2 * policy.most_surprises;
 }
 
 // After a flush that led from `before` to `after`.
@@ -69,10 +79,7 @@ double next_patience(const UpdatePolicy& policy, const Model& before, const Mode
   // A flush that came early, and gained little, says nothing against the present patience.
   const double factor = std::max(filled * std::min(room, policy.most_rise), std::min(room, 1.0));
   if (!std::isfinite(factor)) return before.patience;
-  const double most =
-      policy.most_surprises / (after.upkeep.surprises.value_or(0) * most_waiting(policy, before));
-  return std::clamp(before.patience * std::min(factor, most), policy.least_patience,
-                    policy.most_patience);
+  return std::clamp(before.patience * factor, policy.least_patience, policy.most_patience);
 }
 
 // The patience with which every member could afford a flush, judging by one of these changes.
@@ -116,47 +123,65 @@ Model take_in_small(Context context, const Model& model, const Cells& changes, c
 Sifted sift_for(Context context, Model& model, const Cells& changes, size_t batches) {
   const UpdatePolicy& policy = *context.settings.update;
   if (!changes.empty()) model.settled = Settled::fitted(model.settled, changes.labels());
-  const bool is_erratic =
-      model.upkeep.surprises.value_or(0) * most_waiting(policy, model) > 2 * policy.most_surprises;
   // After a few changes that have all been solved, a pause needs no flush.
   const bool is_few =
       !is_waiting(model) && changes.pieces() < policy.least_pieces * context.settings.effort;
-  return sift(context.settings.modes, changes, is_erratic || is_few ? nullptr : model.settled.get(),
+  return sift(context.settings.modes, changes,
+              is_erratic(policy, model) || is_few ? nullptr : model.settled.get(),
               sample_step(policy, model, changes, batches),
               mix(model.summary.nonzeros) + (context.team.seat() << 32));
 }
 
-// Gives the changes a quick round, and holds them for the flush.
-Model hold(Context context, const Model& model, const Cells& changes, QuickReader& reader) {
-  const Batch& batch = reader.batch();
-  if (batch.pieces == 0) return model;
-  Model next = quick_round(context, model, reader);
+// Holds the changes of the round that led from `model` to `next`, for the flush.
+Model hold(Context context, const Model& model, const Cells& changes, Model next, bool has_unread) {
+  if (next.open == model.open) return next;  // No member had any.
   Waiting waiting =
       model.waiting ? *model.waiting : Waiting{context.settings.update, base_of(model)};
   waiting.held.push_back(std::make_shared<const Cells>(changes));
   waiting.books.add(Books::of(next.summary), 1);
   waiting.books.add(Books::of(model.summary), -1);
-  waiting.has_unread |=
-      std::ranges::min(std::span(batch.unsettled).first(context.settings.modes - 1)) < batch.pieces;
+  waiting.has_unread |= has_unread;
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return next;
 }
 
+Model take_in_quickly(Context context, const Model& model, const Cells& changes,
+                      QuickReader& reader) {
+  const Batch& batch = reader.batch();
+  const double read =
+      std::ranges::min(std::span(batch.unsettled).first(context.settings.modes - 1));
+  return hold(context, model, changes, quick_round(context, model, reader), read < batch.pieces);
+}
+
 Model take_in_large(Context context, Model model, const Cells& changes) {
   const UpdatePolicy& policy = *context.settings.update;
-  std::optional<QuickReader> reader(std::in_place, context, sift_for(context, model, changes, 1));
+  std::optional<QuickReader> reader;
+  double pieces = changes.pieces();
+  if (is_erratic(policy, model) && !is_waiting(model)) {
+    context.team.sum({&pieces, 1});
+  } else {
+    pieces = reader.emplace(context, sift_for(context, model, changes, 1)).batch().pieces;
+  }
   // A large batch is a flush by itself, unless another may be under way.
-  const double size = reader->batch().pieces * mean_energy(model.summary);
-  if (size < policy.largest_batch * most_waiting(policy, model) || size == 0 ||
-      flush_urgency(model) >= 1 || awaits_flush(model) ||
-      (model.waiting && !model.waiting->held.empty()))
-    return hold(context, model, changes, *reader);
+  const double size = pieces * mean_energy(model.summary);
+  const double period = most_waiting(policy, model);
+  if (size < policy.largest_batch * period || size == 0 || flush_urgency(model) >= 1 ||
+      awaits_flush(model) || (model.waiting && !model.waiting->held.empty())) {
+    return reader ? take_in_quickly(context, model, changes, *reader)
+                  : hold(context, model, changes, round(context, model, changes), false);
+  }
   reader.reset();
-  model =
-      flush_round(context, model, changes, {},
-                  {std::max(most_waiting(policy, model), size), 1, residual_energy(model.summary)});
+  model = flush_round(context, model, changes, {},
+                      {std::max(period, size), 1, residual_energy(model.summary)});
   model.waiting = std::make_shared<const Waiting>(Waiting{context.settings.update, base_of(model)});
   return model;
+}
+
+// The changes of so many batches that came during a flush.
+Model take_in_again(Context context, Model model, const Cells& changes, size_t batches) {
+  if (is_erratic(*context.settings.update, model)) return take_in_large(context, model, changes);
+  QuickReader reader(context, sift_for(context, model, changes, batches));
+  return take_in_quickly(context, model, changes, reader);
 }
 
 Model take_in(Context context, const Model& model, const Cells& changes, const Cells* all) {
@@ -262,9 +287,8 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
     after.patience =
         std::min(next_patience(*context.settings.update, before, after), most_patience);
   if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size()) {
-    const Cells later = live.waiting->changes(context.settings.modes, seen);
-    QuickReader reader(context, sift_for(context, after, later, live.waiting->held.size() - seen));
-    after = hold(context, after, later, reader);
+    after = take_in_again(context, after, live.waiting->changes(context.settings.modes, seen),
+                          live.waiting->held.size() - seen);
   }
   after.summary.accounts = accounts;
   after.summary.next_id = live.summary.next_id;
