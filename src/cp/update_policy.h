@@ -46,7 +46,7 @@ struct UpdatePolicy {
   double least_restless = 0.005;
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
-  double least_strong = 10;  // The energy of a strong row. See settled.h.
+  double least_strong = 40;  // The energy of a strong row. See settled.h.
   double burst = 0.09;  // One batch's cells that have this share of a source's energy cannot wait.
   double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
   // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
@@ -89,7 +89,8 @@ struct UpdatePolicy {
   // Those sums follow the other modes only column by column. Components that nearly coincide would
   // magnify that error, so their differences get this ridge.
   double aligning_ridge = 0.01;
-  double most_pull = 0.05;  // One round's rows may move an open bin's row by this share of it.
+  // One round's rows may move an open bin's row by this share of its column's norm.
+  double most_pull = 0.05;
 
   // Checks of the hosts (hosts.h). A row lags if it is off by the first share, and the second share
   // of the read rows may.

@@ -196,7 +196,9 @@ class Round {
       const ArrayXd share = previous.col(b).head(rank_).array().square() *
                             inverse_diagonal(cache_.grams()[time_]).array();
       // Rows and time pull at each other, so an error in the open sums must not feed on itself.
-      const ArrayXd most = policy_.most_pull * bin.row.cwiseAbs().cwiseProduct(normal.diagonal());
+      const ArrayXd most =
+          policy_.most_pull *
+          cache_.grams()[time_].diagonal().cwiseAbs().cwiseSqrt().cwiseProduct(normal.diagonal());
       pulls.col(b) =
           damping * ((1 - share).max(0) * bin.pull.array().min(most).max(-most)).matrix();
       bin.pull.setZero();
