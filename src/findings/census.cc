@@ -45,7 +45,9 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
   for (const tensor::Tile& tile : reader.store.tiles()) now.tiles.push_back(tile.range);
   const bool is_recount = changes != nullptr && leads_to(now, *changes);
   std::optional<BusyHosts> adopted = std::exchange(adopted_, {});
+  const std::atomic<bool>* const stop = stop_;
   if (!is_recount) *this = {};
+  stop_ = stop;
   if (adopted) busy_ = *std::move(adopted);
   basis_ = std::move(now);
   crowds_.update(reader.labels[kDst]);
@@ -65,6 +67,7 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
     const tensor::LabelSet selected = reader.set_of(kSrc, keys);
     count(reader, &selected);
   }
+  if (stop_ != nullptr && *stop_) basis_.reset();
   return is_recount;
 }
 
@@ -74,7 +77,9 @@ void Census::count(const FibreReader& reader, const tensor::LabelSet* sources) {
   while (by_tile.size() < tiles)
     by_tile.push_back(
         {{callers_, reader, sources != nullptr}, reader.terms.bytes_of_one_use() / tiles});
-  parallel_for(tiles, [&](size_t i, int /*slot*/) { count(reader, i, sources, by_tile[i]); });
+  parallel_for(tiles, [&](size_t i, int /*slot*/) {
+    if (stop_ == nullptr || !*stop_) count(reader, i, sources, by_tile[i]);
+  });
   for (Finds& finds : by_tile) {
     finds.callers.finish();
     scans_.add(std::move(finds.scans));

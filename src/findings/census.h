@@ -15,6 +15,10 @@ class Census {
   // for the store's digest. So no move, recovery or expiry can spoil a count.
   bool update(const FibreReader& reader, const tensor::Cells* changes);
 
+  // An update stops early once this is set, and the next then counts everything anew.
+  void stop_on(const std::atomic<bool>* flag) { stop_ = flag; }
+  bool is_complete() const { return basis_.has_value(); }
+
   // Takes these in place of its own, which the next update might have to count in all cells.
   void adopt(BusyHosts busy) { adopted_ = std::move(busy); }
 
@@ -45,6 +49,7 @@ class Census {
   void for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const;
 
   std::optional<Basis> basis_;
+  const std::atomic<bool>* stop_ = nullptr;
   Crowds crowds_;
   BusyHosts busy_;
   std::optional<BusyHosts> adopted_;

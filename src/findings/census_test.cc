@@ -140,6 +140,22 @@ TEST(Census, SendsAsLittleForASmallChangeWhateverTheTensor) {
   }
 }
 
+TEST(Census, AllGiveUpIfOneIsStoppedAndTheNextSurveyIsWhole) {
+  const Traffic traffic = busy_day(100);
+  study::run_team(3, [&](Team& team) {
+    CellStore store = traffic.store();
+    store.recut(tiles_of(team));
+    DeepSurveyor surveyor;
+    const std::atomic<bool> stop = team.seat() == 1;
+    const Surveyed stopped = surveyor.survey_all(team, store, {}, {}, nullptr, &stop);
+    const tensor::Cells changes = apply_own(step_of(30), team, store);
+    const Surveyed whole = surveyor.survey_all(team, store, {}, {}, &changes);
+    EXPECT_EQ(sorted(whole), sorted(full_survey(team, store)));
+    EXPECT_FALSE(stopped.scope.is_full());
+    EXPECT_TRUE(compare(book_of(whole), stopped).ended.empty());
+  });
+}
+
 TEST(Census, FindsTheSureCallersThatItHasNoMemoryFor) {
   Traffic traffic;
   traffic.add_noise(1, 80'000, kHours);

@@ -39,13 +39,17 @@ std::set<Key> moving_addresses(const Book& book) {
 }  // namespace
 
 Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, const Book& book,
-                                  const Terms& terms, const tensor::Cells* changes) {
+                                  const Terms& terms, const tensor::Cells* changes,
+                                  const std::atomic<bool>* stop) {
   const FibreReader reader(store, terms);
+  census_.stop_on(stop);
   if (census_.update(reader, changes)) {
     beacons_.forget(keys_named(*changes, flows::kDst));
   } else {
     beacons_ = {};
   }
+  const std::vector stopped = team.gather(census_.is_complete() ? 0U : 1U);
+  if (team.agree(std::ranges::count(stopped, 1U) > 0)) return {.scope = {std::vector<Key>()}};
   DeltaTeam for_scans(team, messages_[0]);
   DeltaTeam for_shares(team, messages_[1]);
   DeltaTeam for_beacons(team, messages_[2]);

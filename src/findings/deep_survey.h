@@ -11,9 +11,11 @@ namespace tidecp::findings {
 class DeepSurveyor {
  public:
   // Finds everything, with exact counts. Given the `changes` since the last full survey, its work
-  // and its traffic follow those.
+  // and its traffic follow those. If any member's `stop` is set in time, it gives up, and its scope
+  // is empty.
   Surveyed survey_all(Team& team, const tensor::CellStore& store, const Book& book,
-                      const Terms& terms = {}, const tensor::Cells* changes = nullptr);
+                      const Terms& terms = {}, const tensor::Cells* changes = nullptr,
+                      const std::atomic<bool>* stop = nullptr);
 
   // Finds the beacons of some destinations, unless those are crowded. It judges them again in each
   // such survey, until they have a beacon or a few bins have passed.

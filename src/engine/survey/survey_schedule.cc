@@ -1,5 +1,7 @@
 #include "engine/survey/survey_schedule.h"
 
+#include <tuple>
+
 #include "findings/policy.h"
 
 namespace tidecp::engine {
@@ -39,9 +41,12 @@ void SurveySchedule::note_time(const Situation& now) {
   longest_time_ = std::max(longest_time_, took);
 }
 
-// However fast the hours pass, each is counted before it leaves the window.
+// However fast the hours pass, each is counted before it leaves the window, unless it came in a
+// backlog.
 bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
-  const Duration pause = std::max(std::min(recent_time_ - std::min(recent_time_, longest_time_), rest / kPolicy.idle_haste), kPolicy.least_pause);
+  const Duration pause = std::max(
+      std::min(recent_time_ - std::min(recent_time_, longest_time_), rest / kPolicy.idle_haste),
+      kPolicy.least_pause);
   if (now.quiet >= pause) return full_.is_due(now.now, least_rest(now) / kPolicy.idle_haste);
   const bool is_leaving = counted_time_ && now.surveys.window_start >= *counted_time_ &&
                           now.surveys.window_start != Key();
@@ -74,18 +79,27 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   const uint64_t stamp = now.stamp + mix(now.surveys.history);
   if (std::exchange(stamp_, stamp) != stamp) note_change();
   note_time(now);
+  if (now.loading) counted_time_.reset();
+  if (std::exchange(given_up_, now.surveys.given_up) != now.surveys.given_up) {
+    std::tie(full_.at, counted_time_) = before_full_;
+    note_change();
+  }
   if (entries_ == 0) first_entries_at_ = now.now;
   if (now.surveys.quick_running) return {};
   if (const std::optional<SurveyDepth> depth = choose_deep(now)) {
+    Situation busy = now;
+    busy.quiet = {};
+    const bool is_for_pause = choose_deep(busy) != depth;
     beacons_ = {now.now, false};
     if (depth == SurveyDepth::kFull) {
+      before_full_ = {full_.at, counted_time_};
       full_ = beacons_;
       counted_time_ = std::max(current_time_, Key{0, now.surveys.window_start.low + 1});
     }
     first_entries_at_ = now.now;
     entries_ = 0;
     has_new_bin_ = false;
-    return {.deep = depth};
+    return {.deep = depth, .is_for_pause = is_for_pause};
   }
   // A short deep survey is worth the wait, since a quick one must follow it anyway.
   const bool waits = now.surveys.deep == SurveyState::Deep::kRunning &&

@@ -16,6 +16,7 @@ enum class SurveyDepth : uint8_t {
 struct SurveyStart {
   bool quick = false;
   std::optional<SurveyDepth> deep;
+  bool is_for_pause = false;  // The deep one gives up if many entries come.
 
   bool any() const { return quick || deep; }
   bool operator==(const SurveyStart&) const = default;
@@ -31,6 +32,7 @@ struct SurveyState {
   uint64_t listed = 0;             // The findings, as of that survey.
   uint64_t history = 0;            // It changes with the history, which may change the scores.
   Duration full_time{};            // Of all full surveys so far.
+  uint64_t given_up = 0;           // Of those.
   Key window_start;
   bool has_published = false;  // This attempt has.
 };
@@ -84,7 +86,9 @@ class SurveySchedule {
   Duration recent_time_{};           // Of the full surveys, less what has been forgiven,
   Duration full_time_{};             // and of all of them,
   Time noted_at_;                    // as of then.
-  Duration longest_time_{};  // So much is free, since every load ends with one long survey.
+  Duration longest_time_{};          // So much is free, since every load ends with one long survey.
+  std::pair<Time, std::optional<Key>> before_full_;  // What holds again if the last gives up.
+  uint64_t given_up_ = 0;
   std::optional<uint64_t> stamp_;
   bool has_published_ = false;
 };

@@ -48,6 +48,20 @@ TEST(SurveySchedule, TakesTheFirstPauseAtOnceButNotEachOfAFeedThatHasMany) {
   EXPECT_LE(ticks.size(), 9);
 }
 
+TEST(SurveySchedule, ASurveyThatGivesUpDoesNotPutOffTheNext) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 300'000'000};
+  std::vector<std::pair<int, bool>> full;
+  for (int second = 0; second < 700; ++second, now.now += 1s) {
+    schedule.note_round(1'000'000, {});
+    now.quiet = second == 500 ? 1s : 0s;
+    const SurveyStart start = schedule.take_start(now);
+    if (start.deep == SurveyDepth::kFull) full.emplace_back(second, start.is_for_pause);
+    now.surveys.given_up += start.is_for_pause;
+  }
+  EXPECT_EQ(full, (std::vector<std::pair<int, bool>>{{500, true}, {600, false}}));
+}
+
 TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1'000'000'000, .workers = 1000};

@@ -51,6 +51,7 @@ void Surveys::note_changes(const tensor::Cells& changes) {
   changes_.push(changes);
   room_for_changes_ -= static_cast<int64_t>(changes.pieces());
   if (room_for_changes_ < 0) since_full_.reset();
+  if (room_for_changes_ < 0 && is_for_pause_) *stop_ = true;
   if (since_full_) since_full_->push(changes);
 }
 
@@ -58,6 +59,10 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
                     const Share& share) {
   listed_ = attempt.state().findings.book->current_count();
   window_start_ = share.window().first;
+  if (start.deep) {
+    is_for_pause_ = start.is_for_pause;
+    *stop_ = false;
+  }
   start.deep ? start_deep(attempt, job_number, *start.deep, share)
              : start_quick(attempt, job_number, share);
 }
@@ -80,7 +85,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                  book = state.findings.book, proposal = proposal_of(attempt),
                  suspected = depth == SurveyDepth::kFull ? std::vector<Key>()
                                                          : std::exchange(suspected_, {}),
-                 batches = covered_batches(state), store = share.store, known = past_,
+                 batches = covered_batches(state), store = share.store, known = past_, stop = stop_,
                  surveyor = deeply_](const Attempt& attempt, Team& team) mutable {
     const findings::Terms terms = agree_on_terms(attempt, team, proposal);
     if (busy) {
@@ -90,7 +95,8 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
     unwatched = {};
     const tensor::Cells changed = changes.value_or(ChangeList()).sum(attempt.settings);
     Deep deep{depth == SurveyDepth::kFull
-                  ? surveyor->survey_all(team, store, *book, terms, changes ? &changed : nullptr)
+                  ? surveyor->survey_all(team, store, *book, terms, changes ? &changed : nullptr,
+                                         stop.get())
                   : surveyor->survey_beacons(team, store, *book, suspected, terms),
               batches};
     Past past = *known;
@@ -108,7 +114,11 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
   const Duration took = deep_->took();
   Deep deep = std::exchange(deep_, {})->take(attempt);
   past_ = deep.past;
-  if (deep.surveyed.scope.is_full()) full_time_ += took;
+  if (deep.surveyed.scope.is_full() || is_for_pause_) full_time_ += took;
+  if (is_for_pause_ && !deep.surveyed.scope.is_full()) {
+    ++given_up_;
+    return deep;
+  }
   if (took > 1s && attempt.self() == attempt.workers->front()) {
     spdlog::info("a survey of {} took {:.1f} s",
                  deep.surveyed.scope.is_full() ? "all cells" : "beacons", to_seconds(took));
@@ -153,6 +163,7 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
 SurveyState Surveys::state() const {
   using enum SurveyState::Deep;
   SurveyState state{quick_.has_value(), kNone, has_suspects_left_, listed_};
+  state.given_up = given_up_;
   state.full_time = full_time_;
   state.window_start = window_start_;
   if (deep_) state.deep = deep_->done() ? kDone : kRunning;

@@ -55,6 +55,9 @@ class Surveys {
   uint64_t listed_ = 0;
   Duration full_time_{};
   Key window_start_;
+  bool is_for_pause_ = false;  // The last deep survey is, so many entries set `stop_`.
+  std::shared_ptr<std::atomic<bool>> stop_ = std::make_shared<std::atomic<bool>>();
+  uint64_t given_up_ = 0;
 };
 
 }  // namespace tidecp::engine
