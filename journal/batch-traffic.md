@@ -35,6 +35,6 @@ All bytes in the 8 s after a batch, on 16 nodes, for the second and third batch 
 | 300,000 | | | 2.1, 2.2 MB | 0.7, 0.7 MB |
 | 3,000,000 | 65, 71 MB | 13.7, 13.2 MB | 9.2, 9.3 MB | 0.8, 0.8 MB |
 
-So the model's traffic follows the batch. A full survey still follows the tensor, since it counts every hour anew. Its rests bound how often it comes.
+So the model's traffic follows the batch. A full survey still followed the tensor, until [it too was changed](incremental-surveys.md).
 
 `tests/test_batch_traffic.py` counts all bytes on three nodes: 0.17 MB, where 0.5.0 took 1.4 MB at the least, and up to 37.

@@ -7,6 +7,8 @@ or 128, and seven of the attackers' rows were exactly zero. A rank-R model keeps
 one of them. The [rules that tried](#the-rules-that-read-the-model) are below. The new ones count in the cells, which are already
 partitioned by source.
 
+[Evidence](scored-findings.md) and [incremental surveys](incremental-surveys.md) later changed much of this.
+
 ## Where the counts live
 
 | Option | Outcome |

@@ -1,0 +1,57 @@
+# Surveys that follow the change
+
+## The problem
+
+A full survey read every cell and sent every nominee, whatever had changed. It was 8.5 of the 9 MB that 100 entries cost on 16 nodes, and 1,047 ns an entry in a profile of nine.
+Then a run with 9 billion cells on nine machines showed worse: each node rose from 2.8 to 11 GB, and the root never finished.
+
+The cause was the proxies. At that size each has 20 to 48 ports of 900,000 hosts. Every such host was a nominee that no limit applied to, with a tally of 2 KB. And a source was loaded whole from its files.
+
+## Can a sealed hour be counted once?
+
+Not exactly, at any price that I could find. The rules need distinct ports and a fibre's counts over the window, which is a join of the hours. These were thought through, and not built:
+
+| Option | Why not |
+|---|---|
+| A summary of each hour | A call every four hours leaves nothing in one hour that noise does not |
+| A table of the fibres that recur, carried from hour to hour | About 0.6 bytes a cell, which is three times a survey's budget. Each hour is merged with 2.5 hours' worth, and late rows touch most sources of five hours |
+| Half thresholds on spans of eight hours | Steadiness by chance would make most clients of services suspects |
+
+## What was built
+
+1. **A census of sources.** A worker keeps what each source has shown, and reads again only the sources that a small change names. If the changes do not account for the store's digest, it counts all anew. So no move or expiry has a case of its own.
+2. **Differences of messages.** The collective part still runs whole, from what is kept. Each message is compressed against the last at the same step. That took 70 lines, and no rule knows of it. I first planned signed sums for each kind of message.
+3. **Surveys of beacons read only named destinations,** through the files' indexes. A table of fibres that reach five flows in three bins names them as cells arrive.
+4. **Bounds.** A large source is read in pieces of 2M cells. Nominees are limited for each source and for the team, and a round of 36-byte widths comes before any tally.
+5. **Rests.** They follow all cells and not a worker's, up to 15 minutes. A fast stream gets a full survey once for each window, unless it is a backlog. A pause of 0.2 s sets one off, which gives up if the stream goes on.
+
+## Results
+
+All on a machine with a load of 40 to 70 on 32 cores, once each, so times are high.
+
+| 100 entries on 16 nodes: all bytes in 8 s, less the heartbeats | Before | Now | Before, with no surveys |
+|---|---|---|---|
+| 300,000 entries stored | 2.1 MB | 0.84 to 0.95 | 0.7 |
+| 3,000,000 | 9.2 MB | 0.81 to 0.93 | 0.8 |
+
+Steps 1 and 2 landed together with a cache of the components' strongest labels, so their shares of that gain were not measured apart.
+
+| `survey_bench 40000000 8 1`, with hours in files | da7cb376 | With the changes below |
+|---|---|---|
+| A full survey, ns a cell | 190 | 141 |
+| The same after 100 entries | 6.9 | 6.5 |
+| Quick surveys, ns an entry | 49 | 48 |
+| Surveys of beacons, ns an entry | 97, from the first hour | 33, in the last two |
+
+In the first profile, translating a file's numbers was 16% of a full survey, and the counter of strangers 15%. Selecting by the file's own numbers and reusing the quick surveys' busy hosts took the first to 11%. Fetching ahead took the second to 6%.
+The profile is now flat. The new rules made the pass dearer than it was, but the two were not timed in turn.
+
+`survey_bench 9000000000 24 4 2` holds the largest proxy of the run that failed, 124M cells. A full survey took 36 s of processor time and did not raise the peak of memory. A batch that names that proxy costs as much again, since a source is the unit.
+
+**A wrong guess.** I took the 1,047 ns for the rests. With longer rests, nine nodes with 150M cells still showed 772: 656 for full surveys, 58 for beacons and 56 for quick ones. The 656 are 19 s, which is one pass over all cells.
+So 29M timed entries paid for the preload's survey, which either its pause or its first expiry had set off. Hence such a survey now gives up, and a backlog's hours call for none.
+
+## Not reached
+
+The limit of 15 ns an entry is missed by far. A stream that turns the window over quickly also pays one pass for each cell, about 100 ns an entry here. A stream in real time names nearly every source, so each full survey there still reads all hours, every 47 minutes at 1.4 billion cells a node.
+The next step would be to keep a large source's nominees by piece, and to screen hours without joining them into fibres.
