@@ -94,6 +94,7 @@ struct RowUpkeep {
   double read_sources = 0;  // About how many sources have a row that analysts read.
   double unchecked = 0;     // The energy that has changed since the hosts were last checked.
   double unsolved = 0;      // The same since the hosts were last solved from all cells.
+  double loud_drift = 0;    // How far some column's loud sources have moved against it since then.
   bool is_suspect = false;  // Many rows may lag, so the next check solves all from their cells.
 };
 

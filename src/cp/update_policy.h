@@ -105,12 +105,14 @@ struct UpdatePolicy {
   double closer = 6;
   double least_peer = 1e-3;  // Fainter rows count as zeros in the sums of their peers.
   int most_passes = 5;
-  // Any flush may read all cells if there are no more than this. Otherwise the tensor must have
-  // changed by the second share since they were last read, so that costs follow the changes.
-  double cheap_cells = 2e7;
+  // All are also solved once the loud sources have moved by this share against their columns.
+  double most_loud_drift = 0.02;
+  // So that costs follow the changes, a flush reads all cells only if the tensor has changed by
+  // this share since the last time, or by the second if it has no more than so many cells.
   double solve_after = 0.1;
+  double solve_after_if_cheap = 0.003;
+  double cheap_cells = 2e7;
   double most_lagging_if_dear = 0.05;  // With no more, one pass for each mode is then enough.
-  double check_after = 0.003;  // The share of the tensor's energy that changes between checks.
 };
 
 }  // namespace tidecp::cp

@@ -166,11 +166,10 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
 
 }  // namespace
 
-bool hosts_are_due(Context context, const Model& model) {
+bool may_check_hosts(Context context, const Model& model) {
   const UpdatePolicy& policy = *context.settings.update;
-  const double energy = model.summary.energy;
-  return !is_doubtful(model.summary) && model.upkeep.unchecked >= policy.check_after * energy &&
-         (is_cheap(context, model) || model.upkeep.unsolved >= policy.solve_after * energy);
+  const double share = is_cheap(context, model) ? policy.solve_after_if_cheap : policy.solve_after;
+  return !is_doubtful(model.summary) && model.upkeep.unsolved >= share * model.summary.energy;
 }
 
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
@@ -178,7 +177,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const Layout layout(context, all);
   Shards rows = shared_rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
-  model.upkeep.unchecked = model.upkeep.unsolved = 0;
+  model.upkeep.unchecked = model.upkeep.unsolved = model.upkeep.loud_drift = 0;
   for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
     Model solved = model;
@@ -205,7 +204,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
 Model check_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   model.upkeep.unchecked = 0;
-  if (!model.upkeep.is_suspect) {
+  if (!model.upkeep.is_suspect && model.upkeep.loud_drift < policy.most_loud_drift) {
     const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.energy));
     const double apart =
         std::max({model.upkeep.read_sources / policy.sampled_rows, policy.least_apart,
@@ -213,7 +212,8 @@ Model check_hosts(Context context, Model model, const tensor::Cells& all) {
     const Lag first = sample_sources(context, model, all, apart, seed);
     model.upkeep.read_sources = apart * first.read;
     if (context.team.is_root())
-      spdlog::debug("of {} sampled sources, {} lagged", first.read, first.lagging);
+      spdlog::debug("of {} sampled sources, {} lagged, and loud ones have drifted by {:.3f}",
+                    first.read, first.lagging, model.upkeep.loud_drift);
     if (!first.is_common(context.settings) ||
         !sample_sources(context, model, all, apart / policy.closer, mix(seed))
              .is_common(context.settings))

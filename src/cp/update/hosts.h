@@ -19,7 +19,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 // Does that if a sample calls for it, or if many rows lagged the last time.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
-// Local. Whether a flush should end with one.
-bool hosts_are_due(Context context, const Model& model);
+// Local. Whether the changes since all cells were last read have paid for reading them again.
+bool may_check_hosts(Context context, const Model& model);
 
 }  // namespace tidecp::cp

@@ -39,7 +39,9 @@ Verdicts Judge::by_size() const {
   return verdicts;
 }
 
-Verdicts Judge::by_step(const Chunk& chunk, Small& counts) const {
+Verdicts Judge::by_step(const Chunk& chunk, StepTotals& totals) const {
+  Small& counts = totals.counts;
+  if (input_.mode == 0) add_loud(chunk, totals.loud);
   const ArrayXf sizes = row_norms(chunk.now, norms_);
   count_surprises(chunk, counts);
   for (size_t b = 0; b < bins_.size(); ++b) {
@@ -79,6 +81,18 @@ ArrayXf Judge::awaited_moves(const Chunk& chunk) const {
   return moves.max(row_norms(chunk.news, inverse_norms_));
 }
 
+void Judge::add_loud(const Chunk& chunk, Small& loud) const {
+  const ArrayXf loudness =
+      row_norms(chunk.previous, inverse_norms(input_.cache.grams()[0])).square();
+  for (size_t i = 0; i < chunk.keys.size(); ++i) {
+    for (size_t r = 0; loudness[i] >= policy_.least_loud && r < chunk.now.cols(); ++r) {
+      const double previous = chunk.previous(i, r);
+      const double now = chunk.now(i, r);
+      loud.row(r) += Eigen::RowVector3d(previous * previous, previous * now, now * now);
+    }
+  }
+}
+
 void Judge::count_surprises(const Chunk& chunk, Small& counts) const {
   const ArrayXf sizes = row_norms(chunk.previous, norms_);
   counts(StepTotals::kRead) += (sizes >= size_of(policy_.least_read)).count();
@@ -110,6 +124,16 @@ void Judge::count_missed(const Chunk& chunk, size_t bin, const ArrayXf& sizes,
     counts(StepTotals::kSuspect) +=
         open[i] > policy_.least_open_share && missed[i] * (1 - open[i]) > policy_.missed * open[i];
   }
+}
+
+double loud_drift(const StepTotals& totals, const Small& gram_before, const Cache& cache) {
+  const ArrayXd inverse = inverse_diagonal(gram_before);
+  const ArrayXd ratio = cache.shared()[0].diagonal().array() * inverse;
+  const auto sums = totals.loud.array();
+  return std::sqrt(
+      ((sums.col(2) - 2 * ratio * sums.col(1) + ratio.square() * sums.col(0)) * inverse)
+          .abs()
+          .maxCoeff());
 }
 
 }  // namespace tidecp::cp

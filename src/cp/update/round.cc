@@ -7,7 +7,7 @@
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/books.h"
-#include "cp/update/step.h"
+#include "cp/update/judge.h"
 #include "cp/update_policy.h"
 
 namespace tidecp::cp {
@@ -391,13 +391,14 @@ class Round {
 
   // For a step that is summed, and whose untouched rows got these `scales`.
   void book_mode(int mode, Stepped& stepped, const VectorXd& scales) {
-    const auto& [move, products, counts] = stepped.totals;
+    const auto& [move, products, counts, loud] = stepped.totals;
     // Differences lose more to rounding, but only they allow for the rows that were left alone.
     inner_ = options_.solves_all_named ? VectorXd(products.col(1))
                                        : inner_ + products.col(1) - products.col(0);
     const Small gram = cache_.grams()[mode];
     cache_.advance(mode, move, scales);
     follow_mode(mode, gram, scales, products);
+    if (mode == 0) next_.upkeep.loud_drift += loud_drift(stepped.totals, gram, cache_);
     verdicts[mode] = std::move(stepped.verdicts);
     shares_ = shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
   }

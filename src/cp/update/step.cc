@@ -228,7 +228,7 @@ class Stepper {
   Verdicts judge(const Chunk& chunk, size_t part) {
     Verdicts verdicts(chunk.rows.size(), kRestless);
     if (!judge_) return verdicts;
-    verdicts = judge_->by_step(chunk, totals_[part].counts);
+    verdicts = judge_->by_step(chunk, totals_[part]);
     for (size_t i = 0; i < verdicts.size(); ++i) {
       const Index place = chunk.rows[i].place;
       if (place != Chosen::kNotNamed) stepped_.verdicts[place] |= verdicts[i];
@@ -279,7 +279,7 @@ class Stepper {
         std::ranges::copy(chunk.now.row(i), dense_->row(place).begin());
     }
 
-    auto& [move, products, counts] = totals_[part];
+    auto& [move, products, counts, loud] = totals_[part];
     Matrix& step = chunk.pull = chunk.now;
     subtract(chunk.now, chunk.previous, step);
     move.previous_by_previous += tensor::gram(chunk.previous);
@@ -332,11 +332,16 @@ class Stepper {
 StepTotals::StepTotals(Eigen::Index rank, size_t open_bins)
     : move{Small::Zero(rank, rank), Small::Zero(rank, rank), Small::Zero(rank, rank)},
       products(Small::Zero(rank, 2 * (open_bins + 1))),
-      counts(Small::Zero(kCounts, 1)) {}
+      counts(Small::Zero(kCounts, 1)),
+      loud(Small::Zero(rank, 3)) {}
 
 std::vector<Small*> StepTotals::parts() {
-  return {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &products,
-          &counts};
+  return {&move.previous_by_previous,
+          &move.previous_by_step,
+          &move.step_by_step,
+          &products,
+          &counts,
+          &loud};
 }
 
 Stepped step_rows(Context context, const StepInput& input, StepOptions options,

@@ -262,7 +262,12 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
       context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
-  if (all != nullptr && hosts_are_due(context, after)) after = check_hosts(context, after, *all);
+  // A flush that a pause has brought on must cost no more than its few changes do.
+  if (after.upkeep.unchecked >= policy.largest_batch * period) {
+    after.upkeep.unchecked = 0;
+    if (all != nullptr && may_check_hosts(context, after))
+      after = check_hosts(context, after, *all);
+  }
   return {frozen, std::move(after), context.placement,
           affordable_patience(context, frozen, changes)};
 }

@@ -140,7 +140,7 @@ void spoil_sources(Replay& replay) {
 }
 
 TEST_P(WaitingTest, WhereThatIsDearAllCellsAreReadOnlyOnceEnoughHaveChanged) {
-  const UpdatePolicy policy{.cheap_cells = 0, .solve_after = 0.025};
+  const UpdatePolicy policy{.solve_after = 0.025, .cheap_cells = 0};
   Replay replay = grown(GetParam(), {.update = &policy});
   const double before = replay.summary().energy;
   spoil_sources(replay);
@@ -149,6 +149,41 @@ TEST_P(WaitingTest, WhereThatIsDearAllCellsAreReadOnlyOnceEnoughHaveChanged) {
     while (!is_due(replay)) replay.round(service(kHours + 1, part++));
   }
   EXPECT_GT(replay.summary().energy, 1.025 * before);
+}
+
+TEST(Waiting, NoFlushIsDueJustAfterOneThoughTheHostsCannotBeChecked) {
+  const UpdatePolicy policy{.solve_after = 1, .cheap_cells = 0};
+  Replay replay = grown(1, {.update = &policy});
+  for (uint64_t part = 0; part < kParts; ++part) {
+    replay.round(service(kHours + 1, part));
+    if (is_due(replay)) flush_now(replay);
+    ASSERT_FALSE(is_due(replay)) << part;
+  }
+}
+
+// One component has two scanners, since they share some victims. Only the first goes on.
+TEST_P(WaitingTest, VictimsOfEarlierHoursFollowTheirOwnScanner) {
+  constexpr uint64_t kRounds = 60;
+  const auto scan = [](uint64_t scanner, uint64_t hour, uint64_t part, tensor::Entries& entries) {
+    for (uint64_t victim = part; victim < 1200; victim += kRounds)
+      entries.append(
+          {key(77'777 + scanner), key(100'000 + 600 * scanner + victim), key(5), key(hour)}, 3);
+  };
+  Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                 .values = tensor::Values::kCount,
+                 .members = GetParam()});
+  tensor::Entries all(4);
+  for (uint64_t hour = 0; hour < 4; ++hour) all.append(service(hour, 0, 1));
+  for (uint64_t part = 0; part < 2 * kRounds; ++part) scan(part / kRounds, 3, part % kRounds, all);
+  replay.ingest(all);
+  for (uint64_t part = 0; part < kRounds; ++part) {
+    tensor::Entries entries = service(4, part, kRounds);
+    scan(0, 4, part, entries);
+    if (is_due(replay)) flush_now(replay);
+    replay.round(entries);
+    const study::RowAccuracy rows = replay.row_accuracy(1);
+    EXPECT_GE(rows.right, 0.99 * rows.strong) << part;
+  }
 }
 
 TEST_P(WaitingTest, AFlushFindsRowsThatLagForNoKnownReasonAndSolvesThem) {
