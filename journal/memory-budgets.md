@@ -64,6 +64,14 @@ All together, on a quiet machine, three runs each in turn: a9c20b3c against the 
 
 Known labels and the budget of old versions were not measured alone.
 
+## A tenth of the three billion
+
+    tidecp bench --url URL --window 300M --retain-hours 24 --rate 400k --readers 20 --seed 6101
+
+One node of four threads and 2,400 MB, under the heap profiler, on a machine with a load of about 80. It is one run, and passed its audit.
+Cells and labels took 0.7 bytes a nonzero, and the latest rows 0.4. The process took 5.6 and peaked at 6.1, which is 73% of its limit and includes freed pages that it keeps.
+The timed load met no refusal. Its p99 was 4.3 s. Labels do not fall to a tenth with the cells, so neither could the limit. **The three billion itself was not run here.**
+
 ## Wrong guesses
 
 - **We priced dense rows by the rank.** At rank 16 a survivor reached 153% of its limit. Half of its heap was the search for holes, which held two columns for each of 32 scouts, twice. That now takes eight finds at a time, and scouts have a price of their own: 95%.

@@ -14,7 +14,6 @@ from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.record import FULL_DISKS
 from promises.workload import FIRST_HOUR, HEADER, Workload
-from test_room_for_failures import hosts
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
@@ -60,16 +59,15 @@ def expect_refusal(trial: Trial, cause: str) -> None:
 
 
 def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """Parsing is far cheaper than modelling new hosts, so the flood offers many times what the nodes can do."""
-    cluster = start_cluster(3, "--memory-limit-mb", 600, rank=32)
+    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell."""
+    cluster = start_cluster(3, "--memory-limit-mb", 130, rank=32)
     trial = start_trial(cluster)
-    bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 400_000, 100_000)]
-    with flood(trial, bodies, connections=64):
+    with flood(trial, generated_batches(200_000, 100_000), connections=64):
         trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")
     assert not trial.latest()["staleness"]["refusing"]
-    assert all(node["peak_memory_bytes"] < 600 * MIB for node in cluster.describe()["nodes"])
+    assert all(node["peak_memory_bytes"] < 130 * MIB for node in cluster.describe()["nodes"])
     assert trial.finish(refits=0).cases["refusals_are_explicit"] > 0
 
 
