@@ -50,8 +50,14 @@ The profile is now flat. The new rules made the pass dearer than it was, but the
 
 **A wrong guess.** I took the 1,047 ns for the rests. With longer rests, nine nodes with 150M cells still showed 772: 656 for full surveys, 58 for beacons and 56 for quick ones. The 656 are 19 s, which is one pass over all cells.
 So 29M timed entries paid for the preload's survey, which either its pause or its first expiry had set off. Hence such a survey now gives up, and a backlog's hours call for none.
+The next run, under a load of about 150, had 492: 360, 69 and 60. A pass takes only 2 s on each of those nodes, so I suspect that half of it was done before the first round could stop it. I did not confirm that.
+
+**`tidecp findings` at 300M cells,** on one node with 8 threads under a load of 186, took 0.02 s when nothing had changed. After 100 entries it took 3.6, 5.0 and 8.1 s, against a target of 1.
+Those surveys took 2.3 to 3.3 s, and one of all cells 10.6. A hundred entries of this stream name the proxies and other heavy hosts, which are then read whole, so the census gains only four times here.
+On 16 nodes with 3M entries the command took 0.4 to 1.0 s.
 
 ## Not reached
 
 The limit of 15 ns an entry is missed by far. A stream that turns the window over quickly also pays one pass for each cell, about 100 ns an entry here. A stream in real time names nearly every source, so each full survey there still reads all hours, every 47 minutes at 1.4 billion cells a node.
+About 7 bytes for each destination of a node lie outside the budget, and so do the tallies of a survey while it runs.
 The next step would be to keep a large source's nominees by piece, and to screen hours without joining them into fibres.
