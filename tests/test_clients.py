@@ -182,6 +182,16 @@ def test_python_leaves_a_hung_node_within_one_call(cluster: Cluster, hung: socke
     assert client.get("/v1/cluster")["rank"] == 8
 
 
+def test_python_leaves_a_hung_zone_after_one_of_its_nodes(cluster: Cluster, hung: socket.socket) -> None:
+    client = Client([url_of(hung)] * 7 + [cluster.urls[0]] * 14, patience=PATIENCE, timeout=5)
+    client._transport._current = 0
+    assert client.get("/v1/cluster")["rank"] == 8
+    hung.accept()[0].close()
+    hung.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        hung.accept()
+
+
 def test_a_python_client_that_waits_holds_up_no_other(cluster: Cluster, hung: socket.socket) -> None:
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(Client(url_of(hung), patience=0, timeout=60).send, "p", 0, ONE_FLOW)

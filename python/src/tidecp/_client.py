@@ -52,7 +52,7 @@ class Model:
 class Client:
     """Talks to any of a cluster's nodes. Thread-safe.
 
-    A request is tried again, on the next of `urls`, for up to `patience` seconds. One attempt may
+    A request is tried again, on another of `urls`, for up to `patience` seconds. One attempt may
     be silent for `timeout` seconds.
     """
 

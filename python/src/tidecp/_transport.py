@@ -3,6 +3,7 @@
 import http.client
 import itertools
 import json
+import math
 import os
 import random
 import socket
@@ -41,6 +42,8 @@ class Transport:
         self._token_header = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._tls = ssl.create_default_context(cafile=ca_file)
         self._timeout = timeout
+        # Neighbours in the list tend to fail together. This stride leaves them, and still meets every node in turn.
+        self._stride = next(step for step in itertools.count(int(0.382 * len(urls))) if math.gcd(step, len(urls)) == 1)
         self._current = random.randrange(len(urls))
 
     def request(self, method: str, target: str, deadline: float, body: bytes | None = None) -> bytes:
@@ -75,7 +78,7 @@ class Transport:
                     pause = float(seconds)
             if failure.status not in _RETRIED:
                 raise failure
-            node = self._current = (node + 1) % len(self._nodes)
+            node = self._current = (node + self._stride) % len(self._nodes)
             if time.monotonic() + pause > deadline:
                 raise failure
             # Keeps senders that were turned away together from coming back together.

@@ -22,6 +22,10 @@ constexpr Duration kShunAfterSilence = 20s;
 constexpr Duration kProbeLimit = 1500ms;
 constexpr Duration kBetweenProbes = 1s;
 
+// Neighbours in the list tend to fail together, as a zone does. So the turn skips this share of the
+// list after a failure. The golden section spreads successive tries most evenly.
+constexpr double kSkipAfterFailure = 0.382;
+
 Settings settings_of(const json::value& document) {
   try {
     // Release 0.5.0 has only signed factors, and does not name them.
@@ -175,6 +179,7 @@ void Cluster::report_failure(const std::string& url, const Response& response) {
   if (node == nodes_.end()) return;
   const bool answered = response.status != 0;
   node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
+  next_ += static_cast<size_t>(kSkipAfterFailure * (nodes_.size() - 1));
   if (response.status == 421 && !std::exchange(node->was_foreign, true)) {
     spdlog::warn(
         "{} serves another cluster now, and gets nothing: to use that one, start this command "

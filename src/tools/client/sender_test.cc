@@ -117,6 +117,19 @@ TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
   EXPECT_EQ(failure_of(send).code(), Code::kUnavailable);
 }
 
+TEST(Cluster, SoonLeavesAStretchOfFailedNodes) {
+  std::vector<std::string> urls(261);
+  for (size_t i = 0; i < urls.size(); ++i) urls[i] = fmt::format("http://127.0.0.1:{}", 1000 + i);
+  for (size_t first = 0; first < 130; ++first) {
+    Cluster cluster(urls, {});
+    for (size_t i = 0; i < first; ++i) cluster.pick();
+    int failures = 0;
+    for (std::string url = cluster.pick(); url < urls[130]; url = cluster.pick(), ++failures)
+      cluster.report_failure(url);
+    EXPECT_LE(failures, 2) << first;
+  }
+}
+
 TEST(Cluster, AdoptsListedNodesOnlyIfTheyIncludeAKnownOne) {
   FakeNode other(script({kAck}));
   std::string listed = other.url();
