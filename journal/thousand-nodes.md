@@ -309,3 +309,28 @@ The preload needs an eighth of a full version in flight to count as a backlog, w
 
 **With a core for each of 261 nodes, is p99 freshness under 3 s and that of reads under 300 ms, and does publishing resume within 30 s of losing 130?**
 They take the routes of 1,000. On one machine a node would have an eighth of a core, and no hop would cross a network.
+
+Three nodes ran on each of 87 virtual machines of three cores, with TLS (bc93b09d). The tensor had 265M nonzeros, under 390,000 entries/s and 100 readers. It took 64 core-hours.
+
+| | First run, 130 s | Second, 100 s, just after the root restarted | Target |
+|---|---|---|---|
+| Freshness: p50, p99 | 2.0, **9.0 s** | 3.0, **10.4 s** | 3 s |
+| Reads, p99 | 178 ms | 185 ms | 300 ms |
+| A round | 0.67 s | 0.91 s | |
+
+Both passed the audit. Calm stretches had a version a second, and a worst freshness of 3.0 s. In the second run, which we traced, both gaps of 7 to 8 s were versions that waited for a look just after a full refresh.
+A look is many exchanges in a row, and took about 10 s. While a full refresh ran, versions came every 3 to 4 s. So the shorter round did its part, and the background now makes the p99.
+
+Then 129 nodes were cut off with the leader, under 52,000 entries/s. **No version came for 32.6 s.** That run's audit did not end within our time limit.
+The likely cause is that clients tried nodes in the list's order, so that each of a row of silent ones cost a timeout. They now skip 38% of the list after a failure.
+
+| Seconds after the cut | |
+|---|---|
+| 5.7 | A new leader |
+| 7.8 | It has chosen the 132 workers |
+| 9.9 | They are connected |
+| 23.0 | The files and late rows are back |
+| 30.7 | 165 MB of log are replayed |
+| 32.6 | A version, with no refresh before it |
+
+Two of three targets were missed, so we did not go on to 1,000 nodes.
