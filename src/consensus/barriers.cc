@@ -21,7 +21,8 @@ void Barriers::step(std::optional<NodeId> leader) {
   if (!leader || answered_ == taken_ || !(new_leader || replica_.now >= wake_at())) return;
   asked_ = taken_;
   asked_at_ = replica_.now;
-  replica_.send(*leader, ReadRequest{replica_.boot, asked_});
+  const ReadRequest request{replica_.boot, asked_};
+  replica_.send(*leader, urgent_ > answered_ ? Message(request) : PatientRead{request});
 }
 
 Time Barriers::wake_at() const {

@@ -11,7 +11,8 @@ class Barriers {
   // `replica` must outlive it.
   explicit Barriers(Replica& replica) : replica_(replica) {}
 
-  uint64_t take_ticket() { return ++taken_; }
+  uint64_t take_ticket() { return urgent_ = ++taken_; }
+  uint64_t take_patient_ticket() { return ++taken_; }  // See PatientRead.
 
   // For tickets up to this one, all that was committed when they were taken is committed here.
   uint64_t passed() const { return passed_; }
@@ -23,6 +24,7 @@ class Barriers {
  private:
   Replica& replica_;
   uint64_t taken_ = 0;
+  uint64_t urgent_ = 0;  // The last ticket that is not patient.
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   uint64_t passed_ = 0;

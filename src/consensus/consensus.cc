@@ -121,10 +121,11 @@ uint64_t Consensus::propose_as_leader(uint64_t term, Bytes record, Time deadline
   return await_commit(*driver_, {term, driver_->serving()->propose(pack_record(record))}, deadline);
 }
 
-void Consensus::barrier(Time deadline) {
+void Consensus::barrier(Time deadline, bool is_patient) {
   // Tickets belong to one Raft, and the first is replaced when the disk has been read.
   if (changed().wait_until(deadline, [this] { return leader().has_value(); })) {
-    const uint64_t ticket = driver_->raft().barriers().take_ticket();
+    Barriers& barriers = driver_->raft().barriers();
+    const uint64_t ticket = is_patient ? barriers.take_patient_ticket() : barriers.take_ticket();
     driver_->hurry();
     const auto passed = [&] { return driver_->passed_ticket() >= ticket; };
     if (driver_->barrier_passed().wait_until(deadline, passed)) return;

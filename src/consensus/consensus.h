@@ -82,7 +82,8 @@ class Consensus {
   uint64_t propose_as_leader(uint64_t term, Bytes record, Time deadline);
 
   // Returns once all that was committed before the call is applied here, or throws kUnavailable.
-  void barrier(Time deadline);
+  // A patient one waits for the next heartbeat, and so costs the leader no other.
+  void barrier(Time deadline, bool is_patient = false);
 
   // On the leader: replaces the configuration, and returns once that is applied. Learners and
   // addresses change freely, but at most one voter comes or goes (kInvalid). A new voter must be a

@@ -90,9 +90,14 @@ void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up,
 }
 
 void Leader::receive(NodeId from, const ReadRequest& request) {
-  if (reads_.size() >= kMaxReads) return;
   if (std::exchange(last_reader_, from) != from) readers_alternated_at_ = replica_.now;
-  reads_.push_back({from, {request, std::max(replica_.commit, first_index_)}, beat_ + 1});
+  wanted_beat_ = beat_ + 1;
+  receive(from, PatientRead{request});
+}
+
+void Leader::receive(NodeId from, const PatientRead& read) {
+  if (reads_.size() >= kMaxReads) return;
+  reads_.push_back({from, {read.request, std::max(replica_.commit, first_index_)}, beat_ + 1});
 }
 
 bool Leader::step() {
@@ -163,9 +168,7 @@ Time Leader::wake_at() const {
   return std::min(due, beat_at_ + std::max(timing_.read_gap, rests ? kSharedReadGap : 0s));
 }
 
-bool Leader::read_needs_beat() const {
-  return !reads_.empty() && reads_.back().beat > beat_ && confirmed_beat_ == beat_;
-}
+bool Leader::read_needs_beat() const { return wanted_beat_ > beat_ && confirmed_beat_ == beat_; }
 
 Index Leader::propose(Bytes record) {
   const Log& log = replica_.log;

@@ -14,6 +14,7 @@ class Leader {
 
   void receive(NodeId from, const Ack& ack);
   void receive(NodeId from, const ReadRequest& request);
+  void receive(NodeId from, const PatientRead& read);
 
   // Sends what is due. Returns false once this node must stop leading.
   bool step();
@@ -105,6 +106,7 @@ class Leader {
   Time beat_at_;
   Time heartbeat_at_;
   std::deque<Read> reads_;
+  uint64_t wanted_beat_ = 0;  // By a read that is not patient.
   NodeId last_reader_ = replica_.self;
   Time readers_alternated_at_ = Time::min();
 };

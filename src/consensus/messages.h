@@ -108,6 +108,14 @@ struct ReadRequest {
   uint64_t ticket = 0;
 };
 
+// The same, but its answer can wait for the next heartbeat. It is sent from level 6 on.
+struct PatientRead {
+  static constexpr net::MessageKind kKind = 26;
+  static constexpr Lane kLane = Lane::kControl;
+
+  ReadRequest request;
+};
+
 struct ReadReply {
   static constexpr net::MessageKind kKind = 24;
   static constexpr Lane kLane = Lane::kControl;
@@ -125,7 +133,7 @@ struct Abdication {
 };
 
 using Message = std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest,
-                             ReadReply, Abdication>;
+                             ReadReply, Abdication, PatientRead>;
 
 struct Envelope {
   NodeId to = 0;

@@ -205,6 +205,10 @@ void Raft::handle(NodeId from, const ReadRequest& request) {
   if (leading()) leading()->receive(from, request);
 }
 
+void Raft::handle(NodeId from, const PatientRead& read) {
+  if (leading()) leading()->receive(from, read);
+}
+
 void Raft::handle(NodeId /*from*/, const ReadReply& reply) { barriers_.receive(reply); }
 
 // The election is an ordinary one. It only need not wait for the old leader to be missed.

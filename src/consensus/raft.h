@@ -90,6 +90,7 @@ class Raft {
   void handle(NodeId from, Install install);
   void handle(NodeId from, const Ack& ack);
   void handle(NodeId from, const ReadRequest& request);
+  void handle(NodeId from, const PatientRead& read);
   void handle(NodeId from, const ReadReply& reply);
   void handle(NodeId from, const Abdication& abdication);
 

@@ -80,7 +80,8 @@ health::Company Presence::company() const {
 
 void Presence::register_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
-  for (;; env_.sleep(period())) {
+  for (Duration rest{};; env_.sleep(rest)) {
+    rest = period();
     // A leader with a slow disk may lead long before it has caught up, and all wait for its
     // Charter.
     site_.ledger.wait_until(kNever, [&] {
@@ -92,7 +93,9 @@ void Presence::register_forever() {
       }
       if (!consensus.caught_up()) continue;
       register_once();
-      site_.ledger.confirm();  // Each confirmation tightens the bound on staleness.
+      // Each confirmation tightens the bound on staleness.
+      const Time confirmed_at = site_.ledger.keep_confirmed(period());
+      rest = std::max<Duration>(confirmed_at + period() - env_.now(), period() / 4);
     } catch (const Error& error) {
       spdlog::debug("could not reach the leader: {}", error.what());
     }

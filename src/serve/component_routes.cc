@@ -21,7 +21,10 @@ constexpr double kLeastLeft = 0.5;  // Of a component that does not count as can
 // Describes components. It keeps the rows that it reads, since components that cancel share labels.
 class Profiler {
  public:
-  explicit Profiler(const View& view) : schema_(view.notation().schema()), view_(view) {}
+  Profiler(const View& view, factors::Kind kind)
+      : schema_(view.notation().schema()),
+        view_(view),
+        may_cancel_(kind == factors::Kind::kSigned) {}
 
   json::object describe(size_t column, const Profile& profile);
 
@@ -30,6 +33,7 @@ class Profiler {
 
   const flows::Schema& schema_;
   const View& view_;
+  const bool may_cancel_;
   std::map<std::pair<int, Key>, std::vector<float>> rows_;
 };
 
@@ -49,7 +53,7 @@ bool Profiler::is_cancelled(size_t column, const Profile& profile) {
 
 json::object Profiler::describe(size_t column, const Profile& profile) {
   json::object document = component_json(view_.info().components[column]);
-  document["cancelled"] = is_cancelled(column, profile);
+  document["cancelled"] = may_cancel_ && is_cancelled(column, profile);
   json::object& top = document["top"].emplace_object();
   for (int mode = 0; mode < schema_.modes(); ++mode) {
     json::array& list = top[schema_.mode_name(mode)].emplace_array();
@@ -67,7 +71,8 @@ void get_component(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const size_t column = column_of(info, id);
-  json::object document = Profiler(*view).describe(column, view->top(column, top));
+  json::object document =
+      Profiler(*view, services.cluster.settings().factors).describe(column, view->top(column, top));
   document["version"] = info.version;
   call.reply(*view, document);
 }
@@ -77,7 +82,7 @@ void get_components(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const std::vector<Profile> profiles = view->top_of_all(top);
-  Profiler profiler(*view);
+  Profiler profiler(*view, services.cluster.settings().factors);
   json::array list;
   for (size_t column = 0; column < profiles.size(); ++column) {
     list.push_back(profiler.describe(column, profiles[column]));

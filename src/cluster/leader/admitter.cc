@@ -90,8 +90,8 @@ ledger::Advance Admitter::compose() {
     entries += entries_of(offers_.front());
     batches += offers_.front().batches.size();
     advance.admit.push_back(std::move(offers_.front()));
-    pace_.note_admission(now);
   }
+  if (batches > 0) pace_.note_admission(now, batches);
   offered_entries_ -= entries;
 
   if (now >= next_expiry_) {

@@ -12,6 +12,10 @@ constexpr Duration kLeastInterval = 10ms;
 // A version that takes this small a share of the interval is not worth making rarer.
 constexpr int kMostIntervalsPerVersion = 8;
 
+// Nobody waits for a stream's acknowledgements, so its versions may be rarer still.
+constexpr int kMostIntervalsInStream = 16;
+constexpr Duration kLeastIntervalInStream = 250ms;
+
 // The part of the target that is kept for the version itself and for storing the batch.
 constexpr int kVersionsInReserve = 2;
 
@@ -27,8 +31,7 @@ constexpr int kAdmissionsToForget = 8;
 }  // namespace
 
 Duration Pace::usual_freshness(size_t workers) {
-  const double seconds = 0.8 + 0.25 * std::log2(std::max<size_t>(workers, 1));
-  return from_seconds(std::min(seconds, 2.4));
+  return from_seconds(0.8 + 0.14 * std::log2(std::max<size_t>(workers, 1)));
 }
 
 void Pace::note_offer(Time now) {
@@ -38,8 +41,10 @@ void Pace::note_offer(Time now) {
   offered_at_ = now;
 }
 
-void Pace::note_admission(Time now) {
-  if (std::exchange(admitted_at_, now) != now) longest_gap_ -= longest_gap_ / kAdmissionsToForget;
+void Pace::note_admission(Time now, uint64_t batches) {
+  admitted_at_ = now;
+  longest_gap_ -= longest_gap_ / kAdmissionsToForget;
+  steadiness_.note_admission(now, batches);
 }
 
 // A wait for the gate or for a recovery says nothing about the next version.
@@ -50,8 +55,12 @@ void Pace::note_publication(Time now, Duration freshness) {
 
 Time Pace::next_admission(Duration freshness) const {
   if (!admitted_at_) return Time::min();
-  const Duration interval =
-      std::min(kMostIntervalsPerVersion * took_, freshness - kVersionsInReserve * took_);
+  const Duration most = std::max(freshness - kVersionsInReserve * took_, kLeastInterval);
+  if (steadiness_.is_stream()) {
+    return *admitted_at_ +
+           std::min(std::max(kMostIntervalsInStream * took_, kLeastIntervalInStream), most);
+  }
+  const Duration interval = std::min(kMostIntervalsPerVersion * took_, most);
   const Duration silence =
       std::max(took_ / kSilencesPerVersion, kGapsPerSilence * std::min(longest_gap_, took_));
   return std::max(*admitted_at_ + kLeastInterval,

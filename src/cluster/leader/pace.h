@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/types.h"
+#include "cluster/leader/steadiness.h"
 
 namespace tidecp::leader {
 
@@ -15,7 +15,7 @@ class Pace {
   static Duration usual_freshness(size_t workers);
 
   void note_offer(Time now);
-  void note_admission(Time now);
+  void note_admission(Time now, uint64_t batches);
   void note_publication(Time now, Duration freshness);
 
   Time offered_at() const { return offered_at_; }  // The last time.
@@ -24,6 +24,7 @@ class Pace {
   Time next_admission(Duration freshness) const;
 
  private:
+  Steadiness steadiness_;
   Time offered_at_;
   std::optional<Time> admitted_at_;  // The last time.
   Time measured_;                    // The admission that `took_` last learnt from.

@@ -39,9 +39,17 @@ uint64_t Ledger::propose_as_leader(uint64_t term, const Record& record) {
   return consensus_.propose_as_leader(term, encode(record), deadline());
 }
 
-void Ledger::confirm() {
+Time Ledger::keep_confirmed(Duration age) {
+  const Time now = env_.now();
+  const std::optional<Time> last = in_touch_ ? shown_tokens().confirmed_at : std::nullopt;
+  if (last && *last > now - age) return *last;
+  confirm(/*is_patient=*/last && state_.roster.protocol() >= kLevel6);
+  return now;
+}
+
+void Ledger::confirm(bool is_patient) {
   try {
-    confirm_by(deadline());
+    confirm_by(deadline(), is_patient);
     in_touch_ = true;
   } catch (const Error&) {
     in_touch_ = false;
@@ -49,9 +57,9 @@ void Ledger::confirm() {
   }
 }
 
-void Ledger::confirm_by(Time deadline) {
+void Ledger::confirm_by(Time deadline, bool is_patient) {
   const Time asked_at = env_.now();
-  consensus_.barrier(deadline);
+  consensus_.barrier(deadline, is_patient);
   note_complete(state_.catalog.last(), asked_at);
   show_tokens(asked_at);
 }

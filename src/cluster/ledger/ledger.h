@@ -25,8 +25,12 @@ class Ledger : private consensus::StateMachine {
   uint64_t propose_as_leader(uint64_t term, const Record& record);
 
   // Returns once this node has applied everything that was committed before the call.
-  void confirm();
-  void confirm_by(Time deadline);
+  // See Consensus::barrier().
+  void confirm(bool is_patient = false);
+  void confirm_by(Time deadline, bool is_patient = false);
+
+  // Confirms at the least cost, unless this node has done so within `age`. Returns when that was.
+  Time keep_confirmed(Duration age);
 
   // Whether the last confirm() to end succeeded.
   bool is_in_touch() const { return in_touch_; }

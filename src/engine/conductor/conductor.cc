@@ -216,11 +216,10 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
     ask_for_more({attempt_.number, step.through, {to_seconds(refreshes_.pause_before_the_rest())}});
     step.cells_only = loading || cp::sweep_due(summary);
     refreshes_.note_load();
-  } else if (full && rules.is_between_refreshes() &&
-             refreshes_.wants_more_first(summary, entries)) {
+  } else if (wants_the_rest_ || (full && rules.is_between_refreshes() &&
+                                 refreshes_.wants_more_first(summary, entries))) {
+    // It no longer asks for a small admission, or a trickle would make a refresh's version stale.
     ask_for_more({attempt_.number, step.through});
-  } else if (wants_the_rest_) {
-    ask_for_more({});  // Or a trickle would make the refresh's version stale.
   }
 }
 
