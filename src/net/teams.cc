@@ -65,6 +65,8 @@ std::vector<Bytes> PeerTeam::scatter(std::vector<Bytes> outgoing, std::span<cons
   check(outgoing.size() == size(), "a scatter has a part for each seat");
   if (!topology_.are_few(senders.size(), size())) return exchange(std::move(outgoing));
   if (!topology_.is_wide(size())) return scatter_directly(*mailbox_, std::move(outgoing), senders);
+  // An exchange then has two hops as well, and needs no further links, which might be lossy.
+  if (!topology_.is_sparse(size())) return exchange(std::move(outgoing));
   return scatter_by_rows(*mailbox_, Lattice(size()), std::move(outgoing), senders);
 }
 

@@ -134,7 +134,7 @@ Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
 TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
   for (const Topology& topology : {Topology{.most_direct = kMaxNodes}, Topology{.most_direct = 0},
                                    Topology{.most_direct = 0, .most_connected = 0, .fan_out = 2},
-                                   Topology{.most_direct = 0, .most_watched = 0}}) {
+                                   Topology{.most_watched = 0, .most_connected = 0}}) {
     for (NodeId size = 1; size <= 40; ++size) {
       Cluster cluster(size, size, {}, topology);
       const auto& round = cluster.start(every_call(20'000));

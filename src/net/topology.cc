@@ -69,7 +69,7 @@ size_t Topology::seat_of_writer(size_t number, size_t workers) const {
 }
 
 std::vector<size_t> Topology::scatter_peers(size_t seat, size_t members) const {
-  if (!is_wide(members)) return {};
+  if (!is_sparse(members)) return {};
   const Lattice grid(members);
   const std::vector<size_t> dealers = grid.dealers();
   const size_t dealer = dealers[grid.row_of(seat)];

@@ -87,7 +87,7 @@ struct Topology {
   // Whether so many senders do better with a way of their own than with an exchange.
   bool are_few(size_t senders, size_t members) const { return senders <= 2 * writers(members); }
 
-  // In a wide team, the seats that one talks to when the writers scatter their stripes.
+  // In a sparse team, the seats that one talks to when the writers scatter their stripes.
   std::vector<size_t> scatter_peers(size_t seat, size_t members) const;
 
   // For a team that works on this lane.
