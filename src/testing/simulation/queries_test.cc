@@ -46,8 +46,12 @@ void Analyst::ask(Cluster& cluster) {
     });
     next = page.next;
   };
+  NodeId asked = 0;
   do {
-    if (const auto error = cluster.ask(cluster.any_of(cluster.members()), read_page)) {
+    // Later pages avoid nodes that are down, or hardly any long answer would be checked meanwhile.
+    const NodeId drawn = cluster.any_of(cluster.members());
+    if (!next || cluster.machine(drawn).up()) asked = drawn;
+    if (const auto error = cluster.ask(asked, read_page)) {
       EXPECT_TRUE(error->code() == Code::kUnavailable || error->code() == Code::kNotFound ||
                   (next && error->code() == Code::kGone))
           << error->what();
