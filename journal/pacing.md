@@ -91,3 +91,47 @@ Beside the peer, the ratios went from 2.1 and 2.8 to 3.6 and 5.4 on one core and
 storing 2.3, noticing that the load had ended 1.0, and the refresh 5.0. Fifteen times would be 1.9 s in all. Drawing seeds was a serial quarter of that refresh, and now runs on five threads.
 
 Our first build of the peer took 49 s on eight cores, which would have made the ratio 6.4 for a slower tidecp. It had the pthreads build of OpenBLAS, whose threads compete with OpenMP's. With the OpenMP build it takes 29 s.
+
+## A stream or a sender that waits
+
+The rule for quiet senders took every gap of a slight stream for its end, so three nodes made a version for each batch. No rule on gaps alone can tell the two apart: we worked one out that
+learnt the gaps, and the writers' lingering would have fooled it into slowing a script of eight threads tenfold. Only a stream keeps its rate when it is held back. So after 3 s of batches the leader tries that
+(`Steadiness`), and stops when the rate falls by a fifth or an admission has one batch. Each failure puts the next try off four times as long, and a lone sender loses under 2% in the unit test.
+
+A stream gets at most four versions a second, and an interval of up to 16 versions' time in place of 8. That costs a slight stream up to 0.25 s of freshness. The usual target fell from 1.6 to 1.2 s on nine nodes,
+since a p99 of 1.5 s could not be met under it.
+
+## An idle node
+
+Each node confirms five times a second that it is current, for the bound on staleness, and each confirmation made the leader beat. Nobody waits for those, so they now wait for the next heartbeat.
+A node whose readers have just confirmed skips its own.
+
+| `bench/idle.py`, a node each second, one run on a busy machine | Processor, ms | Wake-ups | Packets |
+|---|---|---|---|
+| 9 nodes, before | 14.7 | 145 | 214 |
+| After | 9.0 | 109 | 130 |
+| 27 nodes, before | 26.9 | 257 | 566 |
+| After | 11.5 | 156 | 252 |
+
+Other commits lie between those builds. Most of the rest is probably the probes of links, whose pace is that of finding a failure.
+
+## What a read costs
+
+A wake-up costs 60 to 100 us on this machine, by the table above. So reads matter more than bytes: the benchmark's 600 a second took about 6,000 wake-ups on nine nodes, by our count from the code.
+At 1.5M entries/s that is 250 to 400 ns an entry, of the 450 that the target leaves for all but the mathematics. A third were the four rows that told whether a component is cancelled,
+which a nonnegative one never is. Those are gone. The rest needs reads that never leave the event loop, or leases, which rest on clocks. Neither was built.
+
+| ns an entry, before these changes | One node, 1.5M/s | Nine, 0.32M/s | What it follows |
+|---|---|---|---|
+| Decoding, digesting and encoding a batch | 30 | 21 | Entries |
+| Delivery: decoding, dealing, encoding and decoding again | 21 | 109 | Entries |
+| Coding and storing stripes | 17 | 104 | Stripes |
+| The model log, the backup and the fragments | 30 | 93 | Changed rows |
+| Ranking labels for readers | 8 | 119 | Changed rows |
+
+The first two have a limit near 15 and 35 ns, at 10 GB/s for each pass over an entry's 72 bytes. They were not changed.
+
+## One pipe
+
+A log has one batch of at most a million rows in flight, so its rate is one such batch for each upload, stripe and admission in turn. For 3M rows/s those must overlap: a batch would name the cursor of one
+that is not yet admitted, its node would store it at once, and offer it only after that one. The ledger already refuses a batch whose cursor is wrong. It was not built.
