@@ -105,7 +105,7 @@ struct UpdatePolicy {
   double closer = 6;
   double least_peer = 1e-3;  // Fainter rows count as zeros in the sums of their peers.
   int most_passes = 5;
-  // All are also solved once the loud sources have moved by this share against their columns.
+  // All are also solved once the loud labels have moved by this share against their columns.
   double most_loud_drift = 0.02;
   // So that costs follow the changes, a flush reads all cells only if the tensor has changed by
   // this share since the last time, or by the second if it has no more than so many cells.

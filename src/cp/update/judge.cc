@@ -39,9 +39,7 @@ Verdicts Judge::by_size() const {
   return verdicts;
 }
 
-Verdicts Judge::by_step(const Chunk& chunk, StepTotals& totals) const {
-  Small& counts = totals.counts;
-  if (input_.mode == 0) add_loud(chunk, totals.loud);
+Verdicts Judge::by_step(const Chunk& chunk, Small& counts) const {
   const ArrayXf sizes = row_norms(chunk.now, norms_);
   count_surprises(chunk, counts);
   for (size_t b = 0; b < bins_.size(); ++b) {
@@ -81,11 +79,10 @@ ArrayXf Judge::awaited_moves(const Chunk& chunk) const {
   return moves.max(row_norms(chunk.news, inverse_norms_));
 }
 
-void Judge::add_loud(const Chunk& chunk, Small& loud) const {
-  const ArrayXf loudness =
-      row_norms(chunk.previous, inverse_norms(input_.cache.grams()[0])).square();
+void add_loud(const Chunk& chunk, const Small& gram, double least_loud, Small& loud) {
+  const ArrayXf loudness = row_norms(chunk.previous, inverse_norms(gram)).square();
   for (size_t i = 0; i < chunk.keys.size(); ++i) {
-    for (size_t r = 0; loudness[i] >= policy_.least_loud && r < chunk.now.cols(); ++r) {
+    for (size_t r = 0; loudness[i] >= least_loud && r < chunk.now.cols(); ++r) {
       const double previous = chunk.previous(i, r);
       const double now = chunk.now(i, r);
       loud.row(r) += Eigen::RowVector3d(previous * previous, previous * now, now * now);
@@ -126,10 +123,10 @@ void Judge::count_missed(const Chunk& chunk, size_t bin, const ArrayXf& sizes,
   }
 }
 
-double loud_drift(const StepTotals& totals, const Small& gram_before, const Cache& cache) {
+double loud_drift(const Small& loud, const Small& gram_before, const Small& shared) {
   const ArrayXd inverse = inverse_diagonal(gram_before);
-  const ArrayXd ratio = cache.shared()[0].diagonal().array() * inverse;
-  const auto sums = totals.loud.array();
+  const ArrayXd ratio = shared.diagonal().array() * inverse;
+  const auto sums = loud.array();
   return std::sqrt(
       ((sums.col(2) - 2 * ratio * sums.col(1) + ratio.square() * sums.col(0)) * inverse)
           .abs()

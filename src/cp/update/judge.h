@@ -16,12 +16,11 @@ class Judge {
   // The verdicts on the layout's own labels that the sizes of their rows give, before the step.
   Verdicts by_size() const;
 
-  // What a chunk's step adds to the verdicts on its rows. It also adds to the last two totals.
-  Verdicts by_step(const Chunk& chunk, StepTotals& totals) const;
+  // What a chunk's step adds to the verdicts on its rows. It also adds to StepTotals::counts.
+  Verdicts by_step(const Chunk& chunk, Small& counts) const;
 
  private:
   Eigen::ArrayXf awaited_moves(const Chunk& chunk) const;
-  void add_loud(const Chunk& chunk, Small& loud) const;
   void count_surprises(const Chunk& chunk, Small& counts) const;
   void count_missed(const Chunk& chunk, size_t bin, const Eigen::ArrayXf& sizes,
                     Small& counts) const;
@@ -37,9 +36,12 @@ class Judge {
   const Eigen::VectorXd time_norms_;     // Of the columns of the time mode.
 };
 
-// The peers of a loud source depend on its very entry, where the cache takes them to follow the
+// Adds a chunk of rows, whose Gram matrix was `gram`, to StepTotals::loud.
+void add_loud(const Chunk& chunk, const Small& gram, double least_loud, Small& loud);
+
+// The peers of a loud label depend on its very entry, where the cache takes them to follow the
 // whole column. This is the most that a step has moved some column's loud entries against it, as a
-// share of its norm. `cache` has recorded the step.
-double loud_drift(const StepTotals& totals, const Small& gram_before, const Cache& cache);
+// share of its norm. `shared` is P'A.
+double loud_drift(const Small& loud, const Small& gram_before, const Small& shared);
 
 }  // namespace tidecp::cp

@@ -398,7 +398,7 @@ class Round {
     const Small gram = cache_.grams()[mode];
     cache_.advance(mode, move, scales);
     follow_mode(mode, gram, scales, products);
-    if (mode == 0) next_.upkeep.loud_drift += loud_drift(stepped.totals, gram, cache_);
+    next_.upkeep.loud_drift += loud_drift(loud, gram, cache_.shared()[mode]);
     verdicts[mode] = std::move(stepped.verdicts);
     shares_ = shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
   }

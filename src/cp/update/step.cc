@@ -64,6 +64,7 @@ class Stepper {
       : context_(context),
         model_(input.model),
         mode_(input.mode),
+        gram_(input.cache.grams()[mode_]),
         own_(input.own),
         sums_(input.sums),
         options_(options),
@@ -228,7 +229,7 @@ class Stepper {
   Verdicts judge(const Chunk& chunk, size_t part) {
     Verdicts verdicts(chunk.rows.size(), kRestless);
     if (!judge_) return verdicts;
-    verdicts = judge_->by_step(chunk, totals_[part]);
+    verdicts = judge_->by_step(chunk, totals_[part].counts);
     for (size_t i = 0; i < verdicts.size(); ++i) {
       const Index place = chunk.rows[i].place;
       if (place != Chosen::kNotNamed) stepped_.verdicts[place] |= verdicts[i];
@@ -290,6 +291,7 @@ class Stepper {
       products.col(2 * pair + 1) += column_dots(sums, chunk.now);
     };
     add_products(chunk.news, 0);
+    if (mode_ != 1 && !sums_.open.empty()) add_loud(chunk, gram_, policy_.least_loud, loud);
     for (size_t b = 0; options_.is_complete && b < bins_.size(); ++b) {
       if (bins_[b].is_summed()) add_products(chunk.open[b].all, b + 1);
     }
@@ -311,6 +313,7 @@ class Stepper {
   const UpdatePolicy& policy_ = *context_.settings.update;
   const Model& model_;
   const int mode_;
+  const Small& gram_;
   const OwnRows& own_;
   const ModeSums& sums_;
   const StepOptions options_;

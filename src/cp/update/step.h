@@ -43,7 +43,7 @@ struct StepTotals {
     kCounts,
   };
   Small counts;
-  Small loud;  // In a flush, over the loud rows: the column sums of P * P, P * A and A * A.
+  Small loud;  // Over the loud sources and ports: the column sums of P * P, P * A and A * A.
 
   StepTotals(Eigen::Index rank, size_t open_bins);
   std::vector<Small*> parts();

@@ -70,6 +70,12 @@ bool is_erratic(const UpdatePolicy& policy, const Model& model) {
   return surprises(model) * most_waiting(policy, model) > 2 * policy.most_surprises;
 }
 
+// Whether the rounds since the last flush alone have moved the loud labels too far.
+bool has_leapt(const Model& model) {
+  const double most = model.waiting->policy->most_loud_drift;
+  return model.upkeep.loud_drift - model.waiting->base->upkeep.loud_drift >= most;
+}
+
 // After a flush that led from `before` to `after`.
 double next_patience(const UpdatePolicy& policy, const Model& before, const Model& after) {
   if (after.upkeep.is_suspect && after.upkeep.unsolved == 0) return policy.least_patience;
@@ -109,8 +115,8 @@ double sample_step(const UpdatePolicy& policy, const Model& model, const Cells& 
 
 // Only what a flush needs of the model.
 std::shared_ptr<const Model> base_of(const Model& model) {
-  return std::make_shared<const Model>(
-      Model{.summary = model.summary, .rows = model.rows, .open = model.open});
+  return std::make_shared<const Model>(Model{
+      .summary = model.summary, .rows = model.rows, .open = model.open, .upkeep = model.upkeep});
 }
 
 Model take_in_small(Context context, const Model& model, const Cells& changes, const Cells* all) {
@@ -242,9 +248,6 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   Model base = *waiting.base;
   base.rows = factors::redeal(context.team, base.rows, context.placement);
   base.settled = frozen.settled;
-  base.upkeep = frozen.upkeep;
-  base.upkeep.unchecked -= waiting.books.totals.changed;
-  base.upkeep.unsolved -= waiting.books.totals.changed;
   base.patience = frozen.patience;
   // Refreshes may have corrected these since.
   Books books = Books::of(frozen.summary);
@@ -263,7 +266,7 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
   // A flush that a pause has brought on must cost no more than its few changes do.
-  if (after.upkeep.unchecked >= policy.largest_batch * period) {
+  if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
     after.upkeep.unchecked = 0;
     if (all != nullptr && may_check_hosts(context, after))
       after = check_hosts(context, after, *all);
@@ -347,7 +350,8 @@ double flush_urgency(const Model& model) {
   const double hastened = hastens ? std::min(policy.haste * filled, 2.0) : 0;
   // Batches that are flushes by themselves leave the checks of hosts to this one.
   const double unchecked = share(model.upkeep.unchecked, 2 * most_waiting(policy, model));
-  return std::max({filled, burst, hastened, std::min(unchecked, 2.0)});
+  return std::max(
+      {filled, burst, hastened, std::min(unchecked, 2.0), has_leapt(model) ? 2.0 : 0.0});
 }
 
 }  // namespace tidecp::cp
