@@ -46,26 +46,12 @@ Runs pick_pieces(const Cells& cells, Pick pick) {
   return picked;
 }
 
-// Appends the marked pieces of a run's block, with the indexes that `block` has.
-void append_marked(const Run& run, size_t number, Block& block, const Marks& marks, Table& table) {
-  if (marks.empty()) return;
-  const size_t held = table.size();
-  sift_block(block, table.modes, marks);
-  table.resize(held + block.size);
-  for (int mode = 0; mode < table.modes; ++mode) {
-    std::copy_n(block.index[mode].begin(), block.size, &table.index[mode][held]);
-  }
-  const auto pick = [&](const Column& column, double* out) {
-    if (column.coding.style != Style::kDoubles && column.coding.width == 0) {
-      return void(std::fill_n(out, block.size, column.coding.base));
-    }
-    std::array<double, kBlockCells> counts;
-    column.counts(counts.data());
-    marks.for_each([&](size_t i) { *out++ = counts[i]; });
-  };
-  const auto [before, after] = run.counts(number);
-  pick(before, &table.before[held]);
-  pick(after, &table.after[held]);
+// Gives out.add() the marked pieces of a run's block, with the indexes that `block` has.
+void add_marked(const Run& run, size_t number, const Block& block, const Marks& marks, auto& out) {
+  Run::Pieces pieces;
+  run.decode_counts(number, marks, pieces);
+  marks.for_each(
+      [&](size_t i) { out.add({cell_at(block, i), pieces[i].before, pieces[i].after}); });
 }
 
 // Cells::among() for the extents.
@@ -86,7 +72,7 @@ Runs sealed_among(const Cells& cells, const Subsets& kept) {
       for (const Stretch& stretch :
            slice(sieve.stretches(), i * kStretchesAtOnce, kStretchesAtOnce)) {
         stretch.for_each_block([&](const Run& run, size_t number) {
-          append_marked(run, number, block, sieve.sift(run, number, rows, block), sorter.table());
+          add_marked(run, number, block, sieve.sift(run, number, rows, block), sorter);
         });
       }
       parts[i] = sorter.finish();
@@ -281,15 +267,7 @@ Cells Cells::among(const Subsets& kept) const {
     labels(mode).gather(indexes, keys.data());
     left[mode] = Labels(keys);
   }
-  const auto restrict = [&](const Run& run) {
-    constexpr size_t kRowsAtOnce = 2048;
-    RunBuilder builder(kind_of(*this), 0);
-    Table table(modes());
-    const auto pack = [&] {
-      table.drop_unchanged(/*keep_zeros=*/true);
-      builder.add(table);
-      table.resize(0);
-    };
+  const auto restrict = [&](const Run& run, auto& builder) {
     Block block{};
     for (size_t b = 0; b < run.blocks(); ++b) {
       if (kept[0] != nullptr && !kept[0]->may_meet(run, b)) continue;
@@ -300,14 +278,11 @@ Cells Cells::among(const Subsets& kept) const {
         run.decode(b, mode, block.index[mode]);
         if (kept[mode] != nullptr) marks &= renumber_column(block, mode, *kept[mode]);
       }
-      append_marked(run, b, block, marks, table);
-      if (table.size() >= kRowsAtOnce) pack();
+      add_marked(run, b, block, marks, builder);
     }
-    pack();
-    return builder.finish();
   };
   Runs runs = sealed_among(*this, kept);
-  std::ranges::move(map_runs(*this, restrict), std::back_inserter(runs));
+  std::ranges::move(pick_pieces(unsealed(), restrict), std::back_inserter(runs));
   return {values_, std::move(left), std::move(runs)};
 }
 
