@@ -228,5 +228,18 @@ TEST_F(Damage, ADisksErrorsReachTheCallerAndDoNotSpoilTheReader) {
   }));
 }
 
+TEST(Checksums, FindAFlippedBitAnywhere) {
+  std::mt19937_64 random(2);
+  tensor::CellStore store(4, tensor::Values::kLog1p);
+  store.apply(tensor::random_entries(random, 4, 400, 50));
+  const Sample sample(store, kSmall);
+  verify_checksums(sample.reader);
+  for (char& byte : sample.file->bytes) {
+    byte ^= 4;
+    EXPECT_THROW(verify_checksums(Reader(sample.file, sample.identity)), Error);
+    byte ^= 4;
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::sealed

@@ -235,6 +235,29 @@ TEST(Writer, AnIndexThatTakesManyPassesIsTheSame) {
   }
 }
 
+TEST(Writer, JoinsUnmergedAndCancelledPiecesInBandsOfAnySize) {
+  std::mt19937_64 random(6);
+  CellStore store(3, Values::kCount);
+  Entries all(3);
+  for (int round = 0; round < 6; ++round) {
+    Entries entries(3);
+    for (int i = 0; i < 3000; ++i) {
+      const uint64_t source = random() % 2 == 0 ? 0 : random() % 900;
+      entries.append({{0, source}, {0, random() % (source == 0 ? 2000 : 2)}, {0, random() % 2}},
+                     random() % 2 == 0 ? 1 : -1);
+    }
+    store.apply(entries);
+    all.append(entries);
+  }
+  auto expected = counts_of(all);
+  std::erase_if(expected, [](const auto& cell) { return cell.second == 0; });
+  for (const size_t bytes : {0, 20'000, 1 << 20}) {
+    const Sample sample(store, {.page_cells = 50, .unpacked_bytes = bytes});
+    verify(sample.reader);
+    EXPECT_EQ(searched(sample.reader), expected);
+  }
+}
+
 TEST(Writer, AnIndexKeepsToItsBudget) {
   constexpr size_t kBudget = 200'000;
   std::vector<uint32_t> all(10'000);
