@@ -55,6 +55,10 @@ struct CheckpointPolicy {
   double log_share = 0.25;
   double most_log_bytes_per_worker = 192 << 20;
 
+  // A lone node has no failover that a short log would hasten, and a restart replays this much in
+  // seconds. So its log may be as long as its checkpoints, up to this.
+  double lone_log_bytes = 600 << 20;
+
   // A save at the end of a bin writes its cells for the last time. So once the open bin has this
   // share of the cells of the one before, the log may grow longer by the second figure.
   double nearly_closed_share = 0.6;

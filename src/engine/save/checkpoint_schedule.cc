@@ -147,10 +147,10 @@ std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros
   const double least_room = kPolicy.least_log_room_share * saved;
   if (catalog.stripes.empty() || room < -least_room) return std::nullopt;
 
-  // A byte of the log is coded, and kept once more as it was delivered. Its cells are then sealed
+  // A byte of the log is coded, and a cluster keeps it once more as it was delivered. Its cells are then sealed
   // before it is freed, which takes about as much as two thirds of a byte.
   const fragments::Receipt& newest = catalog.stripes.back().receipt;
-  const double copies = 1.0 * newest.holders.size() / newest.k + 1 + 2.0 / 3;
+  const double copies = 1.0 * newest.holders.size() / newest.k + (newest.holders.size() > 1) + 2.0 / 3;
   return std::max(room, least_room) / copies;
 }
 
@@ -169,7 +169,8 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
       std::min(saved, std::max(share * saved, kPolicy.least_counted_bytes_per_worker * workers));
   const double quick_to_read =
       std::max(kPolicy.most_log_bytes_per_worker * workers, counted / workers);
-  return std::min(kPolicy.log_share * counted, quick_to_read);
+  return std::max(std::min(kPolicy.log_share * counted, quick_to_read),
+                  workers == 1 ? std::min(counted, kPolicy.lone_log_bytes) : 0);
 }
 
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
