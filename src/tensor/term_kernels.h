@@ -27,7 +27,8 @@ struct alignas(64) Terms {
   Groups slices;  // These share the first mode,
   Groups fibers;  // and these all but the last.
   size_t size = 0;
-  bool has_one_time = true;  // All cells have one index in the last mode, as those of a large bin do.
+  bool has_one_time =
+      true;  // All cells have one index in the last mode, as those of a large bin do.
 
   void clear() {
     size = slices.size = fibers.size = 0;

@@ -147,10 +147,11 @@ std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros
   const double least_room = kPolicy.least_log_room_share * saved;
   if (catalog.stripes.empty() || room < -least_room) return std::nullopt;
 
-  // A byte of the log is coded, and a cluster keeps it once more as it was delivered. Its cells are then sealed
-  // before it is freed, which takes about as much as two thirds of a byte.
+  // A byte of the log is coded, and a cluster keeps it once more as it was delivered. Its cells are
+  // then sealed before it is freed, which takes about as much as two thirds of a byte.
   const fragments::Receipt& newest = catalog.stripes.back().receipt;
-  const double copies = 1.0 * newest.holders.size() / newest.k + (newest.holders.size() > 1) + 2.0 / 3;
+  const double copies =
+      1.0 * newest.holders.size() / newest.k + (newest.holders.size() > 1) + 2.0 / 3;
   return std::max(room, least_room) / copies;
 }
 
