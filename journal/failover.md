@@ -114,6 +114,15 @@ An heir binds all labels of each file that it shares in, so all eight fetched th
 If that check fails, as when only a lost tile had a stray old row, everything is restored and checked again. So a wrong guess of what is cold costs only time.
 A stream whose late rows name every hour gains nothing.
 
+    bench/failover.py --nodes 3 --threads 1 --preload N --hour-entries 2000000 --rate 40000 --seconds 10 kill:1 kill:1 kill:1
+
+| Seconds from a kill, at a load of 65 to 90 | Rebuilt, 16 hours | 64 hours | First version, 16 hours | 64 hours |
+|---|---|---|---|---|
+| All files first (0c0a2bc7) | 0.85, 1.07, 1.03 | 1.21, 0.96, 1.35 | 1.4, 3.3, 1.7 | 1.8, 1.8, 1.7 |
+| With this and the next two changes | 0.63, 0.96, 0.67 | 0.61, 0.74, 0.42 | 0.7, **2.6**, 1.1 | 1.0, 1.0, 0.7 |
+
+So four times the window adds nothing. The one slow version came only after the old periods, so the gate was closed and no probe opened it. That can still happen, and then follows the tensor.
+
 ### Rows
 
 A new attempt coded all rows anew in its first round, and sent them whole to any new backup: 53 MB a node here. That now runs beside the restore. The time from the log's end to the version fell from 1.5 s to between 0.6 and 1.0.
@@ -134,5 +143,6 @@ and leaves after 1.5 s without an answer. The Python client does not.
 ## What is left
 
 - **A silent machine still costs 2.1 s before anything begins,** so 5 s in all is unlikely at this size.
+- **With 129 of 261 nodes cut off there was no version for 32.6 s.** The files took 13.0 s of that and the log 7.7, for only 265M cells. We suspect that each small read of a file then decodes from over a hundred holders. We did not trace it.
 - A failure ends a running refresh, and a returning node waits for one that moves the window. That was 78 s in one run.
 - **A rolling upgrade from 0.5.0 still refreshes the model.** That release has no message that gives the gate's books, and without them nothing bounds a refit's lead.

@@ -49,6 +49,9 @@ The second pair is of a build that made a pack of each hour and merged nothing, 
 | Disk for each further cell, bytes | 6.4 | 57 |
 
 Three times rose by over 20%. The first pair ran in turn under different loads, and the failovers' ranges overlap, so those two may be noise. The restart rose in both pairs; I did not find why.
+They seem to have been noise. The benchmark now runs both clusters side by side, and fails them in turn. On three nodes the mean freshness was the same in two such pairs. The mean failover went from 0.59 to 0.60 s
+over 20 kills and from 0.66 to 0.71 s over 15, and the mean restart from 1.83 to 1.70 s over 15. Only the single worst freshness was higher in both: 0.9 against 1.1 s, and 1.7 against 2.7.
+
 The 57 bytes are why small hours are merged: a file of 300 cells is mostly labels.
 
 A backfill of 60M entries over 720 hours into three nodes was acknowledged in 7 s and folded within 22 s, for 106 s of processor time with its merges. It ended at 6.6 bytes a cell, after a peak of ten times

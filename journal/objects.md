@@ -53,6 +53,9 @@ The 32 cores were shared with other work, whose load is given. So these runs nei
 | 70 to 110 | 4.9 | 2.4 | 6.1 | 5.6 | 11.5 | 12.8 |
 | About 90 | 5.3 | 7.8 | 8.6 | 5.1 | 7.4 | 11.1 |
 
+On a machine with no other work than a second cluster's load, two backups of 300 MB under 300,000 entries/s gave a worst freshness of 2.5 and 2.1 s, against 2.4 and 1.7 just before.
+Our time limit ended those runs before their repairs.
+
 Two nodes' 88 MB were rebuilt in 0.9 and 1.8 s, and one node's 44 to 49 MB in 1.0 to 1.4 s. A lost disk cost no more than the failover itself. No repair or backup was long enough to span many versions.
 
 ## Tested, and mistakes
