@@ -19,7 +19,7 @@ inline constexpr Verdict kAudible = 8;  // It is not so faint that it counts as 
 inline constexpr Verdict kUnjudged = 16 | kRestless | kAudible;  // It may not even exist.
 // The upper bits are the logarithm of how many cells make a *burst*, which moves the row much.
 inline constexpr int kBurstShift = 5;
-inline constexpr int kNoBurst = 7;  // There is no room for so many in a block.
+inline constexpr int kNoBurst = 7;  // A block would show only a part of so large a one.
 
 // Collective. Turns the owners' verdicts on one mode into those on the labels of the layout's
 // cells.

@@ -83,7 +83,8 @@ class Part {
     uint32_t count = 0;
     for (size_t i = 0; i < block.size; ++i) {
       count = count * (sources[i] == sources[i - (i > 0)]) + (strong[i] == all_modes_);
-      if (count >> (verdicts_[0][i] >> kBurstShift) == 0) continue;
+      const int level = verdicts_[0][i] >> kBurstShift;
+      if (count >> level == 0 || level == kNoBurst) continue;
       for (size_t k = i + 1; k-- > 0 && sources[k] == sources[i];) unsettled[k] |= 1;
       while (i + 1 < block.size && sources[i + 1] == sources[i]) unsettled[++i] |= 1;
     }
