@@ -76,7 +76,8 @@ The timed load met no refusal. Its p99 was 4.3 s. Labels do not fall to a tenth 
 
 - **We priced dense rows by the rank.** At rank 16 a survivor reached 153% of its limit. Half of its heap was the search for holes, which held two columns for each of 32 scouts, twice. That now takes eight finds at a time, and scouts have a price of their own: 95%.
 - **We gave every row all its dense copies.** A day of 300M cells has 2.7M labels. A node of 2,400 MB loaded it, and then refused with 700 MB resident, after a heap of 1,210 at most. The price now falls to a third as the cells for each row rise.
-- **A new row is not always sparse.** Flows with no pattern took a node to 158% of its room once a refresh had filled the rows. It peaked at 89%. We left the price, since the worst case would halve every large batch.
+- **A new row is not always sparse.** Flows with no pattern took a node to 158% of its room once a refresh had filled the rows. It peaked at 89%. Three nodes of 300 MB reached **106%** with their mapped spilled pages, and 88% without them.
+  We left the price, since the worst case would halve every large batch.
 - **The test of overload had never overloaded anything.** Its refusals came from the old estimate. A shorter queue, and letting batches wait for memory, were tried on the way and undone.
 
 ## What is left
