@@ -30,7 +30,7 @@ class Upgrade : public Scenario {
     cluster().options().protocol = release;
     cluster().start(node);
     ASSERT_TRUE(world().run_until([&] { return cluster().node(node) != nullptr; }, 10s));
-    boots_.push_back({node, release, state().work.attempt});
+    boots_.push_back({node, release, state().latest_version(), state().work.attempt});
   }
 
   void stop_gently(NodeId node) {
@@ -65,14 +65,17 @@ class Upgrade : public Scenario {
   struct Boot {
     NodeId node;
     uint32_t release;
-    ledger::AttemptNumber attempt;  // One that had begun before it, whose version may come later.
+    Version latest;
+    ledger::AttemptNumber attempt;
   };
 
   // By the test's own notes, and not by the ledger's.
   uint32_t release_in(const ledger::Published& version, NodeId node) const {
     uint32_t release = old_;
     for (const Boot& boot : boots_) {
-      if (boot.node == node && boot.attempt < version.attempt) release = boot.release;
+      // The one version that was under way at a restart may be recorded after it.
+      const Version last_before = boot.latest + (boot.attempt == version.attempt ? 1 : 0);
+      if (boot.node == node && last_before < version.version) release = boot.release;
     }
     return release;
   }
