@@ -33,6 +33,9 @@ I built the first, and it failed its own test. Two more mistakes were found by a
 - Nine of two dozen erratic fibres had a sum within 2% for six bins. A choice must pay for itself, so the bar now rises by the logarithm of the number of such subsets.
 - The beacon was known by its lowest address, and so would lose its id and triage as it moved. It is now known by its source and port.
 
+A comparison with the brute force found a third, in four seeds of four. A worker sends candidates only if they look like a timer there, among hosts that the root will rule out. I guessed twice that this test was too strict, and loosening it changed nothing.
+The fault was the search: a few heavy erratic fibres keep the ratio of variance to mean whichever is dropped, so the beacon's own went first. A second path now drops by variance alone. One difference is left in those four seeds: two polls are listed apart that the brute force joins.
+
 ## Distributed scans
 
 Clients of a pool and scanners of a network both have many sources and many hosts. They differ in overlap: scanners divide the work. Each small source says in which targets it has a share, and the root unites the shares of a target that has eight.

@@ -164,21 +164,24 @@ def summed(cells: Cells, fibres: list[Fibre]) -> dict[int, int]:
 
 
 def steadiest_part(cells: Cells, group: list[Fibre]) -> list[Fibre]:
-    def merits(part: list[Fibre]) -> tuple[float, float]:
-        """How calm their sum is, and its evidence."""
+    def merits(part: list[Fibre]) -> tuple[float, float, float]:
+        """How calm their sum is, its evidence, and how flat it is."""
         if len(bins := summed(cells, part)) < 6:
-            return -math.inf, -math.inf
+            return -math.inf, -math.inf, -math.inf
         inner = [bins.get(hour, 0) for hour in range(min(bins) + 3600, max(bins), 3600)]
         mean, variance = fmean(inner), pvariance(inner)
-        return -variance / mean, (len(inner) - 1) * count_bits(mean, variance) - len(part)
+        return -variance / mean, (len(inner) - 1) * count_bits(mean, variance) - len(part), -variance
 
     def steps(part: list[Fibre], among: list[Fibre]) -> list[list[Fibre]]:
         return [[it for it in group if (it in part) != (it == changed)] for changed in among]
 
-    path = [group]
-    while len(path[-1]) > 1:
-        path.append(max(steps(path[-1], path[-1]), key=lambda it: merits(it)[0]))
-    best = max(path, key=lambda it: merits(it)[1])
+    def path(measure: int) -> list[list[Fibre]]:
+        parts = [group]
+        while len(parts[-1]) > 1:
+            parts.append(max(steps(parts[-1], parts[-1]), key=lambda it: merits(it)[measure]))
+        return parts
+
+    best = max(path(0) + path(2), key=lambda it: merits(it)[1])
     while (step := max([best, *steps(best, group)], key=lambda it: merits(it)[1])) != best:
         best = step
     return best

@@ -81,6 +81,31 @@ TEST(Evasion, FindsAMovingBeaconAsOneBesideItsHostsOtherCalls) {
   }
 }
 
+TEST(Evasion, PollsOfSharedHostsDoNotHideAMovingBeacon) {
+  Traffic traffic;
+  for (uint32_t hour = 0; hour < 24; ++hour) {
+    traffic.add(kVictim, ipv4(mix(1 + hour / 3)), 443, hour, 12);
+    for (uint32_t host = 100; host < 110; ++host) {
+      traffic.add(kVictim, ipv4(mix(host)), 443, hour);
+      if (hour < 4) traffic.add(kAttacker, ipv4(mix(host)), hour, 0);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(traffic.survey(), 8, &Finding::destinations), 1);
+}
+
+TEST(Evasion, HeavyErraticFibresDoNotHideAMovingBeacon) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    Traffic traffic;
+    for (uint32_t hour = 0; hour < 24; ++hour) {
+      traffic.add(kVictim, ipv4(mix(1 + hour / 3)), 443, hour, 12);
+      for (uint32_t host = 100; host < 105; ++host)
+        traffic.add(kVictim, ipv4(mix(host)), 443, hour, 40 + random() % 860);
+    }
+    EXPECT_EQ(std::ranges::count(traffic.survey(), 24 * 12, &Finding::flows), 1) << seed;
+  }
+}
+
 TEST(Evasion, FindsNoMovingBeaconAmongManyErraticFibres) {
   std::mt19937_64 random(1);
   Traffic traffic;

@@ -20,7 +20,8 @@ bool is_candidate(const Track& track, uint64_t bin_seconds) {
 }
 
 // The candidates with the most flows on each port, at each site.
-std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t bin_seconds) {
+std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t bin_seconds,
+                             size_t most) {
   std::map<std::pair<Key, uint64_t>, Group> by_port;
   for (const Track& track : tracks) {
     if (is_candidate(track, bin_seconds))
@@ -30,7 +31,7 @@ std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t
   for (Group& group : std::views::values(by_port)) {
     std::ranges::sort(group, {},
                       [](const Track* it) { return std::pair(-it->flows(), it->destination); });
-    group.resize(std::min(group.size(), kPolicy.most_candidate_addresses));
+    group.resize(std::min(group.size(), most));
     if (group.size() > 1) groups.push_back(std::move(group));
   }
   return groups;
@@ -108,26 +109,30 @@ class Choice {
   uint64_t bin_seconds_;
 };
 
-// It takes out the most erratic track again and again, and then improves the best of those choices
-// a track at a time. Each track must add a bit of evidence.
-Group steadiest_part(const Group& group, uint64_t bin_seconds) {
+// It takes out the most erratic track again and again, by either of two measures, and then improves
+// the best of those choices a track at a time. Each track must add a bit of evidence. It returns
+// the choice, with its bits.
+std::pair<Group, double> steadiest_part(const Group& group, uint64_t bin_seconds) {
   const Choice::Measure calm = [](const Moments& it, size_t) { return -it.variance / it.mean; };
+  const Choice::Measure flat = [](const Moments& it, size_t) { return -it.variance; };
   const Choice::Measure bits = [](const Moments& it, size_t tracks) {
     return (it.bins - 1) * bits_of_counts(it.mean, it.variance) - static_cast<double>(tracks);
   };
-  Choice best(group, bin_seconds);
-  for (Choice rest = best; rest.chosen().size() > 1 && std::isfinite(rest.merit(calm));) {
-    rest = rest.best_step(rest.chosen(), calm);
-    if (rest.merit(bits) > best.merit(bits)) best = rest;
+  const Choice all(group, bin_seconds);
+  Choice best = all;
+  for (const Choice::Measure measure : {calm, flat}) {
+    for (Choice rest = all; rest.chosen().size() > 1 && std::isfinite(rest.merit(measure));) {
+      rest = rest.best_step(rest.chosen(), measure);
+      if (rest.merit(bits) > best.merit(bits)) best = rest;
+    }
   }
   for (Choice next = best.best_step(group, bits); next.merit(bits) > best.merit(bits);)
     best = std::exchange(next, next.best_step(group, bits));
-  return best.chosen();
+  return {best.chosen(), best.merit(bits) + static_cast<double>(best.chosen().size())};
 }
 
-std::optional<MovingTimer> timer_among(const Group& candidates, uint64_t bin_seconds) {
-  const Group group = steadiest_part(candidates, bin_seconds);
-  if (group.size() < 2 || group.size() > kPolicy.most_addresses) return std::nullopt;
+std::optional<MovingTimer> timer_among(const Group& group, uint64_t bin_seconds) {
+  if (group.size() < 2) return std::nullopt;
   const Beats sum = sum_of(group);
   const std::optional<Timer> timer = timer_of(sum, bin_seconds);
   if (!timer || sum.size() < kPolicy.moving_bins || timer->bits < kPolicy.moving_bits)
@@ -145,11 +150,14 @@ std::optional<MovingTimer> timer_among(const Group& candidates, uint64_t bin_sec
 
 }  // namespace
 
+// Other callers will rule some of them out, so there may be more than a timer can have.
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds) {
   std::vector<Track> candidates;
-  for (const Group& group : groups_of(source, tracks, bin_seconds)) {
-    if (!timer_among(group, bin_seconds)) continue;
+  for (const Group& group :
+       groups_of(source, tracks, bin_seconds, 2 * kPolicy.most_candidate_addresses)) {
+    const auto [part, bits] = steadiest_part(group, bin_seconds);
+    if (bits < kPolicy.moving_bits / 2 && !timer_among(part, bin_seconds)) continue;
     for (const Track* track : group) candidates.push_back(*track);
   }
   return candidates;
@@ -158,9 +166,11 @@ std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
 std::vector<MovingTimer> moving_timers(Key source, std::span<const Track> candidates,
                                        uint64_t bin_seconds) {
   std::vector<MovingTimer> timers;
-  for (const Group& group : groups_of(source, candidates, bin_seconds)) {
-    std::optional<MovingTimer> moving = timer_among(group, bin_seconds);
-    if (!moving) continue;
+  for (const Group& group :
+       groups_of(source, candidates, bin_seconds, kPolicy.most_candidate_addresses)) {
+    std::optional<MovingTimer> moving =
+        timer_among(steadiest_part(group, bin_seconds).first, bin_seconds);
+    if (!moving || moving->destinations.size() > kPolicy.most_addresses) continue;
     // Among many ways to choose so many tracks, some give an even sum by chance.
     double ways = 1;
     for (size_t i = 0; i < moving->destinations.size(); ++i)
