@@ -99,7 +99,7 @@ learnt the gaps, and the writers' lingering would have fooled it into slowing a 
 (`Steadiness`), and stops when the rate falls by a fifth or an admission has one batch. Each failure puts the next try off four times as long, and a lone sender loses under 2% in the unit test.
 
 A stream gets at most four versions a second, and an interval of up to 16 versions' time in place of 8. That costs a slight stream up to 0.25 s of freshness. The usual target fell from 1.6 to 1.2 s on nine nodes,
-since a p99 of 1.5 s could not be met under it.
+since a p99 of 1.5 s could not be met under it. With 30 batches a second into three nodes, on an overloaded machine, one run each gave 28 versions a second before and 8.1 after. We expected 4, and did not trace the rest.
 
 ## An idle node
 
@@ -134,4 +134,4 @@ The first two have a limit near 15 and 35 ns, at 10 GB/s for each pass over an e
 ## One pipe
 
 A log has one batch of at most a million rows in flight, so its rate is one such batch for each upload, stripe and admission in turn. For 3M rows/s those must overlap: a batch would name the cursor of one
-that is not yet admitted, its node would store it at once, and offer it only after that one. The ledger already refuses a batch whose cursor is wrong. It was not built.
+that is not yet admitted, its node would store it at once, and offer it only after that one. The ledger already refuses a batch whose cursor is wrong. It was not built. Nine new nodes of one thread took 15M rows of CSV at 0.61M a second, under a load average of 130, and the pipe used 0.58 us a row.
