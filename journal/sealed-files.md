@@ -221,8 +221,7 @@ The machine's load was about 250, which is the likely cause, but I did not show 
 | Walk by position, on all threads, and end pages where sources end (two runs) | 155, 182 | 60, 54 |
 | Hash each label once, gather the index in buckets of 512 labels, and place only the cells at a page's ends (f91133e8) | 121 | 41 |
 
-Ending pages at sources cost no space: 4.11 bytes a cell either way. It lets threads take pages that share no source's row. Each thread holds one tile's packed pages and one source unpacked. The index stays in memory until the end,
-at two bytes for each page of each label, so the writer's memory follows the period and is not a fixed budget.
+Ending pages at sources cost no space: 4.11 bytes a cell either way. It lets threads take pages that share no source's row. [The writer was later rewritten](count-table.md#the-writer), with a budget of memory.
 
 ## What was tested in the store
 

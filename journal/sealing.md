@@ -88,7 +88,7 @@ A rolling restart leaves borrowed chunks for ten minutes, which was not measured
 ## What is left
 
 - A restart of all then still needed a full refresh in two runs of six. [That has ended](gate-through-failures.md).
-- The open bin is still saved whole several times, as a checkpoint, before it is sealed once.
+- In a large cluster's stream the open bin is [still saved whole](disk.md#left) several times before it is sealed once.
 - What sealing costs a bulk load was not measured alone.
 - Whoever borrows a stopping node's tiles copies their pages before the hand-over. Leaving that until a pass needs them would gain little, since each change of workers calls for such a pass.
 - Nothing scrubs the local copies. Rot in one is found when it is read.

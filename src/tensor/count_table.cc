@@ -137,7 +137,7 @@ double CountTable::tags() const {
 
 std::shared_ptr<CountTable> CountTable::make(size_t cells, std::span<const Labels> labels,
                                              std::span<const double> usual, Ticket& ticket) {
-  const std::shared_ptr<CountTable> table(new CountTable(cells, labels));
+  std::shared_ptr<CountTable> table(new CountTable(cells, labels));
   if (table->count_bits_ < kLeastCountBits) return nullptr;
   const double most = std::ldexp(1, table->count_bits_ - kBitsToGrow);
   const auto spills = [&](double it) { return it < 0 || it > most || it != std::floor(it); };
