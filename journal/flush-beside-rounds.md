@@ -1,5 +1,7 @@
 # The flush runs beside the rounds
 
+Since [open sums](open-sums.md), the changes that come during a flush get a round again, and interim rounds are called quick rounds.
+
 ## The problem
 
 [Changes that wait](waiting-changes.md) made rounds cheap, and made the flush the p99. It stopped versions for 1.2 s on one node at a billion

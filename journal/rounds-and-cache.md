@@ -3,6 +3,8 @@
 Figures come from `fit_study` on a busy 32-core AMD EPYC virtual machine, so times vary by a third.
 A ratio is the exact fit over that of ALS continued from the same version.
 
+Rounds now solve time first, and the cache has an explicit part for the open bins: see [open sums](open-sums.md).
+
 ## The starting point
 
 A round solves only the rows that its batch names, against a cache of the old cells' MTTKRP. A

@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**Fixed:** see [how it ended](#how-it-ended). Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
+**Fixed:** by [open sums](../open-sums.md), which replaced all the mechanisms on this page. Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -54,7 +54,7 @@ Below a million cells fans gained nothing (98.3% and 99.5% at worst, against 98.
 **Wrong guesses:** The trigger first watched the time column's norm. Rounds move a component's growth into its source's row and scale the sealed bins down, so that norm hardly rose. As stored, without its scale, it does.
 Two seeds suggested that fans double the error of the reported fit. Over eleven the worst was 0.0032 with them and 0.0029 without.
 
-## How it ended
+## How the attempt ended
 
 Listing the wrong rows by component, at every second batch, showed five causes. Each rule that predicts which rows lag had missed one, so rounds now measure.
 
@@ -101,4 +101,8 @@ Scaling young rows by the growth of the open bin would read no cells. We did not
 **What the figure hides:** It pools sources and destinations. Only a full refresh solves the servers of a broad service from their cells, since finding those takes a pass. They are few, but on `many-campaigns`
 78 of 300 destinations were over 10% off late in an hour, most by 12% to 30%.
 
-**Tests:** `ManySourcesThatLagAreFoundBySamplingAndSolved`, `YoungSourcesHaveTheirLeastSquaresRowsBetweenFlushesToo` and the two about victims, in `src/cp/update/waiting_test.cc`.
+## How it ended
+
+The cache now keeps each row's sums for the open bins. [That page](../open-sums.md) has the figures, and what is left.
+
+**Tests:** `TheServersOfANewServiceHaveTheirRowsAfterEveryRound` and `VictimsOfEarlierHoursFollowTheirOwnScanner` in `src/cp/update/waiting_test.cc`, and those about early hosts in `src/cp/scenes/rows_and_ids_test.cc`.

@@ -73,8 +73,8 @@ struct UpdatePolicy {
   double calm_growth = 0.5;
   double restless_growth = 0.15;
   double missed = 0.04;  // A row has moved if it has by this share of itself.
-  double least_open_share =
-      0.15;  // From this share of a row on, its open cells speak for the rest.
+  // From this share of a row on, its open cells speak for the rest.
+  double least_open_share = 0.15;
 
   // The rows that a round does not name are aligned once an entry of an open bin's row has moved by
   // these shares of itself and of its column's norm, and by this energy.

@@ -16,7 +16,7 @@ namespace tidecp::cp {
 // Solves the rows of the first two modes from all cells, in turn, until few of them move.
 Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 
-// Does that if a sample calls for it, or if many rows lagged the last time.
+// Does that if a sample calls for it, or what rounds and flushes have noted in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Local. Whether the changes since all cells were last read have paid for reading them again.

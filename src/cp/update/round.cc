@@ -92,7 +92,8 @@ class Round {
     next_.upkeep.unsolved += batch_.size();
     next_.upkeep.is_suspect |= shares_[StepTotals::kSuspect] > policy_.most_lagging;
     if (options_.period && batch_.size() > 0)
-      next_.upkeep.surprises = shares_[StepTotals::kSurprises] / batch_.size();
+      next_.upkeep.surprises = shares_[StepTotals::kSurprises] /
+                               std::max(batch_.size(), *options_.period / policy_.haste);
     return std::move(next_);
   }
 

@@ -287,7 +287,7 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
   Replay replay = grown(GetParam());
   Replay at_once = replay;
   send_parts(replay, 20);
-  const Summary interim = replay.summary();
+  const Summary quick = replay.summary();
   flush_now(replay);
 
   tensor::Entries all(4);
@@ -299,7 +299,7 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
     const auto changes =
         tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
     member.model = flush_round({team, placement, {.rank = 2}}, member.model, changes, {},
-                               {1, 0, residual_energy(interim)});
+                               {1, 0, residual_energy(quick)});
   });
 
   EXPECT_FALSE(is_waiting(root_model(replay)));
