@@ -60,7 +60,7 @@ struct Foresight {
   Cache cache;
   Small previous;
   Small now;
-  PerMode lacking;  // For each other mode, as in Cache::best_scales(), before it is aligned.
+  PerMode taken;  // For each other mode. See share_taken().
 };
 
 // As far as a component's changes wait, they will make up for the shortfall of its rows. The
@@ -286,10 +286,11 @@ class Round {
     const ArrayXd energies = hadamard(cache_.grams()).diagonal();
     const double most = policy_.most_foreseen_energy * batch_.pieces * mean_energy(before_);
     for (int mode = 0; mode < time_; ++mode) {
-      foresight.lacking.emplace_back(foresight.cache.shortfall(mode) *
-                                     share_taken(product(preview.time_sums[mode]), product(sums)));
+      foresight.taken.emplace_back(share_taken(product(preview.time_sums[mode]), product(sums)));
       const ArrayXd moves =
-          foresight.cache.best_scales(mode, Small::Zero(rank_, rank_), foresight.lacking.back())
+          foresight.cache
+              .best_scales(mode, Small::Zero(rank_, rank_),
+                           foresight.cache.shortfall(mode) * foresight.taken.back())
               .array() -
           1;
       const bool is_calm = (moves.abs() <= policy_.most_foreseen_scaling).all() &&
@@ -308,8 +309,9 @@ class Round {
     write(time_, time.stepped, VectorXd::Ones(rank_));
     std::vector<VectorXd> scales;
     for (size_t i = 0; i < modes.size(); ++i) {
-      scales.push_back(cache_.best_scales(modes[i], Small::Zero(rank_, rank_),
-                                          foresight.lacking[modes[i]] + steps[i].unsummed));
+      scales.push_back(cache_.best_scales(
+          modes[i], Small::Zero(rank_, rank_),
+          (cache_.shortfall(modes[i]) + steps[i].unsummed) * foresight.taken[modes[i]]));
       write(modes[i], steps[i], scales[i]);
     }
     if (context_.before_last_sum != nullptr) (*context_.before_last_sum)(next_.rows);
@@ -380,7 +382,7 @@ class Round {
     for (size_t i = 0; i < modes.size(); ++i) {
       const Small taken = reader_.is_exact() ? Small::Identity(rank_, rank_)
                                              : share_taken(steps[i].totals.products.col(0), inner_);
-      lacking.emplace_back(cache_.shortfall(modes[i]) * taken + steps[i].unsummed);
+      lacking.emplace_back((cache_.shortfall(modes[i]) + steps[i].unsummed) * taken);
     }
     for (size_t i = 0; i < modes.size(); ++i) {
       const VectorXd scales =

@@ -44,11 +44,13 @@ void settle(Replay& replay) {
 }
 
 // The last hour is half full.
-Replay grown(size_t members, Settings settings = {}) {
+Replay grown(size_t members, Settings settings = {},
+             const tensor::Entries& more = tensor::Entries(4)) {
   settings.rank = 2;
   settings.effort = 0.002;
   Replay replay({.settings = settings, .values = tensor::Values::kCount, .members = members});
   tensor::Entries all = service(kHours, 0, 2);
+  all.append(more);
   for (uint64_t hour = 0; hour < kHours; ++hour) {
     all.append(service(hour, 0, 1));
     all.append(noise(65'000, hour, 3000, hour));
@@ -158,6 +160,27 @@ TEST(Waiting, NoFlushIsDueJustAfterOneThoughTheHostsCannotBeChecked) {
     replay.round(service(kHours + 1, part));
     if (is_due(replay)) flush_now(replay);
     ASSERT_FALSE(is_due(replay)) << part;
+  }
+}
+
+// The scanner's own row is settled, while its component doubles between two flushes.
+TEST_P(WaitingTest, TheVictimsOfAScanThatIsRepeatedQuicklyHaveTheirRows) {
+  constexpr uint64_t kVictims = 300;
+  const auto scan = [](uint64_t hour, uint64_t first, uint64_t end) {
+    tensor::Entries entries(4);
+    for (uint64_t victim = first; victim < end; ++victim)
+      entries.append({key(77'777), key(100'000 + victim), key(5000), key(hour)}, 4);
+    return entries;
+  };
+  Replay replay = grown(GetParam(), {}, scan(kHours - 1, 0, kVictims));
+  replay.round(scan(kHours, 0, 1));
+  flush_now(replay);
+  for (uint64_t first = 1; first + 15 <= kVictims; first += 15) {
+    replay.round(scan(kHours, first, first + 15));
+    ASSERT_TRUE(is_waiting(root_model(replay)));
+    const study::RowAccuracy rows = replay.row_accuracy(1);
+    EXPECT_GE(rows.strong, kVictims);
+    EXPECT_EQ(rows.right, rows.strong) << first;
   }
 }
 
