@@ -53,7 +53,21 @@ Open sums alone were not enough, for three reasons:
 - A source that sends its hour at once jumps by an eighth, whatever the last flush found. So a flush counts such *surprises*, and where there are many nothing waits.
 - Where a component blends two patterns, a host's peers do not move as their column does. That is the residual times the step, which no cache of this size can know. It is measured instead: by reading the open bin again, by a sample of the sources, and by the drift of loud labels.
 
-FINAL
+The finished design, on new seeds. The first three ran with probes. Some runs preceded the last fixes under [what went wrong](#what-went-wrong).
+
+| Stream | Destinations | Sources |
+|---|---|---|
+| `many-campaigns` 315 | 2.1% | 1.2% |
+| `drift` 316 | 0.2% | 0.2% |
+| `classic` 308 | 0.04% | 0.0% |
+| `many-campaigns` 301 and 314 | 3.1% and 2.7% | 1.5% and 2.3% |
+| `standard` 313, and nonnegative 304 | 0.4% and 0.5% | 0.0% and 0.7% |
+| Nonnegative `classic` 311 and `backfill` 310 | 0.05% and 0.8% | 0.3% and 0.1% |
+| `shifting-heavy-hosts` 312 | 1.1% | 0.6% |
+| `hot-destination` 305, `five-minute-bins` 307, and `deep-backfill` 306 on three members | 0.4% or less | 0.1% or less |
+
+**So 99% of each kind is missed where services change fastest.** What is left there is blended rows, mostly 10% to 15% off, in the few versions between their straying and the flush that solves them.
+Sources are a little worse there than before, when a round solved them all on its own thread.
 
 ## Speed
 
@@ -77,7 +91,9 @@ Measured with `bench/stages.py`, seed 5101, one run each. **The machine's load a
 | Before (a9c20b3c) | 86 | 148 | 94 |
 | Open sums (bd558281) | 80 | 193 | 243 |
 | One pass and one exchange for a quick round, and faint rows stay packed (92350530) | 56 | 228 | 185 |
-LASTROW
+| Fewer passes for the hosts (65897b6f), in a run that fell behind and had two full refreshes | 102 | 105 | 73 |
+
+**The aim is not shown to be met.** The last two runs still had the [needless flushes](#what-went-wrong), and the final build was not profiled.
 
 By function, the quick round's own work fell from 56 to 38 ns, and sifting from 22 to 17. Passing over faint destinations left a third of the rows to step.
 A calm round's hops fell from 55 to 27 on 27 nodes, and from 92 to 43 on the routes of 1,000.
@@ -104,6 +120,8 @@ Looks cost 13 us there. Above that size it happens once in 10% of growth at most
 - **Solving all hosts fed itself.** At 300M cells about 1% of the destinations are always 6% off, so each pass called for the next, and rounds waited. Hence the budget.
 - **That budget left a counter running,** and one flush followed another for half an hour of our measurements (159d59f5). We first blamed the rule for bursts, and relaxed it.
 - **A batch that is a flush by itself made the running flush obsolete,** so corrected rows were computed and thrown away.
+- **A settled scanner shrank while it scanned.** The scale that aligns rows without open sums also reached those whose sums rest until the flush, and a fifth of the destinations were 12-16% off.
+  We guessed three other causes before printing the component round by round, which showed it at once.
 - A verdict for bursts was built for rows that turned out to be blended ones. It stayed, since it took `drift` from 0.7% of wrong sources to 0.4%, together with a change to when the bin is read.
 
 ## What is left

@@ -85,7 +85,7 @@ class Part {
       count = count * (sources[i] == sources[i - (i > 0)]) + (strong[i] == all_modes_);
       const int level = verdicts_[0][i] >> kBurstShift;
       if (count >> level == 0 || level == kNoBurst) continue;
-      for (size_t k = i + 1; k-- > 0 && sources[k] == sources[i];) unsettled[k] |= 1;
+      for (size_t k = i + 1; k > 0 && sources[k - 1] == sources[i]; --k) unsettled[k - 1] |= 1;
       while (i + 1 < block.size && sources[i + 1] == sources[i]) unsettled[++i] |= 1;
     }
   }
