@@ -26,6 +26,8 @@ from trial import TIDECP
 STREAMS = ("standard", *fit_streams.KINDS)
 # The cells from which versions are pinned, and the entries that take every stream well beyond that.
 SIZES = {"250k": (250_000, 1_500_000), "2M": (2_000_000, 5_500_000)}
+# Only the standard stream comes in these sizes. A version's refits take some core-minutes, or with random starts an hour.
+LARGE_SIZES = {"10M": (10_000_000, 22_000_000), "50M": (50_000_000, 100_000_000)}
 
 
 def stream_flags(options: argparse.Namespace, stream: str, entries: int, seed: int, scratch: Path) -> list[object]:
@@ -43,16 +45,17 @@ def stream_flags(options: argparse.Namespace, stream: str, entries: int, seed: i
 
 
 def run(options: argparse.Namespace, seed: int, size: str, stream: str) -> None:
-    result = options.folder / f"{stream}.{size}.{options.values}.{options.rank}.{seed}.jsonl"
-    if result.exists():
+    result = options.folder / f"{stream}.{size}.{options.values}.{options.rank}.{options.factors}.{seed}.jsonl"
+    if result.exists() or (size in LARGE_SIZES and stream != "standard"):
         return
-    least_cells, entries = SIZES[size]
+    least_cells, entries = (SIZES | LARGE_SIZES)[size]
     with tempfile.TemporaryDirectory() as scratch:
         flags = stream_flags(options, stream, entries, seed, Path(scratch))
         flags += ["--batch-entries", 4000, "--rate", options.rate, "--least-cells", least_cells]
         flags += ["--checks", options.versions, "--random-every", options.random_every, "--values", options.values]
+        flags += ["--threads", options.threads, "--most-sweeps", options.most_sweeps]
         partial = result.with_suffix(".partial")
-        settings = ("--rank", options.rank, "--values", options.values, "--threads", 1)
+        settings = ("--rank", options.rank, "--values", options.values, "--factors", options.factors, "--threads", 1)
         with local_cluster(options.nodes, *settings) as url, partial.open("w") as lines:
             subprocess.run([TIDECP.with_name("fit_study"), "--url", url, *map(str, flags)], stdout=lines, check=True)
         partial.rename(result)
@@ -63,13 +66,14 @@ def print_table(folder: Path) -> bool:
     groups: dict[tuple[str, ...], list[dict[str, float]]] = {}
     for file in sorted(folder.glob("*.jsonl")):
         if versions := [json.loads(line) for line in file.read_text().splitlines()]:
-            groups.setdefault(tuple(file.name.split(".")[:4]), []).extend(versions)
+            groups.setdefault(tuple(file.name.split(".")[:5]), []).extend(versions)
     everything = [version for versions in groups.values() for version in versions]
     print(
-        "| Stream | Above | Values | Rank | Versions | With random starts | Worst | Median | Below 0.98 | Fit error |"
+        "| Stream | Above | Values | Rank | Factors | Versions | With random starts"
+        " | Worst | Median | Below 0.98 | Fit error |"
     )
-    print("|---" * 10 + "|")
-    for name, versions in (*groups.items(), (("All", "", "", ""), everything)) if everything else ():
+    print("|---" * 11 + "|")
+    for name, versions in (*groups.items(), (("All", "", "", "", ""), everything)) if everything else ():
         ratios = [version["ratio"] for version in versions]
         counts = (len(versions), sum(version["random"] != 0 for version in versions))
         error = max(abs(version["reported"] - version["exact"]) for version in versions)
@@ -83,12 +87,15 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seeds", type=int, nargs="*", default=[])
     parser.add_argument("--streams", nargs="+", choices=STREAMS, default=STREAMS)
-    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--sizes", nargs="+", choices=SIZES | LARGE_SIZES, default=list(SIZES))
     parser.add_argument("--logs", nargs="+", default=[], help="folders of real flow logs; the seeds take turns")
     parser.add_argument("--versions", type=int, default=30, help="of each run, at most; a cluster pins up to 64")
     parser.add_argument("--random-every", type=int, default=1, help="one version in this many gets random starts")
     parser.add_argument("--rate", type=int, default=150_000, help="entries a second")
     parser.add_argument("--values", default="log1p")
+    parser.add_argument("--factors", choices=("signed", "nonnegative"), default="signed")
+    parser.add_argument("--most-sweeps", type=int, default=300, help="of each refit")
+    parser.add_argument("--threads", type=int, default=1, help="for the refits of each run")
     parser.add_argument("--rank", type=int, default=32)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about one core")

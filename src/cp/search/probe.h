@@ -12,9 +12,6 @@
 
 namespace tidecp::cp {
 
-// A sweep pays once it would gain this share of the gate's allowance, at that pace.
-inline constexpr double kWorthSweeping = 0.25;
-
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
   double pieces;

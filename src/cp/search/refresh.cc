@@ -7,10 +7,9 @@
 
 #include "cp/gate.h"
 #include "cp/outsize.h"
+#include "cp/search/audit.h"
 #include "cp/search/effort.h"
 #include "cp/search/gather.h"
-#include "cp/search/look.h"
-#include "cp/search/probe.h"
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
@@ -41,7 +40,7 @@ double bins_worth(const Summary& summary) {
 }
 
 bool is_calm(const Summary& summary, double pace) {
-  return pace * summary.accounts.sweep_after < kWorthSweeping * allowance(summary);
+  return pace * summary.accounts.sweep_after < kPolicy.worth_sweeping * allowance(summary);
 }
 
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
@@ -75,21 +74,18 @@ class Refresher {
         frozen_(frozen),
         summary_(frozen.summary),
         all_(all),
-        recent_(recent),
         seed_(seed),
-        census_(take_census(team_, frozen, all, recent)),
-        effort_(effort_for(context.settings, summary_, census_.pieces, seed)) {}
+        audit_(context, frozen, all, recent, seed),
+        effort_(effort_for(context.settings, summary_, audit_.pieces(), seed)) {}
 
   Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
-    if (choose([&](const Watch&) { return census_.can_probe && !sweep_due(summary_); })) {
-      Watch watch = *frozen_.watch;
-      const Suspects suspects = probe(context_, frozen_, recent_, seed_, watch);
-      if (auto cleared = clear(std::move(watch), suspects, kPolicy.most_suspected)) return *cleared;
-    }
+    if (team_.agree(!sweep_due(summary_)) && audit_.probe(kPolicy.most_suspected)) return audited();
     shrink();
     if (excess_) report(reading(*excess_));
-    if (excess_ && choose([&](const Watch& watch) { return !sweep_pays(watch); })) {
-      if (auto cleared = look()) return *cleared;
+    if (look()) {
+      Refreshed looked = audited();
+      looked.accounts.swept.changed = summary_.accounts.now.changed;
+      return looked;
     }
     before_sweep();
     return sweep(report);
@@ -102,54 +98,34 @@ class Refresher {
   }
 
  private:
-  // A choice that needs the watch. Without one it is false.
-  bool choose(absl::FunctionRef<bool(const Watch&)> choice) const {
-    const bool chosen = team_.agree(census_.watching && choice(*frozen_.watch));
-    if (chosen && !frozen_.watch) throw Error(Code::kCorrupt, "the root relies on a lost watch");
-    return chosen;
-  }
-
   double changed_since_sweep(const Watch& watch) const {
     return summary_.accounts.now.changed - watch.swept;
   }
 
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
 
+  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
+  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
+  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
   bool sweep_pays(const Watch& watch) const {
-    const double worth = has_ride() ? kSearchPolicy.effort.still : kWorthSweeping;
+    const double worth = has_ride() ? kSearchPolicy.effort.still : kPolicy.worth_sweeping;
     const double changed = changed_since_sweep(watch);
     return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
            watch.pace * changed > worth * allowance(summary_);
   }
 
-  // Ends the refresh with the model as it is, unless the watch has too much owed.
-  std::optional<Refreshed> clear(Watch watch, const Suspects& suspects, double most_owed) const {
-    const double debt = team_.agree(owed(summary_, watch, suspects));
-    if (team_.agree(debt >= most_owed * allowance(summary_))) return std::nullopt;
-    const Accounts accounts = cleared(context_.settings, summary_, watch, suspects, debt);
-    return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
+  // Ends the refresh with the model as it is.
+  Refreshed audited() const {
+    return {std::nullopt, audit_.accounts(), std::make_shared<const Watch>(*audit_.watch())};
   }
 
   // Makes the miniature, and measures the model on it.
   void shrink() {
     if (team_.agree(effort_.small)) return;
-    if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
-    Weighing before;
-    if (census_.can_probe) {
-      before = {frozen_.watch->slices, frozen_.watch->probed};
-      before.rest.append(recent_);
-    }
-    std::optional<Miniature> made =
-        Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_, before);
-    // A search can begin in the usual one and go on in all cells, but no look may rely on it.
-    const bool coarse = !made && team_.agree(fineness_ > kUsualFineness);
-    if (coarse) {
-      fineness_ = kUsualFineness;
-      if (auto usual = Miniature::of(context_, all_, seed_)) made.emplace(*std::move(usual));
-    }
-    if (!made) return;
-    slices_ = miniature_.emplace(*std::move(made)).slices();
-    if (coarse || !team_.agree(summary_.accounts.trusted())) return;
+    const bool is_reliable = audit_.shrink();
+    if (!miniature_) return;
+    slices_ = miniature_->slices();
+    if (!is_reliable) return;
     const Excess excess = estimate_excess(*miniature_, frozen_);
     const double doubt =
         fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
@@ -162,18 +138,17 @@ class Refresher {
     return {inner - summary_.inner, summary_.accounts.now.drift - excess.doubt};
   }
 
-  std::optional<Refreshed> look() const {
-    Watch watch = *frozen_.watch;
-    const double best = look_for_rivals(context_, *miniature_, frozen_, seed_, watch);
+  // Returns whether a look shows that no sweep is needed.
+  bool look() {
+    const Watch* watch = audit_.watch();
+    if (!excess_ || watch == nullptr || team_.agree(sweep_pays(*watch))) return false;
+    if (!audit_.look(kPolicy.most_owed)) return false;
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    if (team_.is_root())
-      spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
     const double bar =
         std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
-    if (team_.agree(best > (has_ride() ? weakest : bar))) return std::nullopt;
-    std::optional<Refreshed> cleared = clear(std::move(watch), {}, kPolicy.most_owed);
-    if (cleared) cleared->accounts.swept.changed = summary_.accounts.now.changed;
-    return cleared;
+    if (team_.is_root())
+      spdlog::debug("its best find has {:.2f} of the weakest component", audit_.best_find() / weakest);
+    return team_.agree(audit_.best_find() <= (has_ride() ? weakest : bar));
   }
 
   Refreshed sweep(Report report);
@@ -186,13 +161,12 @@ class Refresher {
   const Model& frozen_;
   const Summary& summary_;
   const tensor::Cells& all_;
-  const tensor::Cells& recent_;
   const uint64_t seed_;
-  const Census census_;
+  Audit audit_;
   Effort effort_;
   bool expired_ = false;                         // The summary counts cells that are gone.
-  std::optional<Miniature> miniature_;           // The search moves it out, and leaves this set.
-  double fineness_ = kUsualFineness;             // Of that.
+  // The search moves it out, and leaves this set.
+  std::optional<Miniature>& miniature_ = audit_.miniature();
   std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
   std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
@@ -245,7 +219,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   double gain = improve(als, search, effort_, budgets);
   if (miniature_) {
     const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
-    if (context.team.agree(fineness > kPolicy.much_finer * fineness_)) {
+    if (context.team.agree(fineness > kPolicy.much_finer * audit_.fineness())) {
       search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
       gain += improve(als, search, effort_, budgets);
     }
@@ -290,7 +264,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
 }
 
 Refreshed Refresher::sweep(Report report) {
-  const Watch* last = census_.watching ? frozen_.watch.get() : nullptr;
+  const Watch* last = audit_.watch();
   effort_.calm = excess_ && last != nullptr && is_calm(summary_, last->pace);
   if (last != nullptr) {
     effort_.unsearched = changed_since_sweep(*last);
@@ -299,7 +273,7 @@ Refreshed Refresher::sweep(Report report) {
   Swept swept{empty_model(context_.settings)};
   Model frozen = frozen_;
   frozen.shown = shown_on_all(context_, frozen_);
-  if (should_gather(context_, census_.pieces, all_)) {
+  if (should_gather(context_, audit_.pieces(), all_)) {
     on_root(
         context_, frozen, all_,
         [&](Context solo, const Model& model, const auto& cells) {

@@ -1,0 +1,88 @@
+#include "cp/search/audit.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cp/search/tangle.h"
+#include "cp/search_policy.h"
+
+namespace tidecp::cp {
+
+Audit::Audit(Context context, const Model& model, const tensor::Cells& all,
+             const tensor::Cells& recent, uint64_t seed)
+    : context_(context),
+      team_(context.team),
+      model_(model),
+      summary_(model.summary),
+      all_(all),
+      recent_(recent),
+      seed_(seed),
+      census_(take_census(team_, model, all, recent)),
+      accounts_(summary_.accounts) {
+  if (!team_.agree(census_.watching)) return;
+  if (!model.watch) throw Error(Code::kCorrupt, "the root relies on a lost watch");
+  watch_ = *model.watch;
+}
+
+bool Audit::probe(double most_debt) {
+  if (!watch_ || !team_.agree(census_.can_probe)) return false;
+  const tensor::Cells recent = std::exchange(recent_, {});
+  return clear(cp::probe(context_, model_, recent, seed_, *watch_), most_debt);
+}
+
+bool Audit::shrink() {
+  if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
+  Weighing before;
+  if (watch_ && census_.can_probe) {
+    before = {watch_->slices, watch_->probed};
+    before.rest.append(recent_);
+  }
+  const auto make = [&](const Weighing& weighed) {
+    auto made = Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_, weighed);
+    if (made) miniature_.emplace(*std::move(made));
+    return made.has_value();
+  };
+  if (make(before)) return team_.agree(summary_.accounts.trusted());
+  // A search can begin in the usual one and go on in all cells.
+  if (team_.agree(std::exchange(fineness_, kUsualFineness) > kUsualFineness)) make({});
+  return false;
+}
+
+bool Audit::look(double most_debt) {
+  if (!watch_ || !miniature_) return false;
+  best_find_ = look_for_rivals(context_, *miniature_, model_, seed_, *watch_);
+  return clear({}, most_debt);
+}
+
+bool Audit::clear(const Suspects& suspects, double most_debt) {
+  const Watch& watch = watch_.value();
+  // A sweep is due once it would gain this much. The gate's margin is not for what it gains later.
+  const double overdue = watch.pace * (summary_.accounts.now.changed - watch.swept) -
+                         kSearchPolicy.audit.worth_sweeping * allowance(summary_);
+  const double debt = team_.agree(owed(summary_, watch, suspects) + std::max(overdue, 0.0));
+  if (team_.is_root()) {
+    spdlog::debug("a {} found a debt of {:.2f} of the allowance", miniature_ ? "look" : "probe",
+                  debt / allowance(summary_));
+  }
+  if (!team_.agree(debt < most_debt * allowance(summary_))) return false;
+  accounts_ = team_.agree(cleared(context_.settings, summary_, watch, suspects, debt));
+  return true;
+}
+
+Model audit(Context context, Model model, const tensor::Cells& all, const tensor::Cells& recent,
+            Depth depth, uint64_t seed) {
+  Audit audit(context, model, all, recent, seed);
+  if (audit.watch() == nullptr) return model;
+  const Summary& summary = model.summary;
+  // No look can vouch for a model that holds a ride.
+  if (!audit.probe(1) && depth == Depth::kLook &&
+      context.team.agree(!holds_a_ride(unflattened(summary.grams, summary.ids.size()))) &&
+      audit.shrink()) {
+    audit.look(1);
+  }
+  model.summary.accounts = audit.accounts();
+  model.watch = std::make_shared<const Watch>(*audit.watch());
+  if (need(summary) != Need::kRefreshNow) model.shown.reset();
+  return model;
+}
+
+}  // namespace tidecp::cp
