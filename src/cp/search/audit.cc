@@ -68,7 +68,7 @@ bool Audit::clear(const Suspects& suspects, double most_debt) {
   return true;
 }
 
-Model audit(Context context, Model model, const tensor::Cells& all, const tensor::Cells& recent,
+Model audit(Context context, const Model& model, const tensor::Cells& all, const tensor::Cells& recent,
             Depth depth, uint64_t seed) {
   Audit audit(context, model, all, recent, seed);
   if (audit.watch() == nullptr) return model;
@@ -79,10 +79,20 @@ Model audit(Context context, Model model, const tensor::Cells& all, const tensor
       audit.shrink()) {
     audit.look(1);
   }
-  model.summary.accounts = audit.accounts();
-  model.watch = std::make_shared<const Watch>(*audit.watch());
-  if (need(summary) != Need::kRefreshNow) model.shown.reset();
-  return model;
+  return with_audit(model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()));
+}
+
+// A probe that has run beside a look has the later verdict, which stands if it leaves more room.
+Model with_audit(Model live, const Accounts& audited, std::shared_ptr<const Watch> watch) {
+  Accounts& accounts = live.summary.accounts;
+  if (audited.owed + lead_between(audited.checked, accounts.checked) <= accounts.owed ||
+      audited.checked.changed >= accounts.checked.changed) {
+    accounts.checked = audited.checked;
+    accounts.owed = audited.owed;
+  }
+  live.watch = std::move(watch);
+  if (need(live.summary) != Need::kRefreshNow) live.shown.reset();
+  return live;
 }
 
 }  // namespace tidecp::cp

@@ -352,20 +352,18 @@ Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cell
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
                const tensor::Cells& changes_since_frozen) {
-  const Accounts::Totals& now = live.summary.accounts.now;
-  Model model = live;
-  if (refreshed.model) {
-    model = *refreshed.model;
-    model.rows = factors::redeal(context.team, model.rows, context.placement);
-    model.patience = live.patience;
-    model = absorb(context, model, changes_since_frozen);
-    model.summary.accounts.now.doubts = std::max(model.summary.accounts.now.doubts, now.doubts);
-    model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
-  } else {
-    model.summary.accounts = refreshed.accounts;
-    model.summary.accounts.now = now;
-    model.summary.accounts.swept.drift = live.summary.accounts.swept.drift;  // See correct().
+  if (!refreshed.model) {
+    Model model = live;
+    model.summary.accounts.swept.changed = refreshed.accounts.swept.changed;
+    return with_audit(std::move(model), refreshed.accounts, refreshed.watch);
   }
+  Model model = *refreshed.model;
+  model.rows = factors::redeal(context.team, model.rows, context.placement);
+  model.patience = live.patience;
+  model = absorb(context, model, changes_since_frozen);
+  uint64_t& doubts = model.summary.accounts.now.doubts;
+  doubts = std::max(doubts, live.summary.accounts.now.doubts);
+  model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
   model.watch = refreshed.watch;
   if (need(model.summary) != Need::kRefreshNow) model.shown.reset();
   return model;

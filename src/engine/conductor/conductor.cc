@@ -56,7 +56,7 @@ bool does_work(const Step& step, const Share& share) {
          step.start_verify || step.start_survey.any() || step.republish || step.start_flush ||
          step.finish_flush || step.reading || step.replay_refresh || step.finish_refresh ||
          step.window_check || step.start_refresh || step.through > share.through ||
-         step.finish_rebalance || step.start_rebalance;
+         step.finish_rebalance || step.start_rebalance || step.finish_audit || step.start_audit;
 }
 
 }  // namespace
@@ -84,8 +84,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (rules.is_saving() && is_log_too_long()) rules.note_long_log();
   refreshes_.note_starved(!now.refreshing && !rules.is_held() && !lacks_stripes(now.share));
   plan_flush(now, step);
+  plan_audit(now, step);
   plan_refresh(now, rules, step);
-  plan_check(now, step);
   plan_round(now, rules, step);
   if (!rules.lacks_files()) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
@@ -95,9 +95,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
   step.may_stage_early = state.roster.protocol() >= kLevel6 && !step.finish_rebalance;
 
-  const bool checks = rules.is_closed() && step.check != cp::Check::kNone;
-  return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
-                                                                     : std::nullopt;
+  return rules.may_publish() || does_work(step, now.share) ? std::optional(step) : std::nullopt;
 }
 
 // It saves the share, which must therefore be the latest version's, and whole. Batches and expiry
@@ -164,14 +162,30 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
 
+// An audit is cheaper than the refresh that versions then need not wait for, unless that may be only
+// a probe itself. A probe also needs no files.
+void Conductor::plan_audit(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  step.finish_audit = now.audit_done;
+  if (step.finish_audit) refreshes_.note_audit();
+  const bool is_ending = now.refresh_done && !now.refresh_has_model;
+  const bool is_looking = now.refreshing && !is_ending && cp::sweep_due(model.summary);
+  if (now.auditing || !model.watch || !(now.sweeping || is_looking || now.share.lacks_files)) return;
+  // One that has to open the gate starts from all that is admitted.
+  if (now.gate_closed() && lacks_stripes(now.share)) return;
+  const cp::Depth depth = now.sweeping ? cp::Depth::kLook : cp::Depth::kProbe;
+  if (refreshes_.take_audit(model.summary, depth)) step.start_audit = depth;
+}
+
 void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
   const cp::Summary& summary = now.share.model.summary;
-  step.replay_refresh = now.refresh_has_model && !rules.is_closed() && refreshes_.take_replay();
+  const bool is_stalled = rules.is_closed() && !now.auditing && !step.start_audit;
+  step.replay_refresh = now.refresh_has_model && !is_stalled && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   if (step.finish_refresh) rules.finish_refresh();
   if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
   if (rules.lacks_files()) return;
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.is_closed());
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, is_stalled);
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
   const bool is_due = refreshes_.is_due(summary);
@@ -187,22 +201,6 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (rules.may_refresh(lacks_stripes(now.share)))
     step.start_refresh = refreshes_.take_start(summary);
   if (step.start_refresh) rules.start_refresh();
-}
-
-// A check is cheaper than the refresh that it need not wait for. A probe also needs no files.
-void Conductor::plan_check(const Situation& now, Step& step) {
-  const cp::Model& model = now.share.model;
-  const bool awaits_refresh = now.share.lacks_files || (now.refreshing && !step.finish_refresh);
-  if (!awaits_refresh || !model.watch) {
-    last_check_ = cp::Check::kNone;
-    return;
-  }
-  const cp::Check check = now.sweeping ? cp::Check::kProbeOrLook
-                          : now.share.lacks_files || cp::sweep_due(model.summary)
-                              ? cp::Check::kProbe
-                              : cp::Check::kNone;
-  // If the gate is closed, the last one has failed.
-  if (!now.gate_closed() || check > last_check_) step.check = last_check_ = check;
 }
 
 void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {

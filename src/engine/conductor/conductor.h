@@ -22,6 +22,8 @@ struct Situation {
   bool refresh_done = false;
   bool refresh_has_model = false;
   std::optional<cp::Reading> reading;  // It comes only once.
+  bool auditing = false;
+  bool audit_done = false;
   bool flushing = false;
   bool flush_done = false;
   bool rebalance_done = false;
@@ -71,8 +73,8 @@ class Conductor {
   void plan_copy(const Situation& now, Step& step) const;
   void plan_background(const Situation& now, const Precedence& rules, Step& step);
   void plan_flush(const Situation& now, Step& step);
+  void plan_audit(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, Precedence& rules, Step& step);
-  void plan_check(const Situation& now, Step& step);
   void plan_round(const Situation& now, const Precedence& rules, Step& step);
 
   // The last stripe of the next round.
@@ -94,7 +96,6 @@ class Conductor {
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   FlushSchedule flushes_{last_round_at_};
-  cp::Check last_check_ = cp::Check::kNone;
   double load_growth_ = 1;
   Time load_ends_at_;
   bool wants_the_rest_ = false;  // The leader was last asked for even a small admission.

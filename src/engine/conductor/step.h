@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cp/gate.h"
-#include "cp/search/check.h"
+#include "cp/search/audit.h"
 #include "engine/attempt/share.h"
 #include "engine/attempt/site.h"
 #include "engine/attempt/tally.h"
@@ -37,7 +37,8 @@ struct Step {
   bool may_stage_early = false;           // It may stage its rows before its last sum.
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
-  cp::Check check = cp::Check::kNone;  // If the step leaves the gate closed beside a refresh.
+  bool finish_audit = false;
+  std::optional<cp::Depth> start_audit;  // Audit the live model, in a job beside the refresh.
   double stream_pace = 0;              // For whichever worker is the root of the next attempt.
 };
 

@@ -79,16 +79,7 @@ void Refreshes::set_priority(uint64_t round_entries) const {
                    shop_.gate_closed());
 }
 
-bool Refreshes::check_gate(cp::Check kind, uint64_t seed) {
-  if (kind == cp::Check::kNone || !shop_.gate_closed()) return false;
-  shop_.share.model =
-      cp::check(shop_.context(), shop_.share.model, shop_.share.store.cells(),
-                std::exchange(shop_.share.unchecked, {}).sum(shop_.attempt.settings), kind, seed);
-  shop_.share.checked_through = shop_.share.through;
-  return !shop_.gate_closed();
-}
-
-// It checks the new model too, or all that it missed would close the gate once it takes over.
+// It audits the new model too, or all that it missed would close the gate once it takes over.
 void Refreshes::replay(uint64_t seed) {
   frozen_through_ = shop_.share.through;
   auto replay = [refreshed = take(), live = shop_.share, expiry = expiry_, seed,
@@ -101,8 +92,8 @@ void Refreshes::replay(uint64_t seed) {
     }
     cp::Refreshed replayed = refreshed;
     replayed.model = cp::catch_up(context, refreshed, live.model, changes);
-    replayed.model = cp::check(context, *replayed.model, live.store.cells(), changes,
-                               cp::Check::kProbeOrLook, seed);
+    replayed.model = cp::audit(context, *replayed.model, live.store.cells(), changes,
+                               cp::Depth::kLook, seed);
     replayed.watch = replayed.model->watch;
     send_ahead(attempt, team, replayed.model->rows);
     return replayed;

@@ -21,9 +21,6 @@ class Refreshes : public JobKind {
   // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.
   void expire(Key first_kept, uint64_t seed);
 
-  // Collective. Returns whether the gate was closed, and is now open.
-  bool check_gate(cp::Check kind, uint64_t seed);
-
   void set_priority(uint64_t round_entries) const;
 
  private:

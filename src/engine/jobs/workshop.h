@@ -21,8 +21,9 @@ struct Workshop {
   bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
 
   template <class Result>
-  void start(std::optional<Job<Result>>& job, typename Job<Result>::Body body) {
-    env().locked([&] { job.emplace(attempt, ++jobs_started, std::move(body)); });
+  void start(std::optional<Job<Result>>& job, typename Job<Result>::Body body,
+             Priority priority = Priority::kBackground) {
+    env().locked([&] { job.emplace(attempt, ++jobs_started, std::move(body), priority); });
   }
 
   // Waits for the job, and returns its result and how long it ran.

@@ -78,7 +78,6 @@ void Rounds::take(const Step& step, bool is_first) {
   const size_t pieces = has_round ? absorb(step, tally) : 0;
   bool changed_later = false;
   for (JobKind* kind : kinds_) changed_later |= kind->after_round(step);
-  changed_later |= refreshes_.check_gate(step.check, mix(step.through));
   changed |= changed_later;
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);

@@ -44,9 +44,10 @@ constexpr int kSilencesInAPause = 5;
 // Outside a backlog, about this many may share the refresh that opens the gate.
 constexpr double kAdmissionsForARefresh = 3.5;
 
-// A probe starts before this share of the gate's room is used, counting so many times the entries
-// that came during the last one.
-constexpr double kLatestProbe = 0.8;
+// A probe starts between these shares of the gate's room. The second counts another round, and so
+// many times the entries that came during the last probe.
+constexpr double kEarliestProbe = 0.4;
+constexpr double kLatestProbe = 0.9;
 constexpr double kProbesInReserve = 1.5;
 
 // The stream has stopped once it has paused for all of these, so that a feed with short pauses does
@@ -69,15 +70,25 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
-                      (entries_ > 0 && need == cp::Need::kRefreshSoon && !may_wait(summary));
+                      (entries_ > 0 && (cp::sweep_due(summary) || wants_probe(summary)));
   return (wanted && !yields_to_backlog(summary)) || is_owed(summary);
 }
 
 // A probe costs much the same whenever it comes. So where probes end before much more has arrived,
 // they start late, and are fewer.
-bool RefreshSchedule::may_wait(const cp::Summary& summary) const {
-  return !cp::sweep_due(summary) &&
-         cp::room_used(summary) * (1 + kProbesInReserve * during_probe_ / entries_) < kLatestProbe;
+bool RefreshSchedule::wants_probe(const cp::Summary& summary) const {
+  const double coming = last_round_ + kProbesInReserve * during_probe_;
+  const double used = cp::room_used(summary);
+  return used > kEarliestProbe &&
+         used * (1 + coming / std::max<double>(unaudited_, 1)) >= kLatestProbe;
+}
+
+// With nothing new, the last audit has failed, and only a deeper one can do more.
+bool RefreshSchedule::take_audit(const cp::Summary& summary, cp::Depth depth) {
+  if (!wants_probe(summary) || (unaudited_ == 0 && audited_ >= depth)) return false;
+  unaudited_ = 0;
+  audited_ = depth;
+  return true;
 }
 
 double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
@@ -111,7 +122,9 @@ bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entr
 
 std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
   if (!is_due(summary)) return std::nullopt;
-  entries_ = 0;
+  entries_ = unaudited_ = 0;
+  audited_.reset();
+  is_probing_ = !cp::sweep_due(summary);
   return attempt_.env().random();
 }
 
@@ -196,7 +209,7 @@ void RefreshSchedule::note_finish(bool swept, bool stalled) {
     upkeep_.note_start();
     upkeep_.note_entries(started_at_, entries_);
   }
-  during_probe_ = swept ? HUGE_VAL : entries_;
+  if (!swept && is_probing_) during_probe_ = entries_;
   if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
   longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();

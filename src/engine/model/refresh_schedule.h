@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cp/model.h"
+#include "cp/search/audit.h"
 #include "engine/attempt/site.h"
 #include "engine/model/backlog.h"
 #include "engine/model/stream_pace.h"
@@ -43,10 +43,16 @@ class RefreshSchedule {
   // Whether a refresh's new model should replay what it missed in the background.
   bool take_replay();
 
+  // Whether an audit of this depth should start beside a refresh.
+  bool take_audit(const cp::Summary& summary, cp::Depth depth);
+  void note_audit() { during_probe_ = unaudited_; }  // It has ended.
+
   void note_entries(uint64_t entries) {
+    unaudited_ += entries;
     entries_ += entries;
     missed_ += entries;
     if (entries == 0) return;
+    last_round_ = entries;
     last_round_at_ = attempt_.env().now();
     upkeep_.note_entries(last_round_at_, entries);
     if (!unswept_since_) unswept_since_ = last_round_at_;
@@ -64,7 +70,7 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
-  bool may_wait(const cp::Summary& summary) const;
+  bool wants_probe(const cp::Summary& summary) const;
   double pause_seconds(const cp::Summary& summary) const;
   bool is_merely_behind() const;
   bool are_dear() const;
@@ -76,8 +82,12 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
-  double during_probe_ =
-      HUGE_VAL;  // The entries during the last refresh, unless it was a full one.
+  uint64_t unaudited_ = 0;     // The entries since the last audit or refresh was started,
+  uint64_t during_probe_ = 0;  // those that came during the last probe,
+  uint64_t last_round_ = 0;    // and those of the last round.
+  std::optional<cp::Depth> audited_;  // The depth of the last audit since a refresh was started.
+  bool is_probing_ = false;           // The last refresh began with a probe.
+
   const Time began_at_ = attempt_.env().now();
   Time last_round_at_ = began_at_;
   std::optional<Time> unswept_since_;  // The first round after the last full refresh.

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "cp/search/check.h"
+#include "cp/search/audit.h"
 #include "cp/search/refresh.h"
 #include "cp/search/verify.h"
 #include "cp/update/waiting.h"
