@@ -101,9 +101,10 @@ void reopen_books(Summary& summary) {
   accounts.owed = 0;
 }
 
+bool is_uncertain(const Summary& summary) { return uncertainty(summary) > kUncertain; }
+
 bool sweep_due(const Summary& summary) {
-  return unswept(summary.accounts) > summary.accounts.sweep_after ||
-         uncertainty(summary) > kUncertain;
+  return unswept(summary.accounts) > summary.accounts.sweep_after || is_uncertain(summary);
 }
 
 bool sweep_presses(const Summary& summary) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/team.h"
+#include "cp/search_policy.h"
 #include "factors/kind.h"
 #include "factors/rows.h"
 #include "partition/placement.h"
@@ -28,6 +29,7 @@ struct Settings {
   factors::Kind factors = factors::Kind::kSigned;
   double flush_bytes = 1e18;  // What this member has for its waiting changes and their flush.
   const UpdatePolicy* update = &kUpdatePolicy;  // Borrowed, and never null.
+  const SearchPolicy* search = &kSearchPolicy;  // Borrowed, and never null.
 
   bool nonnegative() const { return factors == factors::Kind::kNonnegative; }
 };

@@ -142,11 +142,30 @@ struct AuditPolicy {
 
   // Recent changes are few, so this many cells on each member are enough to draw seeds from.
   double probe_sample = 50'000;
+  double open_sample = 24'000;  // The same in a miniature of the open time bins.
+
+  // The open time bins have all but this share of the changes. Probes scout them whole if they have
+  // no more than the second share of the cells.
+  double most_late = 0.05;
+  double most_open = 0.35;
+
+  // The changes to other bins are only booked, until that is this much of a debt.
+  double most_unprobed = 0.25;
+
+  // A probe takes the place of a look up to this fit, above which a small error in the residual
+  // shows. No component's share may have changed by more than the factor, and no pattern in the open
+  // bins may have the share `campaign` of the weakest component's energy.
+  double highest_plain_fit = 0.5;
+  double most_reshaped = 1.3;
+  double campaign = 0.5;
 };
 
 struct SearchPolicy {
   // Below this fit, one component that is missed can be 2% of it.
   double very_poor_fit = 0.25;
+
+  // A tensor gets a miniature from this size on.
+  double least_miniature_pieces = 2e6;
 
   AuditPolicy audit;
   EffortPolicy effort;

@@ -1,5 +1,7 @@
 #include "cp/watch.h"
 
+#include <cmath>
+
 namespace tidecp::cp {
 
 const Accounts::Totals& checked_through(const Watch& watch) {
@@ -19,8 +21,10 @@ WatchFigures WatchFigures::of(const Watch& watch) {
 Watch resume_watch(WatchFigures figures, const Model& model) {
   auto& [looked, probes, rivals, holes, open, swept, pace] = figures;
   if (probes) {
-    probes->dropped_norm = probes->best_norm;
-    std::ranges::copy(std::exchange(probes->holes, {}), std::back_inserter(holes));
+    const std::vector<double>& energies = probes->suspects.energies;
+    if (!energies.empty()) probes->dropped_norm = std::sqrt(energies[0]);
+    probes->lost_lead += std::exchange(probes->unprobed_lead, 0);
+    std::ranges::copy(std::exchange(probes->suspects.holes, {}), std::back_inserter(holes));
   }
   Watch watch{.base = {model.summary, model.rows},
               .probes = probes,

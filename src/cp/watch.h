@@ -14,6 +14,12 @@ struct Holes {
   double lacking;    // What it lacks to take the place of the weakest component.
 };
 
+// The best patterns that a probe has found in some cells.
+struct Suspects {
+  std::vector<double> energies;  // Strongest first.
+  std::vector<Holes> holes;
+};
+
 // The energy that finds with negative entries, and splits, have promised a nonnegative model in
 // vain. See search/negative.h.
 struct Futile {
@@ -41,26 +47,31 @@ struct SliceEnergies {
 // model leaves out only by the part that the pattern has in the change's own bin.
 struct OpenBins {
   Key first;
-  double rival = 0;  // The energy of the best such pattern in those bins alone, at the last look.
-  double late_lead = 0;  // What the gate books for the changes to earlier bins since then.
+  double rival = 0;      // The energy of the best such pattern in those bins alone, when last scouted.
+  double late_lead = 0;  // What the gate books for the changes to earlier bins since the last look.
+  Suspects finds;  // Of the last probe that has scouted these bins whole, if any has since that look.
 };
 
 // What the probes since the last look have made of the changes, whether or not those are still
 // held.
 struct Probes {
   Accounts::Totals through;  // The books at the last probe.
-  double best_norm = 0;      // Of any pattern in those changes.
-  std::vector<Holes> holes;  // Of the last probe's finds.
+  Suspects suspects;  // In the changes, when those were last scouted.
   double dropped_norm = 0;   // Of any pattern in the probed changes that a new team has dropped.
-  double lost_lead = 0;      // What the gate books for the changes that were lost unprobed.
+  double lost_lead = 0;      // What the gate books for the changes that were lost unprobed,
+  double unprobed_lead = 0;  // and for those that are held, but too few to be scouted yet.
 };
+
+class OpenMiniature;
 
 // What one refresh leaves for the next.
 struct Watch {
   // The model with no watch of its own, and with the books of the last look or full refresh. Its
   // factors are of that time too, or of the last change of the team.
   Model base;
-  tensor::Cells probed;  // This member's changes from those factors to the last probe.
+  // This member's changes from those factors to the last probe, but for those in `open_miniature`.
+  tensor::Cells probed;
+  std::shared_ptr<const OpenMiniature> open_miniature;  // Null on all members, or on none.
   std::optional<Probes> probes;
   std::shared_ptr<const SliceEnergies> slices;         // Of the cells as of `base`,
   std::shared_ptr<const SliceEnergies> probed_slices;  // and of `probed`. Either may be null.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cp/search/open_miniature.h"
 #include "cp/search/tangle.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 
@@ -23,17 +23,19 @@ Audit::Audit(Context context, const Model& model, const tensor::Cells& all,
   watch_ = *model.watch;
 }
 
-bool Audit::probe(double most_debt) {
+bool Audit::probe(double most_debt, bool thorough) {
   if (!watch_ || !team_.agree(census_.can_probe)) return false;
   const tensor::Cells recent = std::exchange(recent_, {});
-  return clear(cp::probe(context_, model_, recent, seed_, *watch_), most_debt);
+  return clear(cp::probe(context_, model_, all_, recent, seed_, *watch_, thorough), most_debt);
 }
 
 bool Audit::shrink() {
   if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
   Weighing before;
   if (watch_ && census_.can_probe) {
-    before = {watch_->slices, watch_->probed};
+    const OpenMiniature* open = watch_->open_miniature.get();
+    before = open != nullptr ? Weighing{std::make_shared<const SliceEnergies>(open->slices())}
+                             : Weighing{watch_->slices, watch_->probed};
     before.rest.append(recent_);
   }
   const auto make = [&](const Weighing& weighed) {
@@ -57,7 +59,7 @@ bool Audit::clear(const Suspects& suspects, double most_debt) {
   const Watch& watch = watch_.value();
   // A sweep is due once it would gain this much. The gate's margin is not for what it gains later.
   const double overdue = watch.pace * (summary_.accounts.now.changed - watch.swept) -
-                         kSearchPolicy.audit.worth_sweeping * allowance(summary_);
+                         context_.settings.search->audit.worth_sweeping * allowance(summary_);
   const double debt = team_.agree(owed(summary_, watch, suspects) + std::max(overdue, 0.0));
   if (team_.is_root()) {
     spdlog::debug("a {} found a debt of {:.2f} of the allowance", miniature_ ? "look" : "probe",

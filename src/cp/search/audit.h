@@ -25,7 +25,7 @@ class Audit {
   const Watch* watch() const { return watch_ ? &*watch_ : nullptr; }
 
   // These two clear the books, and return true, if the debt is under `most_debt` of the allowance.
-  bool probe(double most_debt);
+  bool probe(double most_debt, bool thorough = false);
   bool look(double most_debt);
 
   // Makes the miniature of all cells, if they have one, and tells whether a look may rely on it.

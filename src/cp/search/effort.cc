@@ -7,7 +7,6 @@
 #include "cp/search/prune.h"
 #include "cp/search/tangle.h"
 #include "cp/search/verify.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -74,7 +73,7 @@ class Chooser {
   double fit() const { return als_.fit(search_.incumbent()); }
   double weakest() const { return losses(search_.incumbent().grams).front(); }
   double unsearched() const { return std::max(effort_.growth * als_.energy(), effort_.unsearched); }
-  bool is_very_poor() const { return fit() < kSearchPolicy.very_poor_fit; }
+  bool is_very_poor() const { return fit() < als_.settings().search->very_poor_fit; }
   bool crowded() const { return rugged() && is_crowded(search_.incumbent().grams); }
   bool rugged() const {
     return fit() < policy_.poor_fit ||
@@ -291,7 +290,7 @@ class Chooser {
 
   Als& als_;
   Search& search_;
-  const EffortPolicy& policy_ = kSearchPolicy.effort;
+  const EffortPolicy& policy_ = als_.settings().search->effort;
   const Effort effort_;
   std::vector<MoveBudget>& budgets_;
   double sweeps_;  // The free work, with its bonus.
@@ -300,7 +299,7 @@ class Chooser {
 }  // namespace
 
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed) {
-  const EffortPolicy& policy = kSearchPolicy.effort;
+  const EffortPolicy& policy = settings.search->effort;
   const bool known = summary.accounts.trusted() && summary.energy > 0 && !is_inherited(summary);
   const double rank = settings.rank;
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;

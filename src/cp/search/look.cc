@@ -6,10 +6,10 @@
 #include <numeric>
 
 #include "cp/gate.h"
+#include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/splits.h"
-#include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
 
@@ -54,28 +54,6 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
 }
 
 namespace {
-
-// Scouts of the model's residual in some cells of a miniature. It borrows the layout.
-struct Scouting {
-  Scouting(const Layout& layout, const Weights& weights, const Model& model, uint64_t seed)
-      : explained(layout.read(model)) {
-    const Summary& summary = model.summary;
-    layout.share(explained);
-    const Party party(search_scouts(summary.ids.size(), layout.cells().values()));
-    const tensor::Cells sample = search_sample(layout, seed);
-    seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
-    if (layout.team().agree(fineness_for(summary) > kUsualFineness)) {
-      const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
-      seeds.insert(seeds.end(), fine.begin(), fine.end());
-    }
-    scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds,
-                         quick_passes(layout.modes()), mean_energy(summary), weights, party.broad);
-  }
-
-  Shards explained;
-  std::vector<Seed> seeds;
-  Scouts scouts;
-};
 
 // The last bin from which on the model has a fair share of its energy. So a bin that has only
 // begun does not count, and neither does a stray row of the future.
@@ -123,7 +101,7 @@ double most_from(Key first, const Layout& layout, const Scouts& scouts) {
 void scout_open_bins(Context context, const Miniature& miniature, const Model& model, uint64_t seed,
                      OpenBins open, Watch& watch) {
   const Miniature newest = miniature.from(context, open.first);
-  Scouting scouting(newest.layout(), newest.weights(), model, mix(seed));
+  Scouting scouting(newest, model, mix(seed));
   const std::vector<double> found = gauge(context, model.summary, watch, scouting.scouts);
   if (found.empty()) return;
   open.rival = std::max(open.rival, found[0]);
@@ -140,11 +118,11 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
   const Summary& summary = model.summary;
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
-  auto [explained, seeds, scouts] = Scouting(layout, weights, model, seed);
+  auto [explained, seeds, scouts] = Scouting(miniature, model, seed);
   watch.rivals = gauge(context, summary, watch, scouts);
   watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights);
   best = watch.rivals.empty() ? 0 : watch.rivals[0];
-  if (!context.team.agree(fit(summary) < kSearchPolicy.very_poor_fit)) {
+  if (!context.team.agree(fit(summary) < context.settings.search->very_poor_fit)) {
     const Key first = first_open_bin(layout, model);
     return OpenBins{first, most_from(first, layout, scouts)};
   }
@@ -167,6 +145,7 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   watch.slices = miniature.slices();
   watch.probed_slices = nullptr;
   watch.open.reset();
+  watch.open_miniature = std::make_shared<const OpenMiniature>(miniature);
   double best = 0;
   if (const auto open = scout_all_bins(context, miniature, model, seed, watch, best))
     scout_open_bins(context, miniature, model, seed, *open, watch);

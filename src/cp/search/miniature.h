@@ -3,16 +3,13 @@
 #include <optional>
 
 #include "cp/algebra.h"
+#include "cp/search/label_choice.h"
 #include "cp/solve/layout.h"
-#include "cp/watch.h"
 
 namespace tidecp::cp {
 
 // For each mode and each of a member's own rows, how many labels it stands for.
 using Weights = std::vector<std::vector<float>>;
-
-// A miniature is sure to show a pattern only if that has one part in so many of the energy.
-inline constexpr double kUsualFineness = 5000;
 
 // The fineness that a model calls for. It is more than the usual one if lighter patterns could take
 // the places of so many components that together they would matter to its fit.
@@ -26,16 +23,12 @@ struct Weighing {
   tensor::Cells rest;
 };
 
-// The cells of some time bins, with all labels of the other modes.
-tensor::Cells cells_in_bins(const tensor::Cells& cells, absl::FunctionRef<bool(Key)> wanted);
-
 // A large tensor in small: the cells among its heavy labels and a random few of its light ones.
 // Sampling labels, and not cells, leaves a rank-1 pattern rank-1. With each light label weighted
 // for those left out, patterns also keep their energy. Methods are local.
 class Miniature {
  public:
-  // In recent changes only a pattern with a large share matters, so far fewer cells will show it.
-  enum class Of : uint8_t { kAllCells, kRecentChanges };
+  using Of = Grain::Of;
 
   // Nothing if it would not be much smaller than the team's cells. If what was weighed
   // `before` adds up to those cells, only its rest is weighed now. Collective.
@@ -43,11 +36,16 @@ class Miniature {
                                      Of what = Of::kAllCells, double fineness = kUsualFineness,
                                      Weighing before = {});
 
+  // Of cells that `choice` has kept. Collective.
+  Miniature(Context context, tensor::Cells kept, std::shared_ptr<const LabelChoice> choice,
+            std::shared_ptr<const SliceEnergies> slices = nullptr);
+
   // The same labels, with only the time bins from `first` on. Collective.
   Miniature from(Context context, Key first) const;
 
   const Layout& layout() const { return layout_; }
   const Weights& weights() const { return weights_; }
+  const std::shared_ptr<const LabelChoice>& choice() const { return choice_; }
   const std::shared_ptr<const SliceEnergies>& slices() const { return slices_; }  // Of the whole.
 
   // Finds this member's own rows among those of the whole tensor.
@@ -59,14 +57,9 @@ class Miniature {
   Shards enlarged(const Shards& rows, const Core& like) const;
 
  private:
-  class Choice;
-
-  Miniature(Context context, tensor::Cells kept, std::shared_ptr<const Choice> choice,
-            std::shared_ptr<const SliceEnergies> slices);
-
   Layout layout_;
   Weights weights_;
-  std::shared_ptr<const Choice> choice_;
+  std::shared_ptr<const LabelChoice> choice_;
   std::shared_ptr<const SliceEnergies> slices_;
   std::vector<std::vector<tensor::Index>> places_;  // Of each own row, among the whole's.
   std::vector<size_t> whole_rows_;

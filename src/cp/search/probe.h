@@ -1,7 +1,8 @@
 #pragma once
 
-// A probe is the cheap kind of refresh. It sends scouts over the recent changes alone, to tell
-// diffuse noise, which no refit could explain, from what might deserve a component.
+// A probe is the cheap kind of audit. It sends scouts over the time bins that are filling, or else
+// over the recent changes, to tell diffuse noise, which no refit could explain, from what might
+// deserve a component.
 
 #include <vector>
 
@@ -22,12 +23,6 @@ struct Census {
 Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent);
 
-// The best patterns in the changes since the last look.
-struct Suspects {
-  std::vector<double> energies;  // Strongest first.
-  std::vector<Holes> holes;
-};
-
 // The most that swapping the rivals and suspects for the model's weakest components could gain.
 double owed(const Summary& summary, const Watch& watch, const Suspects& suspects);
 
@@ -39,10 +34,24 @@ Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
                           Scouts& scouts);
 
-// Adds `recent`, the changes since the last refresh, to the watch, and searches all that it then
-// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Changes that
-// are missing stay booked until the next look. Collective.
-Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,
-               Watch& watch);
+// Scouts of the model's residual in a miniature. Collective.
+struct Scouting {
+  Scouting(const Miniature& miniature, const Model& model, uint64_t seed);  // Those of a look.
+
+  // Their seeds are the `leads`, and cells of the `sample`.
+  Scouting(const Miniature& miniature, const Model& model, const tensor::Cells& sample, size_t count,
+           uint64_t seed, std::span<const Seed> leads);
+
+  Shards explained;
+  std::vector<Seed> seeds;
+  Scouts scouts;
+};
+
+// Adds `recent`, the changes that the watch lacks, to it, and searches all that it then has. Taken
+// apart, the slices of a block that comes slowly would each pass for noise. Changes that are missing
+// stay booked until the next look. It reads `all` only if the watch has a miniature of the open bins.
+// A `thorough` probe searches that as a look would. Collective.
+Suspects probe(Context context, const Model& frozen, const tensor::Cells& all,
+               const tensor::Cells& recent, uint64_t seed, Watch& watch, bool thorough = false);
 
 }  // namespace tidecp::cp

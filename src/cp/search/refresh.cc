@@ -10,17 +10,15 @@
 #include "cp/search/audit.h"
 #include "cp/search/effort.h"
 #include "cp/search/gather.h"
+#include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
-#include "cp/search_policy.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
 namespace {
-
-constexpr AuditPolicy kPolicy = kSearchPolicy.audit;
 
 // The model's `shown`, with its rows where the placement says, unless some member lacks it.
 std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
@@ -39,8 +37,12 @@ double bins_worth(const Summary& summary) {
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
 
-bool is_calm(const Summary& summary, double pace) {
-  return pace * summary.accounts.sweep_after < kPolicy.worth_sweeping * allowance(summary);
+// Whether no component's share of the energy has risen or fallen by more than this factor.
+bool has_kept_shape(const Summary& before, const Summary& now, double factor) {
+  const auto shares = [](const Summary& summary) -> Eigen::ArrayXd {
+    return hadamard(unflattened(summary.grams, summary.ids.size())).diagonal() / summary.energy;
+  };
+  return (shares(now) <= factor * shares(before) && shares(before) <= factor * shares(now)).all();
 }
 
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
@@ -77,16 +79,17 @@ class Refresher {
         seed_(seed),
         audit_(context, frozen, all, recent, seed),
         effort_(effort_for(context.settings, summary_, audit_.pieces(), seed)) {}
+  Refresher(const Refresher&) = delete;
 
   Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
-    if (team_.agree(!sweep_due(summary_)) && audit_.probe(kPolicy.most_suspected)) return audited();
+    if (team_.agree(!sweep_due(summary_))) {
+      if (audit_.probe(policy_.most_suspected)) return audited();
+    } else if (probe_for_a_look()) {
+      return looked();
+    }
     shrink();
     if (excess_) report(reading(*excess_));
-    if (look()) {
-      Refreshed looked = audited();
-      looked.accounts.swept.changed = summary_.accounts.now.changed;
-      return looked;
-    }
+    if (look()) return looked();
     before_sweep();
     return sweep(report);
   }
@@ -102,15 +105,21 @@ class Refresher {
     return summary_.accounts.now.changed - watch.swept;
   }
 
+  double weakest() const { return losses(unflattened(summary_.grams, summary_.ids.size())).front(); }
+
+bool is_calm(const Summary& summary, double pace) const {
+  return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
+}
+
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
 
   // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
   // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
   // swept unless it has stopped changing, and then for any find that leads the weakest at all.
   bool sweep_pays(const Watch& watch) const {
-    const double worth = has_ride() ? kSearchPolicy.effort.still : kPolicy.worth_sweeping;
+    const double worth = has_ride() ? context_.settings.search->effort.still : policy_.worth_sweeping;
     const double changed = changed_since_sweep(watch);
-    return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
+    return changed + summary_.accounts.sweep_after / 2 > policy_.most_unswept * summary_.energy ||
            watch.pace * changed > worth * allowance(summary_);
   }
 
@@ -119,17 +128,42 @@ class Refresher {
     return {std::nullopt, audit_.accounts(), std::make_shared<const Watch>(*audit_.watch())};
   }
 
+  Refreshed looked() const {
+    Refreshed result = audited();
+    result.accounts.swept.changed = summary_.accounts.now.changed;
+    return result;
+  }
+
+  // Where the model has kept its shape, a look would find in the closed time bins what the last one
+  // did. So a thorough probe can take its place, unless the open bins may hold a campaign. Returns
+  // whether one has.
+  bool probe_for_a_look() {
+    const Watch* watch = audit_.watch();
+    if (watch == nullptr || !watch->open_miniature) return false;
+    const double now = fit(summary_);
+    const bool is_plain = now >= context_.settings.search->very_poor_fit &&
+                          now <= policy_.highest_plain_fit && !has_ride();
+    if (!team_.agree(is_plain && !is_uncertain(summary_) && !sweep_pays(*watch) &&
+                     is_calm(summary_, watch->pace) &&
+                     has_kept_shape(watch->base.summary, summary_, policy_.most_reshaped))) {
+      return false;
+    }
+    return audit_.probe(policy_.most_suspected, /*thorough=*/true) && watch->open_miniature &&
+           team_.agree(watch->open && watch->open->rival < policy_.campaign * weakest());
+  }
+
   // Makes the miniature, and measures the model on it.
   void shrink() {
     if (team_.agree(effort_.small)) return;
     const bool is_reliable = audit_.shrink();
     if (!miniature_) return;
     slices_ = miniature_->slices();
+    open_ = std::make_shared<const OpenMiniature>(*miniature_);
     if (!is_reliable) return;
     const Excess excess = estimate_excess(*miniature_, frozen_);
     const double doubt =
         fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
-    if (team_.agree(doubt < kPolicy.nearly_sure)) excess_ = excess;
+    if (team_.agree(doubt < policy_.nearly_sure)) excess_ = excess;
   }
 
   Reading reading(Excess excess) const {
@@ -142,10 +176,10 @@ class Refresher {
   bool look() {
     const Watch* watch = audit_.watch();
     if (!excess_ || watch == nullptr || team_.agree(sweep_pays(*watch))) return false;
-    if (!audit_.look(kPolicy.most_owed)) return false;
-    const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
+    if (!audit_.look(policy_.most_owed)) return false;
+    const double weakest = this->weakest();
     const double bar =
-        std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
+        std::max(kClearLead * weakest, weakest + policy_.least_lead * summary_.energy);
     if (team_.is_root())
       spdlog::debug("its best find has {:.2f} of the weakest component", audit_.best_find() / weakest);
     return team_.agree(audit_.best_find() <= (has_ride() ? weakest : bar));
@@ -157,6 +191,7 @@ class Refresher {
   void settle(Summary& summary, const Watch& watch) const;
 
   const Context context_;
+  const AuditPolicy& policy_ = context_.settings.search->audit;
   Team& team_;
   const Model& frozen_;
   const Summary& summary_;
@@ -168,6 +203,7 @@ class Refresher {
   // The search moves it out, and leaves this set.
   std::optional<Miniature>& miniature_ = audit_.miniature();
   std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
+  std::shared_ptr<const OpenMiniature> open_;  // With the labels of that miniature.
   std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
 
@@ -187,7 +223,7 @@ void Refresher::appraise(const Als& als, Search& search, Report report) {
   if (!summary_.accounts.trusted()) {
     if (!is_inherited(summary_))
       effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
-    effort_.calm = effort_.growth < kPolicy.most_unswept;
+    effort_.calm = effort_.growth < policy_.most_unswept;
   } else if (!expired_) {
     // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
     // energy.
@@ -214,12 +250,12 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
-  search.futile() = {kPolicy.futile_kept * futile.finds, kPolicy.futile_kept * futile.splits};
+  search.futile() = {policy_.futile_kept * futile.finds, policy_.futile_kept * futile.splits};
   auto budgets = frozen_.watch ? frozen_.watch->budgets : std::vector<MoveBudget>();
   double gain = improve(als, search, effort_, budgets);
   if (miniature_) {
     const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
-    if (context.team.agree(fineness > kPolicy.much_finer * audit_.fineness())) {
+    if (context.team.agree(fineness > policy_.much_finer * audit_.fineness())) {
       search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
       gain += improve(als, search, effort_, budgets);
     }
@@ -250,15 +286,15 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
   Accounts& accounts = summary.accounts;
   // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
   // the residual is also cells that the model awaits, and the cache counts those twice.
-  const double misfit = std::max(1 - fit(summary), kPolicy.least_misfit);
+  const double misfit = std::max(1 - fit(summary), policy_.least_misfit);
   const double leeway = std::min(2 * misfit, 1.0) * std::clamp(4 * misfit, 0.125, 1.0);
-  const double growth = kPolicy.least_growth + kPolicy.growth_per_bin * bins * bins;
-  accounts.sweep_after = leeway * std::min(growth, kPolicy.most_growth) * summary.energy;
+  const double growth = policy_.least_growth + policy_.growth_per_bin * bins * bins;
+  accounts.sweep_after = leeway * std::min(growth, policy_.most_growth) * summary.energy;
   const bool calm = miniature_ && is_calm(summary, watch.pace);
   if (calm)
     accounts.sweep_after =
-        std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
-  if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
+        std::min(accounts.sweep_after, policy_.most_growth_for_looks * summary.energy);
+  if (bins < (calm ? policy_.mature_calm_bins : policy_.mature_bins)) summary.usual_bin.clear();
   reopen_books(summary);
   accounts = cleared(context_.settings, summary, watch, {}, 0);
 }
@@ -286,7 +322,7 @@ Refreshed Refresher::sweep(Report report) {
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{.slices = slices_,
+  Watch watch{.open_miniature = open_, .slices = slices_,
               .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,
@@ -297,14 +333,16 @@ Refreshed Refresher::sweep(Report report) {
                            std::abs(summary_.energy - summary.energy);
     // A component that takes the place of an expired one says nothing about the time before.
     const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.gain;
-    watch.pace = std::max(gain / changed, kPolicy.pace_kept * last->pace);
+    watch.pace = std::max(gain / changed, policy_.pace_kept * last->pace);
   }
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);
+  expect_shape(summary, context_.settings);
   watch.swept = summary.accounts.now.changed;
+  if (team_.agree(fineness_for(summary) > policy_.much_finer * audit_.fineness()))
+    watch.open_miniature = nullptr;
   std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
   watch.pace = team_.agree(watch.pace);
-  expect_shape(summary, context_.settings);
   swept.model = ready_for_rounds(context_, swept.model, frozen_, all_);
   if (effort_.small) return {swept.model, summary.accounts};
   watch.base = {summary, swept.model.rows};
@@ -314,7 +352,7 @@ Refreshed Refresher::sweep(Report report) {
 // Runs a refresh at a scale at which the kernels see every value as it is.
 Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent, uint64_t seed,
-                   absl::FunctionRef<Refreshed(Refresher)> run) {
+                   absl::FunctionRef<Refreshed(Refresher&)> run) {
   double energy = all.energy();
   context.team.sum({&energy, 1});
   if (is_outsize(energy)) {
@@ -324,8 +362,9 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
     return {model, model.summary.accounts};
   }
   // Once the outsize cells are gone, the rows are still a start, at any scale.
-  return run(Refresher(context, is_magnified(frozen.summary) ? shrunk(frozen) : frozen, all, recent,
-                       seed));
+  const Model start = is_magnified(frozen.summary) ? shrunk(frozen) : frozen;
+  Refresher refresher(context, start, all, recent, seed);
+  return run(refresher);
 }
 
 }  // namespace
@@ -334,20 +373,20 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
                   const tensor::Cells& recent, uint64_t seed, Report report,
                   absl::FunctionRef<void()> before_sweep) {
   return at_scale(context, frozen, all, recent, seed,
-                  [&](Refresher it) { return it.run(report, before_sweep); });
+                  [&](Refresher& it) { return it.run(report, before_sweep); });
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed) {
   return at_scale(context, frozen, all, {}, seed,
-                  [](Refresher it) { return it.run_in_full(/*expired=*/false); });
+                  [](Refresher& it) { return it.run_in_full(/*expired=*/false); });
 }
 
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
                                Key first_kept, uint64_t seed) {
   frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
   return at_scale(context, frozen, kept, {}, seed,
-                  [](Refresher it) { return it.run_in_full(/*expired=*/true); });
+                  [](Refresher& it) { return it.run_in_full(/*expired=*/true); });
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,

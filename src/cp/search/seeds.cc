@@ -430,7 +430,11 @@ tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
   std::array<double, 1> pieces{static_cast<double>(layout.cells().pieces())};
   layout.team().sum(pieces);
   const double share = cells * layout.team().size() / std::max(pieces[0], 1.0);
-  return layout.cells().sample(std::min(share, 1.0), seed, kLargeCell);
+  return seed_sample(layout.cells(), share, seed);
+}
+
+tensor::Cells seed_sample(const tensor::Cells& cells, double share, uint64_t seed) {
+  return cells.sample(std::min(share, 1.0), seed, kLargeCell);
 }
 
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,

@@ -13,6 +13,7 @@ using Seed = std::array<Key, kMaxModes>;
 // The part of this member's cells in which to look for seeds: about `cells` on each member, so that
 // a fiber of one source, which lies on one member, is as well sampled in a team of any size.
 tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed);
+tensor::Cells seed_sample(const tensor::Cells& cells, double share, uint64_t seed);  // Local.
 
 // Draws up to `count` unlike cells that `explained` underestimates, the same on every member. They
 // come from several draws, each for one shape of pattern, so that no shape can take all the seeds.

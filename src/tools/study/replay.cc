@@ -34,7 +34,7 @@ class HeapWatch {
   const double start_ = heap();
   std::atomic<double> peak_ = start_;
   std::jthread watcher_{[this](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(5)))
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(50)))
       peak_ = std::max(peak_.load(), heap());
   }};
 };
