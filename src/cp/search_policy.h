@@ -164,8 +164,10 @@ struct SearchPolicy {
   // Below this fit, one component that is missed can be 2% of it.
   double very_poor_fit = 0.25;
 
-  // A tensor gets a miniature from this size on.
+  // A tensor gets a miniature from this size on, if that leaves at most this share of the work of
+  // scouting.
   double least_miniature_pieces = 2e6;
+  double most_kept = 0.4;
 
   AuditPolicy audit;
   EffortPolicy effort;

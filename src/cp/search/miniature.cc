@@ -33,8 +33,7 @@ constexpr size_t kLeastForeseenFrom = 32;
 constexpr double kMostUnweighed = 1e-7;
 constexpr double kMostFiner = 1.25;
 
-// Of the work of scouting. A source's row takes about as much of that as this many cells.
-constexpr double kMostKeptShare = 0.4;
+// A source's row takes about as much of the work of scouting as this many cells.
 constexpr double kCellsForARow = 16;
 
 }  // namespace
@@ -79,7 +78,7 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
   team.sum(work);
   const auto [in_cells, in_rows] = work;
-  if (in_cells + in_rows / grain.one_in[0] > kMostKeptShare * (pieces + in_rows))
+  if (in_cells + in_rows / grain.one_in[0] > context.settings.search->most_kept * (pieces + in_rows))
     return std::nullopt;
   // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
   // none of its cells is kept, since the model is wrong wherever it expects one.

@@ -2,6 +2,7 @@
 
 #include "cp/fixtures_test.h"
 #include "cp/search/look.h"
+#include "cp/search/open_miniature.h"
 #include "cp/search/probe.h"
 #include "cp/search/search.h"
 
@@ -314,6 +315,76 @@ TEST(OpenBins, SoAreLateFlowsThatCompleteAnOlderRival) { EXPECT_GE(owed_for_the_
 
 TEST(OpenBins, TheSameFlowsInAnotherHourCompleteNothing) {
   EXPECT_LT(owed_for_the_rest(0, kHours - 1), 0.1);
+}
+
+// A model with a fair fit, which has just been swept, and a new hour that has begun.
+Replay with_open_hour(size_t members) {
+  Replay replay({.settings = {.rank = 2}, .values = tensor::Values::kBinary, .members = members});
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    tensor::Entries entries = noise(80'000, hour, 400'000, hour);
+    for (uint64_t cell = 0; cell < 7 * kClients; ++cell)
+      entries.append({key(cell / 7), key(1'000'000 + cell % 7), key(443), key(hour)}, 1);
+    for (uint64_t host = 0; host < 1000; ++host)
+      entries.append({key(2'000'000), key(host), key(22), key(hour)}, 1);
+    replay.load(entries);
+  }
+  refresh_now(replay);
+  replay.round(noise(5000, kHours, 400'000, 99));
+  refresh_now(replay);
+  replay.forget_costs();
+  return replay;
+}
+
+TEST(OpenBins, AProbeReadsOnlyTheNewChanges) {
+  Replay replay = with_open_hour(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
+  Replay::Member& member = replay.members()[0];
+  for (uint64_t batch = 0; batch < 3; ++batch) {
+    replay.round(noise(10'000, kHours, 400'000, 100 + batch));
+    ASSERT_EQ(need(replay.summary()), Need::kRefreshNow);
+    member.model = audit(context, member.model, {}, member.recent.back(), Depth::kProbe, batch);
+    EXPECT_EQ(need(replay.summary()), Need::kNothing);
+    EXPECT_TRUE(member.model.watch->probed.empty());
+  }
+  const Miniature open = member.model.watch->open_miniature->miniature(context, false);
+  EXPECT_NEAR(open.layout().cells().pieces(), 35'000.0 / 27, 250);
+}
+
+// The miniature's labels were chosen before these scanners came, and would leave out most of them.
+TEST(OpenBins, AScanThatCreepsInAmongLightLabelsNeverBreaksThePromise) {
+  for (const size_t members : {1, 3}) {
+    const Replay start = with_open_hour(members);
+    for (uint64_t scanner = 3'000'000; scanner < 3'000'002; ++scanner) {
+      Replay replay = start;
+      double scanned = 0;
+      while (need(replay.summary()) != Need::kRefreshNow) {
+        EXPECT_LT(scanned - 1000 * kHours, allowance(replay.summary()));
+        tensor::Entries entries(4);
+        for (; entries.size() < 2000; ++scanned)
+          entries.append({key(scanner), key(4'000'000 + scanned), key(scanner), key(kHours)}, 1);
+        replay.round(entries);
+        replay.check();
+      }
+      EXPECT_GT(scanned, 1000 * kHours);
+    }
+  }
+}
+
+TEST(OpenBins, AProbeTakesThePlaceOfALookUnlessTheyMayHoldACampaign) {
+  Replay replay = with_open_hour(1);
+  for (const uint64_t hosts : {1000, 8000}) {
+    tensor::Entries entries = noise(1000, kHours, 400'000, hosts);
+    for (uint64_t host = 0; host < hosts; ++host)
+      entries.append({key(3'000'000), key(host), key(23), key(kHours)}, 1);
+    replay.round(entries);
+    call_for_sweep(replay.members()[0].model.summary);
+    refresh_now(replay);
+    EXPECT_FALSE(sweep_due(replay.summary()));
+    EXPECT_EQ(replay.costs().probes.calls, 1);
+  }
+  EXPECT_EQ(replay.costs().looks.calls, 1);
 }
 
 TEST(Miniature, KeepsALabelThatBecameHeavyLittleByLittle) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/memory_budget.h"
+#include "cp/search_policy.h"
 #include "engine/files/policy.h"
 #include "partition/planner.h"
 
@@ -18,6 +19,7 @@ struct Options {
   MemoryBudget budget;   // The most that work gets, however much memory is free.
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
   FilePolicy files;
+  const cp::SearchPolicy* search = &cp::kSearchPolicy;
 };
 
 }  // namespace tidecp::engine

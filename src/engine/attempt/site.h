@@ -59,7 +59,7 @@ struct Attempt {
     return {team,
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             memory.refresh, settings.factors, memory.flush}};
+             memory.refresh, settings.factors, memory.flush, site.options.search}};
   }
 
   SavedFiles saved_files() const { return {site.files, site.options.files, self()}; }

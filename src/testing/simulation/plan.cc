@@ -54,6 +54,10 @@ Plan::Plan(uint64_t seed) : seed(seed) {
                     .rebalance_cells = one_of<uint64_t>(random, {20, 100'000}),
                     .least_log_bytes = one_of<uint64_t>(random, {30'000, 100'000, 1'000'000}),
                     .refresh_effort = 0.002};
+  // Even a tiny tensor then has miniatures, looks and probes of its open bins.
+  static constexpr cp::SearchPolicy kEager{
+      .least_miniature_pieces = 100, .most_kept = 2, .audit = {.most_open = 2}};
+  if (mix(seed + 11) % 2 == 0) options.engine.search = &kEager;
   options.control.least_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
   if (mix(seed + 7) % 3 != 0) {
     options.objects = {.chunk_bytes = 256,
