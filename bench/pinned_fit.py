@@ -26,7 +26,7 @@ from trial import TIDECP
 STREAMS = ("standard", *fit_streams.KINDS)
 # The cells from which versions are pinned, and the entries that take every stream well beyond that.
 SIZES = {"250k": (250_000, 1_500_000), "2M": (2_000_000, 5_500_000)}
-# Only the standard stream comes in these sizes. A version's refits take some core-minutes, or with random starts an hour.
+# Only the standard stream comes in these sizes. With random starts, a version's refits may take a core-hour.
 LARGE_SIZES = {"10M": (10_000_000, 22_000_000), "50M": (50_000_000, 100_000_000)}
 
 

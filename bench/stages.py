@@ -3,8 +3,8 @@
     python3 bench/stages.py record FOLDER build/tidecp --window 300M --nodes 1 --threads 8
     python3 bench/stages.py show FOLDER [--stage probes] [--callers]
 
-It needs `perf`. A thread that helps with a parallel loop has no stack above the loop, so its samples get the stack of the
-nearest sample in time from a thread that started the same loop. FOLDER/stacks.txt is in the format of flame graphs.
+It needs `perf`. A thread that helps with a parallel loop has no stack above the loop, so its samples get the stack
+of the nearest sample in time from a thread that started the same loop. Flame graphs can read FOLDER/stacks.txt.
 """
 
 import argparse

@@ -47,7 +47,7 @@ double drift(const Accounts& accounts);
 
 // How far the reported fit may be from the exact one.
 double uncertainty(const Summary& summary);
-bool is_uncertain(const Summary& summary);  // Whether the next refresh must measure the fit.
+bool is_uncertain(const Summary& summary);      // Whether the next refresh must measure the fit.
 inline constexpr double kTooUncertain = 0.003;  // The gate closes.
 
 // A measurement of an earlier model, from which rounds alone have led to the present one.

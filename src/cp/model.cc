@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cp/search_policy.h"
+
 namespace tidecp::cp {
+
+constinit const SearchPolicy kSearchPolicy;
 
 Model empty_model(Settings settings) {
   const size_t rank = settings.rank;

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/team.h"
-#include "cp/search_policy.h"
 #include "factors/kind.h"
 #include "factors/rows.h"
 #include "partition/placement.h"
@@ -17,6 +16,8 @@ namespace tidecp::cp {
 
 struct UpdatePolicy;  // See update_policy.h.
 extern const UpdatePolicy kUpdatePolicy;
+struct SearchPolicy;
+extern const SearchPolicy kSearchPolicy;  // The defaults in search_policy.h.
 
 struct Settings {
   int modes = 4;  // The last is time.

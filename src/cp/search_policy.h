@@ -153,8 +153,8 @@ struct AuditPolicy {
   double most_unprobed = 0.25;
 
   // A probe takes the place of a look up to this fit, above which a small error in the residual
-  // shows. No component's share may have changed by more than the factor, and no pattern in the open
-  // bins may have the share `campaign` of the weakest component's energy.
+  // shows. No component's share may have changed by more than the factor, and no pattern in the
+  // open bins may have the share `campaign` of the weakest component's energy.
   double highest_plain_fit = 0.5;
   double most_reshaped = 1.3;
   double campaign = 0.5;
@@ -172,7 +172,5 @@ struct SearchPolicy {
   AuditPolicy audit;
   EffortPolicy effort;
 };
-
-inline constexpr SearchPolicy kSearchPolicy;
 
 }  // namespace tidecp::cp

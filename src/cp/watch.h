@@ -47,16 +47,17 @@ struct SliceEnergies {
 // model leaves out only by the part that the pattern has in the change's own bin.
 struct OpenBins {
   Key first;
-  double rival = 0;      // The energy of the best such pattern in those bins alone, when last scouted.
+  double rival = 0;  // The energy of the best such pattern in those bins alone, when last scouted.
   double late_lead = 0;  // What the gate books for the changes to earlier bins since the last look.
-  Suspects finds;  // Of the last probe that has scouted these bins whole, if any has since that look.
+  Suspects
+      finds;  // Of the last probe that has scouted these bins whole, if any has since that look.
 };
 
 // What the probes since the last look have made of the changes, whether or not those are still
 // held.
 struct Probes {
   Accounts::Totals through;  // The books at the last probe.
-  Suspects suspects;  // In the changes, when those were last scouted.
+  Suspects suspects;         // In the changes, when those were last scouted.
   double dropped_norm = 0;   // Of any pattern in the probed changes that a new team has dropped.
   double lost_lead = 0;      // What the gate books for the changes that were lost unprobed,
   double unprobed_lead = 0;  // and for those that are held, but too few to be scouted yet.

@@ -4,6 +4,7 @@
 
 #include "cp/search/open_miniature.h"
 #include "cp/search/tangle.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 
@@ -41,7 +42,7 @@ bool Audit::shrink() {
   const auto make = [&](const Weighing& weighed) {
     auto made = Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_, weighed);
     if (made) miniature_.emplace(*std::move(made));
-    return made.has_value();
+    return miniature_.has_value();
   };
   if (make(before)) return team_.agree(summary_.accounts.trusted());
   // A search can begin in the usual one and go on in all cells.
@@ -70,8 +71,8 @@ bool Audit::clear(const Suspects& suspects, double most_debt) {
   return true;
 }
 
-Model audit(Context context, const Model& model, const tensor::Cells& all, const tensor::Cells& recent,
-            Depth depth, uint64_t seed) {
+Model audit(Context context, const Model& model, const tensor::Cells& all,
+            const tensor::Cells& recent, Depth depth, uint64_t seed) {
   Audit audit(context, model, all, recent, seed);
   if (audit.watch() == nullptr) return model;
   const Summary& summary = model.summary;

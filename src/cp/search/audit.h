@@ -33,7 +33,7 @@ class Audit {
   std::optional<Miniature>& miniature() { return miniature_; }
   double fineness() const { return fineness_; }  // Of that miniature.
 
-  double best_find() const { return best_find_; }       // Of the look.
+  double best_find() const { return best_find_; }         // Of the look.
   const Accounts& accounts() const { return accounts_; }  // The model's, as the audit left them.
 
  private:
@@ -57,8 +57,8 @@ class Audit {
 // The audit for when no refresh can help soon: one is under way, or the cells' files are missing.
 // It opens the gate for any debt that leaves room. Whether or not it does, the new watch has
 // `recent`. Collective.
-Model audit(Context context, const Model& model, const tensor::Cells& all, const tensor::Cells& recent,
-            Depth depth, uint64_t seed);
+Model audit(Context context, const Model& model, const tensor::Cells& all,
+            const tensor::Cells& recent, Depth depth, uint64_t seed);
 
 // The live model with what an audit of an earlier state of it has left. Local.
 Model with_audit(Model live, const Accounts& audited, std::shared_ptr<const Watch> watch);

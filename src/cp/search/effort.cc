@@ -7,6 +7,7 @@
 #include "cp/search/prune.h"
 #include "cp/search/tangle.h"
 #include "cp/search/verify.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {

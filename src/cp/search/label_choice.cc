@@ -7,6 +7,7 @@
 #include "cp/solve/layout.h"
 #include "tensor/large_pieces.h"
 #include "tensor/stretch.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -192,7 +193,8 @@ LabelChoice::LabelChoice(Team& team, const SliceEnergies& slices, const Grain& g
   if (heavy.size() >= kMaxModes) throw Error(Code::kCorrupt, "there are not so many modes");
   for (size_t mode = 0; mode < heavy.size(); ++mode) {
     heavy_.emplace_back(heavy[mode].begin(), heavy[mode].end());
-    for (const auto& [key, each] : heavy[mode]) maybe_heavy_.insert(hashed(mode, key) % kFilterBits);
+    for (const auto& [key, each] : heavy[mode])
+      maybe_heavy_.insert(hashed(mode, key) % kFilterBits);
   }
 }
 
@@ -209,7 +211,13 @@ int LabelChoice::weight(size_t mode, Key key) const {
   return (drawn >> 32) * odds >> 32 == 0 ? odds : 0;
 }
 
-bool LabelChoice::is_outdated_by(const SliceEnergies& later) const {
+// A nearly heavy slice has so few glimpsed cells that some light ones always pass for it. That must
+// be borne only if light patterns matter.
+bool LabelChoice::is_outdated_by(SliceEnergies later) const {
+  for (size_t mode = 0; mode < later.by_mode.size() && grain_.fineness <= kUsualFineness; ++mode) {
+    const double least = grain_.energy / grain_.most_heavy[mode];
+    std::erase_if(later.by_mode[mode], [&](const auto& slice) { return slice.second < least; });
+  }
   const Heavy heavy = heavy_labels(later, grain_.energy, grain_);
   for (size_t mode = 0; mode < heavy.size(); ++mode) {
     for (const auto& [key, each] : heavy[mode]) {

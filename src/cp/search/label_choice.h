@@ -55,7 +55,7 @@ class LabelChoice {
 
   // Whether these slices of later changes make a label far heavier than it was taken to be. Only
   // the root can tell.
-  bool is_outdated_by(const SliceEnergies& later) const;
+  bool is_outdated_by(SliceEnergies later) const;
 
   // About how many of the pieces it keeps, by so many of them.
   double foresee(const tensor::Cells& cells, size_t sampled) const;

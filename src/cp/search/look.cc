@@ -12,6 +12,7 @@
 #include "cp/search/splits.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 

@@ -10,6 +10,7 @@
 #include "cp/search/verify.h"
 #include "cp/solve/row_ops.h"
 #include "tensor/loops.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -78,7 +79,8 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
   team.sum(work);
   const auto [in_cells, in_rows] = work;
-  if (in_cells + in_rows / grain.one_in[0] > context.settings.search->most_kept * (pieces + in_rows))
+  if (in_cells + in_rows / grain.one_in[0] >
+      context.settings.search->most_kept * (pieces + in_rows))
     return std::nullopt;
   // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
   // none of its cells is kept, since the model is wrong wherever it expects one.
@@ -103,7 +105,8 @@ Miniature Miniature::from(Context context, Key first) const {
   const int time = layout_.modes() - 1;
   const tensor::Labels& bins = layout_.cells().labels(time);
   Core chosen;
-  chosen.set(time, tensor::LabelSet::where(bins.size(), [&](size_t i) { return bins[i] >= first; }));
+  chosen.set(time,
+             tensor::LabelSet::where(bins.size(), [&](size_t i) { return bins[i] >= first; }));
   return {context, layout_.cells().among(chosen.subsets()).naming_all(), choice_};
 }
 

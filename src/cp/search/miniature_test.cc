@@ -303,7 +303,8 @@ double owed_for_the_rest(uint64_t seen_hour, uint64_t hour_of_the_rest) {
                   watch);
   EXPECT_TRUE(watch.open);
   replay.round(campaign(hour_of_the_rest, 85, 100));
-  const Suspects suspects = probe(context, member.model, member.store.cells(), member.recent.back(), 6, watch);
+  const Suspects suspects =
+      probe(context, member.model, member.store.cells(), member.recent.back(), 6, watch);
   return owed(member.model.summary, watch, suspects) / (kClients * kHours);
 }
 

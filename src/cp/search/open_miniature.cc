@@ -5,6 +5,7 @@
 #include "tensor/block_kernels.h"
 #include "tensor/extent.h"
 #include "tensor/loops.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -35,7 +36,9 @@ Cells changes_before(Key first, const Cells& changes) {
   const tensor::Labels& keys = changes.labels(time);
   const LabelSet bins = LabelSet::where(keys.size(), [&](size_t i) { return keys[i] < first; });
   return Cells(changes.values(), changes.labels(), runs_in(bins, changes))
-      .filter([&](const tensor::Block& block, size_t i) { return bins.contains(block.index[time][i]); });
+      .filter([&](const tensor::Block& block, size_t i) {
+        return bins.contains(block.index[time][i]);
+      });
 }
 
 bool OpenMiniature::open(Context context, Key first, const Cells& all, const Cells& recent,
@@ -54,11 +57,14 @@ void OpenMiniature::add(Context context, const Cells& all, const Cells& recent, 
   later_slices_ = std::make_shared<const SliceEnergies>(
       grain.weigh(context, recent, later_slices_.get(), seed));
   const auto has_other_indexes = [&](const Cells& cells) {
-    return !cells.empty() && !std::ranges::equal(cells.labels(), seen_, &tensor::Labels::agrees_with);
+    return !cells.empty() &&
+           !std::ranges::equal(cells.labels(), seen_, &tensor::Labels::agrees_with);
   };
   // Cells stay where they were sifted when their tile moves, so all members start anew or none.
   double outdated = choice_->is_outdated_by(*later_slices_) || has_other_indexes(recent) ||
-                    (seen_.empty() && !all.empty()) ? 1 : 0;
+                            (seen_.empty() && !all.empty())
+                        ? 1
+                        : 0;
   team.sum({&outdated, 1});
   older_runs_ = cells_.runs().size();
   if (outdated > 0) {

@@ -14,7 +14,8 @@ class OpenMiniature {
  public:
   // It takes its labels from a miniature of all cells, and has no cells until it is opened.
   explicit OpenMiniature(const Miniature& whole)
-      : choice_(whole.choice()), earlier_slices_(whole.slices()),
+      : choice_(whole.choice()),
+        earlier_slices_(whole.slices()),
         whole_pieces_(whole.layout().cells().pieces()) {}
 
   // Its first bin, once it has been opened.
@@ -47,7 +48,7 @@ class OpenMiniature {
   std::shared_ptr<const SliceEnergies> later_slices_;    // and of the changes since.
   size_t whole_pieces_;
   std::optional<Key> first_;
-  std::vector<tensor::Labels> seen_;    // For each mode, the store's labels that have been judged,
+  std::vector<tensor::Labels> seen_;  // For each mode, the store's labels that have been judged,
   std::vector<tensor::LabelSet> chosen_;  // and those of them that are kept.
   tensor::Cells cells_;
   size_t older_runs_ = 0;

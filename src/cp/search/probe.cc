@@ -13,6 +13,7 @@
 #include "cp/solve/row_ops.h"
 #include "cp/update/batch.h"
 #include "factors/redeal.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -47,8 +48,9 @@ double lead_of_unseen(std::span<const double> energies, double component) {
   return std::max(at_place(energies, 0) - component, 0.0);
 }
 
-// What the changes add to a refit's lead, if `shared` of a rival's energy lies where the suspects do.
-// A pattern's energy is a sum over time bins, so it has gained at most an `open` find's by those.
+// What the changes add to a refit's lead, if `shared` of a rival's energy lies where the suspects
+// do. A pattern's energy is a sum over time bins, so it has gained at most an `open` find's by
+// those.
 double lead_of_changes(const Suspects& suspects, std::span<const double> open, double rival,
                        double shared, std::span<const double> weakest) {
   double total = 0;
@@ -68,7 +70,8 @@ double book_recent(Team& team, const Summary& summary, const tensor::Cells& rece
   std::array sums{recent.turnover(), late.turnover(), static_cast<double>(late.nonzeros())};
   team.sum(sums);
   const auto [held, late_turnover, late_cells] = sums;
-  const double late_lead = kLeadPerTurnover * reach(late_turnover, late_cells, mean_energy(summary));
+  const double late_lead =
+      kLeadPerTurnover * reach(late_turnover, late_cells, mean_energy(summary));
   if (watch.open) watch.open->late_lead += late_lead;
   const Accounts::Totals before = checked_through(watch);
   const Accounts::Totals& now = summary.accounts.now;
@@ -95,7 +98,8 @@ void note_suspects(Suspects suspects, Probes& probes) {
 std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
   std::vector<Holes> all = watch.holes;
   all.insert(all.end(), suspects.holes.begin(), suspects.holes.end());
-  if (watch.open) all.insert(all.end(), watch.open->finds.holes.begin(), watch.open->finds.holes.end());
+  if (watch.open)
+    all.insert(all.end(), watch.open->finds.holes.begin(), watch.open->finds.holes.end());
   return all;
 }
 
@@ -121,7 +125,8 @@ Suspects scout_changes(Context context, const Model& frozen, const tensor::Cells
   const Shards explained = difference(layout, frozen, watch.base);
 
   const Party party(scout_count(context.settings.rank, recent.values()));
-  const tensor::Cells sample = seed_sample(layout, context.settings.search->audit.probe_sample, seed);
+  const tensor::Cells sample =
+      seed_sample(layout, context.settings.search->audit.probe_sample, seed);
   std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
   // One broad, thin pattern can draw most of those. The fine ones pass it by, for longer fibers.
   const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
@@ -142,17 +147,16 @@ tensor::Cells probe_sample(const Layout& layout, size_t older_runs, double cells
   return tensor::Cells::concat(std::array{drawn(older), drawn(newest)}).merged();
 }
 
-// Probes come often, and each keeps the leads of the last. So a small party will do, unless patterns
-// that few seeds fall on could matter.
+// Probes come often, and each keeps the leads of the last. So a small party will do, unless
+// patterns that few seeds fall on could matter.
 void scout_open_bins(Context context, const Model& frozen, OpenMiniature& open, uint64_t seed,
                      bool thorough, Watch& watch) {
   const Settings& settings = context.settings;
   const Miniature miniature = open.miniature(context, /*all_labels=*/thorough);
   const Layout& layout = miniature.layout();
   const tensor::Values values = layout.cells().values();
-  const bool in_force =
-      context.team.agree(thorough || open.older_runs() == 0 ||
-                         fineness_for(frozen.summary) > kUsualFineness);
+  const bool in_force = context.team.agree(thorough || open.older_runs() == 0 ||
+                                           fineness_for(frozen.summary) > kUsualFineness);
   const size_t count = (in_force ? search_scouts : scout_count)(settings.rank, values);
   const tensor::Cells sample =
       in_force ? search_sample(layout, seed)
@@ -185,7 +189,7 @@ std::optional<Key> first_busy_bin(Context context, const tensor::Cells& recent) 
 std::shared_ptr<OpenMiniature> kept_open(Context context, const tensor::Cells& all,
                                          const tensor::Cells& recent, uint64_t seed, Watch& watch) {
   if (!watch.open_miniature) return nullptr;
-  const auto open = std::make_shared<OpenMiniature>(*watch.open_miniature);
+  auto open = std::make_shared<OpenMiniature>(*watch.open_miniature);
   if (open->first()) {
     open->add(context, all, recent, seed);
     return open;
@@ -229,9 +233,8 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
   // weak, as in gap().
   if (watch.open) {
     const Suspects timely = watch.open_miniature ? Suspects() : suspects;
-    total = std::min(
-        total, lead_of_changes(timely, open, rival, 1.1 * watch.open->rival, weakest) +
-                   gain(watch.open->late_lead));
+    total = std::min(total, lead_of_changes(timely, open, rival, 1.1 * watch.open->rival, weakest) +
+                                gain(watch.open->late_lead));
   }
   if (watch.probes) total += gain(watch.probes->lost_lead);
   if (watch.probed.values() == tensor::Values::kCount) {
@@ -277,8 +280,9 @@ Scouting::Scouting(const Miniature& miniature, const Model& model, const tensor:
     const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
     seeds.insert(seeds.end(), fine.begin(), fine.end());
   }
-  scouts = send_scouts(factors::Kind::kSigned, layout, explained, seeds, quick_passes(layout.modes()),
-                       mean_energy(summary), miniature.weights(), party.broad);
+  scouts =
+      send_scouts(factors::Kind::kSigned, layout, explained, seeds, quick_passes(layout.modes()),
+                  mean_energy(summary), miniature.weights(), party.broad);
 }
 
 Scouting::Scouting(const Miniature& miniature, const Model& model, uint64_t seed)
@@ -291,7 +295,8 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& all,
   const Summary& summary = frozen.summary;
   const std::shared_ptr<OpenMiniature> open = kept_open(context, all, recent, seed, watch);
   watch.open_miniature = open;
-  const tensor::Cells late = watch.open ? changes_before(watch.open->first, recent) : tensor::Cells();
+  const tensor::Cells late =
+      watch.open ? changes_before(watch.open->first, recent) : tensor::Cells();
   const double late_lead = book_recent(context.team, summary, recent, late, watch);
   Probes& probes = watch.probes.value();
   watch.probed.append(open ? late : recent);

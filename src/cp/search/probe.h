@@ -39,8 +39,8 @@ struct Scouting {
   Scouting(const Miniature& miniature, const Model& model, uint64_t seed);  // Those of a look.
 
   // Their seeds are the `leads`, and cells of the `sample`.
-  Scouting(const Miniature& miniature, const Model& model, const tensor::Cells& sample, size_t count,
-           uint64_t seed, std::span<const Seed> leads);
+  Scouting(const Miniature& miniature, const Model& model, const tensor::Cells& sample,
+           size_t count, uint64_t seed, std::span<const Seed> leads);
 
   Shards explained;
   std::vector<Seed> seeds;
@@ -48,9 +48,9 @@ struct Scouting {
 };
 
 // Adds `recent`, the changes that the watch lacks, to it, and searches all that it then has. Taken
-// apart, the slices of a block that comes slowly would each pass for noise. Changes that are missing
-// stay booked until the next look. It reads `all` only if the watch has a miniature of the open bins.
-// A `thorough` probe searches that as a look would. Collective.
+// apart, the slices of a block that comes slowly would each pass for noise. Changes that are
+// missing stay booked until the next look. It reads `all` only if the watch has a miniature of the
+// open bins. A `thorough` probe searches that as a look would. Collective.
 Suspects probe(Context context, const Model& frozen, const tensor::Cells& all,
                const tensor::Cells& recent, uint64_t seed, Watch& watch, bool thorough = false);
 

@@ -16,6 +16,7 @@
 #include "cp/search/tangle.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -105,11 +106,13 @@ class Refresher {
     return summary_.accounts.now.changed - watch.swept;
   }
 
-  double weakest() const { return losses(unflattened(summary_.grams, summary_.ids.size())).front(); }
+  double weakest() const {
+    return losses(unflattened(summary_.grams, summary_.ids.size())).front();
+  }
 
-bool is_calm(const Summary& summary, double pace) const {
-  return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
-}
+  bool is_calm(const Summary& summary, double pace) const {
+    return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
+  }
 
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
 
@@ -117,7 +120,8 @@ bool is_calm(const Summary& summary, double pace) const {
   // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
   // swept unless it has stopped changing, and then for any find that leads the weakest at all.
   bool sweep_pays(const Watch& watch) const {
-    const double worth = has_ride() ? context_.settings.search->effort.still : policy_.worth_sweeping;
+    const double worth =
+        has_ride() ? context_.settings.search->effort.still : policy_.worth_sweeping;
     const double changed = changed_since_sweep(watch);
     return changed + summary_.accounts.sweep_after / 2 > policy_.most_unswept * summary_.energy ||
            watch.pace * changed > worth * allowance(summary_);
@@ -181,7 +185,8 @@ bool is_calm(const Summary& summary, double pace) const {
     const double bar =
         std::max(kClearLead * weakest, weakest + policy_.least_lead * summary_.energy);
     if (team_.is_root())
-      spdlog::debug("its best find has {:.2f} of the weakest component", audit_.best_find() / weakest);
+      spdlog::debug("its best find has {:.2f} of the weakest component",
+                    audit_.best_find() / weakest);
     return team_.agree(audit_.best_find() <= (has_ride() ? weakest : bar));
   }
 
@@ -199,11 +204,11 @@ bool is_calm(const Summary& summary, double pace) const {
   const uint64_t seed_;
   Audit audit_;
   Effort effort_;
-  bool expired_ = false;                         // The summary counts cells that are gone.
+  bool expired_ = false;  // The summary counts cells that are gone.
   // The search moves it out, and leaves this set.
   std::optional<Miniature>& miniature_ = audit_.miniature();
   std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
-  std::shared_ptr<const OpenMiniature> open_;  // With the labels of that miniature.
+  std::shared_ptr<const OpenMiniature> open_;    // With the labels of that miniature.
   std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
 
@@ -309,7 +314,7 @@ Refreshed Refresher::sweep(Report report) {
   Swept swept{empty_model(context_.settings)};
   Model frozen = frozen_;
   frozen.shown = shown_on_all(context_, frozen_);
-  if (should_gather(context_, audit_.pieces(), all_)) {
+  if (!miniature_ && should_gather(context_, audit_.pieces(), all_)) {
     on_root(
         context_, frozen, all_,
         [&](Context solo, const Model& model, const auto& cells) {
@@ -322,7 +327,8 @@ Refreshed Refresher::sweep(Report report) {
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{.open_miniature = open_, .slices = slices_,
+  Watch watch{.open_miniature = open_,
+              .slices = slices_,
               .rivals = std::move(swept.rivals),
               .holes = std::move(swept.holes),
               .futile = swept.futile,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/memory_budget.h"
-#include "cp/search_policy.h"
+#include "cp/model.h"
 #include "engine/files/policy.h"
 #include "partition/planner.h"
 

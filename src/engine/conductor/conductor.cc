@@ -162,15 +162,16 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
 
-// An audit is cheaper than the refresh that versions then need not wait for, unless that may be only
-// a probe itself. A probe also needs no files.
+// An audit is cheaper than the refresh that versions then need not wait for, unless that may be
+// only a probe itself. A probe also needs no files.
 void Conductor::plan_audit(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
   step.finish_audit = now.audit_done;
   if (step.finish_audit) refreshes_.note_audit();
   const bool is_ending = now.refresh_done && !now.refresh_has_model;
   const bool is_looking = now.refreshing && !is_ending && cp::sweep_due(model.summary);
-  if (now.auditing || !model.watch || !(now.sweeping || is_looking || now.share.lacks_files)) return;
+  if (now.auditing || !model.watch || !(now.sweeping || is_looking || now.share.lacks_files))
+    return;
   // One that has to open the gate starts from all that is admitted.
   if (now.gate_closed() && lacks_stripes(now.share)) return;
   const cp::Depth depth = now.sweeping ? cp::Depth::kLook : cp::Depth::kProbe;

@@ -39,7 +39,7 @@ struct Step {
   std::optional<partition::Limits> start_rebalance;
   bool finish_audit = false;
   std::optional<cp::Depth> start_audit;  // Audit the live model, in a job beside the refresh.
-  double stream_pace = 0;              // For whichever worker is the root of the next attempt.
+  double stream_pace = 0;                // For whichever worker is the root of the next attempt.
 };
 
 }  // namespace tidecp::engine

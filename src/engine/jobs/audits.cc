@@ -28,7 +28,8 @@ void Audits::start(cp::Depth depth) {
   shop_.start(job_, std::move(audit), Priority::kNormal);
 }
 
-// Returns whether that has opened the gate. A refresh that has ended meanwhile has made it obsolete.
+// Returns whether that has opened the gate. A refresh that has ended meanwhile has made it
+// obsolete.
 bool Audits::finish() {
   const cp::Model audited = shop_.finish(job_).first;
   ChangeList missed = std::exchange(missed_, {});

@@ -92,8 +92,8 @@ void Refreshes::replay(uint64_t seed) {
     }
     cp::Refreshed replayed = refreshed;
     replayed.model = cp::catch_up(context, refreshed, live.model, changes);
-    replayed.model = cp::audit(context, *replayed.model, live.store.cells(), changes,
-                               cp::Depth::kLook, seed);
+    replayed.model =
+        cp::audit(context, *replayed.model, live.store.cells(), changes, cp::Depth::kLook, seed);
     replayed.watch = replayed.model->watch;
     send_ahead(attempt, team, replayed.model->rows);
     return replayed;

@@ -57,8 +57,9 @@ class Rounds {
   WindowMoves window_{shop_, saves_, refreshes_, rebalances_};
 
   // The first three start from the share as the last step left it.
-  const std::array<JobKind*, 9> kinds_{&saves_,   &surveys_,   &verifications_, &copies_,
-                                       &flushes_, &audits_, &refreshes_, &window_,        &rebalances_};
+  const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
+                                       &copies_,    &flushes_, &audits_,
+                                       &refreshes_, &window_,  &rebalances_};
 };
 
 }  // namespace tidecp::engine

@@ -82,9 +82,9 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
-  uint64_t unaudited_ = 0;     // The entries since the last audit or refresh was started,
-  uint64_t during_probe_ = 0;  // those that came during the last probe,
-  uint64_t last_round_ = 0;    // and those of the last round.
+  uint64_t unaudited_ = 0;            // The entries since the last audit or refresh was started,
+  uint64_t during_probe_ = 0;         // those that came during the last probe,
+  uint64_t last_round_ = 0;           // and those of the last round.
   std::optional<cp::Depth> audited_;  // The depth of the last audit since a refresh was started.
   bool is_probing_ = false;           // The last refresh began with a probe.
 

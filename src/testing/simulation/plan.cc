@@ -1,5 +1,7 @@
 #include "testing/simulation/plan.h"
 
+#include "cp/search_policy.h"
+
 namespace tidecp::simulation {
 namespace {
 

@@ -163,8 +163,8 @@ void Replay::check() {
     tensor::Cells changes = std::exchange(member.settling, {setup_.settings.modes, setup_.values});
     for (; member.checked < member.recent.size(); ++member.checked)
       changes.append(member.recent[member.checked]);
-    member.model = cp::audit(context, member.model, member.store.cells(), changes,
-                             cp::Depth::kLook, mix(setup_.seed) + costs_.rounds.calls);
+    member.model = cp::audit(context, member.model, member.store.cells(), changes, cp::Depth::kLook,
+                             mix(setup_.seed) + costs_.rounds.calls);
   });
 }
 
