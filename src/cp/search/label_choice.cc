@@ -4,10 +4,10 @@
 #include <cmath>
 #include <ranges>
 
+#include "cp/search_policy.h"
 #include "cp/solve/layout.h"
 #include "tensor/large_pieces.h"
 #include "tensor/stretch.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -214,11 +214,12 @@ int LabelChoice::weight(size_t mode, Key key) const {
 // A nearly heavy slice has so few glimpsed cells that some light ones always pass for it. That must
 // be borne only if light patterns matter.
 bool LabelChoice::is_outdated_by(SliceEnergies later) const {
+  const double energy = grain_.energy + later.energy;
   for (size_t mode = 0; mode < later.by_mode.size() && grain_.fineness <= kUsualFineness; ++mode) {
-    const double least = grain_.energy / grain_.most_heavy[mode];
+    const double least = energy / grain_.most_heavy[mode];
     std::erase_if(later.by_mode[mode], [&](const auto& slice) { return slice.second < least; });
   }
-  const Heavy heavy = heavy_labels(later, grain_.energy, grain_);
+  const Heavy heavy = heavy_labels(later, energy, grain_);
   for (size_t mode = 0; mode < heavy.size(); ++mode) {
     for (const auto& [key, each] : heavy[mode]) {
       if (one_in(mode, key, hashed(mode, key)) > 2 * std::max(each, 1)) return true;

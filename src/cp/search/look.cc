@@ -10,9 +10,9 @@
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/splits.h"
+#include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 

@@ -8,9 +8,9 @@
 #include "cp/gate.h"
 #include "cp/search/prune.h"
 #include "cp/search/verify.h"
+#include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "tensor/loops.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cp/search_policy.h"
 #include "tensor/block_kernels.h"
 #include "tensor/extent.h"
 #include "tensor/loops.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -66,15 +66,19 @@ void OpenMiniature::add(Context context, const Cells& all, const Cells& recent, 
                         ? 1
                         : 0;
   team.sum({&outdated, 1});
-  older_runs_ = cells_.runs().size();
   if (outdated > 0) {
     if (team.is_root()) spdlog::debug("a probe reads the open bins");
     choice_ = std::make_shared<const LabelChoice>(team, slices(), grain, choice_->seed());
     seen_.clear();
     chosen_.clear();
-    cells_ = all.empty() ? all : sift(all);
-    older_runs_ = 0;
-  } else if (!recent.empty()) {
+    cells_ = all.empty() ? all : sift(all).merged();
+    older_runs_.reset();
+    return;
+  }
+  if (!cells_.empty() && 2 * cells_.pieces() > 3 * cells_.runs()[0]->size())
+    cells_ = cells_.merged();
+  older_runs_ = cells_.runs().size();
+  if (!recent.empty()) {
     const Cells added = sift(recent).merged();
     tensor::Runs runs = cells_.runs();
     std::ranges::copy(added.runs(), std::back_inserter(runs));
@@ -108,7 +112,9 @@ Cells OpenMiniature::sift(const Cells& cells) {
 }
 
 Miniature OpenMiniature::miniature(Context context, bool all_labels) const {
-  return {context, all_labels ? cells_.naming_all() : cells_.narrowed(), choice_};
+  constexpr size_t kPiecesForALabel = 8;  // It costs as much to narrow them as to scout its row.
+  const bool narrows = !all_labels && cells_.pieces() < kPiecesForALabel * cells_.label_count();
+  return {context, narrows ? cells_.narrowed() : cells_.naming_all(), choice_};
 }
 
 SliceEnergies OpenMiniature::slices() const {

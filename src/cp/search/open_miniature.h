@@ -33,8 +33,8 @@ class OpenMiniature {
   // Unless it has `all_labels`, it lacks those that no cell of the open bins names.
   Miniature miniature(Context context, bool all_labels) const;
 
-  // Those runs of that miniature come first which have none of the last changes.
-  size_t older_runs() const { return older_runs_; }
+  // How many runs of that miniature precede the last changes. Absent if it has just read the bins.
+  std::optional<size_t> older_runs() const { return older_runs_; }
 
   SliceEnergies slices() const;  // Of the cells of all bins, as of the last change that it took in.
 
@@ -51,7 +51,7 @@ class OpenMiniature {
   std::vector<tensor::Labels> seen_;  // For each mode, the store's labels that have been judged,
   std::vector<tensor::LabelSet> chosen_;  // and those of them that are kept.
   tensor::Cells cells_;
-  size_t older_runs_ = 0;
+  std::optional<size_t> older_runs_;
 };
 
 }  // namespace tidecp::cp

@@ -10,10 +10,10 @@
 #include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
+#include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "cp/update/batch.h"
 #include "factors/redeal.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -155,12 +155,12 @@ void scout_open_bins(Context context, const Model& frozen, OpenMiniature& open, 
   const Miniature miniature = open.miniature(context, /*all_labels=*/thorough);
   const Layout& layout = miniature.layout();
   const tensor::Values values = layout.cells().values();
-  const bool in_force = context.team.agree(thorough || open.older_runs() == 0 ||
+  const bool in_force = context.team.agree(thorough || !open.older_runs() ||
                                            fineness_for(frozen.summary) > kUsualFineness);
   const size_t count = (in_force ? search_scouts : scout_count)(settings.rank, values);
-  const tensor::Cells sample =
-      in_force ? search_sample(layout, seed)
-               : probe_sample(layout, open.older_runs(), settings.search->audit.open_sample, seed);
+  const tensor::Cells sample = in_force ? search_sample(layout, seed)
+                                        : probe_sample(layout, open.older_runs().value_or(0),
+                                                       settings.search->audit.open_sample, seed);
   auto [explained, seeds, scouts] = Scouting(miniature, frozen, sample, count, seed, open.leads);
   OpenBins& bins = watch.open.value();
   bins.finds = suspects_of(context, frozen.summary, watch, layout, miniature.weights(), scouts);

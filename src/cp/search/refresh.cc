@@ -14,9 +14,9 @@
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
+#include "cp/search_policy.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
-#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
