@@ -51,6 +51,11 @@ Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
           now.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
 }
 
+// Whether the gate is closed, and no audit is about to open it.
+bool is_stalled(const Situation& now, const Step& step) {
+  return now.gate_closed() && !now.auditing && !step.start_audit;
+}
+
 bool does_work(const Step& step, const Share& share) {
   return step.finish_copy || step.start_copy || step.swap_files || step.start_checkpoint ||
          step.start_verify || step.start_survey.any() || step.republish || step.start_flush ||
@@ -79,12 +84,12 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   refreshes_.note_admissions(wants_the_rest_);
   note_load(now.share);
   Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
+  plan_audit(now, step);
   rules.lacks_files() ? plan_copy(now, step) : plan_background(now, rules, step);
   if (step.start_checkpoint) rules.start_save();
   if (rules.is_saving() && is_log_too_long()) rules.note_long_log();
   refreshes_.note_starved(!now.refreshing && !rules.is_held() && !lacks_stripes(now.share));
   plan_flush(now, step);
-  plan_audit(now, step);
   plan_refresh(now, rules, step);
   plan_round(now, rules, step);
   if (!rules.lacks_files()) {
@@ -121,7 +126,7 @@ bool Conductor::is_log_too_long() const {
 void Conductor::plan_copy(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
   step.finish_copy = now.copy_done;
-  step.start_copy = !now.copying && (has_published || now.gate_closed());
+  step.start_copy = !now.copying && (has_published || is_stalled(now, step));
 }
 
 // Most jobs must start from a share that is the latest version.
@@ -180,13 +185,12 @@ void Conductor::plan_audit(const Situation& now, Step& step) {
 
 void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
   const cp::Summary& summary = now.share.model.summary;
-  const bool is_stalled = rules.is_closed() && !now.auditing && !step.start_audit;
-  step.replay_refresh = now.refresh_has_model && !is_stalled && refreshes_.take_replay();
+  step.replay_refresh = now.refresh_has_model && !is_stalled(now, step) && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   if (step.finish_refresh) rules.finish_refresh();
   if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
   if (rules.lacks_files()) return;
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, is_stalled);
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, is_stalled(now, step));
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
   const bool is_due = refreshes_.is_due(summary);
