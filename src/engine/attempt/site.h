@@ -58,8 +58,13 @@ struct Attempt {
     const MemoryBudget memory = budget();
     return {team,
             placement,
-            {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             memory.refresh, settings.factors, memory.flush, site.options.search}};
+            {.modes = settings.schema.modes(),
+             .rank = static_cast<int>(settings.rank),
+             .effort = site.options.refresh_effort,
+             .search_bytes = memory.refresh,
+             .factors = settings.factors,
+             .flush_bytes = memory.flush,
+             .search = site.options.search}};
   }
 
   SavedFiles saved_files() const { return {site.files, site.options.files, self()}; }
