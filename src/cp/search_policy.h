@@ -117,6 +117,14 @@ struct AuditPolicy {
   double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
+  // Bins with up to this share of the energy expire with no sweep, unless a component has more than
+  // the second share of what it keeps in them. The fit is then in doubt by the third share of what
+  // the rows' step has gained.
+  double most_expiring = 0.07;
+  double most_of_a_component = 0.5;
+  double drift_of_an_expiry = 0.5;
+  double least_come = 0.15;  // Since the last sweep, over what has expired.
+
   // Each full refresh keeps this share of what is futile, so that such finds are tried again.
   double futile_kept = 0.75;
 
@@ -129,6 +137,8 @@ struct AuditPolicy {
   // above the second figure a look finds out.
   double most_owed = 0.4;
   double most_suspected = 0.6;
+  // Both are this much higher while sweeps gain little, since such a debt is mostly caution.
+  double more_if_calm = 0.15;
 
   // A miniature's finds are off by a few of its sources, which is about this share of the energy.
   // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.

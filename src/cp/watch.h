@@ -81,8 +81,9 @@ struct Watch {
   std::vector<Holes> holes;  // Theirs.
   std::optional<OpenBins> open;
 
-  double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
-  double pace = 0;   // What sweeps have lately gained for each unit of that.
+  double swept = 0;    // The gate's total of changed energy at the last sweep. Looks leave it.
+  double pace = 0;     // What sweeps have lately gained for each unit of that.
+  double expired = 0;  // The share of the energy that has expired since that sweep.
   Futile futile;
   std::vector<MoveBudget> budgets;
 };

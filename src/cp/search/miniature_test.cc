@@ -430,6 +430,51 @@ TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-4);
 }
 
+// Each client is away for a quarter of the hours, and the last ones have left after the third.
+TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
+  constexpr uint64_t kBins = 24;
+  const auto is_there = [](uint64_t client, uint64_t hour) {
+    return client + 10 < kClients ? mix(100 * client + hour) % 4 != 0 : hour < 3;
+  };
+  const auto flows_of = [&](uint64_t hour) {
+    tensor::Entries entries = noise(25'000, hour, 400'000, hour);
+    for (uint64_t cell = 0; cell < 5 * kClients; ++cell) {
+      if (is_there(cell / 5, hour))
+        entries.append({key(cell / 5), key(1'000'000 + cell % 5), key(443), key(hour)}, 1);
+    }
+    return entries;
+  };
+  for (const size_t members : {1, 3}) {
+    Replay replay({.settings = {.rank = 1},
+                   .values = tensor::Values::kBinary,
+                   .members = members,
+                   .retained_bins = kBins});
+    for (uint64_t hour = 0; hour < kBins; ++hour) replay.load(flows_of(hour));
+    refresh_now(replay);
+    replay.forget_costs();
+    for (uint64_t first = 1;; ++first) {
+      ASSERT_LE(first, 5);
+      replay.round(flows_of(first + kBins - 1));
+      const auto error = [&] { return std::abs(fit(replay.summary()) - replay.exact_fit()); };
+      const double of_the_rounds = error();
+      refresh_now(replay);
+      EXPECT_LT(room_used(replay.summary()), 0.1);
+      EXPECT_EQ(replay.rows().count(kTime), kBins);
+      EXPECT_LT(error(), 1.1 * of_the_rounds + 1e-4);
+      if (sweep_due(replay.summary())) refresh_now(replay);
+      if (replay.costs().sweeps.calls > 0) break;
+      for (uint64_t client = kClients - 20; client < kClients; ++client) {
+        double hours = 0;
+        for (uint64_t hour = first; hour < first + kBins; ++hour) hours += is_there(client, hour);
+        EXPECT_NEAR(predicted(replay, {key(client), key(1'000'000), key(443), key(kBins)}),
+                    hours / kBins, 0.005 + 0.03 * hours / kBins);
+      }
+    }
+    EXPECT_GE(replay.costs().expiries.calls, 3);
+    EXPECT_TRUE(replay.summary().exact);
+  }
+}
+
 // A refresh starts without the faint rows. At a fit near 1, they are much of the residual.
 TEST(Miniature, TheClearedFitCountsTheFaintRows) {
   Replay replay({.settings = {.rank = 2}});

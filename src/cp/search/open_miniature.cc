@@ -31,10 +31,10 @@ tensor::Runs runs_in(const LabelSet& bins, const Cells& cells) {
 
 }  // namespace
 
-Cells changes_before(Key first, const Cells& changes) {
+Cells changes_in(absl::FunctionRef<bool(Key bin)> wanted, const Cells& changes) {
   const int time = changes.modes() - 1;
   const tensor::Labels& keys = changes.labels(time);
-  const LabelSet bins = LabelSet::where(keys.size(), [&](size_t i) { return keys[i] < first; });
+  const LabelSet bins = LabelSet::where(keys.size(), [&](size_t i) { return wanted(keys[i]); });
   return Cells(changes.values(), changes.labels(), runs_in(bins, changes))
       .filter([&](const tensor::Block& block, size_t i) {
         return bins.contains(block.index[time][i]);

@@ -5,8 +5,8 @@
 
 namespace tidecp::cp {
 
-// The changes to the time bins before `first`, with the same labels.
-tensor::Cells changes_before(Key first, const tensor::Cells& changes);
+// The changes to some time bins, with the same labels.
+tensor::Cells changes_in(absl::FunctionRef<bool(Key bin)> wanted, const tensor::Cells& changes);
 
 // One member's part of a miniature of the open time bins, which probes keep up to date by reading
 // each change once. A copy is cheap. Methods that take a context are collective.

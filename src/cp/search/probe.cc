@@ -176,7 +176,9 @@ void scout_open_bins(Context context, const Model& frozen, OpenMiniature& open, 
 
 // The last time bin before which only a few of the team's changes lie, if there are any changes.
 std::optional<Key> first_busy_bin(Context context, const tensor::Cells& recent) {
-  const Batch batch = Batch::of(recent).summed(context.team);
+  Team& team = context.team;
+  const auto batch =
+      wire::decode<Batch>(team.broadcast(team.reduce(wire::encode(Batch::of(recent)), Batch::add)));
   double earlier = 0;
   for (const auto& [bin, pieces] : batch.bins) {
     earlier += pieces;
@@ -296,7 +298,8 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& all,
   const std::shared_ptr<OpenMiniature> open = kept_open(context, all, recent, seed, watch);
   watch.open_miniature = open;
   const tensor::Cells late =
-      watch.open ? changes_before(watch.open->first, recent) : tensor::Cells();
+      watch.open ? changes_in([&](Key bin) { return bin < watch.open->first; }, recent)
+                 : tensor::Cells();
   const double late_lead = book_recent(context.team, summary, recent, late, watch);
   Probes& probes = watch.probes.value();
   watch.probed.append(open ? late : recent);

@@ -9,6 +9,7 @@
 #include "cp/outsize.h"
 #include "cp/search/audit.h"
 #include "cp/search/effort.h"
+#include "cp/search/expiry.h"
 #include "cp/search/gather.h"
 #include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
@@ -84,7 +85,7 @@ class Refresher {
 
   Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
     if (team_.agree(!sweep_due(summary_))) {
-      if (audit_.probe(policy_.most_suspected)) return audited();
+      if (audit_.probe(bearable(policy_.most_suspected))) return audited();
     } else if (probe_for_a_look()) {
       return looked();
     }
@@ -101,6 +102,40 @@ class Refresher {
     return sweep([](Reading) {});
   }
 
+  // Absent unless little has changed since the last sweep, with the cells that expire. If next to
+  // nothing has come, the stream has stopped, and the model should be exact.
+  std::optional<Refreshed> expire_in_place(const Expired& expired) {
+    const Watch* watch = audit_.watch();
+    if (watch == nullptr) return std::nullopt;
+    double kept = all_.energy();
+    team_.sum({&kept, 1});
+    const double gone = 1 - kept / summary_.energy;
+    const double come = changed_since_sweep(*watch) / summary_.energy;
+    if (!team_.agree(watch->slices && is_plain(*watch) && gone <= policy_.most_expiring &&
+                     come >= policy_.least_come * (gone + watch->expired) &&
+                     std::max(come, watch->expired) + gone <= policy_.most_unswept)) {
+      return std::nullopt;
+    }
+    std::optional<Model> model = without_expired(
+        context_, join(context_, flush(context_, frozen_), frozen_).value_or(frozen_),
+        expired.cells(), expired.first_kept);
+    if (!model) return std::nullopt;
+    // No rival gains by the loss of whole bins, but the components lose.
+    Watch next = *watch;
+    next.expired += gone;
+    next.probed = changes_in([&](Key bin) { return bin >= expired.first_kept; }, next.probed);
+    model->watch = std::make_shared<const Watch>(std::move(next));
+    Audit audit(context_, *model, all_, expired.recent, seed_);
+    if (!audit.probe(bearable(policy_.most_suspected)) &&
+        !(audit.shrink() && audit.look(bearable(policy_.most_owed)))) {
+      return std::nullopt;
+    }
+    if (team_.is_root()) spdlog::debug("{:.3f} of the energy expired with no sweep", gone);
+    model->summary.accounts = audit.accounts();
+    return Refreshed{model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()),
+                     /*is_swept=*/false};
+  }
+
  private:
   double changed_since_sweep(const Watch& watch) const {
     return summary_.accounts.now.changed - watch.swept;
@@ -112,6 +147,20 @@ class Refresher {
 
   bool is_calm(const Summary& summary, double pace) const {
     return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
+  }
+
+  double bearable(double debt) const {
+    const Watch* watch = audit_.watch();
+    return watch != nullptr && watch->slices && is_calm(summary_, watch->pace)
+               ? debt + policy_.more_if_calm
+               : debt;
+  }
+
+  // Whether the model is of a kind that changes slowly, and whose fit is easy to carry forward.
+  bool is_plain(const Watch& watch) const {
+    return fit(summary_) >= context_.settings.search->very_poor_fit &&
+           fit(summary_) <= policy_.highest_plain_fit && !has_ride() && !sweep_pays(watch) &&
+           is_calm(summary_, watch.pace);
   }
 
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
@@ -144,15 +193,12 @@ class Refresher {
   bool probe_for_a_look() {
     const Watch* watch = audit_.watch();
     if (watch == nullptr || !watch->open_miniature) return false;
-    const double now = fit(summary_);
-    const bool is_plain = now >= context_.settings.search->very_poor_fit &&
-                          now <= policy_.highest_plain_fit && !has_ride();
-    if (!team_.agree(is_plain && !is_uncertain(summary_) && !sweep_pays(*watch) &&
-                     is_calm(summary_, watch->pace) &&
+    if (!team_.agree(is_plain(*watch) && !is_uncertain(summary_) &&
                      has_kept_shape(watch->base.summary, summary_, policy_.most_reshaped))) {
       return false;
     }
-    return audit_.probe(policy_.most_suspected, /*thorough=*/true) && watch->open_miniature &&
+    return audit_.probe(bearable(policy_.most_suspected), /*thorough=*/true) &&
+           watch->open_miniature &&
            team_.agree(watch->open && watch->open->rival < policy_.campaign * weakest());
   }
 
@@ -180,7 +226,7 @@ class Refresher {
   bool look() {
     const Watch* watch = audit_.watch();
     if (!excess_ || watch == nullptr || team_.agree(sweep_pays(*watch))) return false;
-    if (!audit_.look(policy_.most_owed)) return false;
+    if (!audit_.look(bearable(policy_.most_owed))) return false;
     const double weakest = this->weakest();
     const double bar =
         std::max(kClearLead * weakest, weakest + policy_.least_lead * summary_.energy);
@@ -389,8 +435,9 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
 }
 
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
-                               Key first_kept, uint64_t seed) {
-  frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
+                               const Expired& expired, uint64_t seed) {
+  if (auto done = Refresher(context, frozen, kept, {}, seed).expire_in_place(expired)) return *done;
+  frozen.rows = frozen.rows.without_before(context.settings.modes - 1, expired.first_kept);
   return at_scale(context, frozen, kept, {}, seed,
                   [](Refresher& it) { return it.run_in_full(/*expired=*/true); });
 }

@@ -15,6 +15,7 @@ struct Refreshed {
   std::optional<Model> model;
   Accounts accounts;  // The frozen model's, as the refresh settled them.
   std::shared_ptr<const Watch> watch;
+  bool is_swept = model.has_value();  // Whether it was a full refresh.
 };
 
 using Report = absl::FunctionRef<void(Reading)>;
@@ -32,10 +33,17 @@ Refreshed refresh(
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed);
 
-// The refresh that takes over once the cells before `first_kept` in the last mode are gone. `kept`
-// are the others. It always makes a model.
+// The cells before `first_kept` in the last mode. It borrows what it refers to.
+struct Expired {
+  Key first_kept;
+  absl::FunctionRef<tensor::Cells()> cells;  // Gives this member's.
+  const tensor::Cells& recent;               // As for refresh(), but only those that stay.
+};
+
+// The refresh that takes over once those are gone. `kept` are the others. It always makes a model,
+// and is a full one unless they are a small part of a large tensor. See expiry.h.
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
-                               Key first_kept, uint64_t seed);
+                               const Expired& expired, uint64_t seed);
 
 // Brings a refresh's result up to date, in at most one round. `live` is the frozen model after
 // rounds on `changes_since_frozen`. The members are the refresh's, but the placement may be newer.

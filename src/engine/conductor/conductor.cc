@@ -190,7 +190,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (step.finish_refresh) rules.finish_refresh();
   if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
   if (rules.lacks_files()) return;
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, is_stalled(now, step));
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_swept, is_stalled(now, step));
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   // Expiry takes a full refresh.
   const bool is_due = refreshes_.is_due(summary);

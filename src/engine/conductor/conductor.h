@@ -21,6 +21,7 @@ struct Situation {
   bool sweeping = false;  // It is a full one.
   bool refresh_done = false;
   bool refresh_has_model = false;
+  bool refresh_has_swept = false;
   std::optional<cp::Reading> reading;  // It comes only once.
   bool auditing = false;
   bool audit_done = false;

@@ -6,6 +6,23 @@
 #include "engine/model/dead_labels.h"
 
 namespace tidecp::engine {
+namespace {
+
+cp::Refreshed refresh_after(Expiry& expiry, cp::Context context, Share& frozen,
+                            const ledger::Settings& settings, uint64_t seed) {
+  tensor::CellStore before = frozen.store;
+  const tensor::Cells recent = expiry.kept(frozen.unchecked.sum(settings));
+  expiry.apply(frozen);
+  const Key first_kept = frozen.window().first;
+  const auto expired = [&] {
+    before.keep_times({.last = ledger::key_before(first_kept)});
+    return before.cells();
+  };
+  return cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
+                                  {first_kept, expired, recent}, seed);
+}
+
+}  // namespace
 
 void Refreshes::describe(Situation& now) {
   now.refreshing = job_.has_value();
@@ -13,6 +30,7 @@ void Refreshes::describe(Situation& now) {
   now.sweeping = job_ && *sweeping_;
   now.refresh_done = job_ && job_->done();
   now.refresh_has_model = job_ && job_->result() && job_->result()->model;
+  now.refresh_has_swept = job_ && job_->result() && job_->result()->is_swept;
   now.reading = std::exchange(*reading_, {});
 }
 
@@ -43,7 +61,6 @@ void Refreshes::start(uint64_t seed, bool in_full) {
   auto refresh = [frozen = shop_.share, expiry = expiry_, reading = reading_, sweeping = sweeping_,
                   seed, in_full](const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
-    if (expiry) expiry->apply(frozen);
     const auto report = [&](cp::Reading measured) {
       attempt.env().locked([&] {
         *reading = measured;
@@ -57,8 +74,7 @@ void Refreshes::start(uint64_t seed, bool in_full) {
       });
     };
     const cp::Refreshed refreshed =
-        expiry    ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
-                                             *frozen.window_start, seed)
+        expiry    ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
         : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
                   : cp::refresh(context, frozen.model, frozen.store.cells(),
                                 frozen.unchecked.sum(attempt.settings), seed, report, before_sweep);

@@ -39,6 +39,7 @@ void print_costs(const Costs& costs) {
                                    {"probes", costs.probes},
                                    {"looks", costs.looks},
                                    {"checks", costs.checks},
+                                   {"expiries", costs.expiries},
                                    {"full refreshes", costs.sweeps},
                                    {"catch-ups", costs.catch_ups}}) {
     fmt::print(" | {} {} {:.2f} us {:.0f} B", cost.calls, name, 1e6 * cost.cpu_seconds / entries,

@@ -133,8 +133,13 @@ void Replay::start_refresh() {
     if (expiring) {
       tensor::CellStore kept = member.store;
       kept.drop_before(window_start_);
-      member.refreshed =
-          cp::refresh_after_expiry(context, member.model, kept.cells(), window_start_, seed);
+      const auto expired = [&] {
+        tensor::CellStore old = member.store;
+        old.keep_times({.last = {window_start_.high, window_start_.low - 1}});
+        return old.cells();
+      };
+      member.refreshed = cp::refresh_after_expiry(context, member.model, kept.cells(),
+                                                  {window_start_, expired, recent(member)}, seed);
     } else {
       member.refreshed = cp::refresh(context, member.model, member.store.cells(), recent(member),
                                      seed, [&](cp::Reading it) { reading = it; });
@@ -146,7 +151,9 @@ void Replay::start_refresh() {
     member.checked = 0;
     member.recent.clear();
   });
-  (members_[0].refreshed.model ? costs_.sweeps : measured ? costs_.looks : costs_.probes) += cost;
+  const cp::Refreshed& result = members_[0].refreshed;
+  Cost& with_model = result.is_swept ? costs_.sweeps : costs_.expiries;
+  (result.model ? with_model : measured ? costs_.looks : costs_.probes) += cost;
   if (heap) {
     spdlog::debug(
         "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "

@@ -36,7 +36,7 @@ struct Cost {
 };
 
 struct Costs {
-  Cost store, rounds, flushes, probes, looks, checks, sweeps, catch_ups;
+  Cost store, rounds, flushes, probes, looks, checks, expiries, sweeps, catch_ups;
   uint64_t entries = 0;
   uint64_t waits = 0;  // Batches whose version had to wait for the gate.
 };

@@ -131,7 +131,8 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
     }
     if (checked.contains(batch) || (setup.measure_all && !replay.summary().exact)) {
       const double error = cp::fit(replay.summary()) - replay.exact_fit();
-      spdlog::debug("the reported fit is off by {:.5f}", error);
+      spdlog::debug("the reported fit is off by {:.5f}, and may be by {:.5f}", error,
+                    cp::uncertainty(replay.summary()));
       outcome.fit_errors.push_back(std::abs(error));
     }
     if (checked.contains(batch) && setup.measure_rows) check_rows(replay, batch, outcome);
