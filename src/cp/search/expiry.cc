@@ -5,6 +5,7 @@
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
 #include "cp/update/cache.h"
+#include "cp/update/open_bins.h"
 
 namespace tidecp::cp {
 namespace {
@@ -32,6 +33,9 @@ std::optional<Model> without_expired(Context context, Model model, const tensor:
   const AuditPolicy& policy = context.settings.search->audit;
   const int time = context.settings.modes - 1;
   Summary& summary = model.summary;
+  const auto has_expired = [&](const OpenBin& bin) { return bin.key < first_kept; };
+  if (context.team.agree(model.open && std::ranges::any_of(model.open->bins, has_expired)))
+    return std::nullopt;
   const Als als(context, expired.narrowed());
   const Layout& layout = als.layout();
   Factors named = als.warm_start(model);

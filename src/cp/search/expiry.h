@@ -15,7 +15,7 @@ namespace tidecp::cp {
 
 // The model without the time bins before `first_kept`, which had the cells `expired` on this
 // member. No changes may wait in it. A label that is left with no cell keeps a row of about zero.
-// Absent if some component would lose too much. Collective.
+// Absent if some component would lose too much, or one of those bins is filling. Collective.
 std::optional<Model> without_expired(Context context, Model model, const tensor::Cells& expired,
                                      Key first_kept);
 

@@ -172,7 +172,7 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
 void Conductor::plan_audit(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
   step.finish_audit = now.audit_done;
-  if (step.finish_audit) refreshes_.note_audit();
+  if (step.finish_audit) refreshes_.note_probe(now.gate_closed());
   const bool is_ending = now.refresh_done && !now.refresh_has_model;
   const bool is_looking = now.refreshing && !is_ending && cp::sweep_due(model.summary);
   if (now.auditing || !model.watch || !(now.sweeping || is_looking || now.share.lacks_files))

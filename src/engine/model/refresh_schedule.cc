@@ -46,7 +46,7 @@ constexpr double kAdmissionsForARefresh = 3.5;
 
 // A probe starts between these shares of the gate's room. The second counts another round, and so
 // many times the entries that came during the last probe.
-constexpr double kEarliestProbe = 0.4;
+constexpr double kEarliestProbe = 0.3;
 constexpr double kLatestProbe = 0.9;
 constexpr double kProbesInReserve = 1.5;
 
@@ -200,6 +200,11 @@ void RefreshSchedule::note_admissions(bool are_invited) {
   (backlog_.*note)(attempt_.env().now(), entries, attempt_.version_entries());
 }
 
+// Nothing is admitted behind a closed gate, so more would have come during a probe that was late.
+void RefreshSchedule::note_probe(bool was_late) {
+  during_probe_ = std::max(unaudited_ + (was_late ? last_round_ : 0), 3 * during_probe_ / 4);
+}
+
 void RefreshSchedule::note_finish(bool swept, bool stalled) {
   finished_at_ = attempt_.env().now();
   // A probe says nothing about the full refresh that a backlog puts off.
@@ -209,7 +214,7 @@ void RefreshSchedule::note_finish(bool swept, bool stalled) {
     upkeep_.note_start();
     upkeep_.note_entries(started_at_, entries_);
   }
-  if (!swept && is_probing_) during_probe_ = entries_;
+  if (std::exchange(is_probing_, false) && !swept) note_probe(stalled);
   if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
   longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();

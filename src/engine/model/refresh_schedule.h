@@ -45,7 +45,7 @@ class RefreshSchedule {
 
   // Whether an audit of this depth should start beside a refresh.
   bool take_audit(const cp::Summary& summary, cp::Depth depth);
-  void note_audit() { during_probe_ = unaudited_; }  // It has ended.
+  void note_probe(bool was_late);  // An audit or a probe has ended, perhaps behind a closed gate.
 
   void note_entries(uint64_t entries) {
     unaudited_ += entries;
@@ -83,7 +83,7 @@ class RefreshSchedule {
   uint64_t last_replay_ = 0;  // and before its last replay.
 
   uint64_t unaudited_ = 0;            // The entries since the last audit or refresh was started,
-  uint64_t during_probe_ = 0;         // those that came during the last probe,
+  uint64_t during_probe_ = 0;         // those that have lately come during a probe,
   uint64_t last_round_ = 0;           // and those of the last round.
   std::optional<cp::Depth> audited_;  // The depth of the last audit since a refresh was started.
   bool is_probing_ = false;           // The last refresh began with a probe.

@@ -15,6 +15,7 @@ class Cluster {
   explicit Cluster(Plan plan);
 
   const Plan& plan() const { return plan_; }
+  void end_scans() { plan_.scan_chance = 0; }
   node::Options& options() { return plan_.options; }  // For the nodes that start from now on.
   sim::World& world() { return world_; }
   sim::Machine& machine(NodeId id) { return world_.machine(id); }

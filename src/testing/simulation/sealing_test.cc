@@ -77,10 +77,12 @@ TEST_F(Sealed, ARestartOfAllFetchesNoFile) {
               sealed_objects().contains(*before.rbegin()));
 }
 
-// Rows come up to three bins late.
+// Rows come up to three bins late. A scan would close the gate, and so call for all files.
 TEST_F(Sealed, TheFirstVersionAfterAFailureNeedsOnlyTheFilesThatGetLateRows) {
   stream(3, 1, 0);
   ASSERT_TRUE(world().run_until([&] { return sealed_objects().size() >= 20; }, 600s, 100ms));
+  cluster().end_scans();
+  world().run_for(2s);
   const size_t before = copies_on(0).size();
   const ledger::AttemptNumber attempt = state().work.attempt;
   cluster().stop(2);
