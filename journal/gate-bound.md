@@ -63,6 +63,8 @@ Scouts stop after a sweep and a half, and left patterns of 50 cells up to a tent
 
 Since 0.6.0 only the rivals' part in the newest time bins is added by its norm: see [what the gate costs](gate-cost.md#a-tighter-bound).
 
+A tensor with a miniature now [scouts those bins whole](open-bin-probes.md), which needs no cross term.
+
 The discount for finds that resemble a component is gone. In that run no find had earned it.
 
 ## Options

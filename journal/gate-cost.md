@@ -75,5 +75,5 @@ Masks for the sparse rows in `sums_on_nonzeros` were written, and dropped unmeas
 
 ## What is left
 
-One audit in place of probe, look and check, one chooser in place of `effort.cc`, an expiry with no full refresh, and the cost of nonnegative factors were not tried.
+[One chooser](moves.md), and [one audit and an expiry with no full refresh](open-bin-probes.md), came later. At the time:
 Checks, and the rare pass that solves all sources, still run on the rounds' thread. A flush that has early destinations reads every file.
