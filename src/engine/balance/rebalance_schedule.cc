@@ -62,6 +62,10 @@ bool RebalanceSchedule::must_finish(bool done) const {
   return running_ && (done || missed_ > kMostRoundsMissed * attempt_.version_entries());
 }
 
+bool RebalanceSchedule::is_filling_a_host(std::span<const Tally> tallies) const {
+  return (running_ || continuing_ || wanted(tallies)) && filled_hosts(tallies) != hosts();
+}
+
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
   if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
   const std::vector<NodeId> staying = hosts();

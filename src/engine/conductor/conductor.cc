@@ -133,11 +133,13 @@ void Conductor::plan_copy(const Situation& now, Step& step) const {
 void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
   if (rules.is_load()) load_ends_at_ = attempt_.env().now() + kLongestLull;
+  // Tiles that move while they are being sealed would stay in their new host's memory.
+  const bool at_rest = !rebalances_.is_filling_a_host(tallies_);
   const SaveOccasion occasion{now.share.through,
-                              is_idle(now.share),
+                              at_rest && is_idle(now.share),
                               saves_as_in_load() ? std::optional(load_growth_) : std::nullopt,
                               last_save_,
-                              is_quiet(),
+                              at_rest && is_quiet(),
                               attempt_.env().now() - saved_at_,
                               &now.share.store};
   step.swap_files = now.has_saved;

@@ -116,7 +116,9 @@ std::vector<Tally> Rounds::gather(Tally tally) {
 }
 
 void Rounds::note_share() {
-  const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
+  // The table of counts lives on a budget, and gives way when the share grows.
+  const uint64_t stored_bytes =
+      share_.store.bytes() - share_.store.cached_bytes() + share_.model.rows.bytes();
   const size_t dead_labels = dead_labels_.count(share_);
   env_.locked([&] {
     progress_.gate_closed = shop_.gate_closed();
