@@ -17,20 +17,20 @@ NumPy rebuilt their cells. Its refit was cheap: two sweeps from the version, and
 | Nonnegative, 3, on loop devices | 3-4M | 24 power losses of all | 22 | 1.000 |
 | Nonnegative, 3, a window of 20 hours | 7-9M | 38 kills, and components that expire | 28 | 0.996 |
 
-A reported fit was off by 0.0005 at most. In three signed versions 2.4% of the destinations' rows were over 10% off, all of them weak, after 13 restarts of all in a minute. Otherwise under 0.5% were.
+A reported fit was off by 0.0005 at most. In three signed versions 2.4% of the destinations' rows were over 10% off, all of them weak, after 14 or more restarts of all in a minute. Otherwise under 0.5% were.
 
 ## The other runs
 
 | Run | Batches; faults | Result |
 |---|---|---|
-| Soaks 9501 to 9504, on 3, 5 and 9 nodes. Three had thresholds so low that small hours were sealed | 17,008; 53 | Held |
+| Soaks 9501 to 9505, on 3, 5 and 9 nodes. Three had thresholds so low that small hours were sealed | 19,287; 61 | Held |
 | Two random sequences of faults and operations on sealed hours | 286; 33 | Exact |
 | Three rolling upgrades from the real 0.5.0 | 6,623; 51 | The first **failed** `finding_ids_last`: a moving beacon was known by addresses that change. Two held after the fix |
 | Findings against `tests/finding_rules.py`, hour by hour through expiry | 40 | **Differed:** erratic fibres hid a moving beacon. Its author fixed that in part, and the rest is a limit |
 | Three nodes filled to a cap of 250 MB, with failures | | Peak 243 MB |
 | The 184 scripts of old bugs | | As on 0.5.0, but once a lone node refused for good at a peak of 63% of its limit. A later build passed, with 85% and fewer cells |
 
-Most runs were on builds from along the way. On 78412b8b we repeated a large tensor, a soak, a sequence and an upgrade.
+Most runs were on builds from along the way. On 78412b8b we repeated a large tensor, a soak, a sequence and an upgrade. Audits landed after that. The last soak, the smaller signed run above 20M cells and the window of 20 hours ran on their branch.
 Three alarms were the tester's own: the window moves a version after the batch that moves it, `first_seen` outlives the window, and one stream outran its history.
 
 ## Changed tests
