@@ -213,6 +213,10 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
                             absl::FunctionRef<TileCounts()> count, bool stalled, Time now) {
   if (!stalled) return stall_.reset();
   if (!stall_) stall_ = {reports, now, reports};
+  if (stall_->at_start.size() < reports.size()) {  // A new leader had not heard from all.
+    stall_->at_start.insert(reports.begin(), reports.end());
+    stall_->at_window_start.insert(reports.begin(), reports.end());
+  }
   const Duration length = now - stall_->window_start;
   // Barring starts the work again. Should that be a mistake, the next try gets twice as long.
   const int doublings = now - stall_barred_at_ > 10 * kMemory ? 0 : stall_doublings_;

@@ -112,6 +112,13 @@ TEST_F(SuspicionTest, ANodeThatWorksAloneIsBarredOnlyIfPublishingStalls) {
   EXPECT_EQ(barred(), std::vector<NodeId>{4});
 }
 
+TEST_F(SuspicionTest, ALeaderThatIsElectedInAStallBarsItsCauseToo) {
+  suspicion_.watch_stall({}, workers_, [this] { return tiles_; }, true, now_);
+  pass(20, true,
+       [](NodeId node, Report& report) { report.team_work_time += node == 4 ? 900ms : 10ms; });
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
 TEST_F(SuspicionTest, ANodeThatReturnsAsSlowAsBeforeIsSoonBarredAgain) {
   const auto work = [](NodeId node, Report& report) {
     report.team_work_time += node == 4 ? 900ms : 10ms;
