@@ -18,6 +18,16 @@ size_t failures_coded_for(const ledger::Roster& roster) {
   return roster.protocol() >= kLevel6 ? largest_minority(roster.members.size()) : 0;
 }
 
+// A version may be from before a removal, when there were enough nodes to code its rows.
+bool has_coded_rows(const ledger::State& state) {
+  const auto was_coded = [](const auto& it) {
+    return largest_minority(it.second.published->workers->size()) > 1;
+  };
+  return failures_coded_for(state.roster) > 1 ||
+         (state.roster.protocol() >= kLevel6 &&
+          std::ranges::any_of(state.versions.retained, was_coded));
+}
+
 // Collective, since the members may have applied different changes of the roster.
 versions::RowCode agree_on_row_code(const Attempt& attempt, Team& team) {
   const size_t tolerated = failures_coded_for(attempt.state().roster);
@@ -47,7 +57,7 @@ void Worker::start() {
   serve_forecasts(site_);
   site_.holder.set_recalling(true);
   site_.holder.may_rebuild = [&state = site_.ledger.state(), self = site_.rpc.self()] {
-    return failures_coded_for(state.roster) > 1 && !state.work.spared.contains(self) &&
+    return has_coded_rows(state) && !state.work.spared.contains(self) &&
            !state.work.spared_away.contains(self);
   };
   site_.files.start([this] {

@@ -97,6 +97,19 @@ TEST_F(Restarts, TheFirstVersionAfterAFailureOutlivesAMinorityOfItsWorkers) {
   EXPECT_EQ(cluster().marks()["some rows are lost, so a full refresh solves them again"], 0);
 }
 
+TEST_F(Restarts, AVersionOfFiveNodesOutlivesTwoOfThemThoughOneIsRemoved) {
+  found(5);
+  world().run_for(20s);
+  const Version version = state().latest_version();
+  ASSERT_FALSE(cluster().ask(0, [](node::Node& node) { node.cluster().remove_node(4); }));
+  ASSERT_TRUE(world().run_until([&] { return state().roster.find(4) == nullptr; }, 5s));
+  cluster().retire(4);
+  cluster().stop(3);
+  cluster().start(3);
+  world().run_for(2s);
+  EXPECT_TRUE(clients().read_factors(0, version));
+}
+
 TEST_F(Restarts, NodesThatAllStopTogetherDoNotWaitForEachOther) {
   found(5);
   for (NodeId node = 0; node < 5; ++node) cluster().terminate(node);
