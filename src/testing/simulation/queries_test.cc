@@ -176,7 +176,7 @@ TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
   world().run_for(80s);
   Analyst analyst;
   int asking = 0;
-  const Time end = world().now() + 5s;
+  Time end = kNever;
   for (; asking < 4; ++asking) {
     world().spawn([&] {
       for (; world().now() < end; world().run_for(5ms)) analyst.ask(cluster());
@@ -188,8 +188,12 @@ TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
     cluster().stop(node);
     EXPECT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 1ms));
   }
+  const auto restores = [&] {
+    return cluster().marks()["restored the old periods of the lost tiles in s"];
+  };
+  EXPECT_TRUE(world().run_until([&] { return restores() > 0; }, 30s));
+  end = world().now() + 2s;
   ASSERT_TRUE(world().run_until([&] { return asking == 0; }, 120s));
-  EXPECT_GT(cluster().marks()["restored the old periods of the lost tiles in s"], 0);
   EXPECT_GT(analyst.answered(), 0);
   analyst.check(clients().history(), cluster().marks());
   for (const NodeId node : {GetParam(), 4}) cluster().start(node);
