@@ -111,7 +111,7 @@ An heir binds all labels of each file that it shares in, so all eight fetched th
 | [Arrears](arrears.md) as they were | Their check came only after some versions |
 | **Arrears with the periods' totals** | After each save the workers add up each sealed period. One that has had no entry since still has those totals, so all else is checked before the first version |
 
-If that check fails, as when only a lost tile had a stray old row, everything is restored and checked again. So a wrong guess of what is cold costs only time.
+If that check fails, the periods that the replay has named are restored too, and after that everything. So a wrong guess of what is cold costs only time.
 A stream whose late rows name every hour gains nothing.
 
     bench/failover.py --nodes 3 --threads 1 --preload N --hour-entries 2000000 --rate 40000 --seconds 10 kill:1 kill:1 kill:1

@@ -102,12 +102,22 @@ OldPeriods::Needed needed_now(const Attempt& attempt, Team& team, const ledger::
 }
 
 // Collective. Whether the cells pass the check without those that are deferred. If not, it restores
-// those too: a lost tile may have been the only one to get a late row.
-bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published, Share& share) {
+// those too.
+bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
+               const ledger::Catalog& saved, Share& share) {
   if (!share.old_periods.has_cold()) return false;
-  const CellTotals found = share.old_periods.total(team, share.store);
   const auto counts = locked(attempt.env(), [&] { return attempt.state().batches.counts; });
-  if (team.agree(have_same_cells(published, found, attempt.settings, counts))) return true;
+  const auto passes = [&] {
+    const CellTotals found = share.old_periods.total(team, share.store);
+    return team.agree(have_same_cells(published, found, attempt.settings, counts));
+  };
+  if (passes()) return true;
+  // A lost tile may have been the only one to get a late row, which only the replay has shown.
+  const auto warmed = share.old_periods.defer_cold(team, {share.window(), {}}, saved.saved_through);
+  const Restored restored =
+      restore_cells(attempt, saved.checkpoints, warmed.regions, share.store.blank());
+  for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
+  if (share.old_periods.has_cold() && passes()) return true;
   DeferredCells(attempt, share.old_periods.deferred(), share.store.blank()).give_to(share);
   share.old_periods.end_deferral();
   return false;
@@ -118,7 +128,7 @@ void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& 
                      const ledger::Catalog& saved, bool ahead, Share& share) {
   std::optional<CellTotals> totals{
       {static_cast<int64_t>(latest.nonzeros), latest.cell_digest, latest.energy}};
-  if (may_defer(attempt, team, *totals, share)) return;
+  if (may_defer(attempt, team, *totals, saved, share)) return;
   if (ahead)
     totals = team.agree(team.is_root() ? totals_saved_ahead(attempt, saved, share) : totals);
   if (totals) check_cells(attempt, team, *totals, share.store);
