@@ -50,6 +50,17 @@ The rivals stay valid, since no pattern gains by losing bins. Subtraction alone 
 
 Rewriting all rows would also drop the dead labels, but by the profile costs two fifths of a full refresh. So they keep a row of about zero until the sweep.
 
+## Checks of the final gate
+
+| Check, with short refits unless it is the last | Versions | Worst ratio to a refit | Worst error of the fit |
+|---|---|---|---|
+| `bench/pinned_fit.py`, standard, seed 8402, 3.4M to 3.8M cells | 6 | 0.999 | 0.0016 |
+| `fit_study` on `drift`, 3M to 3.4M cells | 3 | 0.999 | 0.0000 |
+| `bench/sudden_fit.py`, nonnegative, seeds 8501 and 8502, too small for a miniature | 32 | 1.000 | 0.0000 |
+
+Only the `OpenBins` and `Expiry` tests attack the new bound with sudden events. **The study of 1,000 versions is still owed,** and so is a timing on a quiet machine.
+With fewer looks the reported fit is corrected less often. It was low by about its whole uncertainty, so the rounds' discount for optimism now seems too large.
+
 ## Wrong guesses
 
 - **A label that is nearly heavy in the new changes calls for new labels.** Three sampled cells make one, and some light label always has three. The open bins were read again 10 to 20 times an hour. The bar is now eight.
