@@ -21,7 +21,8 @@ Cell = tuple[int, int, int]  # A destination's address, a port and a time bin, w
 def _subject(finding: Json) -> tuple[object, ...]:
     labels = finding["src"]
     if finding["kind"] == "beacon":
-        labels = finding["dst" if finding["counts"]["destinations"] == 1 else "src"] + finding["port"]
+        end = "dst" if finding["counts"]["destinations"] == 1 else "src"
+        labels = [end, *finding[end], *finding["port"]]
     elif finding["kind"] == "distributed_scan":
         network = ip_network(f"{finding['dst'][0]}/{112 if ':' in finding['dst'][0] else 16}", strict=False)
         labels = [network, *finding["port"]] if finding["counts"]["ports"] == 1 else finding["dst"]
