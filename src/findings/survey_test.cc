@@ -339,24 +339,29 @@ TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
 
 // A young botnet's destination has many callers that are not steady yet, and must not pass for
 // popular.
-TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
+void expect_botnet_at(uint64_t due_hour, double flows_in_first_bin) {
   SoloTeam team;
   DeepSurveyor surveyor;
   Tripwire tripwire;
   Book book;
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
-  for (uint64_t hour = 0; hour < 8; ++hour) {
+  for (uint64_t hour = 0; hour <= due_hour; ++hour) {
     Traffic traffic;
     for (uint32_t i = 0; i < 100; ++i)
       traffic.add(ipv4(mix(100 * hour + i)), kVictim, 443, hour, 12);
     for (uint32_t bot = 0; bot < 200 && hour >= 4; ++bot)
-      traffic.add(ipv4(bot), kAttacker, 443, hour, hour == 4 ? 5 : 12);
+      traffic.add(ipv4(bot), kAttacker, 443, hour, hour == 4 ? flows_in_first_bin : 12);
     tripwire.watch(store.apply(traffic.entries), store);
     const Surveyed surveyed =
         surveyor.survey_beacons(team, store, book, tripwire.take_destinations());
-    EXPECT_EQ(surveyed.findings.size(), hour == 7) << hour;
+    EXPECT_EQ(surveyed.findings.size(), hour == due_hour) << hour;
     EXPECT_EQ(surveyed.scope.destinations, std::vector<Key>(hour >= 6, kAttacker)) << hour;
   }
+}
+
+TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
+  expect_botnet_at(6, 12);
+  expect_botnet_at(7, 5);
 }
 
 TEST(Survey, CountsLateRowsAndForgetsExpiredOnes) {

@@ -176,6 +176,7 @@ TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
   world().run_for(80s);
   Analyst analyst;
   int asking = 0;
+  const Time least_end = world().now() + 5s;
   Time end = kNever;
   for (; asking < 4; ++asking) {
     world().spawn([&] {
@@ -191,8 +192,9 @@ TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
   const auto restores = [&] {
     return cluster().marks()["restored the old periods of the lost tiles in s"];
   };
-  EXPECT_TRUE(world().run_until([&] { return restores() > 0; }, 30s));
-  end = world().now() + 2s;
+  const auto before = restores();
+  EXPECT_TRUE(world().run_until([&] { return restores() > before; }, 5s));
+  end = std::max(least_end, world().now() + 2s);
   ASSERT_TRUE(world().run_until([&] { return asking == 0; }, 120s));
   EXPECT_GT(analyst.answered(), 0);
   analyst.check(clients().history(), cluster().marks());
