@@ -49,3 +49,45 @@ The other runs therefore had **no full surveys and none of beacons**, and a limi
 ## The second question
 
 Nine machines had the right share of cells, but a tenth of the hosts and of an hour. **On 64, does an hour of 3.8 billion cells fit, with its rows and surveys, and is the load quick enough for a whole day?**
+
+## 63 machines
+
+Each had 4 virtual cores and 16 GB, in three zones, with TLS and default limits. Three machines of 8 cores sent `--seed 5303 --entries 146850300000 --hours 27`, whose hours are those of the full feed.
+Each figure is from one run. It took 214 core-hours.
+
+**The load** (b3259244) sent eight hours, or 43.3 billion entries, in 17.5 minutes. Their version came 2.5 minutes later, with 30.6 billion nonzeros. Between refreshes it ran at 51M entries/s, with 120M in flight.
+No node passed 5.4 GB. A full survey took 43 s, and the closing refresh about 2 minutes. So we estimate an hour for the whole day.
+
+- Twelve generators drifted 12% of the stream apart, which in a day would make whole hours late. Give them a common `--rate`, or load a few hours at a time.
+- Each audit took 2 to 5 minutes, on the sender's cores.
+
+All nodes then restarted with a window of 8 hours, on the work that became 1a7c7464. The first version came after 21 s. Three runs followed, each with 400 readers, and each passed its audit from the digest that it began with.
+
+| 1.5M entries/s for 360 s, with a sealing, an expiry, a full refresh, a save and a survey of beacons | | Target |
+|---|---|---|
+| Freshness: p50, p99, worst | 0.94, **1.78**, 2.7 s | p99 2 s |
+| Reads, p99 | 91 ms | |
+| Busy cores | 47 of 252 | |
+| Memory for each nonzero at the end, and at the peak | 5.3 and 7.4 bytes | 3, with three times the hours |
+| Disk, the same | 16.4 and 20.2 bytes | 16 |
+| Balance: stored, arriving, background | 1.02, 1.02, 1.08 | 1.10, 1.25, 1.25 |
+
+No full survey fell into it. Release 0.4.0 carried such a load on 14.6 busy cores of 32 nodes, also with its expiry spread over 20 minutes and not 6.
+
+| Fault, at 1.5M entries/s | Worst freshness, s | Of which the heirs waited for files | Target |
+|---|---|---|---|
+| One machine is killed, with 4.4 GB of log | 7.0 | 4.6 | 5 |
+| The leader goes silent | 12.3 | 6.9 | 5 |
+| Two neighbours are killed, with 8 GB of log | 8.4 | 6.2 | 8 |
+| A zone is cut off | **48.1** | 28.2 | 15 |
+
+**Opening a lost node's files is now most of a failover.** On nine machines that took 1 s. A file here has far more labels, which we suspect. After the zone's cut, a probe took 10 s more.
+The other two zones then had a worst freshness of 2.0 s for 70 s, and no batch was refused in the whole run. Returning nodes cost 4 to 6 s, and one gap of 10 s came just after a save.
+
+**5M entries/s for 100 s missed, with a p99 of 42 s.** The zone had been back for 80 s, and one of its machines had been lost, for a cause that we do not know. Freshness had settled at 2 s.
+Then a save sealed 35 GB again, and no version came for 41 s from its end. We suspect `Saves::swap_files`, which runs on the rounds' thread and binds files that may by then be another node's.
+The gap of 24.6 s on nine machines also began as a save ended, with a node away. So our first guess for that one, the end of a refresh, is probably wrong. Neither was traced.
+
+Fifteen queries by destination, just after that load, took 0.12 to 0.33 s for under 61,000 cells, and up to 1.3 s for 900,000.
+
+**The whole day has not been run.**

@@ -92,3 +92,8 @@ A rolling restart leaves borrowed chunks for ten minutes, which was not measured
 - What sealing costs a bulk load was not measured alone.
 - Whoever borrows a stopping node's tiles copies their pages before the hand-over. Leaving that until a pass needs them would gain little, since each change of workers calls for such a pass.
 - Nothing scrubs the local copies. Rot in one is found when it is read.
+
+## Tiles that move during a sealing
+
+After a rolling upgrade, the last node was still being refilled when the old hours were sealed. Half of its share arrived after the snapshot, and stayed in its memory: the cluster was idle, so no later save came.
+A cluster now counts as quiet only once no host is being filled. Saves that a long log forces can still meet a move, and the next save then seals again.
