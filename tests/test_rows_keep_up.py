@@ -10,9 +10,7 @@ from trial import TIDECP
 BLENDED = pytest.mark.xfail(reason="up to 3% of the rows lag where many services come and go")
 
 
-@pytest.mark.parametrize(
-    ("scenario", "seed"), [("classic", 78), pytest.param("many-campaigns", 7131, marks=BLENDED)]
-)
+@pytest.mark.parametrize(("scenario", "seed"), [("classic", 78), pytest.param("many-campaigns", 7131, marks=BLENDED)])
 def test_hosts_rows_keep_up_with_a_stream(pytestconfig: pytest.Config, scenario: str, seed: int) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
