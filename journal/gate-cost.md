@@ -77,3 +77,18 @@ Masks for the sparse rows in `sums_on_nonzeros` were written, and dropped unmeas
 
 [One chooser](moves.md), and [one audit and an expiry with no full refresh](open-bin-probes.md), came later. At the time:
 Checks, and the rare pass that solves all sources, still run on the rounds' thread. A flush that has early destinations reads every file.
+
+## After the redesigns
+
+These followed: [open sums](open-sums.md), [probes of the open bins](open-bin-probes.md), [a table of counts](count-table.md), [calm rounds](calm-rounds.md) and [incremental surveys](incremental-surveys.md).
+**The targets for the p99 are now met, and three times the work is still missed by far.** Every run passed its audit.
+
+| `tidecp bench` | Build | Entries a core-second | p99 freshness, s | Preload, s |
+|---|---|---|---|---|
+| `--window 300M --nodes 1 --threads 8 --seed 5411`, in turns on a machine that ran nothing else | 0.5.0 | 293,000; 305,000; 242,000 | 2.51; 1.93; 2.01 | 70; 73; 66 |
+| | 88349c64 | 343,000; 381,000; 342,000 | 0.85; 0.76; 0.74 | 83; 75; 81 |
+| `--window 600M --nodes 9 --threads 3 --seed 5412`, once each on a quicker, idle machine | 0.5.0 | 222,000 | 1.36 | 150 |
+| | d72d2646 | 247,000 | 1.26 | 75 |
+
+That is 1.17 and 1.11 times, with equal fits. The stages' own figures promised more, but most were taken on a busy machine, and against a build that was slower than 0.5.0.
+A window of 8 hours also gains nothing from the expiry without a sweep. Why one node's preload is slower is not known.
