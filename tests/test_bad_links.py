@@ -56,9 +56,15 @@ def test_a_wide_cluster_goes_round_lossy_links_that_it_does_not_sample(begin: Be
 
     eventually("both ends of the links to go round them", goes_round)
 
-    def uses_all() -> bool:
-        story.publish(story.others(few))
-        return all(story.cluster.entry_of(host)["tiles"] for host in few)
+    # Rounds show who works. Tiles do not, since a tensor this small is balanced without a node that returns.
+    def rounds() -> list[int]:
+        return [story.cluster.entry_of(host)["rounds"] for host in few]
 
-    eventually("a version that all six worked on", uses_all)
+    def uses_all() -> bool:
+        before = rounds()
+        for _ in range(8):
+            story.publish(story.others(few))
+        return all(now >= then + 5 for now, then in zip(rounds(), before, strict=True))
+
+    eventually("all six to work on the same few versions", uses_all)
     story.finish()
