@@ -90,4 +90,7 @@ The gap of 24.6 s on nine machines also began as a save ended, with a node away.
 
 Fifteen queries by destination, just after that load, took 0.12 to 0.33 s for under 61,000 cells, and up to 1.3 s for 900,000.
 
-**The whole day has not been run.**
+## The third question
+
+Eight hours showed that an hour of the full feed fits. They cannot show what grows with the hours: the refresh, the surveys, the files that a failover opens, and the disk.
+**Do 90 billion nonzeros hold on the same 63 machines, at a p99 of 2 s in 3 bytes of memory each, and are the stall after a save and the wait for files gone?** Fewer machines of that kind lack the disk.
