@@ -26,3 +26,32 @@ had to know of it, for something that an operator does a few times a year.
 A slow clock stops expiry and drops present rows. A fast one lets rows of the future end the window, which expires everything. So the window goes by
 the median. A pair has no median, and takes the earlier clock unless every cell lies ahead of it. A row is left out as too far ahead only if the
 receiver and most of up to four other workers say so, since storing one by mistake costs little.
+
+## The rules in 0.6.0
+
+### When hours expire
+
+- **Both spans end at the newest bin with real traffic**: at least 10 cells and 1% of the mean bin's, counting the bins that follow it with no gap.
+  Bins more than one ahead of the median of the workers' clocks play no part. So no stray row and no pause in the feed expires anything. Until there is such a bin, both starts are null.
+- **Rows of the far future are not stored**, and count as outside both spans. They are those more than a day after the window's end and after the nodes' clocks.
+  Such rows from before retention was set are dropped if they are 30 days ahead of every clock.
+- **Leave room for one more bin.** A bin is first written to the history, and leaves the window when a [refresh](../docs/model.md#expiry) without it ends.
+- **The history frees disk in blocks** of a sixteenth of its length, and at most 24 bins.
+- **A full disk refuses batches, and never shortens the history.** Batches are taken again as soon as there is room.
+- **A full cluster keeps its window moving.** It takes a little of each new bin: 5% of its cells in all, as far as 3% of its room in memory, or on a full disk 8 MiB and 1% of its checkpoints, allow.
+  A bin then needs only 0.01% of the mean bin's cells. The window alone also moves a bin for each bin's time that the cluster stays full, but never past the clock's.
+- **Old logs may be loaded in any order.** If their rows come faster than the history takes them in, those batches get 429.
+
+### Changing the flags
+
+Expiry cannot be undone. So a span starts, or is shortened, only when every member has the same value. A member that is down holds that up, unless the leader has heard it agree.
+One node with a longer value lengthens the span for all, so give a node that joins the same flags.
+
+| Change | Effect |
+|---|---|
+| A longer history | Older rows are stored from the next version on. What has expired stays away, unless it is sent under new batch ids. |
+| A longer window, with a history | Its hours come back into the model, newest first, while they leave half of the smallest node's memory free. The window grows to its full length as time passes. Versions wait for one save and one full refresh. |
+| A longer window, with none | Versions wait for one save. `window_start` is then null until a new window is chosen. |
+| A node with neither flag | Nothing expires. With a history the window's start stays where it is, and otherwise it becomes null. |
+
+A batch with rows that such a change is about to keep waits for it, or gets 503. During a rolling upgrade from 0.5.0, the history begins once every node runs the new release. Versions from before then have no `history_start` or `complete_from`.

@@ -312,3 +312,29 @@ while it *waited*.
 Lateness can be measured while idle, so it keeps a node out without a trial. It takes tiles away only
 while a version is overdue and the median node is on time. The second rule stays, for a node under a
 processor quota, which should wake on time when idle. We did not measure that case.
+
+## A recovery in 0.6.0
+
+The leader names the live nodes, which must be a majority, as the workers of an *attempt*. They run one loop in step. The
+lowest id is the *root*, which chooses each step (`engine/conductor/`). Saves, surveys, refreshes and the other *jobs* run beside the rounds, behind one interface (`engine/jobs/`).
+
+Each keeps a snapshot of its cells and rows at the latest version. When a worker fails, the leader starts a new attempt:
+
+1. The survivors go back to their snapshot of the latest version.
+2. The lost tiles are spread over them. Each *heir* reads their open bins, opens the sealed files that get late rows, and replays their entries since the last save.
+   The survivors have those on disk as they delivered them, so only the lost nodes' stripes are decoded (`engine/replay.cc`).
+3. Meanwhile the lost rows come from their second copy, from their fragments, or after a restart from the node's own *model log*. After a loss of power that ends some versions early, and rounds redo those. If all are gone, a refresh solves them again from the saved model.
+4. The cells' count and digest must equal the latest version's, [as far as rounding allows](../docs/guarantees.md#limits). Older periods count as they did at the last save (`engine/attempt/old_periods.h`).
+5. Rounds and versions resume. The gate's figures outlive any failure, so probes keep it open.
+6. The heirs open and check the older files, and copy their pages. Refreshes, surveys, saves, expiry and moves wait for that.
+
+So a failure's stall follows the log, the open bin and the rows, but not the window. A restart of all nodes opens every file first, and has nothing to copy. A killed process is noticed in about 0.3 s, by
+its machine's refusal to connect, and a silent machine in 2 s.
+
+A node that is told to stop, or is found slow, is *relieved*: its tiles are moved away beside the rounds. A stopping node is then left
+out of a new attempt in which nothing is lost (`node/departure.cc`).
+
+In a rolling upgrade the workers are all of one release, and may be a minority. The other nodes *stand by* (`cluster/leader/upgrade.h`).
+A newer node sends no reports to an older leader, deposes it, and joins no attempt that names two releases.
+
+[Guarantees](../docs/guarantees.md) says what holds under which faults.

@@ -57,3 +57,60 @@ The witness of 0.4.0 is taken over once, by a rename. Handing it back, control f
 Three nodes of 0.5.0 took 18,000 batches from as many producers, with pins. Two were upgraded, and 36,000 more batches followed, enough log for snapshots.
 The third node was then emptied and caught up from them, and the two went back to 0.5.0 on their own folders. After a full upgrade and a crash of all nodes,
 `covers` was the same on all three, as at each step before. `tests/test_rolling_upgrade.py` passes with that program too.
+
+## The stored formats in 0.6.0
+
+### Stored
+
+| Format | Version | Defined in | Layout |
+|---|---|---|---|
+| Control file | 3 | `consensus/storage.cc` | Frames, each with a checksum of all frames so far: a header, a snapshot, then updates. The header's salt follows each write once it is synced, which tells rot from a torn write. Each update has the commit index, the cluster's id, the node's incarnation and its soundness. Version 3 adds the cluster's former ids to a snapshot. Version 1 had no commit index, id, incarnation or soundness, and is read by `consensus/upgrade.cc`. Records and snapshots of 1 KiB or more are compressed. |
+| Control record, snapshot | 6 | `cluster/ledger/formats/` | A record is its kind and its fields. A snapshot has a section for each [book](../docs/formats.md#the-ledger): a name, a version, a size in eight bytes, and the book. Below protocol 6, version 5 is written, which has the whole state as one struct. Versions 2 to 5 are read through frozen copies of their structs. |
+| Log file | 1 | `fragments/block.h` | Blocks, each an index with checksums and then fragments. Its version also covers the fragments and the erasure code (`fragments/code.h`). |
+| Fragment of an object | That of the book `objects` | `objects/layout.h` | Chunks of equal size, each followed by a checksum that covers its object, node and place. |
+| Backup | 1 | `backup/messages.h`, `tools/backup/folder.h` | A `manifest`, an `ID.object` for each object and for the ledger's snapshot, and an `ID.segments` for each stripe and checkpoint. Each ends with a checksum. |
+| Stripe | 1 | `intake/stripe_format.cc` | The entries of each batch, with their size. |
+| Entries | 2 | `tensor/entries_wire.cc` | Bit-packed columns. Version 1 lacks one form of a column of keys. |
+| Checkpoint | 2 | `engine/save/checkpoint_format.cc` | One object for each worker, [described below](../docs/formats.md#a-checkpoint). Version 1 has only the summary in its head. Rows (`factors/rows_wire.cc`) are of version 1 in both. |
+| Pack of the history | 1 | `history/pack.h` | One object: its contents, the components of its bins (`history/kept_model.h`), and sealed files. |
+| Pinned rows | 1 | `node/keeper.cc` | Objects of about 8 MiB or more, each with the rows of some workers in one version, and one more with its findings if those take over 64 kB. |
+| Pinned findings | 2 | `cluster/ledger/finding_book.cc` | A book with one version's list. Version 1 is written below protocol 6. |
+| Finding | That of what holds it | `findings/packed.cc` | Its labels as runs of keys, then its figures. Below protocol 6, `findings/format5.h` takes its place. |
+| Key of a site's host | 1 | `flows/sites.h` | A mark, the numbers of its site and subnet, and the lower half of its address. Only the ledger's book of sites has their names. |
+| A partition's cursor | 1 | `tools/kafka/cursor.h` | `k1.OFFSET.ROWS.CONTEXT.TIME.HASH`: the last message, how many of its rows are stored (-1 for all), the offset to read again from, and that message's timestamp and checksum. |
+| A log's cursor | 1 | `tools/ingest/cursor.h` | What `ingest` stores as a cursor's value, in base64. The hashes of `tools/ingest/record.h` are part of it. |
+| Staleness file | 1 | `node/bounds.cc` | A checksum, the clock's id, and the readings. |
+| Shared keys | 1 | `tensor/shared_keys.cc` | The labels that some tiles name, of all modes but the first. Each of those tiles then has only the gaps between its own in this list. |
+| Sealed file | 1 | `sealed/directory.h` | Pages of cells, each mode's keys and index, and a directory with the checksum of every part. |
+| Tile | 3 | `tensor/cell_store_transfer.cc` | Its load and its cells, in a checkpoint or moving between nodes. Version 3 is written only above sealed files, and adds their checksums and the cells' old counts. |
+| Cells | 2 | `tensor/cells_wire.cc` | Each mode's labels, then runs of cells. |
+
+Paths are under `src/`. Values are encoded by `base/wire.h`: a struct is its fields in order,
+integers are varints, and floats are little-endian. Checksums are XXH3, and compression is zstd.
+
+So a change to a stored struct changes its format. So does a change to the hashes in `base/key.h`,
+which place cells in tiles, or to `cell_digest` in `tensor/entries.h`, which recognises a resend.
+The ledger's `Atom` says whether positions cover the last mode. An attempt sets that only for a generic tensor that has had no batch.
+
+### A checkpoint
+
+An object has a head, and then a segment for each of the worker's tiles. A segment holds rows or cells: the control record says which,
+and for which times. A segment of cells is one Tile, or in an [overlay](../docs/architecture.md#saving) one for each period. From protocol 6, an overlay whose record has bounded times is a lasting one. Tiles that are saved whole mostly follow a
+compressed segment of Shared keys. A list that would pass 64 MiB is left empty, and those tiles have their own.
+
+The head has the model's summary, and the count, digest and sum of squares of the tensor's cells.
+
+A sealed checkpoint has no such objects. Its record names each worker's sealed file by its size and its directory's checksum, and says where it lies in one large object.
+Saves write these from protocol 6 on, and so convert older checkpoints, about 100 million cells a worker at a time.
+
+Checkpoints of releases up to 0.3.0 hold all times together, and one has both cells and rows. They are read as they are, and the
+first save replaces them part by part. It may be cut short at any point.
+
+### On the wire
+
+| Format | Version | Defined in | Layout |
+|---|---|---|---|
+| Between nodes | 6 | `env/os/connection.h`, `base/protocol.h` | `tidecp`, the newest level that the caller speaks, whether TLS follows, and the lane. Then the caller's ids, its incarnation, its cluster's earlier ids, where its own log has it and its last boots, and frames: a size in four bytes and a message. A message of over 256 MiB is sent as several (`net/pieces.cc`). The level covers every message (`net/rpc.h`). |
+| HTTP | `/v1` | `serve/` | [The HTTP interface](../docs/api.md) |
+| Binary batch | 1 | `flows/binary_body.cc` | [Batches](../docs/batches.md#binary) |
+| Exported factor | NumPy 1.0 | `serve/npy.cc` | Little-endian float32, by rows. `weights.npy` is float64. |

@@ -83,3 +83,18 @@ The log did not say why, so now it does. There were two candidates, and we mende
   flight, and a full version was 8M. Half is now enough, and each generator keeps more in flight.
 - We expected a restart to be unaffected. But a restart under load ran eight refreshes in a row, for 120 s: each round
   of the backlog closed the gate again. A refresh that must open the gate now starts from all that is admitted.
+
+## A load in 0.6.0
+
+A load needs no flag. When batches keep arriving faster than they are published, the cluster puts off its refreshes, and rounds only store cells.
+That begins once the backlog amounts to a quarter of the tensor, or has lasted a minute and two refreshes' time.
+A stream that the cluster has been keeping up with is no load until it is two minutes behind. Versions come as usual while it catches up.
+
+- Every promise holds. Acknowledged batches are durable, and readers get the last version with its true staleness.
+- Refreshes take about a ninth of the time. The wait for a version is at most three times as long as the load had lasted before it, or 30 s if
+  the load is eight times the tensor.
+  While refreshes take under 2 s, or old bins wait to expire, one also comes whenever the tensor has grown by half.
+- Checkpoints go on between versions, and free the log. With retention on, the log may use the room that the full window will need.
+- Keep more than 250,000 entries in flight for each thread of the cluster. With fewer, the leader may pace the load as a stream.
+- After a node's failure, all nodes go back to the last checkpoint.
+- The last version's refresh starts 1 to 10 s after the load ends.

@@ -132,3 +132,23 @@ That pass and the rewriting of the open bins still hold up one round. Under a sp
 - **Arriving load was once read from a tile's newest runs**, which after a merge are its base. A tile keeps 256 sampled positions instead.
 - **Highway aborts on 128-bit sorts** where a processor has no vectors. So a 64-bit word holds a cell's leading bits and its row, and rows that
   tie are sorted again by the bits that follow.
+
+## The store in 0.6.0
+
+A tile keeps its cells by time, in *slabs*: one for each large bin, and one for each group of small ones. A slab is a sum of immutable
+*runs*, which are cells sorted by label number and packed in blocks of 128. So a snapshot is a copy of some pointers.
+
+| Run | Holds | Bytes a cell on the standard stream |
+|---|---|---|
+| Young | One round's changes, or several merged: old and new counts, and a Bloom filter | about 9 |
+| The base of a busy slab | Every cell as of the last merge, tightly coded, with a filter | 5 to 5.5 |
+| The base of a quiet slab | The same, with no filter | 3.3 to 3.8 |
+
+An entry finds its old count in the newest run that has its cell. Young runs are merged into the base when they are as large as it, and once
+more when the slab goes quiet. Where memory allows, a hash table of 14 bytes a cell gives the open bin's counts, and its runs need no filter and few merges.
+
+A [save](../docs/architecture.md#saving) then *seals* the bin: each worker writes its cells to an immutable file (`sealed/`), which all passes read in place. Its pages ascend by position, so a tile is a range of pages.
+Late rows stay in memory, as changes above the file.
+
+The files' [coded object](../docs/architecture.md#objects-and-repair) is the truth, and a worker's own copy only a cache (`engine/files/`). Each read is checked against the checksum in the ledger, and what is missing or wrong is fetched again.
+So a tile that moves takes along only its files' names, unless it is a sliver of them. A node that returns first takes the tiles whose files it wrote.

@@ -81,3 +81,24 @@ The last version has 1,029,064,636 nonzeros, and 0.995 of the best fit among the
 
 Over seeds 811 to 813, at that size and at a tenth of it, 70 of 72 late campaigns got a component. A run's median wait was 37 to 56 of its 1,000 batches, and the longest was 139.
 On the same streams release 0.3.0 had 68 of 72, 46 to 52, and 373.
+
+## Studies during the work on 0.6.0
+
+`bench/sudden_fit.py` plays scans, floods, late fills, drift, huge counts, expiry and killed nodes on real clusters. It pins versions under load, and refits them with NumPy.
+Of 1,030 nonnegative versions of up to a few million cells, none was below 0.98. The worst had 0.9917, and the worst error of a reported fit was 0.0009.
+
+    python3 bench/sudden_fit.py --factors nonnegative --seeds $(seq 1 12)
+
+`bench/pinned_fit.py` does the same for long streams, with the refits of `tidecp verify`. `build/fit_study` replays a stream with no cluster, and also reports what each step costs.
+
+    build/fit_study --factors nonnegative --seed 22 --entries 6000000 --preload 4000000 --hours 4 --batch-entries 20000 \
+        --checks 4 --random-starts 0 --contests 6 --most-sweeps 20 --measure-all
+
+| That run | Worst ratio to a refit | Worst error of a reported fit |
+|---|---|---|
+| Nonnegative | 0.999 | 0.0005 |
+| Signed | 0.999 | 0.0003 |
+
+The largest tensor that was refitted had a billion nonzeros, and signed factors from an earlier release. Its version had 0.995 of the best refit's fit.
+[The journal](fit-studies.md) has that study and the other long ones. In those the promise failed for one version of 1,149, at 0.977, on communities that exchange their members all the time.
+Components were not yet split then.

@@ -104,3 +104,28 @@ It was not measured on a quiet machine, or at a billion nonzeros, where a full r
   0.0019. The refits were short ones of `verify`, with one random start.
 
 Both ran before splits had to promise 30% of the allowance, and before admissions shared a refresh.
+
+## Audits and the gate in 0.6.0
+
+### Audits
+
+From 2 million cells on, scouts read a sample called the *miniature*. It has the cells among all heavy labels and a random few of the light ones, which are weighted for those left out.
+Raw counts get none, and neither does a tensor whose labels are mostly heavy. A tensor without one gets a full refresh in place of each look.
+
+A probe sends scouts over a miniature of the bins that are filling, to which it adds each change once. A pattern's energy is a sum over bins, so the best find bounds what any pattern has gained since the last look.
+Late rows are scouted by themselves. So are all changes if there is no miniature, or if those bins are over a third of the tensor.
+
+A look measures the model on the miniature of all bins, corrects the reported fit, and sends out scouts. A full refresh follows if a pattern clearly outweighs the weakest component, or if one would gain enough at the pace of the recent ones.
+
+### The gate
+
+A refit beats a model by 2% once it explains about 0.04 fit (1 - fit) |X|^2 more. The *allowance* is 70% of that.
+Each round books a bound on what its changes could add to a refit's lead: twice the change in the cells' squares, and more for light cells that may complete a heavy pattern.
+[The journal](gate-bound.md) has the argument.
+
+Publishing waits when the bound reaches the allowance, and `staleness.refreshing` then says so. It also waits for a look that is long overdue, and while the estimated fit could be off by 0.003.
+
+An audit clears from the books what scouts cannot fit, which is noise. What would beat the model's weakest components stays booked.
+It starts early enough to end before the gate closes, judging by the last ones. A full refresh of a large tensor outlasts the allowance, so the live model is audited meanwhile.
+
+Beside large rounds, a refresh's extra threads use only idle processors. They compete at niceness 5 if the gate is closed, or if other programs take over a fifth of the node's processors.

@@ -90,3 +90,14 @@ The ledger has 720 packs of about 75 bytes, and as many receipts of 45 bytes and
 
 A bin is encoded again when it leaves the window, though it may already be a sealed file. Naming that object would save some 300 ns a cell. But most real hours get a few late rows after they are sealed,
 so each would need a second pack of changes, which every query would add in for a month. Reusing only the clean hours is the next step, and was not tried.
+
+## The parts in 0.6.0
+
+The [history](../docs/retention.md) is in no worker's share, so recoveries, moves and saves know nothing of it. The ledger lists its parts (`cluster/ledger/history_book.h`), and a cell's count is their sum:
+
+| Part | Is | Made |
+|---|---|---|
+| A *pack* | One object with sealed files, and the components of their bins | By all workers, before the window may move past those bins (`engine/window/filing.cc`) |
+| A *late stripe* | A stripe with rows for such bins, which outlives the log | As it is admitted |
+
+Each worker folds some late stripes into packs within seconds, and merges small or overlapping packs (`history/repacker.cc`). A reader holds one version's list of parts, which keeps them on the disks.

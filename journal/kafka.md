@@ -83,3 +83,19 @@ We also thought of admitting during the first refresh. A load would then have no
 | Discarded | 2.05, 2.06, 2.07 |
 
 The machine's load was 30 to 75. The one slow run had no trace, and seven traced runs did not repeat it. These are acknowledgements: the version that covers them still takes the refresh's 15 s.
+
+## The speed of one consumer
+
+python3 bench/ingest_kafka.py json --partitions 8 --discard
+    python3 bench/ingest_kafka.py protobuf --partitions 8 --discard --connections 140000
+
+A partition has one thread, which reads 200,000 to 400,000 flows/s, so use 8 or more for 1.5 million. These are three runs of one process, with a flow in each message, on a busy machine with 32 cores:
+
+| Million flows/s | To a server that stores nothing | To a new cluster of three nodes with one thread each |
+|---|---|---|
+| JSON | 1.7 to 2.3 | 0.09 to 0.68 |
+| Protobuf | 2.1 to 2.7 | 1.5 to 2.8, and once in 12 runs 0.12 |
+
+Acknowledgements wait for such a cluster's first refresh. These runs of about two million flows took up to 630 MiB, and a partition that stays busy may take about 300 MB.
+
+The tests use softflowd, nfacctd and librdkafka's mock brokers, since Debian packages no Kafka. The mock has no TLS, SASL or compaction.

@@ -86,3 +86,26 @@ The timed load met no refusal. Its p99 was 4.3 s. Labels do not fall to a tenth 
 - Only blocks of `tensor::Buffer` and `tensor::Pages` spill. Packed rows, keys and messages do not.
 - Spilled files do not count against `--disk-limit-mb`, and a disk that fails to read one back ends the process, as a crash would.
 - The prices' factors were fitted to today's search. `verify` takes more than a refresh, and relies on spilling.
+
+## The shares in 0.6.0
+
+A node keeps within `--memory-limit-mb`, so that a control group does not kill it. Batches get 429 once the tensor fills the nodes' *room*.
+`tidecp_needed_memory_bytes` is the limit at which that would be now.
+
+| Part of the limit | Size |
+|---|---|
+| The program and the kernel's buffers | 30 MB and 5% |
+| [Clients](../docs/api.md#sharing-a-node) | 5%, and at most 1.2 GB |
+| Searches, saves, queries and old versions | 12%, and the unused room. Old versions that do not fit go to disk |
+| The room | The rest: for cells in memory, labels and rows, the copies that a refresh needs, and batches on their way |
+
+Large arrays that would pass the limit *spill* to nameless files in the node's folder, and work on them is slower. So after a failure a node may hold half as much again as its room.
+It then publishes what was acknowledged, and refuses more until its peers are back. That needs as much free disk as the limit, on a file system with `O_TMPFILE`, such as ext4 or XFS.
+A cluster uses only the room that lets it outlast any minority in this way: all of three nodes', 90% of five, 83% of nine, and less if the disks are short.
+
+A batch that would not fit even an empty cluster gets 413: send it as smaller batches, as `ingest` does by itself.
+
+Tiles are shared evenly, so the smallest node that has any bounds all others. It loses its tiles once the others can hold more without it, and the log says so. It still votes and stores fragments.
+If only such nodes are left, they refuse batches until a large one is back.
+
+A removal gets 409 if the other nodes lack the memory for that node's tiles and for a later failure, or the disk to store its fragments anew. Going from four nodes to three, each stores half as much again, and up to a few hundred MB of that lie beside the old.

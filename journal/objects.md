@@ -67,3 +67,18 @@ Two thirds of the random seeds use chunks of 256 bytes. Of 753 seeds that passed
 - A file's size does not show that it is whole, since chunks come in any order. An old disk could have had one with holes. Hence the rename.
 
 An object with fewer than k whole holders counts as lost, and then holds up neither `up` nor a removal. Otherwise one rotten chunk on a lone node would block it for a month. Its sound chunks stay readable, but a removal may then take those too, and a backup fails on it.
+
+## Objects in 0.6.0
+
+Sealed files and the history are *objects* (`objects/`). One object holds the files of all workers. It is one file on each node and one entry in the ledger, whatever its size.
+Its own bytes go round the nodes in chunks of 64 KiB, beside the parity, so a read asks only the nodes that hold its range, and decodes only if one fails.
+
+One worker, the *steward*, plans repairs, and all workers code a few megabytes each in turn, resting as long as they worked.
+
+| When | Then |
+|---|---|
+| A node has lost or damaged chunks, or has just joined | Only those chunks are rebuilt, from other nodes' chunks |
+| A removal would leave an object unsafe, or a wider code would save a fifth of each fragment | It is coded again, under the same id |
+| No book names it, and no node has it open | It is freed after 10 s |
+
+A [backup](../docs/backup.md) is a snapshot of the ledger with the bytes that it refers to. A restore stores those again and swaps the books in (`cluster/ledger/restoration.cc`), and the workers recover as after a restart of all.

@@ -87,3 +87,20 @@ twice as much for 1.145.
 
 One position, which is one source, destination and port over all hours, cannot be split. If it alone is
 more than a node's share, it gets its own tile and the imbalance stays.
+
+## Tiles in 0.6.0
+
+Cells and rows lie on one line of 64-bit positions. A cell's position is a hash of its source, then
+a hash of its destination and port. A tile is a range of that line, and its owner holds the cells
+and the rows in it. So most sources live with their row, and cutting a tile at its median splits a
+heavy source with no special case.
+
+A fibre of flows has one position, since findings judge it whole. In a generic tensor the second hash also covers the
+last label, in *segments* of 16, so a long fibre is split too. That needs every member to have started, on 0.5.0 or later, and
+the workers to be chosen anew, before the first batch. Otherwise the tensor keeps its fibres whole for good.
+
+Light sources hash evenly, so the few heavy ones decide a round's balance. Before each round the
+stripes' writers give a *forecast* of those, and their tiles are cut and dealt out before the entries
+arrive. From 257 nodes, an overloaded worker also lends its largest bursts to others for a round. Beside the rounds, the workers split large or hot tiles of a snapshot and move a bounded number of
+cells, by max-min fit or greedy-target. Only the *hand-over* delays a round: the new tiles get the entries
+that they missed, and their rows, which are their cache.

@@ -478,3 +478,107 @@ label holds. NumPy worked out the expected cell count and digest from the entrie
 
 They stayed equal after six more batches, and after all nodes were killed again and one was wiped. A generic tensor with 64-bit labels
 passed the second row on a8d165e.
+
+## The checks in 0.6.0
+
+### Checked in every record
+
+`test_checker*.py` doctor a true record in over 100 ways, and show that each check catches its own.
+
+| Promise | Check |
+|---|---|
+| Every version published after an acknowledgement includes the batch, and one comes. | `acknowledged_means_included`, `acknowledged_is_published` |
+| An acknowledgement names the first such version, and counts the rows that retention leaves out. | `acknowledgement_is_true`, `outside_window_is_true`, `outside_history_is_true` |
+| Coverage only grows, but a producer with a cursor may go once its rows have expired. A 400, 409 or 429 has no effect. | `coverage_only_grows`, `coverage_names_only_what_was_sent` |
+| A batch is in or out whole, and counts once, late rows too. | `nonzeros_are_exact`, `counts_are_exact`, `factors_have_the_labels_sent` |
+| A resend gets 200, other content 409, and a malformed batch 400 with its line. | `one_content_per_id`, `malformed_batches_get_400` |
+| A batch moves a cursor only from where it is. Every node shows the cursor of the last stored batch. | `cursor_writes_are_conditional`, `cursors_move_with_their_batches` |
+| A resend of a forgotten log stores nothing. | `forgotten_logs_store_nothing`, `counts_are_exact` |
+| A site's private hosts are its own, and public hosts are shared. | `counts_are_exact`, `factors_have_the_labels_sent`, `sites_are_not_merged` |
+| Events are one stream on every node, no page skips one, and each scan reaches it. | `events_form_one_stream`, `events_follow_a_findings_life`, `scans_reach_the_events` |
+| A 429 has a cause and `Retry-After`, and never answers an admitted batch. | `refusals_are_explicit` |
+| No client sees versions go backward. A node without a quorum confirms nothing. | `versions_never_go_backward`, `cut_off_nodes_do_not_guess` |
+| A version is the same bytes from every node, its findings too. A read never mixes versions. | `identical_bytes`, `rows_match_factors`, `components_match_factors` |
+| A version stays for 10 s through one failure, and while it is pinned through any. After that it gives an error. | `versions_stay_readable`, `reads_answer_or_fail_cleanly` |
+| Nonnegative factors and their weights have no negative entry. | `nonnegative_factors_are_nonnegative` |
+| The ids of components and findings last, and are never reused. | `component_ids_are_never_reused`, `finding_ids_last` |
+| A host's cells are those of the version that the reply names, in order, page by page. | `hosts_cells_are_those_sent` |
+| A query has exactly its version's rows, in the history too, and in order. Its pages never mix versions. | `queries_are_exact`, `queries_answer_or_fail_cleanly` |
+| A restored backup has every batch from before it began, and exactly the rows of those that it covers. | `backups_hold_what_was_acknowledged` |
+| An acknowledged note lasts, and counts once. | `triage_lasts` |
+| A named token works until it is revoked, and for only seconds longer. | `tokens_last_until_revoked`, `revoked_tokens_are_refused` |
+| No hour leaves the window or the history early, and none leaves by default. | `only_old_hours_expire` |
+| Staleness is never understated, and is known after any restart short of a power loss on every node. | `staleness_is_never_understated`, `batches_behind_is_never_understated`, `staleness_is_known` |
+| The reported fit is within 0.005. The fit is at least 0.98 of the best of three refits with the same kind of factors. | `reported_fit_is_true` and `within_two_percent`, on a random sample of versions |
+
+### Checked under faults
+
+| Promise | Tests |
+|---|---|
+| Publishing goes on when any minority crashes, pauses, or has an empty, old or corrupt disk. Once it is `up`, another may fail. | `test_faults.py`, `test_fit_failover.py`, and `test_relays.py` on 19 nodes or more |
+| The same when it is cut off or loses packets. All nodes may lose power. A node whose sync fails stops. | `test_partitions.py` |
+| A replaced machine, outgrown founders or an old disk start no second history. Where two meet, neither is overwritten. | `test_histories.py`, `test_spec.py` |
+| `init` founds once. Rebooted machines await every voter, or `resume`. A backup can be restored. | `test_restore.py` |
+| The manual's backup lines work every night. A restore is seen exactly when there was one, and all numbers then rise. | `test_backup.py` |
+| SIGTERM hands a node's work over, and pins outlast a rolling restart. | `test_restarts.py`, and the soak |
+| A copy never calls its original, and new addresses are stored. | `test_copies.py` |
+| One old disk, `init` or `--join` starts no second history. | `test_second_history.py` |
+| A cluster is upgraded one node at a time, and an old build then stops. `TIDECP_PREVIOUS` may name a real 0.5.0. | `test_rolling_upgrade.py` |
+| Nodes are added, replaced and removed while running. | `test_membership.py`, and the soak |
+| Sealed bins, their late rows and expiry survive lost disks, and a second failure while old bins are on their way back. The fit holds through flushes and refreshes of the core. | The soak with `--soak-scale bulk`, or `record --bulk` |
+| The history survives rot, a lost zone, a long outage, and the loss of two minorities' disks in turn. A backup survives a failure, and an unpinned version any minority. | The soak |
+| Overload, full memory and full disks are refused with the cause, while reads go on. | `test_limits.py`; `test_pressure.py` and `test_backlog.py` on request |
+| A full cluster gets going again as hours expire. Pins and ranges of `seq` are bounded. | `test_ledger.py` |
+| An id whose content is forgotten gets 410, and still counts once. | `test_forgetting.py` with 16 cores or more |
+| The events add up to each version's findings. | `test_events.py`, and `check_events` in the simulation |
+| The folders of every release open whole. | `test_upgrade.py` |
+
+### Checked without faults
+
+| Promise | Tests |
+|---|---|
+| The shapes, statuses and limits of [the interface](../docs/api.md), and both [batch bodies](../docs/batches.md) | `test_api.py`, `test_arguments.py`, `test_connections.py` |
+| TLS, the tokens' roles, and renewing the certificate | `test_access.py`, `test_tokens.py` |
+| `up`, `status`, `members`, `export`, receipts, metrics, balance, and generic tensors | `test_end_to_end.py`, `test_operations.py`, `test_long_fibres.py` |
+| [`ingest`](../docs/ingest.md) reads each format, and sends each row once. | `test_formats.py`, `test_exporter*.py`, `test_ingest*.py` |
+| Fit holds in each scenario. A new host gets a meaningful row at once. `verify` agrees with NumPy. | `test_fit.py` |
+| [Findings](../docs/findings.md), the console and the [Python client](../docs/python.md) | `test_findings.py`, `test_console.py`, `test_python_client.py` |
+
+### What held
+
+Every check held in these runs, with retention, on an overloaded virtual machine with 32 AMD EPYC cores. [The journal](promises.md) has the commits, the seeds and the runs that failed.
+
+| Run | Episodes of faults | Acknowledged batches | Versions with exact cells | Worst freshness |
+|---|---|---|---|---|
+| The soak, `--soak-seconds 270 --soak-nodes 5 --soak-factors nonnegative` | 17 | 6,038 | 233 | 20 s |
+| The same, signed, on 3 nodes | 21 | 6,026 | 271 | 22 s |
+| `--soak-seconds 150 --soak-scale bulk --soak-factors nonnegative` | 9 | 1,112 | 126 | 127 s |
+
+### The 2% promise
+
+`bench/sudden_fit.py` pins versions while scans, floods, late fills, drift and expiry strike a loaded cluster. NumPy then refits each from the batches that were sent.
+
+    python3 bench/sudden_fit.py --factors nonnegative --seeds $(seq 3004 3070) --jobs 6
+
+| Cells | Versions | Below 0.98 | Worst | Worst error of the reported fit | Over the signed fit: median, worst |
+|---|---|---|---|---|---|
+| Under 100,000 | 999 | 0 | 0.992 | 0.0005 | 1.00, 0.67 |
+| Under a million | 13 | 0 | 1.000 | 0.0000 | 1.00, 1.00 |
+| Over a million, with shorter refits | 6 | 0 | 0.993 | 0.0000 | 1.00, 0.99 |
+
+It takes about 20 minutes. The large gaps to the signed fit are in scenes whose clients take turns among servers.
+
+### Not checked from outside
+
+| Promise | Where instead |
+|---|---|
+| Faults at an exact step, torn sectors, slow nodes, the scrub, and hundreds of nodes | [The simulation](../docs/promises.md#the-simulation) |
+| The cache matches the true MTTKRP after a refresh, follows the factors until the next, and moves with its tiles. A sealed bin is written once. | The tests in `src/cp` and `src/engine` |
+| A newer format, another protocol or a malformed message from a peer is refused. | `src/base/wire_test.cc`, `src/env/os/tcp_network_test.cc`, `./dev fuzz` |
+| The 2% above a few million cells, where NumPy's refits are too slow | `tidecp verify`, and [the model's results](../docs/model.md#results) |
+| Speed, freshness, balance, traffic, memory and disk at scale | [The benchmark](../docs/benchmark.md) |
+| A version is *answered* while it should stay. The checker counts a 503 against it only where all stops were planned. | The tests of pins demand an answer. |
+| A round's bytes follow the batch, and no row is broadcast. | [The benchmark](../docs/benchmark.md#figures) |
+| Messages that take several hops, as in a large cluster | The simulation, which shrinks the sizes at which they begin |
+| The package and its service | [By hand](promises.md#a-new-user-on-a-minimal-debian-12), for 0.4.0. The package of 0.5.0 was run unpacked, without systemd. |
+| The same bytes from different kinds of processor | Nowhere |

@@ -134,3 +134,13 @@ overdraw it. A read of the history mostly waits for other nodes, so a query for 
 A soak on an overloaded machine got no answer to any of 41 wide queries. Its client gave up after 5 s and asked again, while each abandoned query ran on for up to 25 s, so the retries kept their own backlog.
 The node that was asked now polls the client's socket between slices, and ends the query on all nodes. After 300 hang-ups on three nodes with 10M entries, a query of 0.1 s took 19 s before the change and 0.2 s after it, in one run each.
 A hang-up cannot be told from a client that has closed only its sending side, so a query's first second is always granted.
+
+## Three timed requests
+
+These are single runs on one node, on a Zen 5 machine that had other work too. [The journal](queries.md) has more, and a comparison with DuckDB.
+
+| Request | Median | Worst | Command |
+|---|---|---|---|
+| One destination in a billion cells, on 8 threads | 98 ms | 0.5 s | `bench/queries.py --entries 1440M` |
+| 10,000 destinations that all occur | 0.64 s | 1.3 s | The same |
+| A decomposition of a million cells at rank 16, on 4 threads | 4.8 s | 5.2 s | `bench/campaigns.py` |

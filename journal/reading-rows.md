@@ -87,3 +87,23 @@ several threads, used no less processor time than 0.3.0's one thread: 0.79 s aga
 at a load average of 50. The same rows as 720 logs joined together took 2.45 s against 0.55. Part of that was the new table of exporters, whose
 lists were searched and copied at every header. Hashing the names brought it to 1.71 s. Much of the rest seems to be blocks that were parsed
 ahead and are parsed again after each header.
+
+## The speed of each format
+
+On one core of an idle AMD EPYC virtual machine, the best of 15 runs over 100,000 rows. The logs hold the connections of a
+real capture. Reading the file and sending are not included. A faster machine has given up to twice these rates.
+
+```console
+$ python3 bench/format_samples.py ZEEK_FOLDER samples && build/format_speed samples/*
+```
+
+| | Bytes a row | Million rows/s |
+|---|---|---|
+| A CSV body of the standard stream, with IPv6 in a fifth of its rows | 50 | 7.8 |
+| A CSV body with only IPv4 | 51 | 10.2 |
+| Zeek TSV | 137 | 4.8 |
+| nfdump CSV | 77 | 4.2 |
+| Zeek JSON | 390 | 1.6 |
+| Suricata's EVE | 305 | 1.7 |
+
+A binary body takes 40 bytes an entry, or 16 with only IPv4, and decodes at 210 million entries/s (`build/generator_speed`).

@@ -102,3 +102,36 @@ But it took 2.4 to 2.6 s by the clock against 1.7 to 2.0, at a load of 70, so mo
 
 The tester's made-up shapes had one more kind: a log that marks its replies in a column, and has no source port. Its replies were sent, since only records with a source port, an id or an event were judged at all,
 and only `is_reply` with the value `true` was read. A stated direction now decides under any of its usual words, with or without a source port. Eight cases in `tests/test_exporter_records.py` failed before.
+
+## The rules in 0.6.0
+
+The summary counts each kind.
+
+**Broken rows** are also reported as `FILE: line N: cause`. A file with no flow that can be read is refused with the cause.
+
+**Rows with no port:** ICMP and the like, and later IP fragments. `--portless` sends them as port 0.
+
+**A count** of zero, `-` or null, and AWS's `NODATA`. An empty `count` is 1, but an empty column that `--column` names is zero.
+
+**Replies**, which would make a server look like a scanner. Ports fall in three classes: below 1024, below 32768, and the rest.
+
+- A column that says so decides, such as `is_reply`, or a `direction` of `request` or `reply`. It needs no source port.
+- Otherwise a SYN without ACK is a request, and so is a UDP flow with no payload.
+- Any other flow is a reply if its opposite came before, or if its source port is in a lower class than its destination port.
+  So a UDP scan with a payload, from port 53 to high ports, is left out too.
+- Within one class, the flow that began first is the request. A flow waits up to 256 rows for its opposite, or until the log is finished, and later rows wait behind it.
+- An unknown exporter's flow from a lower class waits up to two minutes of the log's time. With no opposite, it is a reply only if most such flows had one.
+  If replies turn out to have been sent, the file fails. `--one-way` and `--two-way` say whether replies have rows.
+- In sampled input (sFlow, Google Cloud, or a sampling rate above 1), a reply with no request is turned round and counts. No count is scaled up.
+
+**Further records of a connection**, which would look like a beacon. A record goes on with the last connection between the same two ports if:
+
+- it has the same session id, or is a later event, such as `update` or `SessionEnd`, or reports the same start again;
+- it is TCP with flags, and has no SYN;
+- the record before lasted 4.5 s or more with over two packets, and the pause since is short: up to a quarter of that time, and at most two minutes. A known exporter's TCP may pause for all of that time, and AWS's for a minute;
+- it is a packet or a sample within 20 s of the last (two minutes for samples of TCP), or it is reported within 5 s by another router or interface, or on its way out.
+
+So a beacon that keeps its source port stays a beacon. Equal rows each count, and so does each record with a count of its own, as with `--column count=bytes`.
+The latest 450,000 open connections are remembered, from file to file of a rotation too.
+
+**Other records**, such as Zeek's `dns`, `conn_long` and `open_conn`, or a firewall's threats. If no row of a run is a connection, the run fails. `--all-records` sends these, and further records too.

@@ -37,3 +37,37 @@ With logrotate, 8 rotations and a writer of 1,000 bytes at a time, on a busy mac
 
 The false row is a join of two lines, most likely after a write that the truncation followed before the thread could look. Only rotation by rename
 is free of that.
+
+## The rules in 0.6.0
+
+### Following
+
+`--follow` looks for new rows and new files once a second, also while it waits for the cluster. A last line with no ending waits
+until its file has been quiet for a minute, and its writer has closed it. After a restore of the cluster, it sends all that was lost once any file grows.
+
+At SIGINT or SIGTERM it finishes the files that were rotated out of its paths. If the cluster acknowledges nothing for 5 s, or a minute has passed, it names the files
+that are not all sent, and exits with 1. The next run sends them.
+
+| Rotation | What happens |
+|---|---|
+| By rename, also out of the folder | The old file is followed until its writer has closed it, and it has been away and quiet for ten minutes. |
+| By copy and truncate | The rest is read from the copy, packed or not, which must lie beside the log or its link's target, under a name that begins alike. |
+| Twice between two looks | Each new file that is named as rotated from the log is sent: `flows.csv.1`, `flows.csv-20260101.gz`, `flows.1.csv`, `flows-20260101.csv` or `flows.csv.old`. One with another ending, or one that a link has passed, is named in an error. |
+| While `ingest` was not running | Give it the folder to catch that. |
+
+In any run, files with such names in one folder are joined in the order of their last writes. A table with no header is read under that of the file before it, or else needs `--fields`.
+A line that was split between two files counts with the earlier one. If that file was deleted before any run, the line's end may pass for a row.
+
+Prefer rotation by rename. Copy and truncate drops whatever is written between its two steps. A follower that sees such a write, or finds no copy,
+names the file and ends with exit code 1. It can miss a write in the last instant before the truncation.
+
+### Pipes
+
+A pipe is read until it closes, and its rows are sent about once a second. Its first 256 MiB are spooled in `$TMPDIR`, and then 16 MiB at a time in memory.
+Its writer waits only when that is full. What the spool holds is lost if `ingest` is killed, so keep the log, as with `tee`.
+
+- Within those 256 MiB, rows that a restore lost are sent again. Beyond them the run exits with 1, and a run with the whole log sends what is missing.
+- A packed pipe's checksum is tested first if all of it comes without a pause, and fits the spool.
+- With `--follow`, a named pipe stays open from one writer to the next, and cannot be followed together with other paths. Each writer is read as a file of its own, unless it opens the pipe before the last one is seen to leave, or 64 others are waiting.
+- If a writer's log is refused and it has not left 5 s later, the follower exits with 1.
+- At a stop, the follower sends what the pipe holds. It exits with 1 if rows remain, which are lost.

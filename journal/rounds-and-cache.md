@@ -92,3 +92,29 @@ Three million entries in batches of 5,000, 40 checks:
 The explicit cache is no more accurate. The excess left by the last sweep is small beside what builds
 up during an open bin, which neither form sees. It costs 55% more a round, four more passes a refresh
 and a second set of rows, so the factored form stays.
+
+## A round in 0.6.0
+
+### Rounds
+
+With P the previous factors, A the new ones, and `*` the elementwise product over the other modes, each mode n is solved in turn:
+
+    A_n (* A_k'A_k) = P_n (* P_k'A_k) + MTTKRP_n(changes; A)
+
+The first term on the right is the *cache*: the old cells' MTTKRP, in factored form. Only the rows that the batch names are solved, and the others share one scale for each column.
+
+That form takes a row's cells to be spread over time as its component is, which is false of a host that is new or has left. So for the time bins that are filling, the cache also keeps each row's own sums.
+A new host thus gets its row in the same round, and one that comes before its peers follows them as they come.
+
+Every label has a row. Entries with an energy below 1e-8 are zeros, and so are those below both 0.01 and 1e-4 of the row's largest.
+
+A version's fit is exact just after a full refresh, and is otherwise estimated. The version says which.
+
+### Changes that wait
+
+A round costs by the row, and one batch hardly moves an established row. So from a million cells on, changes wait for one large round, a *flush*.
+Meanwhile a round solves only time, from a sample, and the rows that are new or that the last flush expects to move much.
+
+Where a component blends two patterns, their hosts' rows stray. Flushes and full refreshes test for that, and then solve the hosts from all cells. Above 20 million cells, a flush does so once in 10% of growth at most.
+
+Waiting changes are in the version's cells, and count in its fit. Only established rows lag, for 5 minutes at most. After a restart or a change of workers, what waited reaches them at the next full refresh.

@@ -96,3 +96,27 @@ and after the mend below 2.4 and 1.7 s.
 
 **That gauge had a fault of its own**, which 1,000 real nodes found. Links to the far side of a partition resend for 20 s before they count as silent, and after a cut of half they are most of
 many samples. So sound nodes seemed lossy, and the new leader stepped down. In a sample, resends now count only once their link has answered again. The random seeds had passed with the fault, since it only costs time.
+
+## The routes in 0.6.0
+
+Votes, rounds, bulk data and reads each have a *lane*, a connection of its own, so a reader never
+queues behind a stripe. The leader carries no bulk data. Small sums go by a tree, and rows only to
+the workers that name them. A message of over 256 MiB, such as the snapshot of a very large ledger, goes in pieces (`net/pieces.cc`).
+
+All routes come from one value, the `Topology` in `net/topology.h`. The simulation shrinks it from the seed, so a few nodes take the paths of a thousand.
+
+| From | What changes |
+|---|---|
+| 16 workers | Rows and small parts take two hops on a grid. A calm round of a nonnegative model has one sum, and its rows are copied while that travels. |
+| 65 nodes, a *wide* cluster | Each node probes a sample of its links (`net/health/`). Messages go round cut and lossy links, where a smaller cluster leaves out one end. The leader's records go by relays. |
+| 257 nodes, a *sparse* cluster | Not every two nodes connect: fragments, moving tiles and reads take relays too. The number of messages sets a round's time, so rows take four hops in a round and three in a refresh. Entries take two, by a *dealer* in each row. |
+
+A team moves in step, so its members bundle parts (`net/exchange.cc`) or sum rows (`cp/solve/junction.cc`) at each hop. Every other message that
+passes a third node, its *carrier*, goes through the router (`net/router.cc`), and its answer retraces the path:
+
+| The carrier | For |
+|---|---|
+| Passes it on at once | Reads |
+| Copies it to a row of the grid, and gathers the answers | The leader's records |
+| Holds it for 0.1 s with others for the same node, and gathers the answers | Fragments. All stripes use one *hub* in each row |
+| Takes it round a cut or lossy link, which is a *detour* | Any message, once a team or the prober has found that way (`net/detours.cc`) |

@@ -67,3 +67,72 @@ Those seven are daily audits, inventories and a crawler. Their cells are a scan'
 
 The scenario and the rules have one author, so this shows that the rules do what they were meant to, and little about attacks that nobody thought of. The harmless are ranked low, and not hidden:
 each list of beacons has about 235 of them, 160 from the generator's two resolvers, which are exact timers. A real resolver's rough fibres are dropped. The two public logs that showed the poor order were not at hand, so only generated likenesses were tried.
+
+## The rules in 0.6.0
+
+### Rules
+
+A *fibre* is the cells of one source, destination and port. A *block* is 256 addresses, such as a /24.
+The thresholds are in `src/findings/policy.h`, and `tests/finding_rules.py` has the rules as a short program.
+
+- A fibre *keeps a pace* if at least 3 bins, and three quarters of those with flows, are within 25% of its median, plus one flow if that is 4 or more. A low last bin is not judged.
+- It is *steady* if it also has 24 flows, or 12 bins that skip at most one at a time, or 5 bins at even distances.
+- Its *evidence* is how much likelier a timer makes its counts and gaps than ordinary use does, in bits. Twelve flows in every bin give 2.5 bits a bin.
+- It is a *probe* if it averages at most 8 flows a bin, unless it polls a monitoring port, such as SNMP's, 4 times a bin for 12 bins.
+- A host is *busy* once about seven sources on one node call it.
+
+| Kind | Rule |
+|---|---|
+| `port_scan` | A source tries 64 ports of one host, or 32 in one bin, or 20 that are a tenth of its fibres. Not if 95% are 32768 or above, as replies are. Ports in far heavier use are left out. |
+| `host_scan` | A source probes one port of 64 hosts in one block. |
+| `host_scan`, scattered | Or of any 64 hosts, if those make three quarters of its fibres, four fifths have one bin only, and at most half are busy. Not on port 53 or 123. On 80 and 443 it takes 1,024 hosts, nine tenths with one bin, a quarter busy at most, and up to 2 flows each. |
+| `distributed_scan` | 8 sources probe 128 targets between them, each at most 4 times on average. Those are ports of one host below 32768, of which each source tries 4. Or they are one port of a /16, where each tries 8 hosts, or of a /8, with 16. A source's probes are mostly in one bin each, and no small part of what it does. |
+| `beacon` | A fibre is steady, and its destination has at most 2 that are not, plus one for every four that are. One more calls for 5 bits, and each doubling for 5 more, up to 24. Not if its source has 8 such fibres to one host or one port of a block, or 64 on a port other than those four, or if a scan counts it. A source with 16 on port 53 or 123 needs 24 bits. |
+| `beacon`, moving | The sum of a source's fibres to 2 to 12 hosts on one port is steady for 6 bins, with 8 bits, or more if there were many to choose from. Each of those hosts has at most 3 other fibres. |
+
+[Sites](../docs/api.md#sites) are judged apart: traffic at one counts neither for nor against a finding at another. A public destination's beacon lists the callers of all sites that meet the rule.
+
+### Order
+
+A scan's score follows its number of targets: 0.8 for a thousand. A beacon's follows its evidence, up to 0.87. It is lower for a large flock, and for a source with many beacons on one port.
+
+What is not new comes last. With a [history](../docs/architecture.md#history), each finding is looked up in the day that begins eight days back, or in the first third of a shorter history. If it is there, it has `seen_before`.
+A beacon that began with the stored data also scores less than one that began later.
+
+### When they appear
+
+A *survey* counts the cells where they are stored. Its events come at once, and the next version lists its findings.
+
+| Survey | Finds | When |
+|---|---|---|
+| Quick | Scans of 20 ports in a bin, or of 64 hosts, by sources with under a million cells | Every 2 s, or a second for each 100 nodes |
+| Beacons | New beacons of 5 flows a bin, to destinations that few call | As a bin begins, and four times between full surveys |
+| Full | Everything, and exact counts | When batches pause. Otherwise after 2 s for each million cells, up to 15 minutes. That grows to 47 at 1.4 billion cells a node, and to 17 on 1,000 nodes. |
+
+So a scan has its event within 10 s of its batch's acknowledgement. A [backlog](../docs/operations.md#loading-a-backlog) puts off the other two surveys, and a recovery all three.
+After a small batch, a full survey reads only that batch's sources. `tidecp findings` waits up to 10 s for one, and says so if none came.
+Activity in later bins only, or after a silence as long as the window, is a new finding.
+
+### Accuracy
+
+`python3 bench/hunt_accuracy.py` sends the [scenario](../docs/generator.md#other-scenarios) `hunt` to three nodes with a window of 24 hours. Each row is one run.
+
+| Data | Listed | Order |
+|---|---|---|
+| Three seeds, with two days of history | 192 of 192 attacks | Nothing harmless in any kind's top ten |
+| `--days 1 --seeds 504 505 506` | 191 of 192 | Daily audits and a crawler are 3 of the top ten port scans, and 4 of the host scans |
+| `--captures`: one host's 72 hours | Its known beacon | The first beacon. Among all findings 4th, or 21st with a day's window, or 49th once the history has it |
+| Three hosts' logs, all retained | Both known scanners | The first two port scans |
+
+On a busy machine with 300 million cells, `tidecp findings` waited 4 to 8 s for the survey of a small batch. With 100,000 findings, a page takes 5 to 13 ms, and each takes 400 bytes on every node ([the run](many-findings.md)).
+
+### Limits
+
+- A version lists 125,000 findings. When more are found, kinds and sites get equal room, and each keeps its best. About 30,000 that have ended are remembered.
+- During an upgrade from 0.5.0 the list has 4,096 places, no distributed scans and no `seen_before`.
+- **Hourly bins hide a beacon's period.** One to a popular destination needs 11 bins of twelve flows, or 48 if its counts are rough. It is not listed if over 1,024 hosts poll there.
+- **A fleet of agents has the same cells as a botnet,** and is listed. Mark its server as known good, and likewise a monitor that polls a block.
+- A source with over 8,192 fibres is not tried for a moving beacon or a distributed scan. Many erratic calls to quiet hosts on its port can hide the former. Five or more hosts that move together are found only if each address is steady by itself.
+- A very large source is spread over many nodes, and a small scan can then be lost among its other traffic. A port scan counts up to 65,536 victims.
+- A survey gathers up to 500,000 callers and 4 million targets of distributed scans, and counts the rest as `unlisted`. A node that is short of memory may leave out some of such a scan's sources.
+- Filters know 131,072 ranges of a finding's addresses, and 16,384 of a beacon's callers. Large findings share 64 MiB, and those that get none keep 20 labels and 16 ranges. A rough filter may match too much, but misses nothing.

@@ -147,3 +147,60 @@ the 7/4 power of a value, which ends the range near 1e-20. Going further would t
 
 On the standard stream up to 28 million cells (`--entries 40000000 --hours 8 --batch-entries 200000 --checks 0 --seed 7`, both builds side by side), full refreshes took 3.37 us an entry
 before and 3.27 after, and probes 0.25 and 0.29. The extra work follows growth, so it falls on young tensors and bulk loads. There, below 2.5 million cells, refreshes cost two to three times what they did, and up to six times on real logs.
+
+## The search in 0.6.0
+
+### Full refreshes
+
+A *scout* is a rank-1 fit to the residual, started from a badly explained cell. Those cells are drawn in several ways, so that no one kind of pattern takes all the scouts.
+In a *contest* the scouts widen the model, which is pruned back to rank R and swept. The result replaces the model only if its exact fit is better. Contests go on until they gain little.
+The changes that came meanwhile are then applied as one round.
+
+A component that resembles one of the previous version keeps its id and its signs. Others get new ids, which are never reused. After more than one node has failed, components may get new ids although they resemble the old.
+There are fewer than R components only if the data need no more, or as [the limits](../docs/model.md#limits) say.
+
+When the stream stops, one full refresh does all that was put off, so an idle cluster's last version is exact. The pause must last 2 s, three times the last full refresh, and a second for each
+10 million cells of a node. A trickle that never pauses gets that refresh after five times as long.
+From 100,000 cells on, changes that are under 0.5% of the tensor and too small for a component wait 10 minutes for it, so that a small batch costs little traffic.
+
+### Escapes
+
+Contests change a few components at a time, so they cannot leave every local optimum. These moves can. Each earns tries as the tensor changes, and gets more after a load or a large gain.
+A small tensor gets still more, since every refresh may spend about 0.1 s, or a few seconds after a load.
+
+| Move | Finds | Kind of factors |
+|---|---|---|
+| Split a component into early and late hours | Communities whose members drift | Both |
+| Join the model with a random start, and prune | Components that gain only together | Both |
+| Cut half of the components in two, and prune | Broad patterns that several narrow ones fit better | Nonnegative |
+| Grow the weakest components anew | Narrow patterns that one broad one fits nearly as well | Nonnegative |
+| Let two components cancel, to hold a third pattern | Scans that cross in one cell | Signed |
+| Let many like components cancel | A port scan among the attacks on one host | Signed |
+
+A signed model lets a pair cancel only if the promise needs that, and parts the pair again once the third pattern is gone.
+
+### The core
+
+From 2 million cells on, a full refresh works on the *core*: the hosts whose rows are strong. So its memory follows those hosts. The other rows together hold under 0.02% of the energy.
+They are solved against the core, and one that comes out strong joins it. Their part of the fit is estimated, so an "exact" fit may be off by about 0.0001.
+
+### Expiry
+
+In a large, steady tensor, bins with up to 7% of the energy expire with no full refresh: their MTTKRP is subtracted from the rows. So a 24-hour window needs one about every fourth hour.
+Until then a host that is left with no cell keeps a row of about zero. Any other expiry takes a full refresh.
+
+### Limits
+
+- CP has many local optima and the search is randomised, so the promise is measured, not proved. It is for the whole tensor, and for no single hour.
+- The gate's bound assumes that no refit predicts far more than a changed cell holds. In a new cell, the limit is the tensor's root mean square, or a pattern that scouts saw.
+- The gate does not tell usual traffic from a campaign. So a version that adds over about 0.2% to the tensor waits for a probe.
+- A campaign gets a component only once it outweighs the weakest one. In a large tensor that takes a few tenths of a percent of all the energy. [Findings](../docs/findings.md) do not depend on that.
+- Where cancelling gains more than the allowance, a signed model uses it, since a refit would. A campaign that crosses two strong services may then have no component of its own.
+- Between full refreshes a few hosts' rows lag. Of the sources, and of the destinations, whose least-squares row has an energy of 0.01 or more, about 99% were within 10% of it at the worst check of `fit_study --measure-rows`, and 97% on `many-campaigns`.
+- The estimated fit is within 0.005 by calibration. Over streams chosen to strain it, the worst error was 0.0035.
+- A pattern that overlaps another gets no component if it has under 3e-7 of that one's energy, as beside a huge raw count.
+- A miniature may miss patterns that each have under 1/64,000 of the energy. Together those can be 2% of a fit below about 0.013 at rank 32, or 0.05 at rank 128.
+- Small blocks with only two to four times the energy of thousands of strays may be missed. The seeded refit misses them too.
+- A version between two escapes may lack components that gain only together. A tensor with a miniature gets neither of the nonnegative moves.
+- There are no escapes if six copies of the core exceed 40% of the memory limit, or if most cells have a strong row of their own, as in a flood of spoofed sources.
+- Rows are floats. The fit is the same at any scale of [the counts that a batch may hold](../docs/batches.md). Once the tensor's norm reaches 1e18, each version takes a full refresh.

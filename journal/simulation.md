@@ -253,3 +253,27 @@ Each of the first three runs as before until the moment of its fix, and then pas
 Of 100,800 further seeds on e783e68, two failed, and neither is mended. In 11003146 a lone founder was reverted to a snapshot, and the newer nodes reached it 0.4 s after its listening had ended.
 In 11048225 a cluster of two began an attempt on one node while the other was down, and that attempt went on once the other returned. The version that it published in that moment had one
 copy of its rows, which a crash of that node then took, so reads of it got 410.
+
+## A run in 0.6.0
+
+`src/testing/simulation/` runs the nodes' own code, without HTTP, on a simulated clock, network and disk. A seed fixes the whole run.
+
+```sh
+build/simulate 1 --seeds 10000   # on every core; --marks counts the rare events reached
+build/simulate 4711              # replays one seed with its log
+build/simulation_test            # 400 seeds, the named traps, and planted bugs
+TIDECP_NODES=1001 build/simulation_test --gtest_filter='Scale.*'
+```
+
+A seed chooses 1 to 9 nodes, or 17 to 40 in one run of a hundred. Its limits are tiny, so that checkpoints, splits,
+refusals and a large cluster's relays come within seconds. Clients send, resend, pin and read through any node. A *nemesis* injects faults, some just as a node
+sends a rare message, and brings back old disks and replaced machines where that does most harm. Whenever a sound majority is healthy,
+a new version must come within 90 s. The faults then end, and the cluster must:
+
+1. List every node as `up`, publish every batch, and hold exactly the cells that the clients sent.
+2. Do so again after all nodes lose power and a minority lose their disks.
+3. Agree on its ledger, have a short and safe log, and free every file and version that nothing needs.
+
+One checker for each promise then judges the clients' record against true time. A seed simulates about 40 s, in 0.1 s of one core.
+The simulation does not see data races inside parallel loops, real sockets and files, or the cost of computing, and it does not judge fit.
+[The journal](simulation.md) has what it found.

@@ -17,3 +17,23 @@ of tensor or the other. The new rule was tested in `suspicion_test.cc`, on the r
 
 A soak then showed a sound root barred for its links after every partition, for twice as long each time. With no majority anywhere the attempt breaks, and everyone accuses the root, which they all wait for.
 A new leader now weighs no accusations about an attempt that it finds broken.
+
+## The rules in 0.6.0
+
+The cluster computes in step, so it takes work away from a node that holds the others up. [The journal](under-stress.md) has measurements.
+
+| Case | What happens |
+|---|---|
+| A node computes slowly | After 8 s of long rounds it sheds a sixteenth of its tiles every few seconds, and keeps the rest if it recovers. It loses them all after 20 s, or if no version appears for 12 s while nodes with at least a third as many tiles wait for it. These times are five times as long at 1,000 nodes. It is also borne with until it has cost the others more than its loss would: all work since the last version, and 10 s for each 100 million of its cells. |
+| A node has lost its tiles | It is tried again after 15 s at first, and after up to 8 minutes if that repeats. One that still loses packets, wakes or answers late, or cannot write stays out. |
+| A node answers late, for a slow link or frequent pauses | It loses its tiles if no version appears for 8 s, while its usual delay is over 100 ms plus four times the median node's. Both limits grow with the cluster. |
+| A node's disk hangs | It loses its tiles once a batch's fragment has waited there for 10 s plus four times as long as at the median node. After 5 s it queues no more than 32 MiB of them. |
+| A link passes small packets only, as with a wrong MTU | It counts as cut. |
+| The computation restarts, and fails again before a version | No node is added until one appears, unless it is needed. A node that drops out of two such tries within a minute loses its tiles, as does one whose messages keep getting lost. From the fourth failure with no known cause, nodes are left out in turn. |
+| A peer's name has several addresses, or is slow to look up | Each address is tried, beginning with the last that worked. The last answer stands while look-ups are slow or fail. |
+| A worker falls silent | It is awaited longer while much is unpublished, since that work would be repeated: a second for each million entries a worker, and 30 s at most. |
+| A connection goes dead | It is given up after 5 s, or after 14 s if probes show that its link is sound. Both grow by 10 ms a node. |
+| A node loses packets | It loses its tiles once more than f of its links are lossy, or above 64 nodes most of the 8 that it samples. There, messages go round any other lossy link after a few seconds. A node that loses many packets answers batches with 503. |
+| Every link loses a few packets | Publishing slows. Above 64 nodes a stalled connection looks like a cut link, and may restart the computation. |
+| The leader has cut links, above 64 nodes | It stays while it has a sound majority, and steps down if it has none or loses packets. The nodes that it cannot reach answer 503, and lose their tiles. |
+| Links are cut, above 64 nodes | The computation restarts once, and goes round them. A node that no detour reaches may be left out only after a second restart. A node whose link to a batch's writer is cut turns to another writer after a few seconds. |

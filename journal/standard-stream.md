@@ -153,3 +153,71 @@ Late entries reach their full share only from the sixth hour. With 50M nonzeros 
 0.25 for much of a stream's very first hour, when every block is still sparse. At a million entries an hour, 8 hours have 870,000
 hosts, which is too few for speed figures; at 2.5M they have 1.2M. 5.4G entries an hour make over 3.7G cells. One core makes 10 million entries a second
 (`build/generator_speed`, on a busy AMD EPYC).
+
+## The streams in 0.6.0
+
+### The standard stream
+
+Flows come in random order within each hour. Addresses are scattered over private and reserved networks, and an eighth are IPv6.
+Half of an hour's sources are *residents*, of whom 0.75% an hour are replaced by a new address in the same role. The others are *guests*,
+who stay about three hours. 1% of the entries are 1, 2 or 5 hours late, and both add cells and repeat old ones.
+
+| Kind | Count | Share of cells | Shape |
+|---|---|---|---|
+| Service | 300 | 52% | A community of residents calls 80-98% of its servers each hour, on one port. The size of the i-th is in proportion to 1/(i+3), so no rank is the right one. Three in four overlap another in clients, servers and cells. The others are replaced every 24 hours, so about three start each hour |
+| Proxy | 11 | 7% | One source, with chatter's destinations and ports. Three have 2% of the cells each |
+| Poller | Up to 50 | Fixed | Benign, and as regular as a beacon: 4 `monitor`s of 30 to 1,000 servers, 6 `fleet`s of 100 to 3,200 hosts, and 40 `lone` groups of 1 to 4 hosts, whose server also gets chatter |
+| Attack | 8 in each 8 hours | Fixed | See below |
+| Chatter | | The rest | Residents of very unequal appetite, and guests, call skewed destinations, servers among them. The port is drawn independently |
+
+| Attack | Kind | Shape |
+|---|---|---|
+| `1000-ports`, `all-ports` | `port_scan` | 1,000 or 65,535 ports of one victim, in an hour |
+| `40-ports-an-hour` | `port_scan` | For 12 hours |
+| `sweep-24`, `sweep-16` | `host_scan` | One port of every address of a /24 or a /16, in an hour |
+| `steady`, `jittered` | `beacon` | A resident calls every 5 minutes for 12 hours, exactly or with 50% jitter |
+| `botnet` | `beacon` | 50 residents do so, to one destination |
+
+A small stream has fewer services, and goes without any attack that would take a tenth of an hour's entries, or poller that would
+take about a hundredth. All eight attacks need 660,000 entries an hour.
+
+### Other scenarios
+
+| Scenario | Differs by |
+|---|---|
+| `drift` | Each service swaps 5% of its clients every hour, and passing ones last 6 hours |
+| `hot-destination` | One destination has half of the entries, from all residents on many ports |
+| `spoofed-flood` | Half of the entries each come from an IPv6 source that is never seen again |
+| `deep-backfill` | 36% of the entries of services and residents arrive 2 to 6 hours late |
+| `five-minute-bins` | Time moves in bins of 300 s. Start the cluster with `--bin-seconds 300` |
+| `hunt` | Each day has 46 more attacks: shared, moving and slow beacons, scans of the web's ports and distributed scans. Harmless `poller`s look like them: resolvers, agents, daily audits, a crawler and others. All need 400,000 entries an hour |
+
+`classic` is an easier stream, which was the standard up to release 0.3.0. Its 26 campaigns share no cell and grow with the stream, each hour fills
+source by source, and the best fit is 0.45 to 0.6 from the first batch on. That suits demos and small tests, and flatters speed. It takes
+up to 4G entries an hour, 100G in all, and 1,000 hours. These are its variants:
+
+| Scenario | Differs from `classic` by |
+|---|---|
+| `steady` | Every campaign runs from start to end, and the heavy hosts stay the same |
+| `many-campaigns` | 146 planted campaigns, 134 of which start late |
+| `shifting-heavy-hosts` | Two hosts with 10% of the cells each, replaced every 3 hours |
+| `backfill` | From mid-stream, about a third of the cells are 12 hours old, from services not seen before |
+| `one-off-flood` | For 6 hours, about 40% of the cells each come from a source that is never seen again |
+
+### Measured
+
+`build/generator_census 3200000000 8 standard` reads a whole stream of 3.2 billion entries in 8 hours, and counts:
+
+| Property | Aim | Measured |
+|---|---|---|
+| Nonzeros | | 2.26 billion |
+| Hosts | A million, and 1 for 1,500 nonzeros | 1.79 million |
+| Nonzeros of the top 3 sources | 5% | 5.9% |
+| New sources in an hour | 15% | 15.0% |
+| Entries that repeat a cell | At most half | 30% |
+| Late entries | 1% | 0.78%, since they reach their full share only from the sixth hour |
+| Sources whose next address is a host too | Few | 0.5% |
+| Two cells of a destination share a port | Seldom | 14% |
+
+The fit at rank 32 is about 0.33, and below 0.25 for much of a stream's first hour. A stream of under 20M entries has too few hosts for speed figures.
+[The journal](standard-stream.md#the-census-at-each-size) has other sizes, and the generator's own speed.

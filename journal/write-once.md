@@ -94,3 +94,22 @@ not measured: eight survivors of eight cores would adopt a ninth of 3 billion ce
 `checkpoint_plan_test.cc` runs the real store, plan, catalog and format through random late rows, backfills, splits, moves, expiry, damage, saves cut short
 and restores, and compares the restored cells at every third step. It also stops the first save of an old catalog at points throughout. `saving_test.cc` crashes
 simulated clusters in the middle of saves, and the random runs must reach overlays, sealed bins and broken saves. The check for garbage now looks inside the files.
+
+## A save in 0.6.0
+
+The tensor is saved when a large bin closes, or the log reaches a quarter of the saved size of up to eight periods. In a large cluster the limit is
+192 MiB for each worker. The log of a bulk load or a lone node may be longer, but any log yields before the disks hold 16 bytes a cell. The time axis is divided into *periods*, each one large bin or some small ones. A save is a few *checkpoints*,
+each recorded as soon as it is written (`engine/save/checkpoint_plan.cc`):
+
+| Checkpoint | Written | Replaces |
+|---|---|---|
+| The model | When eight times its size has been logged, or the cluster is idle | The model before |
+| A period, whole | When it has changed much, as the open bin does. A period that is much of the tensor goes in parts, by tile | That period's older checkpoints |
+| A period, sealed | Once it is quiet, and has about 500,000 cells for each worker. Again if late rows or moves have left an eighth of it outside its workers' files. Never while a disk is short of room | The same |
+| A *lasting* overlay | When a sealed period has many late rows, so that later saves need not repeat them | Older overlays, for that period |
+| The *overlay* | Last, in every save. It has the cells of all other periods that changed since they were last saved | The overlay before, the log, and the periods that have expired |
+
+So an old bin is written once, late rows cost only their own cells, and expiry writes nothing. An overlay cannot say that a cell has
+vanished, so with negative counts a period that has changed is always saved whole.
+
+A checkpoint that is not sealed is repaired by saving it again.
