@@ -35,7 +35,7 @@ receiver and most of up to four other workers say so, since storing one by mista
   Bins more than one ahead of the median of the workers' clocks play no part. So no stray row and no pause in the feed expires anything. Until there is such a bin, both starts are null.
 - **Rows of the far future are not stored**, and count as outside both spans. They are those more than a day after the window's end and after the nodes' clocks.
   Such rows from before retention was set are dropped if they are 30 days ahead of every clock.
-- **Leave room for one more bin.** A bin is first written to the history, and leaves the window when a [refresh](../docs/model.md#expiry) without it ends.
+- **Leave room for one more bin.** A bin is first written to the history, and leaves the window when a [refresh](../docs/model.md#refreshes) without it ends.
 - **The history frees disk in blocks** of a sixteenth of its length, and at most 24 bins.
 - **A full disk refuses batches, and never shortens the history.** Batches are taken again as soon as there is room.
 - **A full cluster keeps its window moving.** It takes a little of each new bin: 5% of its cells in all, as far as 3% of its room in memory, or on a full disk 8 MiB and 1% of its checkpoints, allow.

@@ -65,13 +65,13 @@ The third node was then emptied and caught up from them, and the two went back t
 | Format | Version | Defined in | Layout |
 |---|---|---|---|
 | Control file | 3 | `consensus/storage.cc` | Frames, each with a checksum of all frames so far: a header, a snapshot, then updates. The header's salt follows each write once it is synced, which tells rot from a torn write. Each update has the commit index, the cluster's id, the node's incarnation and its soundness. Version 3 adds the cluster's former ids to a snapshot. Version 1 had no commit index, id, incarnation or soundness, and is read by `consensus/upgrade.cc`. Records and snapshots of 1 KiB or more are compressed. |
-| Control record, snapshot | 6 | `cluster/ledger/formats/` | A record is its kind and its fields. A snapshot has a section for each [book](../docs/formats.md#the-ledger): a name, a version, a size in eight bytes, and the book. Below protocol 6, version 5 is written, which has the whole state as one struct. Versions 2 to 5 are read through frozen copies of their structs. |
+| Control record, snapshot | 6 | `cluster/ledger/formats/` | A record is its kind and its fields. A snapshot has a section for each [book](../docs/contributing.md#adding-a-record): a name, a version, a size in eight bytes, and the book. Below protocol 6, version 5 is written, which has the whole state as one struct. Versions 2 to 5 are read through frozen copies of their structs. |
 | Log file | 1 | `fragments/block.h` | Blocks, each an index with checksums and then fragments. Its version also covers the fragments and the erasure code (`fragments/code.h`). |
 | Fragment of an object | That of the book `objects` | `objects/layout.h` | Chunks of equal size, each followed by a checksum that covers its object, node and place. |
 | Backup | 1 | `backup/messages.h`, `tools/backup/folder.h` | A `manifest`, an `ID.object` for each object and for the ledger's snapshot, and an `ID.segments` for each stripe and checkpoint. Each ends with a checksum. |
 | Stripe | 1 | `intake/stripe_format.cc` | The entries of each batch, with their size. |
 | Entries | 2 | `tensor/entries_wire.cc` | Bit-packed columns. Version 1 lacks one form of a column of keys. |
-| Checkpoint | 2 | `engine/save/checkpoint_format.cc` | One object for each worker, [described below](../docs/formats.md#a-checkpoint). Version 1 has only the summary in its head. Rows (`factors/rows_wire.cc`) are of version 1 in both. |
+| Checkpoint | 2 | `engine/save/checkpoint_format.cc` | One object for each worker, [described below](books.md#a-checkpoint). Version 1 has only the summary in its head. Rows (`factors/rows_wire.cc`) are of version 1 in both. |
 | Pack of the history | 1 | `history/pack.h` | One object: its contents, the components of its bins (`history/kept_model.h`), and sealed files. |
 | Pinned rows | 1 | `node/keeper.cc` | Objects of about 8 MiB or more, each with the rows of some workers in one version, and one more with its findings if those take over 64 kB. |
 | Pinned findings | 2 | `cluster/ledger/finding_book.cc` | A book with one version's list. Version 1 is written below protocol 6. |
@@ -95,7 +95,7 @@ The ledger's `Atom` says whether positions cover the last mode. An attempt sets 
 ### A checkpoint
 
 An object has a head, and then a segment for each of the worker's tiles. A segment holds rows or cells: the control record says which,
-and for which times. A segment of cells is one Tile, or in an [overlay](../docs/architecture.md#saving) one for each period. From protocol 6, an overlay whose record has bounded times is a lasting one. Tiles that are saved whole mostly follow a
+and for which times. A segment of cells is one Tile, or in an [overlay](write-once.md#a-save-in-060) one for each period. From protocol 6, an overlay whose record has bounded times is a lasting one. Tiles that are saved whole mostly follow a
 compressed segment of Shared keys. A list that would pass 64 MiB is left empty, and those tiles have their own.
 
 The head has the model's summary, and the count, digest and sum of squares of the tensor's cells.

@@ -147,8 +147,8 @@ A tile keeps its cells by time, in *slabs*: one for each large bin, and one for 
 An entry finds its old count in the newest run that has its cell. Young runs are merged into the base when they are as large as it, and once
 more when the slab goes quiet. Where memory allows, a hash table of 14 bytes a cell gives the open bin's counts, and its runs need no filter and few merges.
 
-A [save](../docs/architecture.md#saving) then *seals* the bin: each worker writes its cells to an immutable file (`sealed/`), which all passes read in place. Its pages ascend by position, so a tile is a range of pages.
+A [save](write-once.md#a-save-in-060) then *seals* the bin: each worker writes its cells to an immutable file (`sealed/`), which all passes read in place. Its pages ascend by position, so a tile is a range of pages.
 Late rows stay in memory, as changes above the file.
 
-The files' [coded object](../docs/architecture.md#objects-and-repair) is the truth, and a worker's own copy only a cache (`engine/files/`). Each read is checked against the checksum in the ledger, and what is missing or wrong is fetched again.
+The files' [coded object](objects.md) is the truth, and a worker's own copy only a cache (`engine/files/`). Each read is checked against the checksum in the ledger, and what is missing or wrong is fetched again.
 So a tile that moves takes along only its files' names, unless it is a sliver of them. A node that returns first takes the tiles whose files it wrote.

@@ -1,7 +1,7 @@
 # The independent check of large tensors and quick recoveries
 
 Recoveries now publish after a probe and not a full refresh, rounds keep sums for the open bins, and memory is priced. Each could give a wrong model that still has exact cells.
-A tester that wrote none of it checked [the promises](../docs/promises.md) on real processes. The machine was overloaded, so no time was judged. No run lost a row.
+A tester that wrote none of it checked [the promises](../docs/guarantees.md) on real processes. The machine was overloaded, so no time was judged. No run lost a row.
 
 ## Fit and rows after a failure
 

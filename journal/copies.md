@@ -47,7 +47,7 @@ After a restore in place, the undone history could also outvote the restored one
 | `pinned-N` | A cache of the rows of a pinned version, often as a patch on another such file. They are deleted at each start, and need no backup. |
 | `delivered-N` | The entries that this node routed since the last save, by receiver. They shorten a recovery, are kept only while the disk has ample room, and go at a restart. |
 | `model-N` | This node's rows of the last few versions, each as a patch on the one before. They spare a refresh after all nodes restart. They are synced every 2 s, and need no backup. |
-| `audit-changes-N`, `audit-queries-N` | The [audit log](../docs/api.md#access) of this node. Each start begins new files. |
+| `audit-changes-N`, `audit-queries-N` | The [audit log](../docs/access.md) of this node. Each start begins new files. |
 | `memory` | Left by 0.5.0. It is not read, and may be deleted. |
 | `staleness` | For each readable version, a reading of the machine's clock at which it lacked nothing. It is never synced, means nothing after a reboot, and needs no backup. |
 | `node-id-N` | Its name ties the folder to one node. After `--join` it holds the address that was given that id. |
@@ -60,7 +60,7 @@ After a restore in place, the undone history could also outvote the restored one
 
 A node leaves files with other names alone.
 
-The node's [witness](../docs/operations.md#the-witness) lies outside the folder, and is never backed up. It is named after the folder's path, the cluster's name and the node's id.
+The node's [witness](../docs/troubleshooting.md#the-witness) lies outside the folder, and is never backed up. It is named after the folder's path, the cluster's name and the node's id.
 It holds the kernel's boot id, the checksum that ends the control log, whether the node was sound, and the generation.
 
 `tidecp up` keeps `node-N/` and `node-N.log` for each node, `founded-with` (the number of nodes and

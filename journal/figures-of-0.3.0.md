@@ -10,7 +10,7 @@ The commands are those of 0.3.0, where the classic stream was the default. `--bu
 
 On 200 machines of two cores, tidecp held 31 billion nonzeros and took 1.5M entries/s with a p99 freshness of 2.9 s,
 while 400 readers read. That run is of an earlier commit than the rest, which ran on 16, 64 and 1,000 nodes, with 1 to 3 billion
-nonzeros. Figures are for the [classic stream](../docs/generator.md) at rank 32, with durability on, as
+nonzeros. Figures are for the [classic stream](../docs/benchmark.md#the-generator) at rank 32, with durability on, as
 [the benchmark](../docs/benchmark.md) defines them.
 
 The machines here are virtual, each with two AMD EPYC cores and 8 GB, and their speeds differ by up to twofold. All links

@@ -80,7 +80,7 @@ that the tripwire had yet to see piled up in memory.
 
 [Later](events.md#within-10-s) this wait became 2 s. A quick survey waits up to 10 s for a deep one. So a small tensor has only deep surveys, and its `surveyed_batches` still means that beacons were looked for.
 
-The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
+The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The figures of accuracy](scored-findings.md#accuracy) are from other seeds.
 
 ## What they cost
 

@@ -26,7 +26,7 @@ in 48 versions. [The journal](gate-bound.md#what-it-costs) has what the gate cos
 
 `bench/pinned_fit.py` sends a stream to three nodes at 150,000 entries a second, and pins versions meanwhile. It then rebuilds each
 version's cells, and computes the refits of `tidecp verify`. There each random start runs in two orders of the modes, since neither is always the better.
-The streams are the [standard one](../docs/generator.md) and those of `bench/fit_streams.py`, and the seeds were not used in tuning.
+The streams are the [standard one](../docs/benchmark.md#the-generator) and those of `bench/fit_streams.py`, and the seeds were not used in tuning.
 
     python3 bench/pinned_fit.py results --seeds $(seq 901 908) --random-every 6 --versions 12 --logs ONE_HOST THREE_HOSTS
 
@@ -100,5 +100,5 @@ Of 1,030 nonnegative versions of up to a few million cells, none was below 0.98.
 | Signed | 0.999 | 0.0003 |
 
 The largest tensor that was refitted had a billion nonzeros, and signed factors from an earlier release. Its version had 0.995 of the best refit's fit.
-[The journal](fit-studies.md) has that study and the other long ones. In those the promise failed for one version of 1,149, at 0.977, on communities that exchange their members all the time.
+The sections above have that study and the other long ones. In those the promise failed for one version of 1,149, at 0.977, on communities that exchange their members all the time.
 Components were not yet split then.

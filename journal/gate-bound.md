@@ -121,7 +121,6 @@ A look measures the model on the miniature of all bins, corrects the reported fi
 
 A refit beats a model by 2% once it explains about 0.04 fit (1 - fit) |X|^2 more. The *allowance* is 70% of that.
 Each round books a bound on what its changes could add to a refit's lead: twice the change in the cells' squares, and more for light cells that may complete a heavy pattern.
-[The journal](gate-bound.md) has the argument.
 
 Publishing waits when the bound reaches the allowance, and `staleness.refreshing` then says so. It also waits for a look that is long overdue, and while the estimated fit could be off by 0.003.
 

@@ -95,7 +95,7 @@ A node keeps within `--memory-limit-mb`, so that a control group does not kill i
 | Part of the limit | Size |
 |---|---|
 | The program and the kernel's buffers | 30 MB and 5% |
-| [Clients](../docs/api.md#sharing-a-node) | 5%, and at most 1.2 GB |
+| [Clients](../docs/api.md#limits) | 5%, and at most 1.2 GB |
 | Searches, saves, queries and old versions | 12%, and the unused room. Old versions that do not fit go to disk |
 | The room | The rest: for cells in memory, labels and rows, the copies that a refresh needs, and batches on their way |
 

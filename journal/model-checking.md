@@ -31,7 +31,7 @@ memory beyond the smallest case, so we built none such. These choices make five 
 - **Founders that nothing has touched are alike,** so only the first is tried. Spin has no symmetry reduction of its own.
 
 Five nodes, one fault and two entries did not finish in four minutes at first. With the last choice and at most two elections they took 5 s and 0.9 million
-states. We did not measure those two apart. [Guarantees](../docs/promises.md#the-model-of-agreement) lists the sizes. They are small: at five nodes a history has only two entries,
+states. We did not measure those two apart. `tests/test_spec.py` lists the sizes. They are small: at five nodes a history has only two entries,
 so a forgotten vote that needs five nodes *and* a welcome is beyond it. The control log's random test covers that.
 
 ### What it found
@@ -130,4 +130,4 @@ records lie on one history. With any one of 15 remedies taken out, it finds a lo
 ```
 
 It assumes that no membership has a majority of disks that went back, unless all of those can tell, or it is just one disk. It leaves out timing, snapshots of the log, `init`, the cluster's ids
-and the fragments. [The journal](model-checking.md) lists the sizes.
+and the fragments.

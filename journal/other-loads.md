@@ -38,7 +38,7 @@ between the second and the third, with [looks](looks.md) and cheaper surveys.
 At ac0b4c1, which changed the search again, the wide logs gave 70 (6.4), the long ones 108 (2.2) and 3 modes 65 (4.9). On three nodes of two threads the
 backlog took 49 s with 0.3.0, 74 s at 8bea5b0 and 52 s at 9827cb6.
 
-Seconds for the 20M entries on which [the peer](../docs/peers.md) is compared:
+Seconds for the 20M entries on which [the peer](peers.md) is compared:
 
 | | ba8ada3 | f3ad8cc | 8bea5b0 | 9827cb6 | ALTO-stream |
 |---|---|---|---|---|---|
@@ -56,4 +56,4 @@ From `perf record -e cpu-clock -g` on the node.
 | Real logs, long (50568a7) | 89% in refreshes, and five sixths of that in random starts | A [crowded model](search.md) got up to 500 full sweeps once a fifth of the tensor was new. Nothing was published meanwhile, so the next refresh again found a fifth new. d15c15d allows them only when the tensor has doubled. One such search still stops versions for about 10 s, and whether it falls in the timed part decides the figure |
 | Generic, 3 modes (e8f03e6) | 89% in refreshes. `Reading::read` itself takes 38%, most of it at the fetch of a block's header, and decoding 12% | Probably a cache miss for each of many small runs, since 2,880 time labels make many slabs. This is not confirmed, and not mended |
 | Spoofed flood (f3ad8cc) | 23% page faults, 21% in row layers, 7% in finding the nonzero rows | A sweep's matrices have a row for every label, though most stay zero |
-| 20M entries into an empty node of one thread (f3ad8cc) | 52% in 11 full refreshes, and about 20% in receiving batches, of which most were refused and sent again | The tensor is all new again and again. This is what [the peer](../docs/peers.md) is compared on |
+| 20M entries into an empty node of one thread (f3ad8cc) | 52% in 11 full refreshes, and about 20% in receiving batches, of which most were refused and sent again | The tensor is all new again and again. This is what [the peer](peers.md) is compared on |

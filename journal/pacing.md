@@ -74,7 +74,7 @@ then only stored its cells, which closes the gate. It took 24 s of idleness to e
 
 ## A load that dwarfs the tensor
 
-[The peer](../docs/peers.md) is compared on 20M entries into an empty node. On one core, of 40 s: 14 went to storing, 11 to a refresh in the middle, 7 to the last, 3 to a survey that competed with it, and 2 to a first
+[The peer](peers.md) is compared on 20M entries into an empty node. On one core, of 40 s: 14 went to storing, 11 to a refresh in the middle, 7 to the last, 3 to a survey that competed with it, and 2 to a first
 version of 50,000 entries. The storing included five saves. Rounds were 1%.
 
 The rule that a backlog may rest only three times as long as it has lasted protects a short burst on a large tensor. It buys nothing when the published version is a small part of what is arriving.

@@ -1,4 +1,4 @@
-# Beside ALTO-stream
+# Release 0.4.0 beside ALTO-stream
 
 [ALTO-stream](https://github.com/jeewhanchoi/ALTO-stream) is a streaming CP program for one machine. On the standard stream at rank 32, tidecp
 has the better fit, and misses both of its targets for speed.
@@ -13,12 +13,12 @@ has the better fit, and misses both of its targets for speed.
 Both get the same 20M entries, from an empty start.
 
 - **tidecp** is one node. It takes each entry over HTTP, logs it durably, sums repeats, refreshes the model and publishes
-  versions. It takes this stream for [a backlog](operations.md#loading-a-backlog), so it fits a model of the first batches and one of them all, and leaves its checkpoint and its full count of findings
+  versions. It takes this stream for [a backlog](../docs/operations.md#loading-a-backlog), so it fits a model of the first batches and one of them all, and leaves its checkpoint and its full count of findings
   until afterwards. The clock stops at the version that covers the last batch. On eight cores it shares them with the load generator.
 - **ALTO-stream** gets the 14M cells that those entries sum to, as hourly slices, and fits a model after each. Only its work on the slices is timed: not reading or sorting
   the file, nor computing its fit. It stores and serves nothing.
 
-This measures loading a small tensor, where tidecp spends about half of its time in one full refresh. [The steady state](performance.md#a-billion-nonzeros)
+This measures loading a small tensor, where tidecp spends about half of its time in one full refresh. [The steady state](../docs/performance.md)
 is a different load.
 
 ## The runs
@@ -44,4 +44,4 @@ ALTO-stream pays for every row at each slice, so the same entries in fewer hours
 - For the 8 hours, its fit was recomputed from its factors with NumPy, and agrees to four digits. tidecp's is recomputed by the benchmark.
 
 [bench/peers](../bench/peers/README.md) has the script. It also times an exact ALS sweep beside ALTO and SPLATT, which was last done
-[for 0.3.0](../journal/figures-of-0.3.0.md#an-exact-als-sweep).
+[for 0.3.0](figures-of-0.3.0.md#an-exact-als-sweep).

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-[The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
+[The last section](#the-checks-in-060) has the checks and the newest results. This is what came before them, newest first.
 
 ## Cursors, sites and events
 
@@ -546,7 +546,7 @@ passed the second row on a8d165e.
 
 ### What held
 
-Every check held in these runs, with retention, on an overloaded virtual machine with 32 AMD EPYC cores. [The journal](promises.md) has the commits, the seeds and the runs that failed.
+Every check held in these runs, with retention, on an overloaded virtual machine with 32 AMD EPYC cores. The sections above have the commits, the seeds and the runs that failed.
 
 | Run | Episodes of faults | Acknowledged batches | Versions with exact cells | Worst freshness |
 |---|---|---|---|---|
@@ -572,10 +572,10 @@ It takes about 20 minutes. The large gaps to the signed fit are in scenes whose 
 
 | Promise | Where instead |
 |---|---|
-| Faults at an exact step, torn sectors, slow nodes, the scrub, and hundreds of nodes | [The simulation](../docs/promises.md#the-simulation) |
+| Faults at an exact step, torn sectors, slow nodes, the scrub, and hundreds of nodes | [The simulation](../docs/testing.md#the-simulation) |
 | The cache matches the true MTTKRP after a refresh, follows the factors until the next, and moves with its tiles. A sealed bin is written once. | The tests in `src/cp` and `src/engine` |
 | A newer format, another protocol or a malformed message from a peer is refused. | `src/base/wire_test.cc`, `src/env/os/tcp_network_test.cc`, `./dev fuzz` |
-| The 2% above a few million cells, where NumPy's refits are too slow | `tidecp verify`, and [the model's results](../docs/model.md#results) |
+| The 2% above a few million cells, where NumPy's refits are too slow | `tidecp verify`, and [the model's results](fit-studies.md) |
 | Speed, freshness, balance, traffic, memory and disk at scale | [The benchmark](../docs/benchmark.md) |
 | A version is *answered* while it should stay. The checker counts a 503 against it only where all stops were planned. | The tests of pins demand an answer. |
 | A round's bytes follow the batch, and no row is broadcast. | [The benchmark](../docs/benchmark.md#figures) |

@@ -137,7 +137,7 @@ A hang-up cannot be told from a client that has closed only its sending side, so
 
 ## Three timed requests
 
-These are single runs on one node, on a Zen 5 machine that had other work too. [The journal](queries.md) has more, and a comparison with DuckDB.
+These are single runs on one node, on a Zen 5 machine that had other work too.
 
 | Request | Median | Worst | Command |
 |---|---|---|---|

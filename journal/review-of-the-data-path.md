@@ -25,7 +25,7 @@ the idle class without privileges, so a loop that has begun there ends there.
 
 | What | Result |
 |---|---|
-| [Clearing the uncertainty early](gate.md#the-uncertainty-closed-it-at-a-billion-nonzeros) | The four streams with slow refreshes in [the model](../docs/model.md#results) were run without it too. The worst ratio was 0.987 and the worst error 0.0035, both ways. |
+| [Clearing the uncertainty early](gate.md#the-uncertainty-closed-it-at-a-billion-nonzeros) | The four streams with slow refreshes in [the studies of the fit](fit-studies.md) were run without it too. The worst ratio was 0.987 and the worst error 0.0035, both ways. |
 | The 27 runs of the fit study | Their worst ratios to the promised refit moved by 0.005 at most. The worst of all stayed at about 0.989. |
 | A hand-over beside rounds, spreads, expiry, refreshes and checkpoints | Read. A new test has two threads add labels to shared dictionaries. |
 | Filters that leave out old time bins | Read. A run is built and searched with the same bound, so a stale one only slows a lookup. |

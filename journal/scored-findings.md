@@ -96,7 +96,7 @@ The thresholds are in `src/findings/policy.h`, and `tests/finding_rules.py` has 
 
 A scan's score follows its number of targets: 0.8 for a thousand. A beacon's follows its evidence, up to 0.87. It is lower for a large flock, and for a source with many beacons on one port.
 
-What is not new comes last. With a [history](../docs/architecture.md#history), each finding is looked up in the day that begins eight days back, or in the first third of a shorter history. If it is there, it has `seen_before`.
+What is not new comes last. With a [history](../docs/retention.md), each finding is looked up in the day that begins eight days back, or in the first third of a shorter history. If it is there, it has `seen_before`.
 A beacon that began with the stored data also scores less than one that began later.
 
 ### When they appear
@@ -115,7 +115,7 @@ Activity in later bins only, or after a silence as long as the window, is a new 
 
 ### Accuracy
 
-`python3 bench/hunt_accuracy.py` sends the [scenario](../docs/generator.md#other-scenarios) `hunt` to three nodes with a window of 24 hours. Each row is one run.
+`python3 bench/hunt_accuracy.py` sends the [scenario](../docs/benchmark.md#the-generator) `hunt` to three nodes with a window of 24 hours. Each row is one run.
 
 | Data | Listed | Order |
 |---|---|---|

@@ -276,4 +276,3 @@ a new version must come within 90 s. The faults then end, and the cluster must:
 
 One checker for each promise then judges the clients' record against true time. A seed simulates about 40 s, in 0.1 s of one core.
 The simulation does not see data races inside parallel loops, real sockets and files, or the cost of computing, and it does not judge fit.
-[The journal](simulation.md) has what it found.

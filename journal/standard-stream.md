@@ -220,4 +220,4 @@ up to 4G entries an hour, 100G in all, and 1,000 hours. These are its variants:
 | Two cells of a destination share a port | Seldom | 14% |
 
 The fit at rank 32 is about 0.33, and below 0.25 for much of a stream's first hour. A stream of under 20M entries has too few hosts for speed figures.
-[The journal](standard-stream.md#the-census-at-each-size) has other sizes, and the generator's own speed.
+[The census above](#the-census-at-each-size) has other sizes, and the generator's own speed.

@@ -10,7 +10,7 @@ each must be repaired. That holds for layers by *when they were written*. Layers
 ## The design
 
 A checkpoint replaces a region of position and time, where it used to replace a range of positions. The catalog holds the *periods*,
-each saved whole, one *overlay* of all that changed in them since, and the model. [The architecture](../docs/architecture.md#saving) has the steps.
+each saved whole, one *overlay* of all that changed in them since, and the model. [The last section](#a-save-in-060) has the steps.
 These choices were made by reasoning, and the other side was not built:
 
 | Choice | The other side | Why |
@@ -105,7 +105,7 @@ each recorded as soon as it is written (`engine/save/checkpoint_plan.cc`):
 |---|---|---|
 | The model | When eight times its size has been logged, or the cluster is idle | The model before |
 | A period, whole | When it has changed much, as the open bin does. A period that is much of the tensor goes in parts, by tile | That period's older checkpoints |
-| A period, sealed | Once it is quiet, and has about 500,000 cells for each worker. Again if late rows or moves have left an eighth of it outside its workers' files. Never while a disk is short of room | The same |
+| A period, sealed | Once it is quiet, and has about 100,000 cells for each worker. Again if late rows or moves have left an eighth of it outside its workers' files. Never while a disk is short of room | The same |
 | A *lasting* overlay | When a sealed period has many late rows, so that later saves need not repeat them | Older overlays, for that period |
 | The *overlay* | Last, in every save. It has the cells of all other periods that changed since they were last saved | The overlay before, the log, and the periods that have expired |
 

@@ -1,4 +1,4 @@
-"""The rules of docs/findings.md, by brute force, for a cluster that retains all bins.
+"""The rules of journal/scored-findings.md, by brute force, for a cluster that retains all bins.
 
 No destination of a scattered scan may be busy.
 """

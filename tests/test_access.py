@@ -51,7 +51,7 @@ def test_the_promises_hold_over_tls(secured: Cluster, start_trial: StartTrial) -
 def test_a_running_cluster_takes_a_renewed_certificate(
     secured: Cluster, keys: Path, tmp_path: Path, has_authority_key: bool
 ) -> None:
-    """Follows docs/operations.md. A folder that 0.3.0 made has no ca.key."""
+    """Follows docs/access.md. A folder that 0.3.0 made has no ca.key."""
     master = shutil.copytree(keys, tmp_path / "master")
     if not has_authority_key:
         (master / "ca.key").unlink()

@@ -1,4 +1,4 @@
-"""What docs/operations.md says of founding, reboots, `tidecp resume`, and backup and restore."""
+"""What the manual says of founding, reboots, `tidecp resume`, and backup and restore."""
 
 import copy
 import shutil

@@ -8,7 +8,7 @@
 
 namespace tidecp::findings {
 
-// Every threshold and limit of the findings. docs/findings.md gives them as rules.
+// Every threshold and limit of the findings. docs/findings.md outlines the rules.
 struct Policy {
   // A port scan. A busy host, such as a proxy, reaches a few dozen usual ports of one server, so
   // the lowest bar is only for a source that does little else.

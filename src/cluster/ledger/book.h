@@ -30,7 +30,7 @@ using Flaw = std::string_view;
 // A book is one part of the State, and its encoding is its section of a snapshot. It also has an
 // `apply(const Entry&, const Record&)` for each kind of record that changes no other book.
 // It may have a `reach_level6(const State&)`, which is called once, as the cluster does.
-// docs/formats.md says how to add either.
+// docs/contributing.md says how to add a book or a record.
 template <class T>
 concept Book = requires(const T& book, const State& state) {
   { T::kSection } -> std::convertible_to<Section>;

@@ -21,7 +21,7 @@ struct Mark {
   bool operator==(const Mark&) const = default;
 };
 
-// How much of a partition the cluster has. docs/formats.md has its stored form.
+// How much of a partition the cluster has. journal/books.md has its stored form.
 struct Cursor {
   static constexpr int64_t kAllRows = -1;
 

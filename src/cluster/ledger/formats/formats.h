@@ -1,7 +1,7 @@
 #pragma once
 
 // The bytes of control records and snapshots. Each starts with the number of its format.
-// docs/formats.md describes them.
+// docs/formats.md lists them.
 
 #include <functional>
 
