@@ -94,3 +94,5 @@ Fifteen queries by destination, just after that load, took 0.12 to 0.33 s for un
 
 Eight hours showed that an hour of the full feed fits. They cannot show what grows with the hours: the refresh, the surveys, the files that a failover opens, and the disk.
 **Do 90 billion nonzeros hold on the same 63 machines, at a p99 of 2 s in 3 bytes of memory each, and are the stall after a save and the wait for files gone?** Fewer machines of that kind lack the disk.
+
+Two more machines of 8 cores answer two questions that need a disk and cores of their own. **Does one node hold its billions under a real control group? How long does publishing pause in an upgrade from 0.5.0 at a billion nonzeros?**
