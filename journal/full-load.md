@@ -1,7 +1,7 @@
 # Thirty billion nonzeros on 64 cores
 
 [The rehearsal](rehearsal.md) ended with "not yet": the load ran at 2M entries/s, and a node of 8 GB refused at two thirds of its share. This is the run itself.
-[The manual](../docs/performance.md#separate-machines) has its commands and final figures. The machines are virtual, their speeds differ by up to twofold, and each figure is from one run.
+[The manual](figures-of-0.4.0.md#separate-machines) has its commands and final figures. The machines are virtual, their speeds differ by up to twofold, and each figure is from one run.
 
 To save time, the 32 machines had 4 cores and 16 GB, and loaded with all of that. Then each node was restarted on two of the processors, in a control group of 8 GiB.
 The tunnels that carry the machines' traffic could still use the other two, which is kinder than a machine of two cores.

@@ -3,7 +3,7 @@
 ## The problem
 
 The redesign was tuned on one stream at one rank. `bench/workloads.py` runs thirteen other loads on it and on 0.3.0, in turn, so that a
-loss elsewhere shows while it can still be mended. [The manual](../docs/performance.md#other-loads) has the table.
+loss elsewhere shows while it can still be mended. [The manual](figures-of-0.4.0.md#other-loads) has the table.
 
 - **Each rate is fixed, at one that 0.3.0 sustains.** A cluster that falls behind makes fewer and larger rounds, which flatters it. The
   price is that a low rate weighs the fixed costs more: the readers, and rounds that are paced by the clock.

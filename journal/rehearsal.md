@@ -3,7 +3,7 @@
 The full load is 30 billion nonzeros on 32 machines of 2 cores and 8 GB. We ran those machines with 3 billion, and took the two
 things that a tenth hides by themselves: a node's share of the cells, and the full stream's hosts. The machines are virtual, their
 speeds differ by up to twofold, and their traffic goes through tunnels on the same cores. Each figure is from one run.
-[The full load](full-load.md) was run later, and [the manual](../docs/performance.md#separate-machines) has its figures.
+[The full load](full-load.md) was run later, and [the manual](figures-of-0.4.0.md#separate-machines) has its figures.
 
 ## The load stalled
 

@@ -27,7 +27,7 @@ by its share of a profile, by a count, or by programs that ran at the same time.
 Reading TLS records ahead (e6a7708) and waking a loop's helpers by a tree (8260acc) were not measured alone.
 
 Larger tiles, kept pages, the vectors and the fewer wake-ups, together with changes to flushes and loads, took nine machines from 213,000 to 273,000 entries/s a core, and their load
-from 4.3M to 7.2M entries a second. [The manual](../docs/performance.md#a-billion-nonzeros) has the final figures.
+from 4.3M to 7.2M entries a second. [The manual](figures-of-0.4.0.md#a-billion-nonzeros) has the final figures.
 
 ## Page faults
 

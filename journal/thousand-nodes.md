@@ -270,7 +270,7 @@ for the busiest machine. [Fewer hops](router.md#hops-and-fan-out) did not help.
 
 ### 1,000 nodes on 167 machines
 
-This was 0bac034. [The manual](../docs/performance.md#a-thousand-nodes) has the commands and the figures.
+This was 0bac034. [The manual](figures-of-0.4.0.md#a-thousand-nodes) has the commands and the figures.
 
 | The timed load's | Between versions | Beside the rounds |
 |---|---|---|
