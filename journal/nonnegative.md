@@ -125,3 +125,14 @@ On loads of 1M and 2M entries a full refresh's heap rose by up to 26% more than 
 - **A founder of 0.5.0** can neither read nor compute the new kind, so that cluster is signed. A node that was given `--factors nonnegative` then stops and says so.
 - **Flags that name no kind** start a cluster of either kind, so old command lines keep working if the default changes.
 - **A flood on a service's server** can leave a small extra component in a model with columns to spare: the flood's component takes the service's cells of that hour at that server, and a patch holds the hour's others. The fit is exact either way, so no contest removes it.
+
+## The ratios again, before the release
+
+The manual's main ratios were measured once more at c23b973b, on one node of `tidecp up` at rank 32. Each is the exact fit of the idle cluster after one load, by `ingest` or by `generate --entries 2M --seed 21`.
+
+| Data | Signed | Nonnegative | Ratio |
+|---|---|---|---|
+| one-host-72h | 0.2152 | 0.2098 | 0.975 |
+| three-hosts-labelled | 0.2422 | 0.2387 | 0.986 |
+| `drift` | 0.2322 | 0.2176 | 0.937 |
+| `hot-destination` | 0.2910 | 0.2897 | 0.996 |
