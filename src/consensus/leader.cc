@@ -106,8 +106,7 @@ bool Leader::step() {
   if (done_) return false;
   advance();
   replica_.has_own_tail = replica_.has_own_tail || established();
-  has_seated_majority_ = has_seated_majority_ ||
-                         (established() && agreed([](const Peer&) { return 1; }, kOnlySound) > 0);
+  has_seated_voters_ = has_seated_voters_ || !awaits_seats();
   const bool beats = now >= wake_at();
   const bool heartbeat =
       beats && (now >= heartbeat_at_ + timing_.heartbeat || confirmed_beat_ < beat_);
@@ -142,6 +141,19 @@ bool Leader::step() {
   return !replica_.disk_lags() && keeps_its_quorum();
 }
 
+// A bare majority of sound voters may be split by the bad links, and then elects nobody.
+bool Leader::awaits_seats() const {
+  if (!established() || agreed([](const Peer&) { return 1; }, kOnlySound) == 0) return true;
+  return replica_.now < elected_at_ + kPatiencesToSeat * timing_.patience &&
+         std::ranges::any_of(
+             replica_.log.members(),
+             [this](const Member& member) {
+               const Peer& peer = peers_.at(member.id);
+               return member.voter && peer.voice && peer.voice->as(member) != Soundness::kSound &&
+                      replica_.now < peer.heard + timing_.patience;
+             });
+}
+
 // While seats await every voter, one bad link must not cost the election, which needed them all
 // too. A leader that is not sound yet bears with stalls on all its links: its entries have made its
 // log the best, so it would only be elected again.
@@ -154,7 +166,7 @@ bool Leader::keeps_its_quorum() const {
         const Peer& peer = peers_.at(member.id);
         return is_responsive(peer) || (is_patient && replica_.now < peer.heard + timing_.patience);
       });
-  return !has_seated_majority() && responsive > count_voters(replica_.log.members()) / 2 &&
+  return !has_seated_voters() && responsive > count_voters(replica_.log.members()) / 2 &&
          replica_.now < elected_at_ + kPatiencesToSeat * timing_.patience;
 }
 

@@ -24,9 +24,9 @@ class Leader {
   // needed any longer.
   bool established() const { return replica_.commit >= first_index_ && !mandate_ && !done_; }
 
-  // Whether a majority has also said that it is sound. Until then, another election would again
-  // need every voter.
-  bool has_seated_majority() const { return has_seated_majority_; }
+  // Whether the voters have also said that they are sound: a majority, and for a while all that
+  // answer. Until then, another election might again need those with bad links.
+  bool has_seated_voters() const { return has_seated_voters_; }
 
   // These need established(), and throw kBusy or kInvalid without effect.
   Index propose(Bytes record);
@@ -62,6 +62,7 @@ class Leader {
 
   using Measure = absl::FunctionRef<uint64_t(const Peer&)>;
   uint64_t agreed(Measure value, uint64_t floor) const;
+  bool awaits_seats() const;
   bool needs_seat(NodeId id, const Peer& peer) const;
   std::optional<Welcome> welcome_for(NodeId id, const Peer& peer) const;
   bool keeps_its_quorum() const;
@@ -88,7 +89,7 @@ class Leader {
   std::map<NodeId, Peer> peers_;
   Index newest_welcome_ = 0;
 
-  bool has_seated_majority_ = false;
+  bool has_seated_voters_ = false;
   bool done_ = false;  // It steps down at its next step.
 
   // Boots that are not sound add up to every voter only if all were alive at one moment. So they

@@ -132,6 +132,23 @@ TEST_F(RaftTest, APowerLossWithAMinorityOfBadDisksLosesNothing) {
   for (NodeId id = 0; id < 5; ++id) EXPECT_TRUE(holds(id, "acknowledged"));
 }
 
+// If it stepped down, nodes 2 to 4 would be a majority that can elect nobody.
+TEST_F(RaftTest, TheFirstLeaderAfterARebootBearsAStallUntilAllAreSound) {
+  found(5);
+  reboot({0, 1, 2, 3, 4});
+  filter_ = [this](NodeId, Envelope& envelope) {
+    return envelope.to != 4 || !raft(0).leading() || !raft(0).leading()->established();
+  };
+  elect(0, {});
+  cluster_->run(1s);
+  ASSERT_TRUE(raft(3).caught_up() && !raft(4).caught_up());
+  side_ = {0, 1};
+  cluster_->run(3s);
+  EXPECT_NE(raft(0).leading(), nullptr);
+  cluster_->run(10s);
+  EXPECT_EQ(raft(0).leading(), nullptr);
+}
+
 TEST_F(RaftTest, AVoterThatCountsAndNeverVotesBlocksNoElection) {
   found(3);
   filter_ = [](NodeId from, Envelope& envelope) {

@@ -12,6 +12,7 @@ constexpr Duration kDirectFor = 10s;
 constexpr Duration kDescentGap = 200ms;
 constexpr Duration kAgreedFor = 1s;
 constexpr Duration kUsualWait = 5s;
+constexpr Duration kHelpsFor = 15s;
 constexpr size_t kMostCopies = 8;
 constexpr size_t kMostCopiesInWideStep = 32;
 constexpr size_t kMostCopiedBytes = 64 << 10;
@@ -43,6 +44,11 @@ struct Spread {
   Append append;
   std::vector<NodeId> followers;
 };
+
+bool names_unsound_voters(const Canvass& canvass) {
+  const std::optional<Shortfall>& voters = canvass.shortfall;
+  return voters && !(voters->unproven.empty() && voters->damaged.empty());
+}
 
 }  // namespace
 
@@ -80,6 +86,9 @@ void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
            contact.carrier = back.carrier;
            // A copied reply must not ask for copies, or two peers would keep each other copying.
            if (!kIsReply<Messages>) contact.asked_round_at = rpc_.env().now();
+           if constexpr (std::is_same_v<Messages, Canvass>) {
+             heard_of_unsound_ |= names_unsound_voters(stamped.inner);
+           }
          } else if (kIsReply<Messages>) {
            contact.unanswered_since.reset();
          }
@@ -152,9 +161,17 @@ void Relay::send_copies(const Members& members, NodeId to, const Any& message, s
   }
 }
 
+// A sound node waits with those that are not, since it may have the only log that can win. It does
+// not begin to while it knows a leader, or one deaf node would keep all the others copying.
+bool Relay::awaits_quorum(Raft& raft) {
+  const Time now = rpc_.env().now();
+  if (std::exchange(heard_of_unsound_, false) && !raft.leader()) helps_until_ = now + kHelpsFor;
+  return !raft.caught_up() || now < helps_until_ ||
+         (raft.leading() && !raft.leading()->has_seated_voters());
+}
+
 void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
-  const bool waits =
-      !raft.caught_up() || (raft.leading() && !raft.leading()->has_seated_majority());
+  const bool waits = awaits_quorum(raft);
   if (waiting_since_ && !waits) {
     for (Contact& contact : contacts_) contact = {contact.asked_round_at};
   }

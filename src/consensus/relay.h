@@ -57,6 +57,7 @@ class Relay {
   template <class Any>
   void send_copies(const Members& members, NodeId to, const Any& message, size_t count);
   size_t copies_for_each(const Raft& raft, std::span<const Envelope> envelopes);
+  bool awaits_quorum(Raft& raft);
   void show_descent(NodeId to);
   std::vector<std::optional<NodeId>> choose_relays(const Leader& leader, const Members& members);
 
@@ -70,7 +71,9 @@ class Relay {
   Receiver receiver_;
   std::vector<Time> direct_until_ = std::vector<Time>(kMaxNodes);  // On the leader, by follower.
 
-  std::optional<Time> waiting_since_;  // For a quorum that makes this node sound.
+  bool heard_of_unsound_ = false;  // In a copy of a canvass, since the last step.
+  Time helps_until_ = Time::min();
+  std::optional<Time> waiting_since_;  // For a quorum that makes the voters sound.
   std::vector<Contact> contacts_ = std::vector<Contact>(kMaxNodes);  // By peer.
 
   // Acks go back the way that this leader's last Append came.

@@ -147,6 +147,25 @@ TEST_F(Reboots, NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
   }
 }
 
+// Only nodes 0 and 1 have the last entries, and they need node 2, which only the rebooted node 3
+// can link them to.
+TEST_F(Reboots, SoundNodesWithTheBestLogGoRoundCutLinksForThoseThatAreNot) {
+  found(5);
+  const NodeId leader = cluster().leader().value();
+  const auto node = [&](NodeId place) { return NodeId((leader + place) % 5); };
+  for (const NodeId place : {3, 4}) cluster().stop(node(place), true);
+  for (const NodeId ahead : {0, 1}) {
+    for (const NodeId behind : {2, 4}) {
+      world().fabric().cut(node(ahead), node(behind));
+      world().fabric().cut(node(behind), node(ahead));
+    }
+  }
+  EXPECT_TRUE(cluster().ask(leader, [](node::Node& it) { it.ledger().propose(ledger::Unpin{}); }));
+  for (const NodeId place : {3, 4}) cluster().start(node(place));
+  demand_progress(cluster(), clients(), {node(3)});
+  world().fabric().heal();
+}
+
 TEST_F(Reboots, CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster) { reboot_with_cut_links(5); }
 
 TEST_F(Reboots, CutLinksOnlyDelayAClusterWhicheverNodesAreStillHeard) {
