@@ -16,7 +16,7 @@ def found_anew(cluster: Cluster, node: Node) -> None:
     node.wipe()
     node.set_flag("--peers", f"127.0.0.1:{node.argv[node.argv.index('--peer-port') + 1]}")
     node.start()
-    eventually("a founding", lambda: cluster.transport.request("POST", f"{node.url}/v1/cluster/init").status == 200)
+    cluster.found(node)
 
 
 def resume(cluster: Cluster) -> None:

@@ -235,8 +235,7 @@ class HostCluster(Cluster):
         peers = ",".join(f"{address}:{PEER_PORT}" for address in ADDRESSES[: self._size])
         for _ in range(self._size):
             self._start("--peers", peers)
-        init = f"{self.urls[0]}/v1/cluster/init"
-        eventually("the cluster to be founded", lambda: self.transport.request("POST", init).status == 200 or None)
+        self.found(self.nodes[0])
         self.await_repair()
 
     def join(self, replaces: int | None = None) -> Host:

@@ -202,6 +202,15 @@ class Cluster:
         listed = json.loads(listing.read_text())["nodes"]
         self.nodes = [Node(node["url"], Path(node["dir"]), node["argv"], node["pid"]) for node in listed]
 
+    def found(self, node: Node) -> None:
+        """A request that gets no answer or a 503 may still found the cluster. The next then gets 409."""
+        url = f"{node.url}/v1/cluster/init"
+        first = self.transport.request("POST", url)
+        assert first.status != 409, first.text
+        eventually(
+            "a founding", lambda: first.status == 200 or self.transport.request("POST", url).status in (200, 409)
+        )
+
     def down(self, number: signal.Signals = signal.SIGTERM) -> int:
         """Signals `up`, and returns its exit status."""
         assert self._up
