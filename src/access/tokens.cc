@@ -9,6 +9,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/named.h"
 
 namespace tidecp::access {
 namespace {
@@ -22,14 +23,7 @@ std::string_view name_of(Role role) { return kRoles.at(static_cast<size_t>(role)
 
 std::string_view name_of(Standing standing) { return kStandings.at(static_cast<size_t>(standing)); }
 
-Role role_named(std::string_view name) {
-  const auto* const found = std::ranges::find(kRoles, name);
-  if (found == kRoles.end()) {
-    throw Error(Code::kInvalid, "role must be one of {}, not '{:.40}'", fmt::join(kRoles, ", "),
-                name);
-  }
-  return static_cast<Role>(found - kRoles.begin());
-}
+Role role_named(std::string_view name) { return named<Role>("role", kRoles, name); }
 
 // The audit log calls the holder of a token file by that file's name.
 void check_name(std::string_view name) {

@@ -7,6 +7,8 @@
 #include "cluster/ledger/restoration.h"
 #include "engine/attempt/tasks.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::backup {
 namespace {
 

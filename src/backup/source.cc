@@ -5,6 +5,8 @@
 #include "cluster/ledger/formats/formats.h"
 #include "cluster/ledger/restoration.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::backup {
 namespace {
 

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/bytes.h"
 #include "base/wire.h"
 #include "consensus/upgrade.h"
+#include "env/numbered_files.h"
 
 namespace tidecp::consensus {
 namespace {
@@ -98,18 +98,6 @@ std::string generation_name(uint64_t generation) {
   return fmt::format("{}{}", kGenerationPrefix, generation);
 }
 
-// There are several only if a backup was copied over the folder.
-std::vector<uint64_t> marked_generations(Disk& disk) {
-  std::vector<uint64_t> generations;
-  for (const std::string& name : disk.list()) {
-    if (!name.starts_with(kGenerationPrefix)) continue;
-    uint64_t generation = 0;
-    std::from_chars(name.data() + kGenerationPrefix.size(), name.data() + name.size(), generation);
-    if (name == generation_name(generation)) generations.push_back(generation);
-  }
-  return generations;
-}
-
 // Running out of room is no reason to fail a write that is durable.
 void unless_full(absl::FunctionRef<void()> body) {
   try {
@@ -142,7 +130,8 @@ Write Storage::load() {
   env_.disk().sync_names();
 
   uint64_t marked_generation = 0;
-  for (const uint64_t generation : marked_generations(env_.disk())) {
+  // There are several only if a backup was copied over the folder.
+  for (const uint64_t generation : numbered_files(env_.disk(), kGenerationPrefix)) {
     marked_generation = std::max(marked_generation, generation);
   }
   // A folder that has run at another path meanwhile is ahead of the witness of this one.
@@ -250,7 +239,7 @@ void Storage::mark_generation() {
   Disk& disk = env_.disk();
   const std::string name = generation_name(generation_);
   unless_full([&] {
-    const std::vector<uint64_t> earlier = marked_generations(disk);
+    const std::vector<uint64_t> earlier = numbered_files(disk, kGenerationPrefix);
     if (earlier.empty()) disk.open(name);
     for (const uint64_t generation : earlier) disk.rename(generation_name(generation), name);
   });

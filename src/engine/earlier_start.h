@@ -16,6 +16,7 @@ struct EarlierStart {
 // Returns nothing if some member `has_share` of the latest version, or if none of its rows are
 // lost, or if no earlier version will do.
 std::optional<EarlierStart> find_earlier_start(const Attempt& attempt, Team& team,
-                                               const ledger::Published& latest, bool has_share);
+                                               const ledger::Published& latest,
+                                               bool has_share) LOCKED;
 
 }  // namespace tidecp::engine

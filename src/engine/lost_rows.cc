@@ -17,7 +17,7 @@ constexpr size_t kFetchesAtOnce = 4;
 // Collective. Whether that version was computed by another release, whose nodes now stand by. They
 // still serve its rows and cells, but no message asks them for its summary.
 bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& latest) {
-  return team.agree(locked(attempt.env(), [&] {
+  return team.agree(locked(attempt.env(), [&]() LOCKED {
     return ledger::standbys(attempt.state()).count_in(fragments::NodeSet(*latest.workers)) > 0;
   }));
 }
@@ -30,14 +30,16 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
   versions::Location location = latest.location();
-  location.is_unwanted = [&] { return attempt.abandoned(); };  // The next waits for this node.
+  location.is_unwanted = [&]() LOCKED {
+    return attempt.abandoned();
+  };  // The next waits for this node.
   location.is_away = [&](NodeId node) {
     return !std::ranges::binary_search(*attempt.workers, node);
   };
   const std::vector<std::pair<NodeId, std::vector<Range>>> owners(by_owner.begin(), by_owner.end());
   std::vector<std::optional<factors::Rows>> fetched(owners.size());
   const auto fetch = [&](size_t task) {
-    attempt.env().locked([&] {
+    attempt.env().locked([&]() LOCKED {
       for (size_t i = task; i < owners.size(); i += kFetchesAtOnce) {
         const auto& [owner, ranges] = owners[i];
         try {
@@ -134,7 +136,7 @@ void begin_watch(Share& share) {
 }  // namespace
 
 cp::ComponentId least_new_id(const Attempt& attempt) {
-  return locked(attempt.env(), [&] { return attempt.state().versions.least; });
+  return locked(attempt.env(), [&]() LOCKED { return attempt.state().versions.least; });
 }
 
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 #include "engine/jobs/workshop.h"
 #include "engine/lost_rows.h"
 #include "engine/replay.h"
@@ -75,7 +75,7 @@ std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, const ledge
 std::optional<Job<bool>> send_rows(const Attempt& attempt, const ledger::Published& latest,
                                    const fragments::NodeSet& survivors, const cp::Model& model) {
   if (!model.summary.accounts.trusted() || cp::is_inherited(model.summary)) return std::nullopt;
-  return locked(attempt.env(), [&] {
+  return locked(attempt.env(), [&]() LOCKED {
     versions::Holder& holder = attempt.site.holder;
     if (survivors.contains(attempt.self())) {
       holder.coded().resume(attempt.row_code, attempt.heirs->size(),
@@ -106,7 +106,8 @@ OldPeriods::Needed needed_now(const Attempt& attempt, Team& team, const ledger::
 bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
                const ledger::Catalog& saved, Share& share) {
   if (!share.old_periods.has_cold()) return false;
-  const auto counts = locked(attempt.env(), [&] { return attempt.state().batches.counts; });
+  const auto counts =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().batches.counts; });
   const auto passes = [&] {
     const CellTotals found = share.old_periods.total(team, share.store);
     return team.agree(have_same_cells(published, found, attempt.settings, counts));
@@ -223,9 +224,9 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);
   const std::vector<Range> lost = lost_ranges(*latest->placement, plan.survivors);
-  const std::vector<Range> adopted = ledger::intersection(owned, lost);
+  const std::vector<Range> adopted = intersection(owned, lost);
 
-  const auto saved = locked(attempt.env(), [&] {
+  const auto saved = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     const ledger::Catalog& catalog = attempt.state().catalog;
     if (team.is_root() && !lost.empty()) {
@@ -234,7 +235,8 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     }
     return ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start};
   });
-  const bool ahead = locked(attempt.env(), [&] { return attempt.state().is_saved_ahead(); });
+  const bool ahead =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().is_saved_ahead(); });
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   const Time started_at = attempt.env().now();
@@ -266,7 +268,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
   share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);
   if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
-  if (sending) attempt.env().locked([&] { sending->take(attempt); });
+  if (sending) attempt.env().locked([&]() LOCKED { sending->take(attempt); });
   return share;
 }
 

@@ -75,7 +75,8 @@ Offer make_offer(const ledger::Catalog& catalog, uint64_t most_entries,
 }
 
 // Each stripe that nobody offers goes to the member that has the least to read.
-Plan make_plan(const Attempt& attempt, const Stretch& stretch, std::span<const Offer> offers) {
+Plan make_plan(const Attempt& attempt, const Stretch& stretch,
+               std::span<const Offer> offers) LOCKED {
   const ledger::Catalog& catalog = attempt.state().catalog;
   using Load = std::pair<uint64_t, uint32_t>;
   std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
@@ -110,7 +111,8 @@ Plan make_plan(const Attempt& attempt, const Stretch& stretch, std::span<const O
 
 // Collective. Each member spreads its own reading evenly over the steps, oldest first.
 std::vector<Reading> plan_readings(const Attempt& attempt, Team& team, const Stretch& stretch,
-                                   std::span<const Range> ranges, std::optional<Key> window_start) {
+                                   std::span<const Range> ranges,
+                                   std::optional<Key> window_start) LOCKED {
   const ledger::Catalog& catalog = attempt.state().catalog;
   attempt.wait_until(kNever, [&] { return catalog.last() >= stretch.through; });
   std::vector<DeliveryLog::Excerpt> excerpts =
@@ -141,7 +143,7 @@ std::vector<Reading> plan_readings(const Attempt& attempt, Team& team, const Str
 }
 
 // An excerpt that the disk has lost is made up for by its stripes.
-std::vector<Fetched> fetch(const Attempt& attempt, Reading reading) {
+std::vector<Fetched> fetch(const Attempt& attempt, Reading reading) LOCKED {
   std::vector<Fetched> parts;
   for (const DeliveryLog::Excerpt& excerpt : reading.excerpts) {
     try {
@@ -162,8 +164,9 @@ std::vector<Fetched> fetch(const Attempt& attempt, Reading reading) {
 void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
             std::span<const Range> ranges, absl::FunctionRef<void()> await_store, Share& share) {
   Env& env = attempt.env();
-  std::vector<Reading> readings = locked(
-      env, [&] { return plan_readings(attempt, team, stretch, ranges, share.window_start); });
+  std::vector<Reading> readings = locked(env, [&]() LOCKED {
+    return plan_readings(attempt, team, stretch, ranges, share.window_start);
+  });
   const size_t steps = readings.size();
   std::vector<std::vector<Fetched>> stripes(steps);
   std::vector<std::vector<tensor::Entries>> entries(steps);
@@ -180,7 +183,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   };
   const std::array<Stage, 3> stages{
       [&](size_t i) {
-        stripes[i] = locked(env, [&] { return fetch(attempt, std::move(readings[i])); });
+        stripes[i] = locked(env, [&]() LOCKED { return fetch(attempt, std::move(readings[i])); });
       },
       [&](size_t i) {
         entries[i] =

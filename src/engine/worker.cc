@@ -8,6 +8,8 @@
 #include "engine/loop/rounds.h"
 #include "engine/recovery.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::engine {
 namespace {
 

@@ -1,1 +1,2 @@
 tidecp_folder(env USES base)
+target_compile_options(env INTERFACE -Wthread-safety) # See env.h.

@@ -18,7 +18,21 @@
 #include "base/lineage.h"
 #include "base/types.h"
 
+// The compiler checks the lock in code that runs without it by default, such as the services and
+// the engine's loop. There a field that needs the lock is GUARDED, and only a function or a lambda
+// that is marked LOCKED may use it, or call another that is.
+#define GUARDED __attribute__((guarded_by(::tidecp::node_lock)))
+#define LOCKED __attribute__((requires_capability(::tidecp::node_lock)))
+
+// Begins a source file of tasks, all of whose functions are called under the lock. It is not
+// checked.
+#define FILE_RUNS_LOCKED _Pragma("clang diagnostic ignored \"-Wthread-safety-analysis\"")
+
 namespace tidecp {
+
+// The name by which the compiler knows the lock of whichever node is running.
+inline constexpr struct [[clang::capability("lock")]] LockName {
+} node_lock;
 
 // Thrown out of a waiting call when a simulated node is stopped. Never catch it.
 struct Stopped {};
@@ -246,7 +260,7 @@ auto unlocked(Env& env, Body body) {
 template <class Body>
 auto locked(Env& env, Body body) {
   std::optional<decltype(body())> result;
-  env.locked([&] { result.emplace(body()); });
+  env.locked([&]() LOCKED { result.emplace(body()); });
   return *std::move(result);
 }
 

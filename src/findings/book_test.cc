@@ -164,7 +164,7 @@ TEST_F(BookTest, TellsOfACallerThatTakesThePlaceOfAnother) {
   };
   survey(called_by(0));
   EXPECT_THAT(survey(called_by(1), {}, {std::vector<Key>()}), ElementsAre("grew 1"));
-  EXPECT_THAT(last_growth().src.first, ElementsAre(ipv4(mix(2000))));
+  EXPECT_THAT(last_growth().src.first, ElementsAre(ipv4(static_cast<uint32_t>(mix(2000)))));
   EXPECT_THAT(survey(called_by(1)), IsEmpty());
 }
 

@@ -52,7 +52,7 @@ Traffic step_of(uint32_t step) {
   for (uint32_t i = 0; i < 3; ++i)
     traffic.add(ipv4(random()), ipv4(mix(201 + random() % 2)), 80, 0);
   if (step % 7 == 6) traffic.add(ipv4(100 + step / 7), ipv4(mix(200 + step / 14)), 443, 3, 50);
-  if (step > 24) traffic.add(ipv4(random()), ipv4(mix(300)), 443, hour);
+  if (step > 24) traffic.add(ipv4(random()), ipv4(static_cast<uint32_t>(mix(300))), 443, hour);
   for (uint32_t i = 0; i < 8; ++i) {
     traffic.add(kAttacker, kVictim, 8 * step + i, hour);
     traffic.add(ipv4(500 + step), ipv4(7), 8 * step + i, hour);
@@ -113,7 +113,7 @@ TEST(Census, ReadsOnlyAFewPagesOfSealedHoursForASmallChange) {
   const Surveyed in_pieces = surveyor.survey_all(team, store, {}, {.piece_cells = 5000});
   const uint64_t all = take_read_bytes();
   Traffic late;
-  late.add(ipv4(mix(1)), ipv4(mix(1001)), 443, 2);
+  late.add(ipv4(static_cast<uint32_t>(mix(1))), ipv4(static_cast<uint32_t>(mix(1001))), 443, 2);
   const tensor::Cells changes = store.apply(late.entries, 1);
   take_read_bytes();
   EXPECT_EQ(sorted(surveyor.survey_all(team, store, {}, {}, &changes)), sorted(in_pieces));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/named.h"
+
 namespace tidecp::findings {
 namespace {
 
@@ -19,14 +21,7 @@ constexpr size_t kNoteBytes = 80;
 
 std::string_view name_of(Status status) { return kStatusNames.at(static_cast<size_t>(status)); }
 
-Status status_named(std::string_view name) {
-  const auto* const found = std::ranges::find(kStatusNames, name);
-  if (found == kStatusNames.end()) {
-    throw Error(Code::kInvalid, "status must be one of {}, not '{:.40}'",
-                fmt::join(kStatusNames, ", "), name);
-  }
-  return static_cast<Status>(found - kStatusNames.begin());
-}
+Status status_named(std::string_view name) { return named<Status>("status", kStatusNames, name); }
 
 bool Case::shows(const Decision& decision) const {
   const Note& note = decision.note;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 #include "intake/stripe_format.h"
 
 namespace tidecp::history {
@@ -62,7 +62,7 @@ Archive::Archive(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& log,
       policy_(policy) {}
 
 void Archive::start() {
-  env_.spawn([this] {
+  env_.spawn([this]() LOCKED {
     for (;; env_.sleep(1s)) {
       contents_.drop_unused_since(env_.now() - policy_.cache_life);
       files_.drop_unused_since(env_.now() - policy_.cache_life);
@@ -155,7 +155,7 @@ void Archive::add_to(tensor::CellStore& store, const HistoryView& view, tensor::
   };
   const std::vector<Range> ranges = joined_ranges(store);
   for (const Range range : ranges) scan({.packs = view.packs}, {range}, add);
-  const auto part_at = [&](Position at) { return ledger::contains(ranges, at) ? 0U : 1U; };
+  const auto part_at = [&](Position at) { return contains(ranges, at) ? 0U : 1U; };
   for (const ledger::LateStripe& late : view.late) {
     read_rows(late, [&](const tensor::Entries& rows) {
       return add(rows.scatter(1, store.atom(), part_at).front());
@@ -165,7 +165,7 @@ void Archive::add_to(tensor::CellStore& store, const HistoryView& view, tensor::
 }
 
 void Archive::read_rows(const ledger::LateStripe& late, Visitor visitor) {
-  const Bytes bytes = locked(env_, [&] { return log_.read(late.stripe.receipt, 0); });
+  const Bytes bytes = locked(env_, [&]() LOCKED { return log_.read(late.stripe.receipt, 0); });
   for (const BytesView batch : intake::unpack_stripe(bytes, late.stripe)) {
     auto rows = wire::decode<tensor::Entries>(batch);
     rows.keep_times(late.times.first, late.times.last);
@@ -175,7 +175,7 @@ void Archive::read_rows(const ledger::LateStripe& late, Visitor visitor) {
 
 // The file has all of the stripe's rows before the window, so that it serves any view.
 std::shared_ptr<const sealed::Reader> Archive::file_of(const ledger::LateStripe& late) {
-  const auto span = locked(env_, [&] { return ledger_.state().history.span; });
+  const auto span = locked(env_, [&]() LOCKED { return ledger_.state().history.span; });
   const uint64_t end = std::max(late.times.last.low + 1, span ? span->end : 0);
   return files_.get({late.stripe.receipt.id, end}, [&] {
     tensor::CellStore store = empty_store();
@@ -205,7 +205,7 @@ std::vector<KeptModel> Archive::models(const HistoryView& view) {
 }
 
 tensor::CellStore Archive::empty_store(Range range) const {
-  const ledger::Founding founding = locked(env_, [&] { return ledger_.state().founding; });
+  const ledger::Founding founding = locked(env_, [&]() LOCKED { return ledger_.state().founding; });
   tensor::CellStore store(founding.settings->schema.modes(), founding.settings->values,
                           founding.atom);
   store.recut(divide(range, kTilesPerStore));

@@ -23,7 +23,7 @@ class Archive {
 
   // Exactly that version's history, which any node can read for as long as the pointer lives. It
   // needs the lock. It may throw kGone for any version but the latest.
-  std::shared_ptr<const ledger::HistoryView> hold(const ledger::Published& version);
+  std::shared_ptr<const ledger::HistoryView> hold(const ledger::Published& version) LOCKED;
 
   // The rest run without the lock. This visits each nonzero that passes once, in no set order.
   // After each file it also makes a visit with no cells, so that the visitor can give up in time.
@@ -47,13 +47,13 @@ class Archive {
   bool scan(const ledger::HistoryView& view, const sealed::Filter& filter, Visitor visitor);
   void read_rows(const ledger::LateStripe& late, Visitor visitor);
   std::shared_ptr<const sealed::Reader> file_of(const ledger::LateStripe& late);
-  void report_holds();
-  void free_folded();
+  void report_holds() LOCKED;
+  void free_folded() LOCKED;
 
   Env& env_;
   const NodeId self_;
-  ledger::Ledger& ledger_;
-  fragments::Store& log_;
+  ledger::Ledger& ledger_ GUARDED;
+  fragments::Store& log_ GUARDED;
   objects::Store& objects_;
   const Policy policy_;
 
@@ -63,10 +63,10 @@ class Archive {
     uint64_t as_of = 0;
     Time since;
   };
-  std::deque<Hold> holds_;
+  std::deque<Hold> holds_ GUARDED;
 
   // At each of some recent times, the index at which a stripe had last been folded.
-  std::deque<std::pair<Time, uint64_t>> last_folded_;
+  std::deque<std::pair<Time, uint64_t>> last_folded_ GUARDED;
 
   Cache<fragments::ObjectId, Contents> contents_{env_, policy_.cache_bytes / 8};
   Cache<Place, sealed::Reader> files_{env_, policy_.cache_bytes};

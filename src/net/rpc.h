@@ -96,7 +96,7 @@ class Rpc {
   // real machine. Other requests queue, and past a bound their callers get kBusy.
   template <class Request, class Handler>
   void serve(Handler handler, size_t tasks = 4) {
-    add_service(Request::kKind, tasks, 1, [this, handler](std::span<const Incoming> one) {
+    add_service(Request::kKind, tasks, 1, [this, handler](std::span<const Incoming> one) LOCKED {
       const auto reply = handler(one[0].from, wire::decode_message<Request>(one[0].request.view()));
       answer(one[0], wire::encode<typename Request::Reply>(reply));
     });

@@ -34,9 +34,10 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
       readiness_(readiness),
       changes_(env_, rpc.self(), "changes", kChangesBytes),
       queries_(env_, rpc.self(), "queries", kQueriesBytes) {
-  rpc.serve<AwaitRecord>([this](NodeId, const AwaitRecord& wanted) {
-    return ledger_.wait_until(env_.now() + kSpreadPatience,
-                              [&] { return ledger_.consensus().applied_index() >= wanted.index; });
+  rpc.serve<AwaitRecord>([this](NodeId, const AwaitRecord& wanted) LOCKED {
+    return ledger_.wait_until(env_.now() + kSpreadPatience, [&]() LOCKED {
+      return ledger_.consensus().applied_index() >= wanted.index;
+    });
   });
   rpc.serve<SelectAudit>(
       [this](NodeId, const SelectAudit& request) {
@@ -47,18 +48,14 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
       /*tasks=*/1);
 }
 
-AccessService::KnownTokens AccessService::known_tokens() {
+// Ledger::shown_tokens() needs no lock.
+[[clang::no_thread_safety_analysis]] AccessService::KnownTokens AccessService::known_tokens() {
   const ledger::Ledger::ShownTokens shown = ledger_.shown_tokens();
   return {shown.named, shown.confirmed_at ? env_.now() - *shown.confirmed_at : Duration::max()};
 }
 
-void AccessService::insist_on_level() const {
-  if (ledger_.state().roster.protocol() < kLevel6)
-    throw Error(Code::kUnavailable, "this begins once every node has been upgraded");
-}
-
 Shared<access::Tokens> AccessService::tokens() {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_quorum();
     ledger_.confirm();
     return ledger_.state().tokens.named;
@@ -66,7 +63,7 @@ Shared<access::Tokens> AccessService::tokens() {
 }
 
 Shared<access::Tokens> AccessService::change_tokens(const ledger::Record& change) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_quorum();
     const uint64_t index = ledger_.propose(change);
     const Shared<access::Tokens> changed = ledger_.state().tokens.named;
@@ -84,7 +81,7 @@ Shared<access::Tokens> AccessService::change_tokens(const ledger::Record& change
 void AccessService::log(Series series, const access::Request& request) {
   const bool is_change = series == Series::kChanges;
   try {
-    env_.locked([&] { (is_change ? changes_ : queries_).append(request, is_change); });
+    env_.locked([&]() LOCKED { (is_change ? changes_ : queries_).append(request, is_change); });
   } catch (const Error& error) {
     spdlog::error("the audit log lacks {} {:.1000} by {}: {}", request.method, request.target,
                   request.who, error.what());
@@ -92,9 +89,9 @@ void AccessService::log(Series series, const access::Request& request) {
 }
 
 AccessService::AuditPage AccessService::audit(const access::Selection& selection) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
-    insist_on_level();
+    readiness_.insist_on_upgrade("named tokens and the audit log");
     const auto ids = std::views::keys(ledger_.state().roster.members);
     const std::vector<NodeId> members(ids.begin(), ids.end());
     std::set<NodeId> absent(members.begin(), members.end());

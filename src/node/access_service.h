@@ -18,14 +18,12 @@ class AccessService final : public serve::AccessService {
   AuditPage audit(const access::Selection& selection) override;
 
  private:
-  void insist_on_level() const;
-
-  net::Rpc& rpc_;
+  net::Rpc& rpc_ GUARDED;
   Env& env_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
-  access::AuditLog changes_;
-  access::AuditLog queries_;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
+  access::AuditLog changes_ GUARDED;
+  access::AuditLog queries_ GUARDED;
 };
 
 }  // namespace tidecp::node

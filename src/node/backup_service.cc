@@ -6,9 +6,8 @@ namespace tidecp::node {
 
 BackupService::BackupService(const engine::Site& site, Readiness& readiness)
     : site_(site), readiness_(readiness), restorer_(site) {
-  site.log.also_keep([&site](fragments::ObjectId object) {
-    return site.ledger.state().backups.holds_in_log(object);
-  });
+  site.log.also_keep([&site](fragments::ObjectId object)
+                         LOCKED { return site.ledger.state().backups.holds_in_log(object); });
 }
 
 void BackupService::start() {
@@ -27,7 +26,7 @@ Bytes BackupService::answer_as(std::string_view path, BytesView body) {
   } catch (const Error& error) {
     throw Error(Code::kInvalid, "{}", error.what());
   }
-  return backup::pack(locked(site_.rpc.env(), [&]() -> typename Request::Reply {
+  return backup::pack(locked(site_.rpc.env(), [&]() LOCKED -> typename Request::Reply {
     readiness_.await_arrival();
     if constexpr (requires { backup::answer(site_, request); }) {
       return backup::answer(site_, request);

@@ -19,8 +19,8 @@ class BackupService final : public serve::BackupService {
   Bytes answer_as(std::string_view path, BytesView body);
 
   const engine::Site& site_;
-  Readiness& readiness_;
-  backup::Restorer restorer_;
+  Readiness& readiness_ GUARDED;
+  backup::Restorer restorer_ GUARDED;
 };
 
 }  // namespace tidecp::node

@@ -10,7 +10,7 @@ constexpr size_t kNamesAtOnce = 10'000;  // Under the lock.
 void BatchService::check_memory(const std::string& producer, uint64_t seq, size_t held,
                                 size_t total) {
   const intake::Reading reading{.held = held, .total = total, .limit = memory_limit_bytes_};
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     if (!reading.never_fits() && reading.fits(env_.memory_bytes())) return;
     readiness_.await_intake();
     intake_.check_unread({producer, seq}, reading);
@@ -20,10 +20,10 @@ void BatchService::check_memory(const std::string& producer, uint64_t seq, size_
 serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t seq,
                                          tensor::Entries entries,
                                          std::optional<ledger::CursorMove> move, Packed packed) {
-  const auto [times_matter, schema] = locked(env_, [&] {
+  const auto [times_matter, schema] = locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     if (move) {
-      insist_on_level6();
+      readiness_.insist_on_upgrade("cursors");
       move->taken_after = ledger_.state().latest_version();
     }
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
@@ -33,13 +33,13 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
       schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
   schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
-  const auto horizon = locked(env_, [&] { return window_.horizon(times); });
+  const auto horizon = locked(env_, [&]() LOCKED { return window_.horizon(times); });
   intake::LabelSample sample{known_labels_};
   intake::Batch made = intake::make_batch({producer, seq}, std::move(move), std::move(entries),
                                           times, horizon, &sample);
   made.stub.rows.digest = rows_digest;
   packed(made.entries.size());
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_intake();
     const ledger::Admission batch = admit(std::move(made), sample.hashes);
     const intake::Window::Late late = window_.count_late(times, batch.version);
@@ -61,7 +61,7 @@ ledger::Admission BatchService::admit(intake::Batch batch, std::span<const uint6
 }
 
 std::vector<ledger::Account> BatchService::receipts(const std::string& producer) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
     return ledger_.producers().accounts(producer);
@@ -69,33 +69,28 @@ std::vector<ledger::Account> BatchService::receipts(const std::string& producer)
 }
 
 std::vector<std::string> BatchService::producers(const std::string& prefix) {
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
   });
   std::vector<std::string> names;
   for (std::string after;; after = names.back()) {
-    std::vector<std::string> page =
-        locked(env_, [&] { return ledger_.producers().names(prefix, after, kNamesAtOnce); });
+    std::vector<std::string> page = locked(
+        env_, [&]() LOCKED { return ledger_.producers().names(prefix, after, kNamesAtOnce); });
     std::ranges::move(page, std::back_inserter(names));
     if (page.size() < kNamesAtOnce) return names;
   }
 }
 
 ledger::CursorPage BatchService::cursors(const ledger::CursorQuery& query) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
-    insist_on_level6();
+    readiness_.insist_on_upgrade("cursors");
     ledger::CursorPage page = ledger_.state().cursors.list(query);
     page.epoch = ledger_.consensus().lineage().back() + ledger_.state().backups.restored_from;
     return page;
   });
-}
-
-void BatchService::insist_on_level6() {
-  if (ledger_.state().roster.protocol() >= kLevel6) return;
-  throw Error(Code::kUnavailable, "cursors need every node to be upgraded first");
 }
 
 }  // namespace tidecp::node

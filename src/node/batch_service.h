@@ -35,14 +35,13 @@ class BatchService final : public serve::BatchService {
   }
 
  private:
-  ledger::Admission admit(intake::Batch batch, std::span<const uint64_t> sample);
-  void insist_on_level6();
+  ledger::Admission admit(intake::Batch batch, std::span<const uint64_t> sample) LOCKED;
 
   Env& env_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
-  intake::Intake& intake_;
-  intake::Window& window_;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
+  intake::Intake& intake_ GUARDED;
+  intake::Window& window_ GUARDED;
   const uint64_t memory_limit_bytes_;
   intake::KnownLabels known_labels_;
 };

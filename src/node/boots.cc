@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/error.h"
+#include "env/numbered_files.h"
 
 namespace tidecp::node {
 namespace {
@@ -17,21 +17,10 @@ constexpr size_t kMostShown = 8;
 
 std::string name_of(BootId boot) { return fmt::format("{}{}", kPrefix, boot); }
 
-std::vector<BootId> marked_boots(Disk& disk) {
-  std::vector<BootId> boots;
-  for (const std::string& name : disk.list()) {
-    if (!name.starts_with(kPrefix)) continue;
-    BootId boot = 0;
-    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), boot);
-    if (name == name_of(boot)) boots.push_back(boot);
-  }
-  return boots;
-}
-
 }  // namespace
 
 void show_marked_boots(Env& env) {
-  std::vector<BootId> boots = marked_boots(env.disk());
+  std::vector<BootId> boots = numbered_files(env.disk(), kPrefix);
   boots.resize(std::min(boots.size(), kMostShown));
   env.network().set_own_boots(boots);
 }
@@ -39,7 +28,7 @@ void show_marked_boots(Env& env) {
 void mark_boot(Env& env, BootId next, BootId last) {
   Disk& disk = env.disk();
   try {
-    const std::vector<BootId> earlier = marked_boots(disk);
+    const std::vector<BootId> earlier = numbered_files(disk, kPrefix);
     if (std::ranges::count(earlier, next) > 0) return;
     for (const BootId boot : earlier) {
       if (boot != last) disk.remove(name_of(boot));

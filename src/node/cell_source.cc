@@ -1,5 +1,7 @@
 #include "node/cell_source.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -44,32 +44,32 @@ ClusterService::ClusterService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness&
 }
 
 serve::Settings ClusterService::settings() {
-  return locked(env_, [this] {
+  return locked(env_, [this]() LOCKED {
     if (!ledger_.state().founding.settings) readiness_.await_arrival();
     return *ledger_.state().founding.settings;
   });
 }
 
 Lineage ClusterService::lineage() {
-  return locked(env_, [this] {
+  return locked(env_, [this]() LOCKED {
     if (ledger_.consensus().lineage().empty()) readiness_.await_arrival();
     return ledger_.consensus().lineage();
   });
 }
 
 serve::ClusterStatus ClusterService::status() {
-  return locked(env_, [this] {
+  return locked(env_, [this]() LOCKED {
     readiness_.await_arrival();
     return census_.cluster();
   });
 }
 
 serve::NodeMetrics ClusterService::metrics() {
-  return locked(env_, [this] { return census_.metrics(); });
+  return locked(env_, [this]() LOCKED { return census_.metrics(); });
 }
 
 serve::HistoryStatus ClusterService::history() {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     const ledger::State& state = ledger_.state();
     serve::HistoryStatus status{.window_bins = state.retention.bins,
                                 .stored_bins = state.retention.stored_bins(),
@@ -83,17 +83,17 @@ serve::HistoryStatus ClusterService::history() {
 }
 
 bool ClusterService::is_ready() {
-  return locked(env_, [this] { return readiness_.is_ready(); });
+  return locked(env_, [this]() LOCKED { return readiness_.is_ready(); });
 }
 
 serve::Verification ClusterService::verify(uint64_t seed) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     reads_.view({});
     const ledger::AttemptNumber attempt = ledger_.state().work.attempt;
     const NodeId root = ledger_.state().work.workers->front();
     // A node that is cut off hears of no new attempt.
     Time led_at = env_.now();
-    return rpc_.call(root, AskVerify{seed}, 24h, [&] {
+    return rpc_.call(root, AskVerify{seed}, 24h, [&]() LOCKED {
       if (ledger_.consensus().leader()) led_at = env_.now();
       return ledger_.state().work.attempt != attempt || rpc_.is_unreachable(root) ||
              env_.now() - led_at > leader::silence_limit(ledger_.state().roster.members.size());
@@ -102,36 +102,34 @@ serve::Verification ClusterService::verify(uint64_t seed) {
 }
 
 serve::VerificationProgress ClusterService::verification_progress() {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     const ledger::State& state = ledger_.state();
-    if (state.roster.protocol() < kLevel6) {
-      throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
-    }
+    readiness_.insist_on_upgrade("reports of progress");
     if (state.work.workers->empty()) return serve::VerificationProgress();
     return rpc_.call(state.work.workers->front(), AskProgress(), Readiness::kPatience);
   });
 }
 
 void ClusterService::found() {
-  env_.locked([this] {
+  env_.locked([this]() LOCKED {
     ledger_.consensus().found();
     // With its first record in place, the cluster cannot be founded again.
     ledger_.wait_until(env_.now() + Readiness::kPatience,
-                       [this] { return ledger_.state().founding.settings.has_value(); });
+                       [this]() LOCKED { return ledger_.state().founding.settings.has_value(); });
   });
 }
 
 std::optional<consensus::Shortfall> ClusterService::resume(bool only_copies) {
-  return locked(env_, [&] { return ledger_.resume(only_copies); });
+  return locked(env_, [&]() LOCKED { return ledger_.resume(only_copies); });
 }
 
 NodeId ClusterService::add_node(const std::string& address, std::optional<NodeId> replaces) {
-  return locked(env_, [&] { return membership_.add(address, replaces); });
+  return locked(env_, [&]() LOCKED { return membership_.add(address, replaces); });
 }
 
 void ClusterService::remove_node(NodeId id) {
-  env_.locked([&] { membership_.remove(id); });
+  env_.locked([&]() LOCKED { membership_.remove(id); });
 }
 
 }  // namespace tidecp::node

@@ -31,12 +31,12 @@ class ClusterService final : public serve::ClusterService {
 
  private:
   Env& env_;
-  net::Rpc& rpc_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
-  leader::Membership& membership_;
-  Reads& reads_;
-  Census& census_;
+  net::Rpc& rpc_ GUARDED;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
+  leader::Membership& membership_ GUARDED;
+  Reads& reads_ GUARDED;
+  Census& census_ GUARDED;
 };
 
 }  // namespace tidecp::node

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

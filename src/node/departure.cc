@@ -5,6 +5,8 @@
 #include "cluster/leader/capacity.h"
 #include "cluster/leader/removal.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -28,25 +28,24 @@ ledger::Trust trust_of(const findings::KnownGoodChange& change,
 }  // namespace
 
 FindingService::Events FindingService::events() {
-  const auto [book, sites] = locked(env_, [&] {
+  const auto [book, sites] = locked(env_, [&]() LOCKED {
     const ledger::State& state = ledger_.state();
-    if (state.roster.protocol() < kLevel6)
-      throw Error(Code::kUnavailable, "events begin once every node has been upgraded");
+    readiness_.insist_on_upgrade("events");
     return std::pair(state.findings.book, state.sites.known);
   });
   return {book->events(), sites};
 }
 
 findings::ByKind FindingService::news() {
-  return locked(env_, [&] { return ledger_.state().findings.book->news(); });
+  return locked(env_, [&]() LOCKED { return ledger_.state().findings.book->news(); });
 }
 
 Shared<findings::Triage> FindingService::triage() {
-  return locked(env_, [&] { return ledger_.state().triage.cases; });
+  return locked(env_, [&]() LOCKED { return ledger_.state().triage.cases; });
 }
 
 Shared<findings::Triage> FindingService::judge(const ledger::Judge& judge) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_quorum();
     ledger_.propose(judge);
     return ledger_.state().triage.cases;
@@ -55,7 +54,7 @@ Shared<findings::Triage> FindingService::judge(const ledger::Judge& judge) {
 
 Shared<findings::KnownGoodList> FindingService::known_good(
     const findings::KnownGoodChange& change) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
     const ledger::State& state = ledger_.state();

@@ -20,8 +20,8 @@ class FindingService final : public serve::FindingService {
 
  private:
   Env& env_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
 };
 
 }  // namespace tidecp::node

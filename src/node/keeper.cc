@@ -6,6 +6,8 @@
 #include "cluster/ledger/refusals.h"
 #include "cluster/ledger/releases.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

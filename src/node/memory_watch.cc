@@ -4,6 +4,8 @@
 #include "cluster/ledger/refusals.h"
 #include "cp/search/search.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -6,6 +6,8 @@
 #include "cluster/ledger/releases.h"
 #include "node/boots.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -1,5 +1,7 @@
 #include "node/query_run.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -26,7 +26,7 @@ QueryService::QueryService(Reads& reads, MemoryWatch& memory, const Options& opt
       env_(rpc_.env()),
       state_(reads.site().ledger.state()),
       source_(reads.site(), reads.cell_source(), memory, options) {
-  rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) { return read(request); });
+  rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) LOCKED { return read(request); });
 }
 
 void QueryService::insist_on_level() const {
@@ -39,7 +39,7 @@ void QueryService::insist_on_level() const {
 QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
                                        const Plan& plan, query::Order order,
                                        query::Effort& effort) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     insist_on_level();
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
       effort.insist_on_client();
@@ -71,7 +71,7 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
                           outcome.view->info().complete_from},
               .rows = std::move(outcome.rows),
               .made_at = env_.now()};
-    env_.locked([&] {
+    env_.locked([&]() LOCKED {
       const uint64_t id = env_.random();
       answer = page_of(kept, id, 0, limit);
       if (answer.next) kept_.put(id, std::move(kept));
@@ -129,11 +129,11 @@ serve::Answer QueryService::read(const ReadPage& request) {
 }
 
 serve::Answer QueryService::resume(const serve::Ticket& ticket, size_t limit) {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     insist_on_level();
     if (ticket.node == rpc_.self()) return read({ticket, limit});
     const Time asked_at = env_.now();
-    const auto is_gone = [&] {
+    const auto is_gone = [&]() LOCKED {
       return !state_.roster.members.contains(ticket.node) ||
              env_.network().has_refused(ticket.node, env_.now() - asked_at);
     };
@@ -152,7 +152,7 @@ serve::Answer QueryService::resume(const serve::Ticket& ticket, size_t limit) {
 }
 
 flows::Sites QueryService::sites() {
-  return locked(env_, [&] { return state_.sites.known; });
+  return locked(env_, [&]() LOCKED { return state_.sites.known; });
 }
 
 }  // namespace tidecp::node

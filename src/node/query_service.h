@@ -42,17 +42,17 @@ class QueryService final : public serve::QueryService {
 
   QueryRun::Outcome gather(const std::shared_ptr<const serve::View>& least, const Plan& plan,
                            query::Order order, query::Effort& effort);
-  serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const;
-  void insist_on_level() const;
-  serve::Answer read(const ReadPage& request);
+  serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const LOCKED;
+  void insist_on_level() const LOCKED;
+  serve::Answer read(const ReadPage& request) LOCKED;
 
-  Reads& reads_;
-  net::Rpc& rpc_;
+  Reads& reads_ GUARDED;
+  net::Rpc& rpc_ GUARDED;
   Env& env_;
-  const ledger::State& state_;
+  const ledger::State& state_ GUARDED;
   QuerySource source_;
   std::atomic<int> decompositions_ = 0;
-  Expiring<Kept> kept_{env_, source_.policy().result_life};
+  Expiring<Kept> kept_ GUARDED{env_, source_.policy().result_life};
 };
 
 }  // namespace tidecp::node

@@ -38,6 +38,11 @@ void Readiness::await_intake() {
 }
 
 // A batch waits a little for the others, and fails if they do not come.
+void Readiness::insist_on_upgrade(std::string_view feature) const {
+  if (ledger_.state().roster.protocol() >= kLevel6) return;
+  throw Error(Code::kUnavailable, "{} need every node to be upgraded first", feature);
+}
+
 bool Readiness::is_ready() const {
   return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
          ledger_.is_in_touch() && ledger_.state().work.attempt != 0;

@@ -17,6 +17,9 @@ class Readiness {
   void await_quorum();   // The cluster also has a leader.
   void await_intake();   // The node also takes batches.
 
+  // Throws kUnavailable until the cluster has reached level 6. `feature` is a plural noun.
+  void insist_on_upgrade(std::string_view feature) const;
+
   bool is_ready() const;
 
  private:

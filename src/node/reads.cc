@@ -4,6 +4,8 @@
 
 #include "node/version_view.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::node {
 namespace {
 

@@ -3,13 +3,13 @@
 namespace tidecp::node {
 
 flows::Sites SiteService::enrol(const flows::Enrolment& wanted) {
-  flows::Sites known = locked(env_, [&] {
+  flows::Sites known = locked(env_, [&]() LOCKED {
     readiness_.await_intake();
     return ledger_.state().sites.known;
   });
   const std::optional<flows::Enrolment> lacks = known.lacking(wanted);
   if (!lacks) return known;
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     ledger_.propose(ledger::Enrol{*lacks});
     return ledger_.state().sites.known;
   });

@@ -15,8 +15,8 @@ class SiteService final : public serve::SiteService {
 
  private:
   Env& env_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
 };
 
 }  // namespace tidecp::node

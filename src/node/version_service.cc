@@ -3,15 +3,15 @@
 namespace tidecp::node {
 
 std::shared_ptr<const serve::View> VersionService::view(const serve::Query& query) {
-  return locked(env_, [&] { return reads_.view(query); });
+  return locked(env_, [&]() LOCKED { return reads_.view(query); });
 }
 
 std::shared_ptr<const serve::View> VersionService::pin(Duration duration, const std::string& name) {
-  return locked(env_, [&] { return reads_.pin(duration, name); });
+  return locked(env_, [&]() LOCKED { return reads_.pin(duration, name); });
 }
 
 void VersionService::unpin(const std::string& name) {
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     readiness_.await_arrival();
     ledger_.propose(ledger::Unpin{name});
   });
@@ -19,7 +19,7 @@ void VersionService::unpin(const std::string& name) {
 
 std::optional<history::KeptModel> VersionService::kept_model(Key bin) {
   std::vector<history::KeptModel> models = archive_.models(
-      locked(env_, [&] { return ledger_.state().history.parts.within({bin, bin}); }));
+      locked(env_, [&]() LOCKED { return ledger_.state().history.parts.within({bin, bin}); }));
   return models.empty() ? std::nullopt : std::optional(std::move(models.back()));
 }
 

@@ -21,9 +21,9 @@ class VersionService final : public serve::VersionService {
 
  private:
   Env& env_;
-  ledger::Ledger& ledger_;
-  Readiness& readiness_;
-  Reads& reads_;
+  ledger::Ledger& ledger_ GUARDED;
+  Readiness& readiness_ GUARDED;
+  Reads& reads_ GUARDED;
   history::Archive& archive_;
 };
 

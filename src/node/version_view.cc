@@ -32,13 +32,12 @@ VersionView::VersionView(Reads& reads, Shared<ledger::Published> published,
       location_(published_->location()) {
   const ledger::State& state = reads.site().ledger.state();
   if (state.findings.lists(published_->version)) findings_ = state.findings.book;
-  location_.is_away = [&ledger = reads.site().ledger](NodeId node) {
-    return !ledger.state().is_worker(node);
-  };
+  location_.is_away = [&ledger = reads.site().ledger](NodeId node)
+                          LOCKED { return !ledger.state().is_worker(node); };
 }
 
 const findings::Book& VersionView::findings() const {
-  return *locked(env_, [&] {
+  return *locked(env_, [&]() LOCKED {
     if (!findings_) {
       Shared<findings::Book> stored = reads_.keeper().findings_of(published_->version);
       if (!findings_) findings_ = std::move(stored);
@@ -52,7 +51,7 @@ serve::Coverage VersionView::coverage() const {
   const Version version = published_->version;
   serve::Coverage coverage;
   for (std::optional<std::string> after = ""; after;) {
-    after = locked(env_, [&] {
+    after = locked(env_, [&]() LOCKED {
       return reads_.producers_of(version).add_coverage(version, *after, kProducersAtOnce, coverage);
     });
   }
@@ -61,21 +60,24 @@ serve::Coverage VersionView::coverage() const {
 
 ledger::SeqRanges VersionView::ranges_of(const std::string& producer) const {
   const Version version = published_->version;
-  return locked(env_, [&] { return reads_.producers_of(version).ranges_in(version, producer); });
+  return locked(env_,
+                [&]() LOCKED { return reads_.producers_of(version).ranges_in(version, producer); });
 }
 
 std::optional<serve::Coverage> VersionView::coverage_changes(Version known) const {
   const Version version = published_->version;
-  return locked(env_, [&] { return reads_.producers_of(version).changes(known, version); });
+  return locked(env_,
+                [&]() LOCKED { return reads_.producers_of(version).changes(known, version); });
 }
 
 bool VersionView::may_be_skipped(Version version) const {
-  return locked(env_,
-                [&] { return reads_.site().ledger.state().versions.may_be_skipped(version); });
+  return locked(
+      env_, [&]() LOCKED { return reads_.site().ledger.state().versions.may_be_skipped(version); });
 }
 
 serve::Staleness VersionView::staleness() const {
-  return locked(env_, [&] { return reads_.staleness(*published_, learnt_at_, confirmed_); });
+  return locked(env_,
+                [&]() LOCKED { return reads_.staleness(*published_, learnt_at_, confirmed_); });
 }
 
 void VersionView::scale(int mode, const float* stored, std::vector<float>& out) const {
@@ -86,7 +88,7 @@ void VersionView::scale(int mode, const float* stored, std::vector<float>& out) 
 }
 
 std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
-  const auto stored = locked(env_, [&] { return reader_.row(location_, mode, key); });
+  const auto stored = locked(env_, [&]() LOCKED { return reader_.row(location_, mode, key); });
   if (!stored) return std::nullopt;
   std::vector<float> values;
   scale(mode, stored->data(), values);
@@ -101,7 +103,7 @@ class VersionView::Pages final : public serve::FactorPages {
   size_t rows() const override { return factor_->size(); }
 
   bool visit_next(Visit visit) override {
-    const factors::Table page = locked(view_.env_, [&] { return factor_->next(); });
+    const factors::Table page = locked(view_.env_, [&]() LOCKED { return factor_->next(); });
     std::vector<float> values;
     for (size_t i = 0; i < page.keys.size(); ++i) {
       view_.scale(mode_, std::data(page.values.row(i)), values);
@@ -119,7 +121,7 @@ class VersionView::Pages final : public serve::FactorPages {
 };
 
 std::unique_ptr<serve::FactorPages> VersionView::open_factor(int mode) const {
-  auto factor = locked(env_, [&] {
+  auto factor = locked(env_, [&]() LOCKED {
     const bool is_time =
         mode == flows::kHour && reads_.site().ledger.state().founding.settings->schema.is_flows();
     return reader_.factor(location_, mode,
@@ -130,11 +132,12 @@ std::unique_ptr<serve::FactorPages> VersionView::open_factor(int mode) const {
 
 serve::Profile VersionView::top(size_t column, size_t k) const {
   const ledger::Column& chosen = published_->figures.columns.at(column);
-  return scaled(locked(env_, [&] { return reader_.top(location_, chosen.place, k); }), chosen);
+  return scaled(locked(env_, [&]() LOCKED { return reader_.top(location_, chosen.place, k); }),
+                chosen);
 }
 
 std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
-  const auto tops = locked(env_, [&] { return reader_.tops(location_, k); });
+  const auto tops = locked(env_, [&]() LOCKED { return reader_.tops(location_, k); });
   std::vector<serve::Profile> profiles;
   for (const ledger::Column& column : published_->figures.columns) {
     profiles.push_back(scaled(tops.at(column.place), column));
@@ -144,7 +147,7 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
 
 serve::Cells VersionView::cells(const std::vector<std::vector<Key>>& among, size_t limit,
                                 const std::optional<std::vector<Key>>& after) const {
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     CellReads::Found found = reads_.cells().find(among, limit, after);
     return serve::Cells{reads_.open(found.version, confirmed_), std::move(found.cells)};
   });

@@ -32,12 +32,13 @@ class VersionView final : public serve::View {
 
   void scale(int mode, const float* stored, std::vector<float>& out) const;
 
-  Reads& reads_;
+  Reads& reads_ GUARDED;
   Env& env_;
-  versions::Reader& reader_;
+  versions::Reader& reader_ GUARDED;
   const Shared<ledger::Published> published_;
   const std::shared_ptr<const serve::VersionInfo> info_;
-  mutable std::optional<Shared<findings::Book>> findings_;  // Unset until stored ones are read.
+  mutable std::optional<Shared<findings::Book>> findings_
+      GUARDED;  // Unset until stored ones are read.
   const Time learnt_at_;
   const bool confirmed_;
   const flows::Notation notation_;

@@ -1,5 +1,6 @@
 #include "tensor/cell_store.h"
 
+#include "base/ranges.h"
 #include "tensor/compaction.h"
 #include "tensor/loops.h"
 #include "tensor/renumbering.h"
@@ -7,12 +8,6 @@
 
 namespace tidecp::tensor {
 namespace {
-
-// Those of the ascending `ranges` that have a position in `range`.
-std::span<const Range> overlapping(std::span<const Range> ranges, Range range) {
-  return {std::ranges::lower_bound(ranges, range.first, {}, &Range::last),
-          std::ranges::upper_bound(ranges, range.last, {}, &Range::first)};
-}
 
 // To rewrite every cell at once would hold up a round, and take twice the memory while snapshots
 // last. So sealed runs, which are most, are left for compaction to rewrite one by one.

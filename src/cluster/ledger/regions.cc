@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 
 namespace tidecp::ledger {
 
 bool Region::contains(Position position, Key time) const {
-  return times.contains(time) && ledger::contains(ranges, position);
+  return times.contains(time) && tidecp::contains(ranges, position);
 }
 
 std::vector<Region> without(std::span<const Region> regions, const Region& removed) {

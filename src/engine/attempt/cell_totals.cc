@@ -57,7 +57,8 @@ bool may_have_rounded(const tensor::CellStore& store, ledger::CountKinds counts)
 void check_cells(const Attempt& attempt, Team& team, const CellTotals& published,
                  const tensor::CellStore& store) {
   const CellTotals found = CellTotals::of_team(team, store);
-  ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().batches.counts; });
+  ledger::CountKinds counts =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().batches.counts; });
   const auto is_same = [&] { return have_same_cells(published, found, attempt.settings, counts); };
   if (team.agree(is_same())) return;
   // This reads every cell, so it is left until the digests differ.

@@ -67,7 +67,7 @@ std::vector<Fetched> fetch_stripes(const Attempt& attempt, std::span<const Strip
 // The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
 RoundStripes fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
                                StripeNumber through) {
-  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
+  attempt.wait_until(kNever, [&]() LOCKED { return attempt.state().catalog.last() >= through; });
   std::vector<StripeNumber> own;
   std::set<size_t> readers;
   for (StripeNumber number = after + 1; number <= through; ++number) {
@@ -93,7 +93,7 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber 
 }
 
 void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {
-  attempt.env().locked([&] {
+  attempt.env().locked([&]() LOCKED {
     attempt.insist_on_current();
     while (after < through)
       attempt.site.writer.uncache(attempt.state().catalog.stripe(++after).receipt.id);
@@ -164,7 +164,8 @@ std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, const Rou
   const auto owner = [&](Position at) { return team.seat_of(placement->owner_at(at)); };
   Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged, readers);
   round.parts = std::move(delivery.sent);
-  if (is_logged) attempt.env().locked([&] { attempt.site.delivery_log.add(std::move(round)); });
+  if (is_logged)
+    attempt.env().locked([&]() LOCKED { attempt.site.delivery_log.add(std::move(round)); });
   return std::move(delivery.entries);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 #include "engine/attempt/site.h"
 #include "tensor/entries.h"
 
@@ -13,7 +13,7 @@ using SeatAt = absl::FunctionRef<size_t(Position)>;
 inline auto owners_within(std::span<const Range> ranges, const partition::Placement& placement,
                           const Team& team) {
   return [ranges, &placement, &team](Position at) {
-    return ledger::contains(ranges, at) ? team.seat_of(placement.owner_at(at)) : team.size();
+    return contains(ranges, at) ? team.seat_of(placement.owner_at(at)) : team.size();
   };
 }
 
@@ -22,7 +22,7 @@ uint64_t reading_cost(const ledger::Stripe& stripe);
 
 // The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
-                               ledger::StripeNumber limit);
+                               ledger::StripeNumber limit) LOCKED;
 
 struct Delivery {
   std::vector<tensor::Entries> entries;
@@ -38,7 +38,7 @@ struct Fetched {
 
 // Admitted stripes, from the writer's memory or else from the log. Needs the lock.
 std::vector<Fetched> fetch_stripes(const Attempt& attempt,
-                                   std::span<const ledger::StripeNumber> numbers);
+                                   std::span<const ledger::StripeNumber> numbers) LOCKED;
 
 struct RoundStripes {
   std::vector<Fetched> own;
@@ -47,7 +47,7 @@ struct RoundStripes {
 
 // This member's part of the admitted stripes after `after` up to `through`. Needs the lock.
 RoundStripes fetch_own_stripes(const Attempt& attempt, const Team& team, ledger::StripeNumber after,
-                               ledger::StripeNumber through);
+                               ledger::StripeNumber through) LOCKED;
 
 // Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
 // before `window_start`. A team of one that wants them all needs no `seat_at`. If given, `readers`

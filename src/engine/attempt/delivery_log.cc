@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/bytes.h"
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 
 namespace tidecp::engine {
 namespace {
@@ -30,11 +30,6 @@ std::vector<std::pair<Range, NodeId>> moved_between(const Placement& before,
     is += now.last == shared.last ? 1 : 0;
   }
   return moved;
-}
-
-bool meets(std::span<const Range> ascending, Range range) {
-  const auto next = std::ranges::lower_bound(ascending, range.first, {}, &Range::last);
-  return next != ascending.end() && next->first <= range.last;
 }
 
 DeliveryLog::Excerpt excerpt_of(const DeliveryLog::Excerpt& whole,
@@ -175,7 +170,7 @@ std::vector<DeliveryLog::Excerpt> DeliveryLog::find(const ledger::Catalog& catal
       excerpts.push_back(excerpt_of(one.whole, receivers));
     }
     for (const auto& [range, owner] : one.moved) {
-      if (meets(ranges, range)) receivers.insert(owner);
+      if (!overlapping(ranges, range).empty()) receivers.insert(owner);
     }
   }
   return excerpts;

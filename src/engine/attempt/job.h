@@ -16,9 +16,9 @@ class Job {
   using Body = std::function<Result(const Attempt&, Team&)>;
 
   // Every worker starts the same jobs, with the same numbers.
-  Job(const Attempt& attempt, uint32_t number, Body body, Priority priority = Priority::kBackground)
-      : outcome_(std::make_shared<Outcome>()) {
-    auto task = [attempt, number, body = std::move(body), outcome = outcome_]() mutable {
+  Job(const Attempt& attempt, uint32_t number, Body body,
+      Priority priority = Priority::kBackground) LOCKED : outcome_(std::make_shared<Outcome>()) {
+    auto task = [attempt, number, body = std::move(body), outcome = outcome_]() LOCKED mutable {
       Env& env = attempt.env();
       const Time started_at = env.now();
       const auto team =
@@ -39,7 +39,7 @@ class Job {
   Duration took() const { return outcome_->took; }
 
   // Waits for the result, or throws what the body threw.
-  Result take(const Attempt& attempt) {
+  Result take(const Attempt& attempt) LOCKED {
     attempt.wait_until(kNever, [this] { return done(); });
     if (outcome_->error) throw Error(*outcome_->error);
     return *std::move(outcome_->result);

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "env/numbered_files.h"
 
 namespace tidecp::engine {
 namespace {
@@ -79,7 +79,8 @@ ModelLog::ModelLog(Env& env, std::function<bool()> disk_has_room)
 
 void ModelLog::start() {
   env_.spawn([this] {
-    if (const auto files = list_files(); !files.empty()) number_ = files.back();
+    if (const auto files = numbered_files(env_.disk(), kPrefix); !files.empty())
+      number_ = files.back();
     for (;;) {
       added_->wait_until(kNever, [this] { return next_.has_value(); });
       writing_ = true;
@@ -158,7 +159,7 @@ void ModelLog::sync_soon() {
 
 // The newest comes first. Returns the number of the one at which it was done, or 0.
 uint64_t ModelLog::read_files(absl::FunctionRef<bool(BytesView)> is_done) {
-  const std::vector<uint64_t> files = list_files();
+  const std::vector<uint64_t> files = numbered_files(env_.disk(), kPrefix);
   for (const uint64_t number : files | std::views::reverse) {
     try {
       const std::shared_ptr<File> file = env_.disk().open(file_name(number));
@@ -200,22 +201,9 @@ std::vector<ModelLog::Name> ModelLog::names_from(Version first) {
   return names;
 }
 
-// Ascending.
-std::vector<uint64_t> ModelLog::list_files() {
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : env_.disk().list()) {
-    if (!name.starts_with(kPrefix)) continue;
-    uint64_t number = 0;
-    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
-    if (name == file_name(number)) numbers.push_back(number);
-  }
-  std::ranges::sort(numbers);
-  return numbers;
-}
-
 void ModelLog::remove_before(uint64_t file) {
   try {
-    for (const uint64_t number : list_files()) {
+    for (const uint64_t number : numbered_files(env_.disk(), kPrefix)) {
       if (number < file) env_.disk().remove(file_name(number));
     }
   } catch (const Error& error) {

@@ -66,7 +66,6 @@ class ModelLog {
   void sync_soon();
   uint64_t read_files(absl::FunctionRef<bool(BytesView file)> is_done);
   void write(const Entry& entry);
-  std::vector<uint64_t> list_files();
   void remove_before(uint64_t file);
 
   Env& env_;

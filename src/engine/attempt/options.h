@@ -19,6 +19,7 @@ struct Options {
   MemoryBudget budget;   // The most that work gets, however much memory is free.
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
   FilePolicy files;
+  const cp::UpdatePolicy* update = &cp::kUpdatePolicy;
   const cp::SearchPolicy* search = &cp::kSearchPolicy;
 };
 

@@ -19,13 +19,13 @@ namespace tidecp::engine {
 // and takes it to use any of these.
 struct Site {
   net::Rpc& rpc;
-  net::Teams& teams;
-  ledger::Ledger& ledger;
-  fragments::Store& log;
+  net::Teams& teams GUARDED;
+  ledger::Ledger& ledger GUARDED;
+  fragments::Store& log GUARDED;
   objects::Store& objects;
-  intake::StripeWriter& writer;
+  intake::StripeWriter& writer GUARDED;
   versions::Holder& holder;
-  versions::Reader& reader;
+  versions::Reader& reader GUARDED;
   ModelLog& model_log;
   history::Archive& archive;
   DeliveryLog& delivery_log;
@@ -64,6 +64,7 @@ struct Attempt {
              .search_bytes = memory.refresh,
              .factors = settings.factors,
              .flush_bytes = memory.flush,
+             .update = site.options.update,
              .search = site.options.search}};
   }
 
@@ -78,20 +79,20 @@ struct Attempt {
         self());
   }
 
-  // The rest need the lock.
-  const ledger::State& state() const { return site.ledger.state(); }
-  bool abandoned() const { return state().work.attempt != number; }
-  void insist_on_current() const {
+  const ledger::State& state() const LOCKED { return site.ledger.state(); }
+  bool abandoned() const LOCKED { return state().work.attempt != number; }
+  void insist_on_current() const LOCKED {
     if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
   }
 
   // Waits until `ready()` or the deadline. Throws kUnavailable if the attempt is abandoned.
-  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) const {
-    const bool woken = site.ledger.wait_until(deadline, [&] { return abandoned() || ready(); });
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) const LOCKED {
+    const bool woken =
+        site.ledger.wait_until(deadline, [&]() LOCKED { return abandoned() || ready(); });
     insist_on_current();
     return woken;
   }
-  void wake() const { site.ledger.consensus().changed().notify(); }
+  void wake() const LOCKED { site.ledger.consensus().changed().notify(); }
 };
 
 }  // namespace tidecp::engine

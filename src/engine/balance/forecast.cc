@@ -47,7 +47,7 @@ Counts count(const AskCounts& ask, std::span<const std::shared_ptr<const Bytes>>
 }  // namespace
 
 void serve_forecasts(const Site& site) {
-  site.rpc.serve<AskCounts>([&site](NodeId, const AskCounts& ask) {
+  site.rpc.serve<AskCounts>([&site](NodeId, const AskCounts& ask) LOCKED {
     if (ask.writers == 0 || ask.workers == 0) throw Error(Code::kInvalid, "a round has no team");
     const ledger::State& state = site.ledger.state();
     Env& env = site.rpc.env();

@@ -13,6 +13,6 @@ void serve_forecasts(const Site& site);
 // for their heavy sources. It is only advice, so a writer that is slow or has forgotten is left
 // out.
 partition::Forecast forecast(const Attempt& attempt, const Share& share,
-                             ledger::StripeNumber through, std::span<const Tally> tallies);
+                             ledger::StripeNumber through, std::span<const Tally> tallies) LOCKED;
 
 }  // namespace tidecp::engine

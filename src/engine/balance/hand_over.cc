@@ -1,6 +1,6 @@
 #include "engine/balance/hand_over.h"
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 #include "engine/attempt/delivery.h"
 #include "factors/redeal.h"
 
@@ -21,7 +21,7 @@ void HandOver::finish(Team& team, Share planned, Share& live) const {
   catch_up(team, ranges, planned);
   live.store.graft(planned.store, ranges);
   partition::Edits edits = before_->edits_to(*planned.placement);
-  std::erase_if(edits, [&](const auto& edit) { return !ledger::contains(ranges, edit.first); });
+  std::erase_if(edits, [&](const auto& edit) { return !contains(ranges, edit.first); });
   live.placement = Shared(live.placement->edited(edits));
   live.model.rows = factors::redeal(team, live.model.rows, *live.placement);
 }

@@ -3,6 +3,8 @@
 #include "engine/balance/forecast.h"
 #include "partition/spread.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::engine {
 namespace {
 

@@ -7,6 +7,8 @@
 #include "engine/attempt/delivery.h"
 #include "engine/save/checkpoint_schedule.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::engine {
 namespace {
 

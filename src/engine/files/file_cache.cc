@@ -74,7 +74,7 @@ FileCache::FileCache(Env& env, ledger::Ledger& ledger, objects::Store& objects, 
       turn_ended_(env.make_signal()) {}
 
 void FileCache::start(std::function<std::vector<tensor::Tile>()> in_use) {
-  const auto tend = [this, in_use = std::move(in_use)] {
+  const auto tend = [this, in_use = std::move(in_use)]() LOCKED {
     for (uint64_t tick = 1;; ++tick) {
       env_.sleep(kTick);
       if (!ledger_.consensus().caught_up()) continue;
@@ -95,10 +95,10 @@ void FileCache::start(std::function<std::vector<tensor::Tile>()> in_use) {
 
 // Calls to the disk release the lock, and a file must not be removed just as it is opened.
 void FileCache::in_turn(absl::FunctionRef<void()> change) {
-  env_.locked([&] {
-    turn_ended_->wait_until(kNever, [this] { return !is_changing_names_; });
+  env_.locked([&]() LOCKED {
+    turn_ended_->wait_until(kNever, [this]() LOCKED { return !is_changing_names_; });
     is_changing_names_ = true;
-    const absl::Cleanup end_turn = [this] {
+    const absl::Cleanup end_turn = [this]() LOCKED {
       is_changing_names_ = false;
       turn_ended_->notify();
     };
@@ -112,7 +112,7 @@ std::shared_ptr<const FileCache::Draft> FileCache::write(const tensor::CellStore
   Disk& disk = env_.disk();
   std::string name;
   const auto draft = std::make_shared<Draft>();
-  in_turn([&] {
+  in_turn([&]() LOCKED {
     name = fmt::format("{}draft-{}", kPrefix, ++drafts_);
     disk.open(name);
     draft->file = disk.open_cached(name);
@@ -125,7 +125,7 @@ std::shared_ptr<const FileCache::Draft> FileCache::write(const tensor::CellStore
   } catch (const Error& error) {
     failure = error;
   }
-  in_turn([&] {
+  in_turn([&]() LOCKED {
     if (failure) {
       disk.remove(name);
       throw Error(*failure);
@@ -143,7 +143,7 @@ std::shared_ptr<const FileCache::Draft> FileCache::write(const tensor::CellStore
 std::shared_ptr<CachedFile> FileCache::open_cached(const ledger::SealedFile& file) {
   const std::string stem = stem_of(file.identity);
   std::shared_ptr<CachedFile> cached;
-  in_turn([&] {
+  in_turn([&]() LOCKED {
     cached = entries_[stem].cached.lock();
     if (cached) return;
     Disk& disk = env_.disk();
@@ -163,7 +163,8 @@ std::shared_ptr<CachedFile> FileCache::open_cached(const ledger::SealedFile& fil
 std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& file) {
   const std::string stem = stem_of(file.identity);
   const std::shared_ptr<CachedFile> cached = open_cached(file);
-  if (auto reader = locked(env_, [&] { return entries_[stem].reader.lock(); })) return reader;
+  if (auto reader = locked(env_, [&]() LOCKED { return entries_[stem].reader.lock(); }))
+    return reader;
   const auto read_again = [this, stem, cached](const Error& cause, uint64_t offset, size_t size) {
     Bytes bytes = cached->read_again({offset, size});
     report_damage(stem, cause);
@@ -183,7 +184,7 @@ std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& 
     report_damage(stem, *damage);
     reader = std::make_shared<const sealed::Reader>(cached, file.identity, read_again);
   }
-  return locked(env_, [&] {
+  return locked(env_, [&]() LOCKED {
     const auto earlier = entries_[stem].reader.lock();  // Another task may have been quicker.
     if (!earlier) entries_[stem].reader = reader;
     return earlier ? earlier : reader;
@@ -199,7 +200,7 @@ std::shared_ptr<const sealed::Reader> FileCache::open_to_keep(const ledger::Seal
 }
 
 void FileCache::report_damage(const std::string& stem, const Error& cause) {
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     Entry& entry = entries_.at(stem);
     entry.mending = entry.cached.lock();
     spdlog::trace("{} is damaged: {}", stem, cause.what());
@@ -210,7 +211,8 @@ void FileCache::report_damage(const std::string& stem, const Error& cause) {
 }
 
 ledger::SealedFile FileCache::name_of(const tensor::Extent& extent) const {
-  return locked(env_, [&] { return entries_.at(stem_of(reader_of(extent).identity())).name; });
+  return locked(env_,
+                [&]() LOCKED { return entries_.at(stem_of(reader_of(extent).identity())).name; });
 }
 
 std::map<std::string, FileCache::Need> FileCache::needs_of(
@@ -222,7 +224,7 @@ std::map<std::string, FileCache::Need> FileCache::needs_of(
       const std::string stem = stem_of(reader.identity());
       Need& need = needs[stem];
       if (!need.file) {
-        need.file = locked(env_, [&] { return entries_.at(stem).cached.lock(); });
+        need.file = locked(env_, [&]() LOCKED { return entries_.at(stem).cached.lock(); });
         add_keys_and_directory(reader, *need.file, need.chunks);
       }
       const std::vector<uint32_t> pages = reader.pages_meeting(extent->range());
@@ -251,7 +253,7 @@ void FileCache::fetch(const Need& need, absl::FunctionRef<void()> insist) {
     env_.locked(insist);
     CachedFile::Chunks some;
     while (!left.empty() && some.size() < kChunksAtOnce) some.insert(left.extract(left.begin()));
-    if (!locked(env_, [this] { return has_room(); }) || !need.file->fetch(some)) return;
+    if (!locked(env_, [this]() LOCKED { return has_room(); }) || !need.file->fetch(some)) return;
   }
 }
 
@@ -302,7 +304,7 @@ void FileCache::shrink_wasteful(std::span<const tensor::Tile> in_use) {
 }
 
 void FileCache::remove_unneeded() {
-  in_turn([this] {
+  in_turn([this]() LOCKED {
     const std::vector<std::string> names = env_.disk().list();
     const bool is_roomy = has_room();
     const std::set<std::string> current = stems_in(ledger_.state().catalog);

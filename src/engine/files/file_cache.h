@@ -75,23 +75,23 @@ class FileCache final : public FileSource {
 
   // These need the lock.
   bool has_room() const;
-  void follow_catalog();
-  void fetch_missed();
-  void shrink_wasteful(std::span<const tensor::Tile> in_use);
-  void remove_unneeded();
+  void follow_catalog() LOCKED;
+  void fetch_missed() LOCKED;
+  void shrink_wasteful(std::span<const tensor::Tile> in_use) LOCKED;
+  void remove_unneeded() LOCKED;
 
   Env& env_;
-  ledger::Ledger& ledger_;
+  ledger::Ledger& ledger_ GUARDED;
   objects::Store& objects_;
   const FilePolicy policy_;
   const std::function<uint64_t()> spare_bytes_;
 
   // The node's lock guards the rest.
-  std::map<std::string, Entry> entries_;  // By the stem of the local file's name.
+  std::map<std::string, Entry> entries_ GUARDED;  // By the stem of the local file's name.
   const std::unique_ptr<Signal> turn_ended_;
-  bool is_changing_names_ = false;
-  uint64_t drafts_ = 0;
-  Time next_report_;
+  bool is_changing_names_ GUARDED = false;
+  uint64_t drafts_ GUARDED = 0;
+  Time next_report_ GUARDED;
 };
 
 }  // namespace tidecp::engine

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 
 namespace tidecp::engine {
 namespace {
@@ -24,7 +24,7 @@ std::vector<FilePart> current_parts(const Saved& saved, const Region& within) {
   for (const auto& [times, ranges] : saved.current) {
     if (!checkpoint.is_sealed() || !times.meets(within.times)) continue;
     std::map<const ledger::SealedFile*, std::vector<Range>> by_file;
-    for (const Range range : ledger::intersection(ranges, within.ranges)) {
+    for (const Range range : intersection(ranges, within.ranges)) {
       auto tile = std::ranges::partition_point(
           checkpoint.tiles, [&](const auto& one) { return one.range.last < range.first; });
       for (; tile != checkpoint.tiles.end() && tile->range.first <= range.last; ++tile) {
@@ -133,15 +133,15 @@ bool SavedFiles::should_swap_in(const FilePart& part, const CellStore& store) co
   uint64_t used = 0;      // The cells that the store has in this file,
   uint64_t replaced = 0;  // and about how many more it could have there.
   for (const tensor::Tile& tile : store.tiles()) {
-    std::vector<Range> lacking = ledger::intersection(part.region.ranges, {&tile.range, 1});
+    std::vector<Range> lacking = intersection(part.region.ranges, {&tile.range, 1});
     uint64_t in_file = 0;
     uint64_t elsewhere = 0;
     for (const auto& extent : tile.extents_meeting(part.region.times)) {
       const std::array range{extent->range()};
       if (reader_of(*extent).identity() == part.file.identity) {
         in_file += extent->nonzeros();
-        lacking = ledger::difference(lacking, range);
-      } else if (!ledger::intersection(lacking, range).empty()) {
+        lacking = difference(lacking, range);
+      } else if (!intersection(lacking, range).empty()) {
         elsewhere += extent->nonzeros();
       }
     }

@@ -20,7 +20,7 @@ bool FileCopies::before_round(const Step& step) {
                 });
   } else if (step.start_copy) {
     shop_.start(job_, [tiles = shop_.share.store.tiles()](const Attempt& attempt, Team& team) {
-      attempt.site.files.copy(tiles, [&] { attempt.insist_on_current(); });
+      attempt.site.files.copy(tiles, [&]() LOCKED { attempt.insist_on_current(); });
       team.gather(true);  // So that the root is the last to be done.
       return true;
     });

@@ -32,7 +32,7 @@ bool Flushes::finish() {
   auto [flushed, took] = shop_.finish(job_);
   if (shop_.team.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
   if (cp::awaits_flush(flushed.before))
-    shop_.env().locked([this, took = took] { shop_.conductor.note_flush(took); });
+    shop_.env().locked([this, took = took]() LOCKED { shop_.conductor.note_flush(took); });
   auto joined = cp::join(shop_.context(), std::move(flushed), shop_.share.model);
   if (!joined) return false;
   shop_.share.model = *std::move(joined);

@@ -10,9 +10,8 @@ class JobKind {
  public:
   virtual ~JobKind() = default;
 
-  // These two need the lock, and the others take it themselves.
-  virtual void collect() {}                     // Takes in a job that ends without a step.
-  virtual void describe(Situation& /*now*/) {}  // For the root, before it chooses a step.
+  virtual void collect() LOCKED {}                     // Takes in a job that ends without a step.
+  virtual void describe(Situation& /*now*/) LOCKED {}  // For the root, before it chooses a step.
 
   // These do this kind's part of a step, and return whether the share may have changed.
   virtual bool before_round(const Step& step) = 0;

@@ -27,7 +27,7 @@ void Rebalances::note_dropped_cells() {
 
 void Rebalances::start(const partition::Limits& limits) {
   hand_over_.emplace(shop_.share);
-  const Aim aim = locked(shop_.env(), [&] { return shop_.conductor.aim(); });
+  const Aim aim = locked(shop_.env(), [&]() LOCKED { return shop_.conductor.aim(); });
   shop_.start(job_, [limits, aim, share = shop_.share](const Attempt& attempt, Team& team) mutable {
     const auto pipeline = [&](size_t items, std::span<const Stage> stages) {
       run_pipeline(attempt.env(), items, stages, Priority::kBackground);
@@ -36,7 +36,8 @@ void Rebalances::start(const partition::Limits& limits) {
     Rebalanced planned =
         rebalance(team, attempt.site.options, limits, aim, pipeline, &files, std::move(share));
     if (!planned.changed) return planned;
-    attempt.site.files.copy(planned.share.store.tiles(), [&] { attempt.insist_on_current(); });
+    attempt.site.files.copy(planned.share.store.tiles(),
+                            [&]() LOCKED { attempt.insist_on_current(); });
     team.gather(true);  // So that the root is the last to be done.
     return planned;
   });
@@ -47,7 +48,7 @@ void Rebalances::spread_heavy_sources(const partition::Edits& edits) {
   if (shop_.team.is_root()) spdlog::debug("spreading heavy sources by {} edits", edits.size());
   const uint64_t sent_bytes = spread(shop_.team, edits, shop_.share);
   if (hand_over_) hand_over_->note_spread(edits);
-  shop_.env().locked([&] {
+  shop_.env().locked([&]() LOCKED {
     shop_.progress.moved_bytes += sent_bytes;
     shop_.conductor.note_spread(shop_.env().now() - started_at);
   });
@@ -66,7 +67,7 @@ bool Rebalances::finish() {
     }
   }
   hand_over_.reset();
-  shop_.env().locked([&] {
+  shop_.env().locked([&]() LOCKED {
     shop_.progress.moved_bytes += planned.sent_bytes;
     shop_.conductor.note_rebalance(planned, shop_.env().now() - started_at);
   });

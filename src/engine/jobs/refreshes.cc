@@ -62,13 +62,13 @@ void Refreshes::start(uint64_t seed, bool in_full) {
                   seed, in_full](const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
     const auto report = [&](cp::Reading measured) {
-      attempt.env().locked([&] {
+      attempt.env().locked([&]() LOCKED {
         *reading = measured;
         attempt.wake();
       });
     };
     const auto before_sweep = [&] {
-      attempt.env().locked([&] {
+      attempt.env().locked([&]() LOCKED {
         *sweeping = true;
         attempt.wake();
       });
@@ -128,12 +128,12 @@ void Refreshes::finish() {
   shop_.share.unchecked = {};
   if (shop_.share.model.watch) shop_.share.unchecked.push(std::move(missed));
   shop_.share.checked_through = frozen_through_;
-  shop_.env().locked([&] { ++shop_.progress.refreshes; });
+  shop_.env().locked([&]() LOCKED { ++shop_.progress.refreshes; });
 }
 
 cp::Refreshed Refreshes::take() {
   std::pair<cp::Refreshed, Duration> ended = shop_.finish(job_);
-  shop_.env().locked([&] { shop_.progress.refresh_time += ended.second; });
+  shop_.env().locked([&]() LOCKED { shop_.progress.refresh_time += ended.second; });
   return std::move(ended.first);
 }
 

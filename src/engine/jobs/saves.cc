@@ -34,7 +34,7 @@ bool Saves::before_round(const Step& step) {
 // Returns whether any worker swapped anything. That takes a new version, since the snapshot of the
 // latest holds on to what was replaced.
 bool Saves::swap_files() {
-  const auto checkpoints = locked(shop_.env(), [this] {
+  const auto checkpoints = locked(shop_.env(), [this]() LOCKED {
     has_saved_ = false;
     shop_.attempt.insist_on_current();
     return shop_.attempt.state().catalog.checkpoints;
@@ -49,7 +49,7 @@ bool Saves::swap_files() {
 
 void Saves::await_end() {
   shop_.env().locked(
-      [&] { shop_.attempt.wait_until(kNever, [&] { return !job_ || job_->done(); }); });
+      [&]() LOCKED { shop_.attempt.wait_until(kNever, [&] { return !job_ || job_->done(); }); });
 }
 
 }  // namespace tidecp::engine

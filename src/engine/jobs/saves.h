@@ -11,8 +11,8 @@ class Saves : public JobKind {
  public:
   explicit Saves(Workshop& shop) : shop_(shop) {}
 
-  void collect() override;
-  void describe(Situation& now) override;
+  void collect() override LOCKED;
+  void describe(Situation& now) override LOCKED;
   bool before_round(const Step& step) override;
 
   // Waits until no save is under way.

@@ -15,7 +15,7 @@ void SurveyJobs::describe(Situation& now) {
 
 bool SurveyJobs::before_round(const Step& step) {
   if (step.start_survey.any()) {
-    shop_.env().locked([&] {
+    shop_.env().locked([&]() LOCKED {
       surveys_.start(shop_.attempt, ++shop_.jobs_started, step.start_survey, shop_.share);
     });
   }

@@ -11,8 +11,8 @@ class SurveyJobs : public JobKind {
  public:
   explicit SurveyJobs(Workshop& shop) : shop_(shop) {}
 
-  void collect() override;
-  void describe(Situation& now) override;
+  void collect() override LOCKED;
+  void describe(Situation& now) override LOCKED;
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
 

@@ -17,7 +17,7 @@ void Verifications::describe(Situation& now) {
 bool Verifications::before_round(const Step& step) {
   if (!step.start_verify) return false;
   std::shared_ptr<Verifying> request;
-  shop_.env().locked([&] {
+  shop_.env().locked([&]() LOCKED {
     if (!shop_.team.is_root() || !shop_.progress.verifying) return;
     request = shop_.progress.verifying;
     request->version = step.version - 1;
@@ -26,7 +26,7 @@ bool Verifications::before_round(const Step& step) {
   auto verify = [share = shop_.share, seed = *step.start_verify, request](const Attempt& attempt,
                                                                           Team& team) {
     const auto note = [&](cp::VerifyProgress progress) {
-      if (request) attempt.env().locked([&] { request->progress = progress; });
+      if (request) attempt.env().locked([&]() LOCKED { request->progress = progress; });
     };
     return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(), {},
                       seed, note);

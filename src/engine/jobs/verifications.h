@@ -10,7 +10,7 @@ class Verifications : public JobKind {
  public:
   explicit Verifications(Workshop& shop) : shop_(shop) {}
 
-  void collect() override;
+  void collect() override LOCKED;
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
 

@@ -28,12 +28,14 @@ bool WindowMoves::before_round(const Step& step) {
 // Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
 bool WindowMoves::move(const WindowCheck& check, Version version) {
   WindowMove move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
-  if (move.has_unfiled_cells) shop_.env().locked([&] { shop_.conductor.note_unfiled_cells(); });
+  if (move.has_unfiled_cells)
+    shop_.env().locked([&]() LOCKED { shop_.conductor.note_unfiled_cells(); });
   if (move.file_until) start_filing(move);
   // A filing is short beside the full refresh that the version waits for, and saves a second one.
   if (move.file_until && check.opens_gate) {
-    shop_.env().locked(
-        [&] { shop_.attempt.wait_until(kNever, [&] { return !filing_ || filing_->done(); }); });
+    shop_.env().locked([&]() LOCKED {
+      shop_.attempt.wait_until(kNever, [&] { return !filing_ || filing_->done(); });
+    });
     move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
   }
   if (move.far_future) drop_far_future(*move.far_future, version);
@@ -74,7 +76,7 @@ void WindowMoves::drop_far_future(Key first, Version version) {
 // those that come back from the history, if any. Returns whether that was done. This happens once
 // for each change of retention, so versions may wait.
 bool WindowMoves::open(Version latest) {
-  const std::optional<Key> start = shop_.team.agree(locked(shop_.env(), [&] {
+  const std::optional<Key> start = shop_.team.agree(locked(shop_.env(), [&]() LOCKED {
     const std::optional<uint64_t> widened = shop_.attempt.state().history.widened_start;
     return widened ? std::optional(Key{0, *widened}) : std::nullopt;
   }));

@@ -15,7 +15,7 @@ class WindowMoves : public JobKind {
   WindowMoves(Workshop& shop, Saves& saves, Refreshes& refreshes, Rebalances& rebalances)
       : shop_(shop), saves_(saves), refreshes_(refreshes), rebalances_(rebalances) {}
 
-  void collect() override;
+  void collect() override LOCKED;
   bool before_round(const Step& step) override;
 
  private:

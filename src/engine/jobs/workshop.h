@@ -7,13 +7,12 @@
 namespace tidecp::engine {
 
 // What the rounds and the jobs of one worker share during an attempt. It borrows the first three.
-// The progress and the conductor need the lock, and the methods take it themselves.
 struct Workshop {
   const Attempt& attempt;
   net::PeerTeam& team;
-  Progress& progress;
+  Progress& progress GUARDED;
   Share share;
-  Conductor conductor{attempt};  // Only the root's decides.
+  Conductor conductor GUARDED{attempt};  // Only the root's decides.
   uint32_t jobs_started = 0;
 
   Env& env() const { return attempt.env(); }
@@ -23,14 +22,14 @@ struct Workshop {
   template <class Result>
   void start(std::optional<Job<Result>>& job, typename Job<Result>::Body body,
              Priority priority = Priority::kBackground) {
-    env().locked([&] { job.emplace(attempt, ++jobs_started, std::move(body), priority); });
+    env().locked([&]() LOCKED { job.emplace(attempt, ++jobs_started, std::move(body), priority); });
   }
 
   // Waits for the job, and returns its result and how long it ran.
   template <class Result>
   std::pair<Result, Duration> finish(std::optional<Job<Result>>& job) {
     if (!job) throw Error(Code::kCorrupt, "the root would finish a job that was not started");
-    return locked(env(), [&] {
+    return locked(env(), [&]() LOCKED {
       Result result = job->take(attempt);
       return std::pair(std::move(result), std::exchange(job, {})->took());
     });

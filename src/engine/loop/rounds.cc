@@ -40,11 +40,13 @@ void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
   const std::vector<double> paces =
-      team_.gather(locked(env_, [&] { return progress_.stream_pace; }));
+      team_.gather(locked(env_, [&]() LOCKED { return progress_.stream_pace; }));
   if (team_.is_root())
-    env_.locked([&] { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
+    env_.locked([&]() LOCKED { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
-    take(team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step()), first);
+    take(
+        team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step()),
+        first);
   }
 }
 
@@ -63,7 +65,7 @@ Step Rounds::await_step() {
 
 void Rounds::take(const Step& step, bool is_first) {
   const Time started_at = env_.now();
-  const Duration waited_before = locked(env_, [&] {
+  const Duration waited_before = locked(env_, [&]() LOCKED {
     for (JobKind* kind : kinds_) kind->collect();
     // The root has moved on to this version, so the one before it is published.
     std::erase_if(progress_.staged,
@@ -92,7 +94,7 @@ void Rounds::take(const Step& step, bool is_first) {
   }
   note_share();
   std::vector<Tally> tallies = early ? std::move(early->tallies) : gather(tally);
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
@@ -120,7 +122,7 @@ void Rounds::note_share() {
   const uint64_t stored_bytes =
       share_.store.bytes() - share_.store.cached_bytes() + share_.model.rows.bytes();
   const size_t dead_labels = dead_labels_.count(share_);
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     progress_.gate_closed = shop_.gate_closed();
     progress_.refresh_presses = refreshes_.is_expiring() || cp::sweep_presses(share_.model.summary);
     progress_.awaits_search = cp::is_inherited(share_.model.summary);
@@ -134,8 +136,9 @@ void Rounds::note_share() {
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
-  RoundStripes stripes = locked(
-      env_, [&] { return fetch_own_stripes(attempt_, team_, share_.through, step.through); });
+  RoundStripes stripes = locked(env_, [&]() LOCKED {
+    return fetch_own_stripes(attempt_, team_, share_.through, step.through);
+  });
   uint64_t routed = 0;
   for (const Fetched& fetched : stripes.own) routed += fetched.stripe->entries;
   // No recovery in a load is quick, and a load needs the disk.
@@ -154,7 +157,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.through = step.through;
   for (JobKind* kind : kinds_) kind->note_changes(changes);
   update_model(step, changes, tally);
-  env_.locked([&] {
+  env_.locked([&]() LOCKED {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
     progress_.entries_routed += routed;

@@ -28,7 +28,7 @@ class Rounds {
     uint64_t calls;  // Of the team, once that sum is done. Any further call may change some rows.
   };
 
-  Step await_step();
+  Step await_step() LOCKED;
   void take(const Step& step, bool is_first);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
@@ -39,7 +39,7 @@ class Rounds {
   const Attempt& attempt_ = shop_.attempt;
   Env& env_ = shop_.env();
   net::PeerTeam& team_ = shop_.team;
-  Progress& progress_ = shop_.progress;
+  Progress& progress_ GUARDED = shop_.progress;
   Share& share_ = shop_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
   DeadLabels dead_labels_;

@@ -40,16 +40,17 @@ void Staging::confirm_early(Version version) {
 
 void Staging::keep(Version version, Share share) {
   auto snapshot = std::make_shared<const Share>(std::move(share));
-  shop_.env().locked([&] { shop_.progress.staged[{version, attempt_.number}].swap(snapshot); });
+  shop_.env().locked(
+      [&]() LOCKED { shop_.progress.staged[{version, attempt_.number}].swap(snapshot); });
 }
 
 void Staging::send(Version version, const factors::Rows& rows) {
   versions::Holder& holder = attempt_.site.holder;
   const auto send_part = [&](size_t part) {
     if (part > 0) return holder.coded().stage(shop_.team, attempt_.row_code, version, rows);
-    shop_.env().locked([&] {
+    shop_.env().locked([&]() LOCKED {
       holder.stage(version, attempt_.number, rows, attempt_.backup(),
-                   [&] { return attempt_.abandoned() || shop_.team.abandoned(); });
+                   [&]() LOCKED { return attempt_.abandoned() || shop_.team.abandoned(); });
     });
   };
   attempt_.row_code.k == 0 ? send_part(0)
@@ -59,7 +60,7 @@ void Staging::send(Version version, const factors::Rows& rows) {
 void Staging::log(Version version, double fit, const factors::Rows& rows) {
   ModelLog::Entry entry{.name = {version, attempt_.number, shop_.share.through, fit}, .rows = rows};
   if (shop_.team.is_root()) entry.rest = shop_.share.remembered();
-  shop_.env().locked([&] {
+  shop_.env().locked([&]() LOCKED {
     log_keeps_pace_ = attempt_.site.model_log.await_written(shop_.env().now());
     attempt_.site.model_log.add(std::move(entry));
   });
@@ -70,7 +71,7 @@ void Staging::log(Version version, double fit, const factors::Rows& rows) {
 void Staging::await_log() {
   Env& env = shop_.env();
   ModelLog& log = attempt_.site.model_log;
-  env.locked([&] {
+  env.locked([&]() LOCKED {
     if (attempt_.backup() || attempt_.is_spared()) {
       if (log_keeps_pace_) log.await_written(env.now() + kLogPatience);
       return;

@@ -4,6 +4,8 @@
 #include "cluster/ledger/refusals.h"
 #include "cp/gate.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::engine {
 namespace {
 

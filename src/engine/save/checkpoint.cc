@@ -16,16 +16,17 @@ using ledger::Checkpoint;
 // Collective. Returns the index of the last record that the root has applied, once this member has.
 uint64_t catch_up(const Attempt& attempt, Team& team) {
   Env& env = attempt.env();
-  const auto applied = [&] { return attempt.site.ledger.consensus().applied_index(); };
+  const auto applied = [&]() LOCKED { return attempt.site.ledger.consensus().applied_index(); };
   const uint64_t index = team.agree(locked(env, applied));
-  env.locked([&] { attempt.wait_until(kNever, [&] { return applied() >= index; }); });
+  env.locked(
+      [&]() LOCKED { attempt.wait_until(kNever, [&]() LOCKED { return applied() >= index; }); });
   return index;
 }
 
 // A sealed cell takes about twice the disk of another, so sealing stops well before batches would
 // be refused.
 uint64_t room_for_files(const Attempt& attempt) {
-  return locked(attempt.env(), [&] {
+  return locked(attempt.env(), [&]() LOCKED {
     const uint64_t room = attempt.site.log.spare_bytes();
     const uint64_t kept = kCheckpointPolicy.room_kept_share * attempt.env().disk().used_bytes();
     return room - std::min(room, kept);
@@ -38,7 +39,7 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
   ledger::Catalog catalog;
   std::vector<Period> periods;
   if (team.is_root()) {
-    attempt.env().locked([&] {
+    attempt.env().locked([&]() LOCKED {
       spdlog::info("saving the tensor, after {} MB of log",
                    attempt.state().catalog.stripe_bytes >> 20);
       catalog.checkpoints = attempt.state().catalog.checkpoints;
@@ -84,7 +85,7 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
 bool write_jointly(const Attempt& attempt, Team& team, ObjectEncoder& encoder,
                    Checkpoint& checkpoint) {
   const net::Topology& topology = attempt.site.rpc.topology();
-  const auto has_objects = [&] { return attempt.state().roster.protocol() >= kLevel6; };
+  const auto has_objects = [&]() LOCKED { return attempt.state().roster.protocol() >= kLevel6; };
   if (!topology.is_wide(team.size()) || !team.agree(locked(attempt.env(), has_objects))) {
     return false;
   }
@@ -97,9 +98,9 @@ bool write_jointly(const Attempt& attempt, Team& team, ObjectEncoder& encoder,
   std::vector<fragments::Extent> mine;
   try {
     mine = attempt.site.objects.write_together(team, {objects::file_of(*std::move(part))},
-                                               [&] { attempt.insist_on_current(); });
+                                               [&]() LOCKED { attempt.insist_on_current(); });
   } catch (const Error& error) {
-    attempt.env().locked([&] { attempt.insist_on_current(); });
+    attempt.env().locked([&]() LOCKED { attempt.insist_on_current(); });
     if (team.is_root()) spdlog::warn("could not write a checkpoint: {}", error.what());
   }
   std::ranges::copy(team.gather(mine) | std::views::join, std::back_inserter(checkpoint.parts));
@@ -118,12 +119,12 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   ObjectEncoder object(checkpoint, share, team.seat(), kCheckpointPolicy.most_list_bytes,
                        team.is_root() ? std::optional(all) : std::nullopt);
   if (write_jointly(attempt, team, object, checkpoint)) return;
-  const auto produce = [&](size_t segment) {
+  const auto produce = [&](size_t segment) LOCKED {
     attempt.insist_on_current();
     return unlocked(env, [&] { return object.take(segment); });
   };
   std::optional<fragments::Receipt> mine;
-  env.locked([&] {
+  env.locked([&]() LOCKED {
     fragments::Targets targets = ledger.targets();
     if (attempt.site.rpc.topology().is_sparse(team.size())) {
       targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
@@ -142,9 +143,9 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
 }
 
 // Returns whether the checkpoint is in the catalog. Needs the lock.
-bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
+bool record(const Attempt& attempt, const Checkpoint& checkpoint) LOCKED {
   const bool written = checkpoint.is_written();
-  const auto recorded = [&] {
+  const auto recorded = [&]() LOCKED {
     const Checkpoint& newest = attempt.state().catalog.newest();
     const auto id = &fragments::Receipt::id;
     return written && newest.through == checkpoint.through &&
@@ -175,8 +176,9 @@ SaveOutcome write_and_record(const Attempt& attempt, Team& team, const Share& sh
   } else if (team.agree(!checkpoint.tiles.empty())) {
     write_objects(attempt, team, share, checkpoint);
   }
-  const bool recorded = team.agree(
-      team.is_root() && locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
+  const bool recorded = team.agree(team.is_root() && locked(attempt.env(), [&]() LOCKED {
+                                     return record(attempt, checkpoint);
+                                   }));
   if (hold) catch_up(attempt, team);  // A file is kept by what this member's own ledger says.
   return recorded ? SaveOutcome::kComplete : SaveOutcome::kFailed;
 }
@@ -212,7 +214,7 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
   share.model.waiting.reset();
   share.model.open.reset();
   // After a rollback or a move, cells that are sealed may be in memory, and would seem scattered.
-  const auto saved = locked(attempt.env(), [&] {
+  const auto saved = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     return attempt.state().catalog.checkpoints;
   });

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 #include "tensor/loops.h"
 
 namespace tidecp::engine {
@@ -46,16 +46,6 @@ std::vector<std::pair<tensor::Times, BytesView>> split_cells(const Checkpoint& c
     if (!cells.empty()) periods.emplace_back(changes.times, cells);
   }
   return periods;
-}
-
-// Each range of a segment costs a pass over it.
-std::vector<Range> join_adjacent(std::span<const Range> ranges) {
-  std::vector<Range> joined;
-  for (const Range range : ranges) {
-    if (joined.empty() || joined.back().last + 1 != range.first) joined.push_back(range);
-    joined.back().last = range.last;
-  }
-  return joined;
 }
 
 size_t segments_at_once() { return std::max(8, 2 * thread_count()); }
@@ -209,8 +199,9 @@ std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
       if (objects[writer][i].kind != kind) continue;
       Extract extract{{&checkpoint, writer, i}, {}, keys};
       for (const Region& region : wanted) {
-        const auto ranges = ledger::intersection({&objects[writer][i].range, 1}, region.ranges);
-        if (!ranges.empty()) extract.wanted.push_back({region.times, join_adjacent(ranges)});
+        const auto ranges = intersection({&objects[writer][i].range, 1}, region.ranges);
+        // Each range of a segment costs a pass over it.
+        if (!ranges.empty()) extract.wanted.push_back({region.times, coalesced(ranges)});
       }
       if (!extract.wanted.empty()) extracts.push_back(std::move(extract));
     }
@@ -227,7 +218,7 @@ std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
       if (!times.meets(region.times)) continue;
       wanted.push_back(
           {{std::max(times.first, region.times.first), std::min(times.last, region.times.last)},
-           ledger::intersection(region.ranges, ranges)});
+           intersection(region.ranges, ranges)});
     }
     if (wanted.empty()) continue;
     std::ranges::move(locate(saved.checkpoint, Segment::Kind::kCells, wanted),

@@ -6,6 +6,8 @@
 #include "cluster/ledger/refusals.h"
 #include "engine/save/checkpoint_plan.h"
 
+FILE_RUNS_LOCKED
+
 namespace tidecp::engine {
 namespace {
 

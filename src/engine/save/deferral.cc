@@ -11,7 +11,7 @@ namespace {
 // More are counted in groups, since each may cost a pass over the late rows that lie beside it.
 constexpr size_t kMostPeriods = 32;
 
-std::vector<tensor::Times> times_to_count(const Attempt& attempt, tensor::Times window) {
+std::vector<tensor::Times> times_to_count(const Attempt& attempt, tensor::Times window) LOCKED {
   uint64_t labels = 0;
   for (const ledger::Saved& saved : attempt.state().catalog.checkpoints) {
     for (const ledger::SealedFile& file : saved.checkpoint.files) labels += file.labels;
@@ -36,14 +36,14 @@ void count_old_periods(const Attempt& attempt, Team& team, Share& share) {
   if (team.size() == 1) return;  // A lone worker has no heir.
   std::vector<tensor::Times> times;
   if (team.is_root())
-    times = locked(attempt.env(), [&] { return times_to_count(attempt, share.window()); });
+    times = locked(attempt.env(), [&]() LOCKED { return times_to_count(attempt, share.window()); });
   share.old_periods.count(team, team.agree(times), share.store, share.through);
 }
 
 DeferredCells::DeferredCells(const Attempt& attempt, std::vector<ledger::Region> regions,
                              const tensor::CellStore& blank)
     : regions_(std::move(regions)) {
-  const auto checkpoints = locked(attempt.env(), [&] {
+  const auto checkpoints = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     return attempt.state().catalog.checkpoints;
   });

@@ -18,7 +18,7 @@ constexpr size_t kTasks = 6;
 // A ReadSegments for those of one checkpoint. It borrows the attempt.
 auto reader(const Attempt& attempt) {
   return [&attempt](std::span<const SegmentPlace> segments) {
-    attempt.env().locked([&] { attempt.insist_on_current(); });
+    attempt.env().locked([&]() LOCKED { attempt.insist_on_current(); });
     if (!segments.front().checkpoint->parts.empty()) {
       return read_parts(attempt.site.objects, segments);
     }
@@ -26,7 +26,7 @@ auto reader(const Attempt& attempt) {
     for (const auto& [checkpoint, writer, segment] : segments) {
       in_log.push_back({&checkpoint->receipts.at(writer), segment});
     }
-    return locked(attempt.env(), [&] { return attempt.site.log.read(in_log); });
+    return locked(attempt.env(), [&]() LOCKED { return attempt.site.log.read(in_log); });
   };
 }
 
@@ -75,7 +75,7 @@ void restore(const Attempt& attempt, std::span<const tensor::Times> copied, Port
   }
   attempt.saved_files().attach(portion.saved, portion.region, portion.cells);
   if (std::ranges::any_of(copied, [&](tensor::Times it) { return it.meets(checkpoint.times); })) {
-    attempt.site.files.copy(portion.cells.tiles(), [&] { attempt.insist_on_current(); });
+    attempt.site.files.copy(portion.cells.tiles(), [&]() LOCKED { attempt.insist_on_current(); });
   }
 }
 

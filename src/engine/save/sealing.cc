@@ -16,7 +16,7 @@ bool all_succeed(const Attempt& attempt, Team& team, absl::FunctionRef<void()> w
   try {
     work();
   } catch (const Error& error) {
-    attempt.env().locked([&] { attempt.insist_on_current(); });
+    attempt.env().locked([&]() LOCKED { attempt.insist_on_current(); });
     spdlog::warn("could not seal cells: {}", error.what());
     failures = 1;
   }
@@ -44,7 +44,7 @@ std::vector<Checkpoint::Tile> join_neighbours(std::span<const Checkpoint::Tile> 
 std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Share& share,
                                     Checkpoint& checkpoint) {
   const Site& site = attempt.site;
-  const auto insist = [&] { attempt.insist_on_current(); };
+  const auto insist = [&]() LOCKED { attempt.insist_on_current(); };
   std::shared_ptr<const FileCache::Draft> draft;
   const auto write = [&] {
     if (!has_cells(share.store, checkpoint.times)) return;

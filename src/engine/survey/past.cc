@@ -37,7 +37,7 @@ void Past::learn(const Attempt& attempt, Team& team, const tensor::CellStore& st
 void Past::read_history(const Attempt& attempt, std::map<Key, int64_t> cells_by_bin,
                         std::span<const findings::Packed> found) {
   history::Archive& archive = attempt.site.archive;
-  const auto held = locked(attempt.env(), [&] {
+  const auto held = locked(attempt.env(), [&]() LOCKED {
     const ledger::Published* latest = attempt.state().latest();
     return latest != nullptr ? archive.hold(*latest)
                              : std::make_shared<const ledger::HistoryView>();
@@ -57,7 +57,9 @@ void Past::read_history(const Attempt& attempt, std::map<Key, int64_t> cells_by_
   }
   times_ = KnownTimes::of(cells_by_bin);
   const ledger::HistoryView reference = packs.within(times_->reference_period());
-  const auto now = [&] { return locked(attempt.env(), [&] { return attempt.env().now(); }); };
+  const auto now = [&] {
+    return locked(attempt.env(), [&]() LOCKED { return attempt.env().now(); });
+  };
   const Time end = now() + findings::kPolicy.most_look_up_time;
   precedents_.look_up(found, *times_, reference.cells(),
                       [&](const sealed::Filter& filter, auto visitor) {

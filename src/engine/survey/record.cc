@@ -48,15 +48,16 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
                       findings::Circumstances now) {
   if (surveyed.scope.is_full() && !surveyed.findings.empty()) {
     try {
-      attempt.env().locked([&] { read_components(attempt); });
+      attempt.env().locked([&]() LOCKED { read_components(attempt); });
     } catch (const Error& error) {
       // As after a restart of all nodes. Findings need no component, so they do not wait for one.
       spdlog::debug("could not read the components: {}", error.what());
     }
     findings::attribute(surveyed.findings, components_);
   }
-  now.known_good = findings::KnownGood(locked(attempt.env(), [&] { return known_good(attempt); }));
-  const auto [book, is_format5] = locked(attempt.env(), [&] {
+  now.known_good =
+      findings::KnownGood(locked(attempt.env(), [&]() LOCKED { return known_good(attempt); }));
+  const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
   if (is_format5) {
@@ -75,7 +76,7 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
     const ledger::Record record = is_format5
                                       ? record_of_format5(attempt, part)
                                       : ledger::PackedSurvey{attempt.number, std::move(part)};
-    attempt.env().locked([&] { attempt.site.ledger.propose(record); });
+    attempt.env().locked([&]() LOCKED { attempt.site.ledger.propose(record); });
   }
 }
 

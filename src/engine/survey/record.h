@@ -7,7 +7,7 @@
 namespace tidecp::engine {
 
 // The known-good entries that have not ended, by this node's clock. It needs the node's lock.
-std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt);
+std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) LOCKED;
 
 // The root's way to put surveys' results into the ledger.
 class Recorder {
@@ -17,7 +17,7 @@ class Recorder {
   void record(const Attempt& attempt, findings::Surveyed surveyed, findings::Circumstances now);
 
  private:
-  void read_components(const Attempt& attempt);
+  void read_components(const Attempt& attempt) LOCKED;
 
   // To read these asks every node, so they are kept until the model has changed by much.
   std::vector<findings::Component> components_;

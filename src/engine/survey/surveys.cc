@@ -25,7 +25,7 @@ findings::Terms agree_on_terms(const Attempt& attempt, Team& team, const Proposa
           static_cast<uint64_t>(std::clamp(attempt.budget().survey, kLeastBytes, kMostBytes))};
 }
 
-Proposal proposal_of(const Attempt& attempt) {
+Proposal proposal_of(const Attempt& attempt) LOCKED {
   return {known_good(attempt), attempt.state().retention.bins,
           attempt.settings.schema.bin_seconds()};
 }

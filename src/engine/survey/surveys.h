@@ -17,11 +17,12 @@ class Surveys {
   void note_changes(const tensor::Cells& changes);
 
   // These need the lock. Every worker starts the same surveys, each with its own share.
-  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share);
+  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
+             const Share& share) LOCKED;
   SurveyState state() const;
 
   // Throws what a survey threw. Says whether one has ended that could not record its findings.
-  bool collect(const Attempt& attempt);
+  bool collect(const Attempt& attempt) LOCKED;
 
  private:
   struct Deep {
@@ -36,9 +37,9 @@ class Surveys {
   };
 
   void start_deep(const Attempt& attempt, uint32_t job_number, SurveyDepth depth,
-                  const Share& share);
-  void start_quick(const Attempt& attempt, uint32_t job_number, const Share& share);
-  std::optional<Deep> take_deep(const Attempt& attempt);
+                  const Share& share) LOCKED;
+  void start_quick(const Attempt& attempt, uint32_t job_number, const Share& share) LOCKED;
+  std::optional<Deep> take_deep(const Attempt& attempt) LOCKED;
 
   ChangeList changes_;                    // Since the last quick survey began.
   std::optional<ChangeList> since_full_;  // Likewise, while they are few:

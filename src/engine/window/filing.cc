@@ -66,7 +66,8 @@ KeptModel keep_model(const cp::Summary& summary, const Excerpt& excerpt) {
 }
 
 // On the root, with the lock. Returns the first time to file, unless the ledger declines.
-std::optional<uint64_t> begin_filing(const Attempt& attempt, const ledger::BeginFiling& begin) {
+std::optional<uint64_t> begin_filing(const Attempt& attempt,
+                                     const ledger::BeginFiling& begin) LOCKED {
   try {
     attempt.site.ledger.propose(begin);
   } catch (const Error& error) {
@@ -83,7 +84,7 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, b
   Env& env = attempt.env();
   const history::Policy& policy = attempt.site.archive.policy();
   const ledger::BeginFiling begin{attempt.number, share.through, end, by_traffic};
-  const auto [first, block] = team.agree(locked(env, [&] {
+  const auto [first, block] = team.agree(locked(env, [&]() LOCKED {
     const auto chosen = team.is_root() ? begin_filing(attempt, begin) : std::nullopt;
     return std::pair(chosen, history::block_seconds(attempt.state(), policy));
   }));
@@ -100,28 +101,29 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, b
   leaving.erase(leaving.begin(), leaving.lower_bound({0, *first}));
 
   history::PackWriter writer(env, attempt.site.objects, team, policy,
-                             [&] { attempt.insist_on_current(); });
+                             [&]() LOCKED { attempt.insist_on_current(); });
   try {
     for (const CellsByTime& bins : history::cut_into_packs(leaving, block, policy)) {
       writer.write(history::times_of(bins), models,
                    [&](history::PackWriter::AddFile add) { add(share.store); });
     }
     if (!team.is_root()) return true;
-    env.locked([&] { attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()}); });
+    env.locked(
+        [&]() LOCKED { attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()}); });
     if (!leaving.empty()) {
       spdlog::info("added {} bins with {} cells to the history", leaving.size(),
                    history::total(leaving));
     }
     return true;
   } catch (const Error& error) {
-    env.locked([&] { attempt.insist_on_current(); });
+    env.locked([&]() LOCKED { attempt.insist_on_current(); });
     if (team.is_root()) spdlog::warn("could not add bins to the history: {}", error.what());
     return false;
   }
 }
 
 void take_cells_back(const Attempt& attempt, Team& team, uint64_t start, Share& share) {
-  const auto held = locked(attempt.env(), [&] {
+  const auto held = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     return team.is_root() ? attempt.site.archive.hold(*attempt.state().latest()) : nullptr;
   });

@@ -62,7 +62,7 @@ void follow_history(const ledger::State& state, std::optional<Key> current, Wind
 }
 
 // Whether this attempt is new, and faults have kept several published bins from being filed.
-bool is_starving(const Attempt& attempt, uint64_t file_until) {
+bool is_starving(const Attempt& attempt, uint64_t file_until) LOCKED {
   const ledger::State& state = attempt.state();
   const ledger::Published& latest = *state.latest();
   return latest.attempt != attempt.number && !state.is_saved_ahead() &&
@@ -120,7 +120,8 @@ std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_tim
 
 WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& check,
                        const Share& share) {
-  const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
+  const int64_t wall_seconds =
+      locked(attempt.env(), [&]() LOCKED { return attempt.env().wall_seconds(); });
   std::vector<int64_t> clocks;
   std::map<Key, int64_t> by_time;
   Key last_modelled;
@@ -138,7 +139,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   WindowMove move{.far_future = find_far_future(by_time, end, std::ranges::max(clocks)),
                   .by_traffic = chosen == choose_window(by_time, check, {}, schema, clock)};
   if (chosen > share.window_start) move.start = chosen;
-  attempt.env().locked([&] {
+  attempt.env().locked([&]() LOCKED {
     follow_history(attempt.state(), share.window_start, move);
     move.has_unfiled_cells = move.file_until.has_value();
     // The model is kept with the bins, so those that a load has brought wait for its refresh.

@@ -69,7 +69,7 @@ class WindowSchedule {
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
   // If it returns a check, plan_window() must be called with it.
-  std::optional<WindowCheck> take_check(bool is_gate_closed);
+  std::optional<WindowCheck> take_check(bool is_gate_closed) LOCKED;
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 
@@ -78,7 +78,7 @@ class WindowSchedule {
 
  private:
   // Whether batches are refused for lack of room, and that has lasted. Call it often.
-  bool watch_room(Time now);
+  bool watch_room(Time now) LOCKED;
 
   const Attempt& attempt_;
   Time next_;

@@ -177,7 +177,7 @@ class Archived : public Scenario {
     await([&] { return state().backlog.pending_entries == 0; });
     ledger::Published version;
     tensor::Entries found(flows::kFlowModes);
-    const auto read = [&](node::Node& node) {
+    const auto read = [&](node::Node& node) LOCKED {
       node.ledger().confirm();
       version = *node.ledger().state().latest();
       const auto view = node.archive().hold(version);

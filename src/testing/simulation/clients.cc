@@ -198,7 +198,7 @@ bool Clients::read_factors(NodeId node, Version version) {
 
 bool Clients::read_archive(NodeId id, Duration delay) {
   bool is_read = false;
-  open(id, {}, [&](const serve::View& view) {
+  open(id, {}, [&](const serve::View& view) LOCKED {
     node::Node& node = *cluster_.node(id);
     ArchiveRead read{view.info().version};
     const auto add = [&](const tensor::Entries& cells) {

@@ -119,11 +119,12 @@ TEST_F(LateScans, AreEventsThoughAttemptsFollowEachOtherClosely) {
   bool restarts = true;
   bool has_ended = false;
   world().spawn([&] {
-    for (; restarts; world().run_for(500ms)) {
+    while (restarts) {
       cluster().stop(4);
       cluster().start(4);
       world().run_until(
           [&, before = state().work.attempt] { return state().work.attempt > before; }, 10s, 10ms);
+      world().run_for(500ms);
     }
     has_ended = true;
   });

@@ -7,10 +7,16 @@
 
 #include "base/key.h"
 
-namespace tidecp::ledger {
+namespace tidecp {
 
 std::vector<Range> intersection(std::span<const Range> a, std::span<const Range> b);
 std::vector<Range> difference(std::span<const Range> a, std::span<const Range> b);
 bool contains(std::span<const Range> ranges, Position position);
 
-}  // namespace tidecp::ledger
+// Those of `ranges` that have a position in `range`.
+std::span<const Range> overlapping(std::span<const Range> ranges, Range range);
+
+// The same positions, in as few ranges as can be.
+std::vector<Range> coalesced(std::span<const Range> ranges);
+
+}  // namespace tidecp

@@ -1,8 +1,8 @@
-#include "cluster/ledger/ranges.h"
+#include "base/ranges.h"
 
 #include <gtest/gtest.h>
 
-namespace tidecp::ledger {
+namespace tidecp {
 namespace {
 
 constexpr Position kLast = ~Position{0};
@@ -35,4 +35,4 @@ TEST(Ranges, AgreeWithSetsOfBits) {
 }
 
 }  // namespace
-}  // namespace tidecp::ledger
+}  // namespace tidecp
