@@ -16,9 +16,9 @@ from trial import StartCluster, run, tidecp
 
 
 class Secured:
-    def __init__(self, start_cluster: StartCluster, folder: Path) -> None:
+    def __init__(self, start_cluster: StartCluster, folder: Path, *flags: object) -> None:
         self.keys = make_keys(folder / "keys")
-        self.cluster = start_cluster(3, "--credentials", self.keys, transport=transport_for(self.keys, "admin"))
+        self.cluster = start_cluster(3, "--credentials", self.keys, *flags, transport=transport_for(self.keys, "admin"))
 
     @property
     def as_admin(self) -> tuple[object, ...]:

@@ -4,7 +4,7 @@
 
 The folders are left by SIGKILL. They hold a control snapshot with records after it, and a checkpoint with four stripes
 after it. 0.1.0.tar.xz was written by commit f8ccfd9, 0.2.0.tar.xz by 1967430, 0.3.0.tar.xz by ece9033,
-0.4.0-early.tar.xz by 1d6ad5d, 0.4.0.tar.xz by e783e68, and 0.5.0.tar.xz by cf28a38.
+0.4.0-early.tar.xz by 1d6ad5d, 0.4.0.tar.xz by e783e68, 0.5.0.tar.xz by cf28a38, and 0.6.0.tar.xz by 5bf64d5.
 """
 
 import json
@@ -59,15 +59,19 @@ def fill(cluster: Cluster) -> None:
     (cluster.folder / "held.json").write_text(json.dumps({"latest": latest, "acknowledged": acknowledged}))
 
 
+def pack(folder: Path, archive: Path, *further_parts: str) -> None:
+    with tarfile.open(archive, "w:xz") as packed:
+        for part in ("founded-with", "held.json", "node-0", "node-1", "node-2", *further_parts):
+            packed.add(folder / part, part)
+
+
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport())) as cluster:
             cluster.up()
             fill(cluster)
-        with tarfile.open(archive, "w:xz") as packed:
-            for part in ("founded-with", "held.json", "node-0", "node-1", "node-2"):
-                packed.add(folder / part, part)
+        pack(folder, archive)
 
 
 if __name__ == "__main__":
