@@ -8,7 +8,6 @@ A second archive has so many hosts that their search needs much memory. Both wer
 import json
 import random
 import sys
-import tarfile
 import tempfile
 from contextlib import closing
 from pathlib import Path
@@ -17,6 +16,7 @@ from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER
+from released.make import pack
 from test_room_for_failures import hosts
 from test_upgrade import PROMISED_FIT
 from trial import TIDECP, publish
@@ -49,16 +49,14 @@ def fit(folder: Path, body: str) -> float:
     return float(latest["fit"])
 
 
-def pack(archive: Path, body: str, most_fit: float) -> None:
+def pack_a_poor_one(archive: Path, body: str, most_fit: float) -> None:
     """The search is lucky now and then."""
     while not archive.exists():
         with tempfile.TemporaryDirectory() as name:
             if fit(Path(name), body) < most_fit:
-                with tarfile.open(archive, "w:xz") as packed:
-                    for part in ("founded-with", "held.json", "node-0", "node-1", "node-2"):
-                        packed.add(Path(name) / part, part)
+                pack(Path(name), archive)
 
 
 if __name__ == "__main__":
-    pack(Path(sys.argv[1]) / "day.tar.xz", day(), 0.95 * PROMISED_FIT)
-    pack(Path(sys.argv[1]) / "hosts.tar.xz", f"{HEADER}\n{hosts(0, 150_000)}", 1)
+    pack_a_poor_one(Path(sys.argv[1]) / "day.tar.xz", day(), 0.95 * PROMISED_FIT)
+    pack_a_poor_one(Path(sys.argv[1]) / "hosts.tar.xz", f"{HEADER}\n{hosts(0, 150_000)}", 1)

@@ -1,0 +1,1 @@
+"""What each release stored, and the scripts that had it do so."""
