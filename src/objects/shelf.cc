@@ -121,12 +121,26 @@ std::optional<Bytes> Shelf::read_chunk(Entry& entry, const Fragment& fragment, u
   return std::nullopt;
 }
 
-std::optional<Bytes> Shelf::get(const Slice& slice) {
-  const std::shared_ptr<Entry> entry = find(slice.fragment.id);
-  if (!entry) return std::nullopt;
-  std::optional<Bytes> chunk = read_chunk(*entry, slice.fragment, slice.segment);
-  if (!chunk || chunk->size() == slice.bytes) return chunk;
-  return chunk->substr(slice.offset, slice.bytes);
+std::vector<std::optional<Bytes>> Shelf::get(std::span<const Slice> slices) {
+  std::vector<std::optional<Bytes>> found(slices.size());
+  const auto is_of_one_chunk = [&](size_t one, size_t other) {
+    return other < slices.size() && slices[one].segment == slices[other].segment &&
+           slices[one].fragment.id == slices[other].fragment.id;
+  };
+  for (size_t first = 0, end = 0; first < slices.size(); first = end) {
+    while (is_of_one_chunk(first, end)) ++end;
+    const Slice& slice = slices[first];
+    const std::shared_ptr<Entry> entry = find(slice.fragment.id);
+    if (!entry) continue;
+    std::optional<Bytes> chunk = read_chunk(*entry, slice.fragment, slice.segment);
+    if (!chunk || (end == first + 1 && chunk->size() == slice.bytes)) {
+      found[first] = std::move(chunk);
+      continue;
+    }
+    for (size_t i = first; i < end; ++i)
+      found[i] = chunk->substr(slices[i].offset, slices[i].bytes);
+  }
+  return found;
 }
 
 std::vector<uint32_t> Shelf::check(const Fragment& fragment, Span span, bool for_repair) {

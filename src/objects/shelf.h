@@ -30,7 +30,8 @@ class Shelf {
   bool finish(const Fragment& fragment);
 
   // Nothing if the chunk is absent, or cannot be read now.
-  std::optional<Bytes> get(const Slice& slice);
+  // Adjacent slices of one chunk share a reading of it.
+  std::vector<std::optional<Bytes>> get(std::span<const Slice> slices);
 
   // Whether the fragment is whole and durable, as far as is known. It does not touch the disk.
   bool holds(const Fragment& fragment) const;

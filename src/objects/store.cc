@@ -93,13 +93,8 @@ struct Store::Parts {
 };
 
 void Store::Parts::serve_shelf() {
-  site.rpc.serve<Get>(
-      [this](NodeId, const Get& get) {
-        Get::Reply reply;
-        for (const Slice& slice : get.fragments) reply.push_back(shelf.get(slice));
-        return reply;
-      },
-      kReadsAtOnce);
+  site.rpc.serve<Get>([this](NodeId, const Get& get) { return shelf.get(get.fragments); },
+                      kReadsAtOnce);
   site.rpc.serve<Check>(
       [this](NodeId, const Check& check) { return shelf.check(check.fragment, check.span, true); });
   site.rpc.serve<Put>([this](NodeId, const Put& put) {

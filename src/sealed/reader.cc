@@ -11,6 +11,7 @@ namespace {
 // What is read at once should still be in the processor's cache when it is decoded.
 constexpr size_t kMostReadBytes = size_t{128} << 10;
 constexpr size_t kPagesAtOnce = 32;
+constexpr size_t kKeyPartsAtOnce = 256;
 
 template <class Item>
 size_t bytes_of(const std::vector<Item>& items) {
@@ -42,6 +43,22 @@ std::vector<ByteRange> reads_of(const Directory& directory, std::span<const uint
     end = part.end();
   }
   return reads;
+}
+
+// The parts that have the keys of the wanted numbers, in short series that lie end to end.
+std::vector<std::vector<uint32_t>> series_of_parts(
+    const Mode& mode, std::optional<std::span<const uint32_t>> wanted) {
+  std::vector<bool> is_wanted(mode.keys.size(), !wanted);
+  for (const uint32_t number : wanted.value_or(std::span<const uint32_t>())) {
+    is_wanted[number / kPartKeys] = true;
+  }
+  std::vector<std::vector<uint32_t>> series;
+  for (uint32_t part = 0; part < is_wanted.size(); ++part) {
+    if (!is_wanted[part]) continue;
+    if (part % kKeyPartsAtOnce == 0 || !is_wanted[part - 1]) series.emplace_back();
+    series.back().push_back(part);
+  }
+  return series;
 }
 
 constexpr std::string_view kKeysName = "list of keys";
@@ -156,25 +173,38 @@ std::vector<Key> Reader::read_keys(int mode, size_t part) const {
   return decode_keys(read(labels.keys[part].part, kKeysName), labels, part);
 }
 
-// A mode's parts lie end to end, and a read may be a trip over the network. So one takes them all.
 std::vector<Key> Reader::read_keys(int mode) const {
-  const Mode& labels = directory_.modes[mode];
+  std::vector<std::vector<Key>> by_part(directory_.modes[mode].keys.size());
+  visit_keys(mode, std::nullopt, [&](size_t first, std::span<const Key> some) {
+    by_part[first / kPartKeys].assign(some.begin(), some.end());
+  });
   std::vector<Key> keys;
-  if (labels.keys.empty()) return keys;
-  const uint64_t start = labels.keys.front().part.offset;
-  const uint64_t end = std::max(start, labels.keys.back().part.end());
-  Bytes all;
-  const auto failed_read = failure_of([&] { all = file_->read(start, end - start); });
-  for (size_t number = 0; number < labels.keys.size(); ++number) {
-    const Part& part = labels.keys[number].part;
-    Bytes bytes = all.substr(std::min<uint64_t>(part.offset - start, all.size()), part.bytes);
-    const auto cause =
-        failed_read ? failed_read : failure_of([&] { part.expect(bytes, kKeysName); });
-    if (cause) bytes = reread(part, kKeysName, *cause);
-    const std::vector<Key> some = decode_keys(bytes, labels, number);
-    keys.insert(keys.end(), some.begin(), some.end());
-  }
+  for (const std::vector<Key>& some : by_part) keys.insert(keys.end(), some.begin(), some.end());
   return keys;
+}
+
+// A read may be a trip over the network, so one takes all the parts.
+void Reader::visit_keys(int mode, std::optional<std::span<const uint32_t>> wanted,
+                        KeysVisitor visitor) const {
+  const Mode& labels = directory_.modes[mode];
+  const std::vector<std::vector<uint32_t>> series = series_of_parts(labels, wanted);
+  std::vector<ByteRange> reads(series.size());
+  std::ranges::transform(series, reads.begin(), [&](const std::vector<uint32_t>& parts) {
+    const uint64_t start = labels.keys[parts.front()].part.offset;
+    return ByteRange{start, labels.keys[parts.back()].part.end() - start};
+  });
+  std::vector<Bytes> found(reads.size());
+  const auto failure = failure_of([&] { found = file_->read_many(reads); });
+  parallel_for_locking(series.size(), [&](size_t i, int /*slot*/) {
+    const Bytes all = std::move(found[i]);
+    for (const uint32_t number : series[i]) {
+      const Part& part = labels.keys[number].part;
+      Bytes bytes = all.substr(std::min(part.offset - reads[i].offset, all.size()), part.bytes);
+      const auto cause = failure ? failure : failure_of([&] { part.expect(bytes, kKeysName); });
+      if (cause) bytes = reread(part, kKeysName, *cause);
+      visitor(number * kPartKeys, decode_keys(bytes, labels, number));
+    }
+  });
 }
 
 void Reader::read_index(int mode, std::span<const uint32_t> numbers, ListVisitor visitor) const {

@@ -29,10 +29,9 @@ class Reader final : public tensor::CellFile {
   size_t page_count() const override { return directory_.pages.size(); }
   Range page_range(size_t page) const override { return directory_.pages[page].range; }
   Totals page_totals(size_t page) const override { return directory_.pages[page].totals; }
+  size_t label_count(int mode) const override { return directory_.modes[mode].labels; }
+  std::vector<uint32_t> pages_meeting(Range range) const override;
   size_t bytes() const;  // Of memory.
-
-  // The numbers of the pages that may have cells in the range, ascending.
-  std::vector<uint32_t> pages_meeting(Range range) const;
 
   // Calls the visitor with each of these ascending pages, for as long as it returns true. It reads
   // neighbours together.
@@ -44,7 +43,9 @@ class Reader final : public tensor::CellFile {
 
   // The keys of one part of a mode, or of all, by number.
   std::vector<Key> read_keys(int mode, size_t part) const;
-  std::vector<Key> read_keys(int mode) const override;
+  std::vector<Key> read_keys(int mode) const;
+  void visit_keys(int mode, std::optional<std::span<const uint32_t>> wanted,
+                  KeysVisitor visitor) const override;
 
   // Calls the visitor with the pages of each of these labels, whose numbers ascend, for as long as
   // it returns true.

@@ -122,7 +122,9 @@ class StoreOnFiles : public testing::TestWithParam<Shape> {
     for (const uint64_t one_in = 1 + random_() % 40; const auto& [cell, count] : counts_) {
       if (shape_.values == Values::kCount && random_() % one_in == 0) entries.append(cell, -count);
     }
-    EXPECT_EQ(counts_of(store_.apply(entries, ++stamp_).entries()), counts_of(entries));
+    const Cells changes = store_.apply(entries, ++stamp_);
+    EXPECT_EQ(counts_of(changes.entries()), counts_of(entries));
+    std::ranges::copy(changes.runs(), std::back_inserter(changes_));
     add_counts(counts_, entries);
     store_.compact(random_() % 2 * 1'000'000);
   }
@@ -220,6 +222,7 @@ class StoreOnFiles : public testing::TestWithParam<Shape> {
   std::mt19937_64 random_{shape_.page_cells};
   CellStore store_{shape_.modes, shape_.values, shape_.atom};
   Counts counts_;
+  Runs changes_;
   Stamp stamp_ = 0;
   Times window_;
   std::optional<Written> written_;
@@ -245,6 +248,51 @@ TEST_P(StoreOnFiles, HasTheCellsOfAMapThroughEveryChange) {
   EXPECT_GT(steps_on_files, shape_.steps / 3);
 }
 
+// Only entries come between the copy and the swap in the even steps, so those must leave no tile.
+TEST_P(StoreOnFiles, TakesTheFilesOfACopyThatHasMissedChanges) {
+  size_t swapped = 0;
+  for (int step = 0; step < shape_.steps / 8 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    add();
+    store_.recut(any_tiles());
+    write();
+    add();
+    CellStore copy = store_;
+    copy.seal(written_->file, written_->stamp, window_);
+    if (random_() % 3 == 0) copy.load(any_times());
+    changes_.clear();
+    for (size_t left = random_() % 4; left > 0; --left) add();
+    if (step % 8 == 1) store_.recut(any_tiles());
+    if (step % 8 == 3) expire();
+    if (step % 8 == 5) store_.shed_all_dead_labels();
+    if (step % 8 == 7) changes_.clear();
+    const CellStore::Taken taken = store_.take_files_of(copy, changes_);
+    swapped += taken.swapped;
+    if (step % 2 == 0) {
+      EXPECT_EQ(taken.left, 0);
+      EXPECT_TRUE(std::ranges::is_permutation(store_.files(), copy.files()));
+    }
+    add();
+    expect_totals();
+    expect_passes();
+  }
+  EXPECT_GT(swapped, 0);
+}
+
+TEST_P(StoreOnFiles, ReadsInPartsOfAFile) {
+  for (int batch = 0; batch < 5; ++batch) add();
+  const auto file = written(store_, {}, {shape_.page_cells});
+  store_ = CellStore(shape_.modes, shape_.values, shape_.atom);
+  store_.recut(any_tiles());
+  for (const Times times : {Times{.last = {0, 3}}, Times{.first = {0, 4}}}) {
+    for (const Range part : any_tiles()) store_.read_in(file, {&part, 1}, times, stamp_);
+  }
+  EXPECT_TRUE(store_.files().empty());
+  add();
+  expect_totals();
+  expect_passes();
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, StoreOnFiles,
                          testing::Values(Shape{4, Values::kLog1p, Atom::kFibre, 5, 200, 200},
                                          Shape{4, Values::kBinary, Atom::kFibre, 64, 400, 150},
@@ -268,6 +316,58 @@ class FlakyFile final : public File {
   MemoryFile held;
   bool fails = false;
 };
+
+// Each cell has a destination of its own, much as on a node of a large cluster.
+class FileOfManyLabels : public testing::Test {
+ protected:
+  static constexpr uint64_t kCells = 200'000;
+  static constexpr Range kSliver{.last = ~Position{0} / 100};
+  static constexpr Range kRest{.first = kSliver.last + 1};
+
+  FileOfManyLabels() {
+    for (uint64_t i = 0; i < kCells; ++i) entries_.append({{0, i / 100}, {0, i}, {0, 1}}, 1);
+    store_.recut(std::array{kSliver, kRest});
+    heir_.recut(std::array{kSliver, kRest});
+    store_.apply(entries_, 1);
+    reader_ = std::make_shared<Reader>(file_, write_file(*file_, store_, {}, {.page_cells = 256}));
+  }
+
+  Entries entries_{3};
+  CellStore store_{3, Values::kLog1p};
+  CellStore heir_{3, Values::kLog1p};
+  const std::shared_ptr<FlakyFile> file_ = std::make_shared<FlakyFile>();
+  std::shared_ptr<const Reader> reader_;
+};
+
+TEST_F(FileOfManyLabels, ASliverBringsOnlyItsOwnLabels) {
+  heir_.read_in(reader_, {&kSliver, 1}, {}, 1);
+  EXPECT_EQ(heir_.digest(), store_.tiles()[0].digest());
+  EXPECT_GT(heir_.nonzeros(), 0);
+  EXPECT_LT(heir_.label_count(), kCells / 20);
+}
+
+TEST_F(FileOfManyLabels, TakingItFromACopyReadsNothing) {
+  CellStore copy = store_;
+  copy.seal(reader_, 1);
+  const Cells changes = store_.apply(entries_, 2);
+  const Counts counts = counts_in(store_);
+  file_->fails = true;
+  EXPECT_EQ(store_.take_files_of(copy, changes.runs()).swapped, 2);
+  file_->fails = false;
+  EXPECT_TRUE(counts_in(store_) == counts);
+}
+
+TEST_F(FileOfManyLabels, APartThatComesAfterItsLabelsWereShedIsWhole) {
+  heir_.attach(reader_, {&kSliver, 1}, {}, 1);
+  heir_.shed_all_dead_labels();
+  CellStore joined = heir_;
+  CellStore rest = heir_.blank();
+  rest.attach(reader_, {&kRest, 1}, {}, 1);
+  joined.join(rest);
+  heir_.attach(reader_, {&kRest, 1}, {}, 1);
+  EXPECT_TRUE(counts_in(heir_) == counts_in(store_));
+  EXPECT_TRUE(counts_in(joined) == counts_in(store_));
+}
 
 // One source has more cells than a walk holds unpacked.
 class SealedStore : public testing::Test {

@@ -1,9 +1,10 @@
 #include "tensor/binding.h"
 
-#include <numeric>
+#include <atomic>
+#include <map>
 
-#include "base/parallel.h"
 #include "tensor/dictionary.h"
+#include "tensor/loops.h"
 #include "tensor/table.h"
 
 namespace tidecp::tensor {
@@ -15,6 +16,78 @@ LabelSet set_of(std::span<const Index> indexes, size_t labels) {
     if (index < labels) set.insert(index);
   }
   return set;
+}
+
+// For each mode but the last, the numbers that these pages name.
+std::vector<LabelSet> numbers_in(const CellFile& file, std::span<const uint32_t> pages) {
+  constexpr size_t kPagesAtOnce = 32;
+  const Run::Kind kind{file.summary().modes, file.summary().values};
+  std::vector<LabelSet> named;
+  for (int mode = 0; mode + 1 < kind.modes; ++mode) named.emplace_back(file.label_count(mode));
+  const auto mark = [&](size_t page, BytesView blocks) {
+    const Run run(kind, blocks, file.page_totals(page), file.label_count(0));
+    std::array<Index, kBlockCells> numbers;
+    for (size_t block = 0; block < run.blocks(); ++block) {
+      for (int mode = 0; mode + 1 < kind.modes; ++mode) {
+        run.decode(block, mode, numbers);
+        for (const Index number : slice(numbers, 0, run.block_size(block))) {
+          const std::atomic_ref word(named[mode].words[number / 32]);
+          const uint32_t bit = 1U << number % 32;
+          if ((word.load(std::memory_order_relaxed) & bit) == 0) word |= bit;
+        }
+      }
+    }
+  };
+  parallel_for(divide_up(pages.size(), kPagesAtOnce), [&](size_t i, int /*slot*/) {
+    file.read_blocks(slice(pages, i * kPagesAtOnce, kPagesAtOnce), mark);
+  });
+  return named;
+}
+
+// Some of a file's labels.
+struct Numbered {
+  std::vector<uint32_t> numbers;
+  std::vector<Key> keys;
+
+  void add(uint32_t number, Key key) {
+    numbers.push_back(number);
+    keys.push_back(key);
+  }
+};
+
+// The index of each wanted number. All threads find the known keys. The others are added in the
+// order of their numbers, whatever the threads do.
+Buffer<Index> bind_mode(const CellFile& file, int mode,
+                        std::optional<std::span<const uint32_t>> wanted, Dictionary& dictionary) {
+  Buffer<Index> indexes(file.label_count(mode), Dictionary::kAbsent);
+  std::mutex mutex;
+  std::map<size_t, Numbered> unknown;
+  file.visit_keys(mode, wanted, [&](size_t first, std::span<const Key> keys) {
+    Numbered some;
+    if (wanted) {
+      auto number = std::ranges::lower_bound(*wanted, first);
+      for (; number != wanted->end() && *number < first + keys.size(); ++number) {
+        some.add(*number, keys[*number - first]);
+      }
+      keys = some.keys;
+    }
+    std::vector<Index> found(keys.size());
+    dictionary.find(keys, found);
+    Numbered absent;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const uint32_t number = wanted ? some.numbers[i] : first + i;
+      indexes[number] = found[i];
+      if (found[i] == Dictionary::kAbsent) absent.add(number, keys[i]);
+    }
+    const std::scoped_lock lock(mutex);
+    if (!absent.keys.empty()) unknown[first] = std::move(absent);
+  });
+  for (const auto& [first, absent] : unknown) {
+    std::vector<Index> added(absent.keys.size(), Dictionary::kAbsent);
+    dictionary.add_absent([&keys = absent.keys](size_t i) { return keys[i]; }, added);
+    for (size_t i = 0; i < added.size(); ++i) indexes[absent.numbers[i]] = added[i];
+  }
+  return indexes;
 }
 
 }  // namespace
@@ -41,14 +114,21 @@ Binding::Binding(std::shared_ptr<const CellFile> file, Stamp stamp, std::vector<
   }
 }
 
-BindingPointer Binding::to_own_keys(std::shared_ptr<const CellFile> file, Stamp stamp) {
-  std::vector<Labels> labels(file->summary().modes);
-  Indexes indexes(labels.size());
-  parallel_for(labels.size(), [&](size_t mode, int /*slot*/) {
-    labels[mode] = Labels(file->read_keys(static_cast<int>(mode)));
-    indexes[mode].resize(labels[mode].size());
-    std::iota(indexes[mode].begin(), indexes[mode].end(), 0);
-  });
+// An extent needs to know all of its file's times.
+BindingPointer Binding::of(std::shared_ptr<const CellFile> file, Stamp stamp,
+                           std::span<const std::shared_ptr<Dictionary>> dictionaries,
+                           std::optional<std::span<const uint32_t>> pages) {
+  const int modes = file->summary().modes;
+  const std::vector<LabelSet> named = pages ? numbers_in(*file, *pages) : std::vector<LabelSet>();
+  std::vector<Labels> labels;
+  Indexes indexes;
+  for (int mode = 0; mode < modes; ++mode) {
+    Dictionary& dictionary = *dictionaries[mode];
+    indexes.push_back(pages && mode + 1 < modes
+                          ? bind_mode(*file, mode, named[mode].indexes(), dictionary)
+                          : bind_mode(*file, mode, std::nullopt, dictionary));
+    labels.push_back(dictionary.labels());
+  }
   return std::make_shared<Binding>(std::move(file), stamp, std::move(labels), std::move(indexes));
 }
 

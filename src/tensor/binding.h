@@ -10,6 +10,8 @@
 
 namespace tidecp::tensor {
 
+class Dictionary;
+
 // Gives a file's number for an index of one mode, or as many of its low bits as `Number` has.
 template <class Number>
 class NumberFinder {
@@ -41,9 +43,12 @@ class Binding {
   Binding(std::shared_ptr<const CellFile> file, Stamp stamp, std::vector<Labels> labels,
           Indexes indexes);
 
-  // Reads the file's keys, and makes each number its own index.
-  static std::shared_ptr<const Binding> to_own_keys(std::shared_ptr<const CellFile> file,
-                                                    Stamp stamp);
+  // Reads the file's keys, and adds them to the dictionaries. Given some ascending pages, it reads
+  // those too, and serves only them: the labels that they do not name stay absent.
+  static std::shared_ptr<const Binding> of(
+      std::shared_ptr<const CellFile> file, Stamp stamp,
+      std::span<const std::shared_ptr<Dictionary>> dictionaries,
+      std::optional<std::span<const uint32_t>> pages = {});
 
   const std::shared_ptr<const CellFile>& file() const { return file_; }
   Stamp stamp() const { return stamp_; }

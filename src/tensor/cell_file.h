@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -40,15 +41,22 @@ class CellFile {
 
   virtual ~CellFile() = default;
 
-  // These five read nothing.
+  // These six read nothing.
   virtual uint64_t checksum() const = 0;  // It tells this file's contents from any other's.
   virtual const Summary& summary() const = 0;
   virtual size_t page_count() const = 0;
   virtual Range page_range(size_t page) const = 0;
   virtual Totals page_totals(size_t page) const = 0;
+  virtual size_t label_count(int mode) const = 0;
 
-  // By number.
-  virtual std::vector<Key> read_keys(int mode) const = 0;
+  // The numbers of the pages that may have cells in the range, ascending. It reads nothing either.
+  virtual std::vector<uint32_t> pages_meeting(Range range) const = 0;
+
+  // Calls the visitor, from all threads, with the keys of some consecutive numbers from `first` on.
+  // The calls cover every number, or at least the `wanted` ones, which ascend.
+  using KeysVisitor = absl::FunctionRef<void(size_t first, std::span<const Key> keys)>;
+  virtual void visit_keys(int mode, std::optional<std::span<const uint32_t>> wanted,
+                          KeysVisitor visitor) const = 0;
 
   // Calls the visitor with the blocks of each of these ascending pages. They are laid out as a
   // Run's are, and kPackingSlack readable bytes follow them.

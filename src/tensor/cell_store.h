@@ -76,14 +76,30 @@ class CellStore {
   void attach(std::shared_ptr<const CellFile> file, std::span<const Range> ranges, Times times,
               Stamp stamp);
 
+  // The same, but the cells go into memory, with only the labels that their pages name. That is far
+  // cheaper for a small part of a file.
+  void read_in(const std::shared_ptr<const CellFile>& file, std::span<const Range> ranges,
+               Times times, Stamp stamp);
+
   // Frees the cells that a file has, and uses the file in their place. It was written from a copy
   // of this store that had the changes up to `stamp`, and `window` are the times that were kept
   // since. Throws kConflict, with no effect, if the swap would change the cells' digest. It leaves
   // alone what lies outside the file's tiles, and the tiles that use the file already.
   void seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times window = {});
 
-  // Reads the extents that meet these times into memory, and drops them.
+  // Lets a copy of this store do the work of seal() and load(), and then takes over the outcome.
+  // `changes` are the runs that apply() has returned since the copy was made, oldest first. It
+  // reads no file, and its cost follows those changes. A tile that has changed in any other way is
+  // left.
+  struct Taken {
+    size_t swapped = 0;  // Both count tiles.
+    size_t left = 0;
+  };
+  Taken take_files_of(const CellStore& copy, std::span<const RunPointer> changes);
+
+  // These read some extents into memory, and drop them. The first takes those that meet the times.
   void load(Times times);
+  void load_if(absl::FunctionRef<bool(const Extent&)> is_due);
 
   // Each file that holds some of the cells, once.
   std::vector<std::shared_ptr<const CellFile>> files() const;
@@ -165,6 +181,11 @@ class CellStore {
 
   Extents extents() const;
   Runs unsealed_runs() const;
+
+  // The parts of the ranges that each lie in a tile, and in which the file has pages.
+  std::vector<Range> parts_to_attach(const CellFile& file, std::span<const Range> ranges) const;
+  BindingPointer bind(std::shared_ptr<const CellFile> file, Stamp stamp);
+  void attach_parts(const BindingPointer& binding, std::span<const Range> parts, Times times);
 
   // Takes on extents that have other labels, and that each lie within a tile.
   void add_extents(const Extents& foreign, const std::vector<Labels>& their_labels);

@@ -91,15 +91,7 @@ std::map<Key, int64_t> Extent::nonzeros_by_time() const {
 
 std::vector<uint32_t> Extent::pages(Range within) const {
   if (!meet(within, range_)) return {};
-  const Range range = overlap(within, range_);
-  const CellFile& pages = *file();
-  const size_t first = first_failing(
-      0, pages.page_count(), [&](size_t i) { return pages.page_range(i).last < range.first; });
-  std::vector<uint32_t> numbers;
-  for (size_t i = first; i < pages.page_count() && pages.page_range(i).first <= range.last; ++i) {
-    numbers.push_back(i);
-  }
-  return numbers;
+  return file()->pages_meeting(overlap(within, range_));
 }
 
 void Extent::read_pages(std::span<const uint32_t> pages,

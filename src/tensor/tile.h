@@ -69,6 +69,13 @@ struct Tile {
   // Puts extents in the place of all cells in `times`, and keeps the changes after their stamp.
   void seal(const Extents& fresh, Times times, Stamp stamp, std::span<const Labels> labels);
 
+  // The last time of an extent that only one of two tiles has.
+  std::optional<Key> last_time_filed_unlike(const Tile& other) const;
+
+  // See CellStore::take_files_of. Returns false, with no effect, if that would change the cells.
+  bool take_files_of(const Tile& copy, std::span<const RunPointer> changes,
+                     std::span<const Labels> labels);
+
   // Adds to or sets the counts of a table's cells, whose order is
   // any. `names` are theirs, as in cell_digest(). Returns the new runs, of which some may be null.
   // A new CountTable may take `cache_bytes`.

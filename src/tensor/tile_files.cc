@@ -40,6 +40,31 @@ RunPointer rebased(const Run& changes, const Extents& extents) {
   return builder.finish();
 }
 
+// The least time from `last` on after which no slab or extent of these tiles goes on.
+Key next_seam(const Tile& one, const Tile& other, Key last) {
+  std::vector<Times> spans;
+  for (const Tile* tile : {&one, &other}) {
+    for (const SlabPointer& slab : tile->slabs) spans.push_back(slab->times);
+    for (const ExtentPointer& extent : tile->extents) spans.push_back(extent->times());
+  }
+  std::ranges::sort(spans, {}, &Times::first);
+  for (const Times span : spans) {
+    if (span.contains(last)) last = span.last;
+  }
+  return last;
+}
+
+// The cells up to a seam, and those after it.
+std::pair<Tile, Tile> divide_at(const Tile& tile, Key seam) {
+  std::pair<Tile, Tile> halves{{.range = tile.range}, {.range = tile.range}};
+  const auto half = [&](Times times) -> Tile& {
+    return times.last <= seam ? halves.first : halves.second;
+  };
+  for (const SlabPointer& slab : tile.slabs) half(slab->times).slabs.push_back(slab);
+  for (const ExtentPointer& extent : tile.extents) half(extent->times()).extents.push_back(extent);
+  return halves;
+}
+
 }  // namespace
 
 bool Tile::cancels(const Slab& slab) const {
@@ -104,6 +129,51 @@ void Tile::seal(const Extents& fresh, Times times, Stamp stamp, std::span<const 
     for (const RunPointer& run : left.runs()) left.digest += digest_of(*run, labels);
     replace(i, left.runs().empty() ? std::vector<Slab>() : std::vector{left});
   }
+}
+
+std::optional<Key> Tile::last_time_filed_unlike(const Tile& other) const {
+  const auto name = [](const ExtentPointer& it) {
+    return std::tuple(it->file().get(), it->stamp(), it->range(), it->times());
+  };
+  std::optional<Key> last;
+  for (const auto& [one, another] : {std::pair(this, &other), {&other, this}}) {
+    for (const ExtentPointer& extent : one->extents) {
+      if (std::ranges::find(another->extents, name(extent), name) == another->extents.end())
+        last = std::max(last, std::optional(extent->times().last));
+    }
+  }
+  return last;
+}
+
+// The later slabs stay as they are, with their merges and their table of counts. A change's old
+// count is that of the extents wherever the copy's slabs lack the cell, so no file is read.
+bool Tile::take_files_of(const Tile& copy, std::span<const RunPointer> changes,
+                         std::span<const Labels> labels) {
+  const Times times{.last = next_seam(*this, copy, last_time_filed_unlike(copy).value_or(Key()))};
+  Tile next = divide_at(copy, times.last).first;
+  if (!changes.empty()) {
+    const Run::Kind kind = changes[0]->kind().as(Run::Role::kPassing, newest_stamp(changes));
+    if (const RunPointer late = counts_by_time(changes, {&times, 1}, labels.back(), kind)[0]) {
+      Table table(kind.modes);
+      late->append_blocks(0, late->blocks(), table);
+      next.change(Change::kSetAbove, table, names_of(table, labels), kind, labels);
+    }
+  }
+  for (SlabPointer& slab : next.slabs) {
+    const auto same = std::make_shared<Slab>(*slab);
+    same->ticket = 0;
+    for (const SlabPointer& own : slabs_meeting(slab->times))
+      same->busy_at = std::max(same->busy_at, own->busy_at);
+    same->busy_at = std::min(same->busy_at, rounds);
+    slab = same;
+  }
+  next.join(divide_at(*this, times.last).second);
+  if (next.digest() != digest() || next.nonzeros() != nonzeros()) return false;
+  slabs = std::move(next.slabs);
+  extents = std::move(next.extents);
+  if (std::ranges::none_of(slabs, [this](const auto& it) { return counts.serves(*it); }))
+    counts.drop();
+  return true;
 }
 
 }  // namespace tidecp::tensor

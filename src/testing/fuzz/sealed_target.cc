@@ -14,6 +14,8 @@ void use_in_store(const std::shared_ptr<const sealed::Reader>& reader, Range ran
   constexpr size_t kRank = 2;
   const sealed::Summary& summary = reader->summary();
   tensor::CellStore store(summary.modes, summary.values, summary.atom);
+  tensor::CellStore(summary.modes, summary.values, summary.atom)
+      .read_in(reader, {&range, 1}, {}, 0);
   store.attach(reader, {&range, 1}, {}, 0);
   tensor::Entries late(summary.modes);
   for (uint64_t i = 0; i < 4; ++i) {
