@@ -30,6 +30,10 @@ constexpr Duration kShedRest = 2s;
 // Sealed cells are not sent, but each step binds all the labels of their files. So they take fewer.
 constexpr double kStepsForFiles = 2;
 
+// A node that is filled from many others is sent even the sealed cells. So that the rounds need not
+// wait for such a step, it is at most this many times as large as a usual one.
+constexpr double kLargestFilling = 100;
+
 double mean_stored(std::span<const Tally> tallies) {
   double mean = 0;
   for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
@@ -153,7 +157,9 @@ uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
     unsealed += static_cast<double>(tally.unsealed) / tallies.size();
   const double steps =
       std::lerp(kStepsForFiles, kStepsToEmpty, std::min(unsealed / std::max(mean, 1.0), 1.0));
-  return std::max<uint64_t>(attempt_.site.options.rebalance_cells, all_filled ? 0 : mean / steps);
+  const double usual = attempt_.site.options.rebalance_cells;
+  const double most = any_is(ledger::Relief::kStopping) ? HUGE_VAL : kLargestFilling * usual;
+  return all_filled ? usual : std::clamp(mean / steps, usual, most);
 }
 
 bool RebalanceSchedule::any_is(ledger::Relief relief) const {

@@ -59,11 +59,12 @@ bool is_stalled(const Situation& now, const Step& step) {
 }
 
 bool does_work(const Step& step, const Share& share) {
-  return step.finish_copy || step.start_copy || step.swap_files || step.start_checkpoint ||
-         step.start_verify || step.start_survey.any() || step.republish || step.start_flush ||
-         step.finish_flush || step.reading || step.replay_refresh || step.finish_refresh ||
-         step.window_check || step.start_refresh || step.through > share.through ||
-         step.finish_rebalance || step.start_rebalance || step.finish_audit || step.start_audit;
+  return step.finish_copy || step.start_copy || step.start_swap || step.finish_swap ||
+         step.start_checkpoint || step.start_verify || step.start_survey.any() || step.republish ||
+         step.start_flush || step.finish_flush || step.reading || step.replay_refresh ||
+         step.finish_refresh || step.window_check || step.start_refresh ||
+         step.through > share.through || step.finish_rebalance || step.start_rebalance ||
+         step.finish_audit || step.start_audit;
 }
 
 }  // namespace
@@ -124,11 +125,14 @@ bool Conductor::is_log_too_long() const {
                                  attempt_.version_entries());
 }
 
-// The first version comes first, unless it needs a refresh, and so all the cells.
+// The first version comes first, unless it needs a refresh, and so all the cells. A probe gets its
+// chance to open the gate once the rounds have caught up.
 void Conductor::plan_copy(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
   step.finish_copy = now.copy_done;
-  step.start_copy = !now.copying && (has_published || is_stalled(now, step));
+  const bool awaits_probe = now.share.model.watch && lacks_stripes(now.share) &&
+                            !refreshes_.yields_to_backlog(now.share.model.summary);
+  step.start_copy = !now.copying && (has_published || (is_stalled(now, step) && !awaits_probe));
 }
 
 // Most jobs must start from a share that is the latest version.
@@ -143,8 +147,10 @@ void Conductor::plan_background(const Situation& now, const Precedence& rules, S
                               last_save_,
                               at_rest && is_quiet(),
                               attempt_.env().now() - saved_at_,
-                              &now.share.store};
-  step.swap_files = now.has_saved;
+                              &now.share.store,
+                              !at_rest};
+  step.start_swap = now.has_saved;
+  step.finish_swap = now.swap_done;
   step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
   if (step.start_checkpoint) step.save = scope_of_save(attempt_, occasion);

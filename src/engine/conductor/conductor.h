@@ -28,8 +28,9 @@ struct Situation {
   bool flushing = false;
   bool flush_done = false;
   bool rebalance_done = false;
-  bool checkpointing = false;
-  bool has_saved = false;  // A save has ended, and the share does not use its files yet.
+  bool checkpointing = false;  // Until the share uses the files of that save.
+  bool has_saved = false;      // A save has ended, and the swap of its files has not begun.
+  bool swap_done = false;
   bool copying = false;
   bool copy_done = false;
   SurveyState surveys;

@@ -16,8 +16,9 @@ struct Step {
   Version version = 0;       // The one being computed.
   bool open_window = false;  // Let the share have none. Such a step does nothing else.
   bool start_checkpoint = false;
-  SaveScope save;                        // What that save includes.
-  bool swap_files = false;               // Use the files that the last save has sealed.
+  SaveScope save;           // What that save includes.
+  bool start_swap = false;  // Take up the files that the last save has sealed, in a job.
+  bool finish_swap = false;
   std::optional<uint64_t> start_verify;  // With this seed.
   SurveyStart start_survey;
   bool start_copy = false;  // Copy the files that workers lack to their disks, in a job.

@@ -52,23 +52,6 @@ uint64_t estimate_cells(const sealed::Reader& reader, std::span<const Range> ran
   return cells;
 }
 
-// Loads the extents whose files are not `current`, which would otherwise keep their objects on the
-// cluster's disks. Returns whether there were any.
-bool load_replaced(std::span<const sealed::Identity> current, CellStore& store) {
-  bool any = false;
-  for (const tensor::Tile& tile : std::vector(store.tiles())) {
-    std::optional<CellStore> loaded;
-    for (const auto& extent : tile.extents) {
-      if (std::ranges::count(current, reader_of(*extent).identity()) > 0) continue;
-      if (!loaded) loaded.emplace(store.blank()).graft(store, {&tile.range, 1});
-      loaded->load(extent->times());
-    }
-    if (loaded) store.graft(*loaded, {&tile.range, 1});
-    any |= loaded.has_value();
-  }
-  return any;
-}
-
 }  // namespace
 
 void SavedFiles::attach(const Saved& saved, const Region& region, CellStore& store) const {
@@ -80,9 +63,9 @@ void SavedFiles::attach(const Saved& saved, const Region& region, CellStore& sto
       kept.push_back(std::move(part));
       continue;
     }
-    store.attach(reader, part.region.ranges, part.region.times, part.through);
-    store.load(part.region.times);
+    store.read_in(reader, part.region.ranges, part.region.times, part.through);
   }
+  spdlog::debug("of {} files of a period, {} are worth keeping", readers.size(), kept.size());
   attach(std::move(kept), store);
 }
 
@@ -166,19 +149,24 @@ bool SavedFiles::swap_in(std::span<const Saved> checkpoints, tensor::Times windo
       current.push_back(part.file.identity);
       try {
         if (!should_swap_in(part, store)) continue;
-        store.seal(source_.open(part.file), part.through, part.region.times);
+        store.seal(source_.open_to_keep(part.file), part.through, part.region.times);
       } catch (const Error& error) {
         // A cell that has cancelled since the save may have left no trace. The next save sees that.
-        if (error.code() != Code::kConflict) throw;
+        // A later save may also have freed the file.
+        if (error.code() != Code::kConflict && error.code() != Code::kGone) throw;
         spdlog::debug("could not use a sealed file: {}", error.what());
       }
     }
   }
-  return load_replaced(current, store) || store.unsealed() < pieces_before ||
+  // Files that have been replaced would otherwise keep their objects on the cluster's disks.
+  store.load_if([&](const tensor::Extent& extent) {
+    return std::ranges::count(current, reader_of(extent).identity()) == 0;
+  });
+  return store.unsealed() < pieces_before ||
          !std::ranges::is_permutation(store.files(), files_before);
 }
 
-uint64_t scatter_of(const CellStore& store, tensor::Times times) {
+std::pair<uint64_t, uint64_t> scatter_of(const CellStore& store, tensor::Times times) {
   std::set<const sealed::Reader*> readers;
   for (const tensor::Tile& tile : store.tiles()) {
     for (const auto& extent : tile.extents_meeting(times)) readers.insert(&reader_of(*extent));
@@ -195,7 +183,7 @@ uint64_t scatter_of(const CellStore& store, tensor::Times times) {
       if (times.contains(slab->times)) pieces += slab->pieces();
     }
   }
-  return pieces + labels - most_labels;
+  return {pieces, labels - most_labels};
 }
 
 }  // namespace tidecp::engine

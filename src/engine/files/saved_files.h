@@ -51,6 +51,6 @@ class SavedFiles {
 
 // What it costs a store that its cells of these times are not in one file: the pieces that it has
 // in memory, and the labels of all files but the largest.
-uint64_t scatter_of(const tensor::CellStore& store, tensor::Times times);
+std::pair<uint64_t, uint64_t> scatter_of(const tensor::CellStore& store, tensor::Times times);
 
 }  // namespace tidecp::engine

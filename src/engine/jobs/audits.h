@@ -11,6 +11,7 @@ class Audits : public JobKind {
  public:
   explicit Audits(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "an audit"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;

@@ -12,6 +12,7 @@ class FileCopies : public JobKind {
  public:
   explicit FileCopies(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "copying files"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
 

@@ -11,6 +11,7 @@ class Flushes : public JobKind {
  public:
   explicit Flushes(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "a flush"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
 

@@ -10,6 +10,8 @@ class JobKind {
  public:
   virtual ~JobKind() = default;
 
+  virtual std::string_view name() const = 0;  // For the log.
+
   virtual void collect() LOCKED {}                     // Takes in a job that ends without a step.
   virtual void describe(Situation& /*now*/) LOCKED {}  // For the root, before it chooses a step.
 

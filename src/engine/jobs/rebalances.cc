@@ -36,6 +36,8 @@ void Rebalances::start(const partition::Limits& limits) {
     Rebalanced planned =
         rebalance(team, attempt.site.options, limits, aim, pipeline, &files, std::move(share));
     if (!planned.changed) return planned;
+    // A node that returns gets back in memory what its heirs held there, and has the files.
+    if (team.agree(planned.brought_home)) swap_in_files(attempt, planned.share);
     attempt.site.files.copy(planned.share.store.tiles(),
                             [&]() LOCKED { attempt.insist_on_current(); });
     team.gather(true);  // So that the root is the last to be done.

@@ -12,6 +12,7 @@ class Rebalances : public JobKind {
  public:
   explicit Rebalances(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "moving tiles"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
   bool after_round(const Step& step) override;

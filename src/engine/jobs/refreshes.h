@@ -11,6 +11,7 @@ class Refreshes : public JobKind {
  public:
   explicit Refreshes(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "a refresh"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;

@@ -11,6 +11,7 @@ class SurveyJobs : public JobKind {
  public:
   explicit SurveyJobs(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "a survey"; }
   void collect() override LOCKED;
   void describe(Situation& now) override LOCKED;
   bool before_round(const Step& step) override;

@@ -10,6 +10,7 @@ class Verifications : public JobKind {
  public:
   explicit Verifications(Workshop& shop) : shop_(shop) {}
 
+  std::string_view name() const override { return "a verification"; }
   void collect() override LOCKED;
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;

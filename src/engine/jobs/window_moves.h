@@ -15,6 +15,7 @@ class WindowMoves : public JobKind {
   WindowMoves(Workshop& shop, Saves& saves, Refreshes& refreshes, Rebalances& rebalances)
       : shop_(shop), saves_(saves), refreshes_(refreshes), rebalances_(rebalances) {}
 
+  std::string_view name() const override { return "moving the window"; }
   void collect() override LOCKED;
   bool before_round(const Step& step) override;
 

@@ -1,5 +1,7 @@
 #include "engine/loop/rounds.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kCompactionRatio = 10;
 
 constexpr uint64_t kCallsInASum = 2;
+
+constexpr Duration kLoggedHold = 1500ms;
 
 void tally_store(const Share& share, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
@@ -76,10 +80,9 @@ void Rounds::take(const Step& step, bool is_first) {
   const bool has_round = step.through > share_.through;
   bool changed = is_first || has_round;
   Tally tally;
-  for (JobKind* kind : kinds_) changed |= kind->before_round(step);
+  changed |= ask_kinds(&JobKind::before_round, step);
   const size_t pieces = has_round ? absorb(step, tally) : 0;
-  bool changed_later = false;
-  for (JobKind* kind : kinds_) changed_later |= kind->after_round(step);
+  const bool changed_later = ask_kinds(&JobKind::after_round, step);
   changed |= changed_later;
 
   if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
@@ -110,6 +113,26 @@ void Rounds::take(const Step& step, bool is_first) {
   });
 
   if (share_.store.compact(kCompactionRatio * pieces) > 0) staging_.keep(step.version);
+}
+
+// Has each kind do that part of the step, and returns whether the share may have changed. A worker
+// that only waited for others logs nothing, unless it is the root.
+bool Rounds::ask_kinds(bool (JobKind::*part)(const Step&), const Step& step) {
+  const auto waited = [this] { return locked(env_, [this]() LOCKED { return team_.waited(); }); };
+  const Duration waited_before = waited();
+  bool changed = false;
+  for (JobKind* kind : kinds_) {
+    const Time began = env_.now();
+    changed |= (kind->*part)(step);
+    const Duration took = env_.now() - began;
+    if (took < kLoggedHold) continue;
+    const Duration own = took - std::min(took, waited() - waited_before);
+    if (team_.is_root() || own >= kLoggedHold) {
+      spdlog::info("{} held up the rounds for {:.1f} s, of which {:.1f} s were this node's work",
+                   kind->name(), to_seconds(took), to_seconds(own));
+    }
+  }
+  return changed;
 }
 
 std::vector<Tally> Rounds::gather(Tally tally) {

@@ -30,6 +30,7 @@ class Rounds {
 
   Step await_step() LOCKED;
   void take(const Step& step, bool is_first);
+  bool ask_kinds(bool (JobKind::*part)(const Step&), const Step& step);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
   void update_model(const Step& step, const tensor::Cells& changes, const Tally& tally);

@@ -53,7 +53,7 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
     sum.add(wire::decode<Inventory>(later));
     return wire::encode(sum);
   };
-  Inventory mine = Inventory::of(share.store, periods);
+  Inventory mine = Inventory::of(share.store, periods, scope.scatter);
   if (scope.is_quiet) mine.busy.clear();
   if (scope.with_files) mine.least_room_bytes = room_for_files(attempt);
   const Bytes inventory = team.reduce(wire::encode(mine), add);
@@ -200,6 +200,18 @@ void report(const SavePlan& plan) {
 
 }  // namespace
 
+bool swap_in_files(const Attempt& attempt, Share& share) {
+  const auto saved = locked(attempt.env(), [&]() LOCKED {
+    attempt.insist_on_current();
+    return attempt.state().catalog.checkpoints;
+  });
+  const auto is_ahead = [&](const ledger::Saved& it) {
+    return it.checkpoint.through > share.through;
+  };
+  return std::ranges::none_of(saved, is_ahead) &&
+         attempt.saved_files().swap_in(saved, share.window(), share.store);
+}
+
 bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
                 tensor::Times times) {
   Checkpoint checkpoint{
@@ -214,11 +226,7 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
   share.model.waiting.reset();
   share.model.open.reset();
   // After a rollback or a move, cells that are sealed may be in memory, and would seem scattered.
-  const auto saved = locked(attempt.env(), [&]() LOCKED {
-    attempt.insist_on_current();
-    return attempt.state().catalog.checkpoints;
-  });
-  attempt.saved_files().swap_in(saved, share.window(), share.store);
+  swap_in_files(attempt, share);
 
   SavePlan plan = make_plan(attempt, team, share, scope);
   Checkpoint dealt;

@@ -7,11 +7,19 @@
 
 namespace tidecp::engine {
 
+// Which cells outside a worker's own file count towards sealing their period again.
+enum class Scatter : uint8_t {
+  kAll,
+  kInMemory,  // Nodes are away. Their files will be in the right place once they are back.
+  kNone,      // Tiles are moving in bulk, so new files would be scattered at once.
+};
+
 // What a save includes beside the cells that have changed.
 struct SaveScope {
   bool with_model = false;
   bool with_files = false;  // It seals quiet periods.
   bool is_quiet = false;    // No batches come, so all periods are quiet.
+  Scatter scatter = Scatter::kAll;
 };
 
 enum class SaveOutcome : uint8_t {
@@ -32,5 +40,9 @@ SaveOutcome save(const Attempt& attempt, Team& team, Share share, Version versio
 // come. Returns whether it was recorded.
 bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
                 tensor::Times times);
+
+// SavedFiles::swap_in() with the catalog's checkpoints, unless those are ahead of the share. It
+// takes too long for the rounds' thread.
+bool swap_in_files(const Attempt& attempt, Share& share);
 
 }  // namespace tidecp::engine

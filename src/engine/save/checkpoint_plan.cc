@@ -315,14 +315,17 @@ std::vector<Period> periods_of(const ledger::State& state) {
   return periods;
 }
 
-Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> periods) {
+Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> periods,
+                        Scatter counted) {
   Inventory inventory{store.nonzeros_by_time()};
   for (const Period& period : periods) {
     uint64_t& changed = inventory.changed.emplace_back();
     for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
       changed += store.changed(tile, period.times, period.saved_through());
     }
-    inventory.scatter.push_back(scatter_of(store, period.times));
+    const auto [pieces, labels] = scatter_of(store, period.times);
+    inventory.scatter.push_back((counted == Scatter::kNone ? 0 : pieces) +
+                                (counted == Scatter::kAll ? labels : 0));
   }
   inventory.worst_scatter = inventory.scatter;
   for (const tensor::Tile& tile : store.tiles()) {

@@ -149,7 +149,8 @@ struct Inventory {
   std::vector<uint64_t> worst_scatter;  // The same for the store that has most.
   uint64_t least_room_bytes = 0;        // That any worker's disk has for files.
 
-  static Inventory of(const tensor::CellStore& store, std::span<const Period> periods);
+  static Inventory of(const tensor::CellStore& store, std::span<const Period> periods,
+                      Scatter counted);
   void add(const Inventory& other);
 };
 

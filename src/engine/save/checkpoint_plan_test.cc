@@ -44,6 +44,7 @@ class Files final : public FileSource {
 class Disks {
  public:
   FilePolicy policy{.least_cells = 100};
+  Scatter scatter = Scatter::kAll;
 
   explicit Disks(uint64_t least_bytes) : least_bytes_(least_bytes) {
     state.founding.settings = settings_;
@@ -89,7 +90,7 @@ class Disks {
 
   SavePlan whole_plan() const {
     const std::vector<Period> periods = periods_of(state);
-    Inventory inventory = Inventory::of(share.store, periods);
+    Inventory inventory = Inventory::of(share.store, periods, scatter);
     inventory.least_room_bytes = room_bytes;
     if (is_quiet) inventory.busy.clear();
     return plan_save({state.catalog, periods, inventory, *share.placement, least_bytes_, true,
@@ -399,6 +400,18 @@ TEST_F(Sealing, ManyLateRowsHaveABinSealedAgain) {
   save_and_swap();
   disks_.add(2, 10'000);
   EXPECT_EQ(to_seal(), Bins{2});
+}
+
+// The one store has the files of all three writers, as the heir of the other two would.
+TEST_F(Sealing, TheFilesOfAbsentNodesAreNotSealedAgainButLateRowsAre) {
+  disks_.add(1, 60'000, 1, 1'000'000);
+  save_and_swap();
+  disks_.add(2, 10'000);
+  EXPECT_EQ(to_seal(), (Bins{1, 2}));
+  disks_.scatter = Scatter::kInMemory;
+  EXPECT_EQ(to_seal(), Bins{2});
+  disks_.scatter = Scatter::kNone;
+  EXPECT_EQ(to_seal(), Bins{});
 }
 
 TEST_F(Sealing, WithNegativeCountsOnlyTheBinsThatChangedAreSealedAgain) {

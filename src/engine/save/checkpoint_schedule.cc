@@ -208,12 +208,14 @@ SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion) {
   // The heirs of a node that is stopping would have to fetch any file that it wrote now.
   const ledger::State& state = attempt.state();
   const auto is_leaving = [&](NodeId node) { return state.is_stopping(node); };
+  const Scatter at_rest = state.is_degraded() ? Scatter::kInMemory : Scatter::kAll;
   // The log must be freed even if sealing keeps failing.
   return {.with_model = model_is_due(attempt, occasion.idle),
           .with_files = state.roster.protocol() >= kLevel6 &&
                         occasion.last_save != SaveOutcome::kFailedToSeal &&
                         std::ranges::none_of(*attempt.workers, is_leaving),
-          .is_quiet = occasion.is_quiet};
+          .is_quiet = occasion.is_quiet,
+          .scatter = occasion.is_filling_a_host ? Scatter::kNone : at_rest};
 }
 
 double await_checkpoint_wave(const Attempt& attempt) {

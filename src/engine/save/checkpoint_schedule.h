@@ -23,6 +23,7 @@ struct SaveOccasion {
   bool is_quiet = false;                     // No batch has come for a while, which `idle` implies.
   Duration since_save{};                     // Or since the attempt began.
   const tensor::CellStore* store = nullptr;  // The root's cells, which stand for those of all.
+  bool is_filling_a_host = false;
 };
 
 // Only a bin from `open` on can count as closed, and only if it has `least_cells`.

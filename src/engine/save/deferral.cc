@@ -59,8 +59,10 @@ void DeferredCells::give_to(Share& share) const {
 tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entries> entries,
                             ledger::StripeNumber through, Share& share) {
   if (auto named = share.old_periods.note_entries(entries, through); !named.empty()) {
-    spdlog::debug("late rows call for a deferred period");
+    const Time began = attempt.env().now();
     DeferredCells(attempt, std::move(named), share.store.blank()).give_to(share);
+    spdlog::info("late rows call for a deferred period, which held up the rounds for {:.1f} s",
+                 to_seconds(attempt.env().now() - began));
   }
   share.store.set_cache_bytes(attempt.budget().save);
   return share.store.apply(entries, through);
