@@ -3,8 +3,8 @@
     PYTHONPATH=tests python3 bench/failover.py --nodes 5 kill:1 freeze:1:leader kill:2
 
 A fault is `kill` or `freeze`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that node.
-A frozen process is as silent as a machine that has lost power. The stream is `tidecp bench`, which sends to the
-survivors and audits the result. The nodes come back before the next fault. Unknown flags go to every node.
+A frozen process is as silent as a machine that has lost power. The stream is `tidecp bench`, which sends to all
+nodes and audits the result. The nodes come back before the next fault. Unknown flags go to every node.
 """
 
 import argparse
@@ -73,9 +73,7 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     manner, count, *leader = fault.split(":")
     victims = choose_victims(cluster, count, bool(leader))
     survivors = [node for node in cluster.nodes if node not in victims]
-    # By a name that the cluster does not list, or the benchmark would adopt all its nodes.
-    urls = ",".join(node.url for node in survivors).replace("127.0.0.1", "localhost")
-    argv = [*map(str, bench), "--url", urls, "--json"]
+    argv = [*map(str, bench), "--url", ",".join(cluster.urls), "--json"]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
         assert load.stderr is not None
         next(line for line in load.stderr if " sending " in line)
@@ -91,6 +89,7 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     kept = before & component_ids(cluster, survivors[0])
     print(
         f"{fault} at {cells / 1e6:.0f}M nonzeros: worst freshness {figures['load']['freshness']['worst']:.1f} s,",
+        f"slowest read {figures['reads']['seconds']['worst']:.1f} s,",
         f"{figures['load']['refusals']} refusals, {len(kept)} of {len(before)} ids kept",
     )
     print_phases(survivors, failed_at)
