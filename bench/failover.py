@@ -2,9 +2,10 @@
 
     PYTHONPATH=tests python3 bench/failover.py --nodes 5 kill:1 freeze:1:leader kill:2
 
-A fault is `kill` or `freeze`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that node.
-A frozen process is as silent as a machine that has lost power. The stream is `tidecp bench`, which sends to all
-nodes and audits the result. The nodes come back before the next fault. Unknown flags go to every node.
+A fault is `kill`, `freeze` or `cut`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that
+node. A frozen process is silent, but its kernel still answers. A cut parts the nodes from the others, though not from
+clients, and needs root. The stream is `tidecp bench`, which sends to all nodes and audits the result. The nodes come
+back before the next fault. Unknown flags go to every node.
 """
 
 import argparse
@@ -14,10 +15,11 @@ import signal
 import subprocess
 import tempfile
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 from datetime import datetime
 from pathlib import Path
 
+from promises.hosts import HostCluster, cut, private_network
 from promises.nemesis import Cluster, Node, eventually, kill, start
 from promises.record import Json
 from promises.transport import Transport
@@ -69,6 +71,16 @@ def print_phases(survivors: list[Node], since: float) -> None:
             print(f"  {seconds:5.2f} s  {text}")
 
 
+def strike(cluster: Cluster, manner: str, victims: list[Node]) -> None:
+    if manner == "cut":
+        assert isinstance(cluster, HostCluster)
+        others = [host for host in cluster.hosts if host not in victims]
+        cut(others, [host for host in cluster.hosts if host in victims])
+    else:
+        for node in victims:
+            node.signal({"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[manner])
+
+
 def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     manner, count, *leader = fault.split(":")
     victims = choose_victims(cluster, count, bool(leader))
@@ -81,8 +93,7 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
         before = component_ids(cluster, survivors[0])
         cells = latest(cluster, survivors[0])["nonzeros"]
         failed_at = time.time()
-        for node in victims:
-            node.signal(signal.SIGKILL if manner == "kill" else signal.SIGSTOP)
+        strike(cluster, manner, victims)
         output, errors = load.communicate()
     assert load.returncode == 0, errors
     figures = json.loads(output)
@@ -94,6 +105,8 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     )
     print_phases(survivors, failed_at)
     kill(victims)
+    if isinstance(cluster, HostCluster):
+        cluster.heal()
     start(victims)
 
 
@@ -113,12 +126,19 @@ def main() -> None:
     each = options.rate * options.seconds
     hours = (options.preload + each * len(options.faults)) // options.hour_entries + 1
     stream = ["--entries", hours * options.hour_entries, "--hours", hours]
-    flags = ["--threads", options.threads, *(["--zones", ZONES] if options.zones else []), *node_flags]
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        closing(Cluster(options.server, options.dir or Path(folder), options.nodes, flags, Transport())) as cluster,
-    ):
-        cluster.up()
+    flags = ["--threads", options.threads, *node_flags]
+    zones = ZONES if options.zones else 0
+    with ExitStack() as stack:
+        folder = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster: Cluster
+        if any(fault.startswith("cut") for fault in options.faults):
+            stack.enter_context(private_network())
+            cluster = HostCluster(options.server, folder, options.nodes, flags, with_disks=False, zones=zones)
+            stream += ["--token-file", cluster.keys / "admin.token", "--ca-file", cluster.keys / "ca.pem"]
+        else:
+            flags += ["--zones", zones] if zones else []
+            cluster = Cluster(options.server, folder, options.nodes, flags, Transport())
+        stack.enter_context(closing(cluster)).up()
         preload = [options.server, "generate", "--url", ",".join(cluster.urls), *stream, "--to", options.preload]
         subprocess.run([*map(str, preload)], check=True, capture_output=True)
         bench = [options.server, "bench", *stream, "--preload", 0, "--rate", options.rate, "--seconds", options.seconds]

@@ -87,6 +87,7 @@ void Driver::wake() {
 
 void Driver::receive(NodeId from, Message message) {
   advance_clock();
+  if (std::holds_alternative<Canvass>(message)) watch_leader();
   std::string fatal;
   try {
     raft_->receive(from, std::move(message));
@@ -125,13 +126,15 @@ void Driver::run() {
   }
 }
 
-// The machine of a leader that was killed refuses connections.
+// The machine of a leader that was killed refuses connections, and one that is lost is deaf.
 void Driver::watch_leader() {
   const std::optional<NodeId> leader = raft_->leader();
   if (!leader || leader == rpc_.self()) return;
   const Duration silence = raft_->leader_silence();
-  if (silence > Timing(raft_->log().members().size()).resend() &&
-      env_.network().has_refused(*leader, silence)) {
+  const Timing timing(raft_->log().members().size());
+  const Network& network = env_.network();
+  if ((silence > timing.resend() && network.has_refused(*leader, silence)) ||
+      (silence > timing.deafness() && network.is_deaf(*leader, silence - timing.resend()))) {
     raft_->give_up_on_leader();
   }
 }

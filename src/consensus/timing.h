@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace tidecp::consensus {
@@ -18,6 +20,10 @@ struct Timing {
   // Shorter than any election timeout, so that the first node to stand finds the others willing.
   Duration leader_memory() const { return timeout - 2 * heartbeat; }
   Duration resend() const { return 2 * heartbeat; }
+
+  // By then every follower knows whether a silent leader's machine is deaf, so that they all give
+  // up on it together.
+  Duration deafness() const { return std::max<Duration>(800ms, 4 * heartbeat); }
 
   size_t nodes;
   Duration heartbeat;

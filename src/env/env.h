@@ -135,6 +135,10 @@ class Network {
   // address.
   virtual bool has_refused(NodeId peer, Duration within) const = 0;
 
+  // Whether that peer's machine owes an acknowledgement that has timed out, and has given none
+  // within this long. A process that is busy or paused is not deaf, since its kernel answers.
+  virtual bool is_deaf(NodeId peer, Duration within) const = 0;
+
   // Whether that peer has just turned this node away, since it hears or knows the same node at
   // another address. A network on which no node can run twice never says so.
   virtual bool hears_original(NodeId /*peer*/) const { return false; }

@@ -199,13 +199,15 @@ Admission Intake::forward(Batch batch) {
     const Time sent_at = rpc_.env().now();
     const auto pointless = [&] {
       if (rpc_.env().now() - sent_at > kDoubtAfter) rpc_.doubt(writer);
-      return is_admitted(stub) || !ledger_.state().is_worker(writer) || rpc_.is_unreachable(writer);
+      return is_admitted(stub) || !ledger_.state().is_worker(writer) ||
+             rpc_.is_unreachable(writer) || ledger_.is_cut_off();
     };
     try {
       return rpc_.call(writer, deposit, deadline - sent_at, pointless);
     } catch (const Error& error) {
       if (is_first && error.code() == Code::kBusy) return refuse(request, error);
       if (const auto admission = outcome(request)) return *admission;
+      ledger_.refuse_if_cut_off();
       if (rpc_.is_unreachable(writer) && rpc_.env().now() < deadline) continue;
       if (is_first) throw;
       // An earlier writer may yet store the batch, so no refusal is final.
@@ -276,7 +278,9 @@ Admission Intake::write_here(Batch batch) {
   }
 
   // If this node is cut off meanwhile, the client had better try another.
-  const auto settled = [&] { return is_admitted(stub) || objection(request) || ticket->failure; };
+  const auto settled = [&] {
+    return is_admitted(stub) || objection(request) || ticket->failure || ledger_.is_cut_off();
+  };
   const Time deadline = rpc_.env().now() + kPatience;
   while (!settled() && rpc_.env().now() < deadline) {
     ledger_.wait_until(deadline, [&] { return settled() || !led(); });
@@ -286,6 +290,7 @@ Admission Intake::write_here(Batch batch) {
   if (const auto admission = outcome(request)) return *admission;
   insist_on_no_objection(request);
   if (!ticket->failure) {
+    ledger_.refuse_if_cut_off();
     const std::string& cause = ledger_.state().backlog.refusing;
     throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
                 cause);

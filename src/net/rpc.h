@@ -146,6 +146,10 @@ class Rpc {
     is_unreachable_ = std::move(is_unreachable);
   }
 
+  // Whether the machines of so many voters are deaf to this node that it has no majority.
+  bool is_cut_off() const { return is_cut_off_; }
+  void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
+
   // Asks for probes of a peer whose answer is late, since a wide cluster probes few links.
   void doubt(NodeId peer) { doubted_.insert(peer); }
   std::set<NodeId> take_doubted() { return std::exchange(doubted_, {}); }
@@ -186,6 +190,7 @@ class Rpc {
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   std::map<MessageKind, Backlog> backlogs_;  // Of serve_together().
   std::function<bool(NodeId)> is_unreachable_;
+  bool is_cut_off_ = false;
   std::set<NodeId> doubted_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };

@@ -188,6 +188,7 @@ void Presence::report_forever() {
     reluctant_ = stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
                  leader::is_sluggish(report, state.roster.members.size());
     consensus.set_reluctant(reluctant_);
+    if (site_.rpc.is_cut_off()) consensus.changed().notify();
     // A leader of an earlier release would have this node compute with its own.
     const std::optional<NodeId> leader = consensus.leader();
     if (leader &&
@@ -279,7 +280,8 @@ leader::Report Presence::compose_report() {
       .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
       .disk_is_spent = {disk_is_spent},
       .disk_room_bytes = {disk_room_bytes},
-      .history_bins = {settings.bins_in(options_.history_seconds)}};
+      .history_bins = {settings.bins_in(options_.history_seconds)},
+      .deaf = {prober_.find_deaf()}};
   memory_.describe(report);
   return report;
 }

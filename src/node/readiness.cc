@@ -31,6 +31,7 @@ const char* Readiness::hindrance() const {
 }
 
 void Readiness::await_intake() {
+  ledger_.refuse_if_cut_off();
   await_quorum();
   if (const char* cause = hindrance())
     throw Error(Code::kUnavailable, "this node {}: use another", cause);

@@ -76,6 +76,7 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   }
   if (!query.allow_stale) {
     site_.ledger.refuse_if_removed();
+    site_.ledger.refuse_if_cut_off();
     site_.ledger.confirm();
     if (!query.version) await_first_after_resume();
   }

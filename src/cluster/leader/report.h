@@ -59,6 +59,7 @@ struct Report {
   wire::Added<bool> awaits_refresh;
   wire::Added<bool> lacks_room_to_refresh;  // Its first after an upgrade from 0.4.0.
   wire::Added<uint64_t> history_bins;       // What its operator asked for.
+  wire::Added<std::vector<NodeId>> deaf;    // See health::Prober::find_deaf().
 };
 
 // The newest from each node.

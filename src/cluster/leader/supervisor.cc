@@ -9,6 +9,7 @@
 #include "cluster/leader/own_links.h"
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/releases.h"
+#include "consensus/timing.h"
 
 namespace tidecp::leader {
 namespace {
@@ -21,8 +22,11 @@ constexpr Duration kLinkPatience = 2s;
 // Nodes that are killed together are all found dead within this time.
 constexpr Duration kRefusalPatience = 250ms;
 
-// In a small cluster, up to this much passes between a leader's last word and the next election.
-constexpr Duration kInterregnum = 1400ms;
+// A machine that most voters find deaf is waited for only this long.
+constexpr Duration kDeafPatience = 1s;
+
+// At most about this much passes between the election timeout and the next election.
+constexpr Duration kElection = 500ms;
 
 // The leader looks at the workers again after enlisting this many standbys.
 constexpr size_t kEnlistedAtOnce = 32;
@@ -96,11 +100,29 @@ Duration Supervisor::silence(NodeId node) const {
       env_.network().has_refused(node, std::min(quiet, silence + kRefusalPatience))) {
     return Duration::max();
   }
+  if (unheard > kDeafPatience + forbearance(state_) && is_deaf_to_most(node))
+    return Duration::max();
   // The log counts from the election, but the last leader's silence began before that. So did that
   // of the nodes which failed with it, as probes show where they cover all links.
   const bool was_watched = node == predecessor_ || !rpc_.topology().is_wide(roll_.size());
   if (!was_watched || reports_.contains(node) || state_.work.attempt == 0) return silence;
-  return std::clamp(unheard, silence, silence + kInterregnum);
+  return std::clamp(unheard, silence,
+                    silence + consensus::Timing(roll_.size()).timeout + kElection);
+}
+
+bool Supervisor::is_deaf_to_most(NodeId node) const {
+  if (rpc_.topology().is_sparse(roll_.size())) return false;
+  const Time since = env_.now() - kDeafPatience;
+  fragments::NodeSet witnesses;
+  for (const auto& [witness, report] : reports_) {
+    if (std::ranges::binary_search(report.deaf.value, node) &&
+        (witness == roll_.self || rpc_.last_heard(witness) > since)) {
+      witnesses.insert(witness);
+    }
+  }
+  if (witnesses.size() == 0) return false;
+  const fragments::NodeSet voters = state_.roster.voters();
+  return 2 * witnesses.count_in(voters) > voters.size();
 }
 
 std::optional<ledger::Record> Supervisor::decide() {

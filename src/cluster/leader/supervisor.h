@@ -20,6 +20,7 @@ class Supervisor {
  private:
   void supervise_forever();
   Duration silence(NodeId node) const;
+  bool is_deaf_to_most(NodeId node) const;
   std::optional<ledger::Record> decide();
 
   void doubt_silent_boots();

@@ -113,6 +113,15 @@ void Ledger::refuse_if_removed() const {
   }
 }
 
+bool Ledger::is_cut_off() const {
+  return rpc_.is_cut_off() && consensus_.leader().value_or(rpc_.self()) == rpc_.self();
+}
+
+void Ledger::refuse_if_cut_off() const {
+  if (is_cut_off())
+    throw consensus_.unavailable("this node cannot reach a majority of the cluster");
+}
+
 fragments::Targets Ledger::targets() const {
   fragments::Targets targets{.configurations = state_.roster.configurations(),
                              .era = consensus_.applied_index()};

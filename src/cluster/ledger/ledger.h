@@ -54,6 +54,11 @@ class Ledger : private consensus::StateMachine {
   // The leader sends nothing to a node that has left, so a wait there could only time out.
   void refuse_if_removed() const;
 
+  // Whether the network has parted this node from the majority, so that clients should try another
+  // at once. The second throws kUnavailable if so.
+  bool is_cut_off() const;
+  void refuse_if_cut_off() const;
+
   // Waits for the state or the leader to change until `ready()` holds.
   bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
     return consensus_.changed().wait_until(deadline, ready);

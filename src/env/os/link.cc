@@ -100,6 +100,12 @@ void Link::take_transmissions(Transmissions& total) {
   total.jammed |= jammed;
 }
 
+std::optional<PacketCounts> Link::packet_counts() {
+  const std::lock_guard lock(mutex_);
+  if (!connection_) return std::nullopt;
+  return packet_counts_of(connection_->socket().native_handle());
+}
+
 void Link::enqueue(BytesView bytes) {
   if (queue_.empty() || queue_.back().size() >= kSegmentBytes) queue_.emplace_back();
   queue_.back() += bytes;

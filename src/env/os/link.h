@@ -45,6 +45,9 @@ class Link {
   // Adds those since the last call to `total`.
   void take_transmissions(Transmissions& total);
 
+  // Nothing while there is no connection.
+  std::optional<PacketCounts> packet_counts();
+
  private:
   // Bytes that were sealed for a connection, and how many they were in the queue.
   struct Batch {

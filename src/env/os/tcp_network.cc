@@ -244,6 +244,20 @@ bool TcpNetwork::has_refused(NodeId peer, Duration within) const {
   return found != peers_.end() && std::ranges::any_of(found->second.links, refused);
 }
 
+bool TcpNetwork::is_deaf(NodeId peer, Duration within) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return false;
+  bool has_timed_out = false;
+  for (const auto& link : found->second.links) {
+    const std::optional<PacketCounts> counts = link ? link->packet_counts() : std::nullopt;
+    if (!counts) continue;
+    if (counts->since_acknowledgement < within) return false;
+    has_timed_out |= counts->timeouts > 0;
+  }
+  return has_timed_out;
+}
+
 bool TcpNetwork::hears_original(NodeId peer) const {
   const std::lock_guard lock(mutex_);
   const auto found = peers_.find(peer);

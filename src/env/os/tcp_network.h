@@ -34,6 +34,7 @@ class TcpNetwork final : public Network {
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;
   bool has_refused(NodeId peer, Duration within) const override;
+  bool is_deaf(NodeId peer, Duration within) const override;
   bool hears_original(NodeId peer) const override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;

@@ -15,7 +15,7 @@ PacketCounts packet_counts_of(int socket) {
   socklen_t size = sizeof info;
   if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans, info.tcpi_dsack_dups,
-          info.tcpi_retransmits};
+          info.tcpi_retransmits, info.tcpi_last_ack_recv * 1ms};
 }
 
 // A busy machine answers late, and is then sent again what it already has. That is no loss, though

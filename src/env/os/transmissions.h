@@ -10,6 +10,7 @@ struct PacketCounts {
   uint32_t resent = 0;
   uint32_t duplicates = 0;  // Those that the peer says it got twice.
   uint32_t timeouts = 0;    // Of the oldest packet that is unacknowledged now.
+  Duration since_acknowledgement{};
 };
 
 // Zero if the kernel will not say.

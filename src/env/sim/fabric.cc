@@ -26,6 +26,21 @@ bool Port::has_refused(NodeId peer, Duration within) const {
   return found != refused_at_.end() && found->second > fabric_.scheduler_.now() - within;
 }
 
+// The first resend is a probe, and only the second counts as a timeout.
+bool Port::is_deaf(NodeId peer, Duration within) const {
+  const Time now = fabric_.scheduler_.now();
+  bool has_timed_out = false;
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    const auto found = fabric_.links_.find(Fabric::link_key(self_, peer, Lane(lane)));
+    if (found == fabric_.links_.end()) continue;
+    const Fabric::Link& link = found->second;
+    const bool is_owed = link.acknowledged_at > now;
+    if ((is_owed ? link.acknowledged_before : link.acknowledged_at) > now - within) return false;
+    has_timed_out |= is_owed && now > link.owed_since + 2 * kFirstResend;
+  }
+  return has_timed_out;
+}
+
 size_t Port::queued_bytes(NodeId to, Lane lane) const {
   const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
@@ -105,7 +120,10 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
   scheduler_.note(checksum(message, to));
   if (filter_ && !filter_(sender.self_, to, lane, message)) return;
   Link& link = links_[link_key(sender.self_, to, lane)];
-  if (to >= kMaxNodes || loses(sender, to, lane, link)) return;
+  if (to >= kMaxNodes) return;
+  const bool is_lost = loses(sender, to, lane, link);
+  expect_acknowledgement(sender, to, link);
+  if (is_lost) return;
 
   Time& busy_until = sender.busy_until_[size_t(lane)];
   busy_until = std::max(busy_until, scheduler_.now()) +
@@ -163,6 +181,18 @@ bool Fabric::loses(const Port& sender, NodeId to, Lane lane, Link& link) {
     transmit(sender, to, lane, loss->second);
   }
   return scheduler_.now() < link.broken_until;
+}
+
+void Fabric::expect_acknowledgement(const Port& sender, NodeId to, Link& link) {
+  const Time now = scheduler_.now();
+  if (link.acknowledged_at <= now) {
+    link.acknowledged_before = link.acknowledged_at;
+    link.owed_since = now;
+  }
+  const Port* receiver = to < ports_.size() ? &ports_[to] : nullptr;
+  const bool answers = receiver != nullptr && (receiver->receiver_ || conditions_.refusals) &&
+                       !sender.cut_to_[to] && !receiver->cut_to_[sender.self_];
+  link.acknowledged_at = answers ? std::max({now, link.stalled_until, link.broken_until}) : kNever;
 }
 
 // A message leaves with any that is being resent. It is resent if it or its acknowledgement is

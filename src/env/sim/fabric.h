@@ -23,6 +23,7 @@ class Port final : public Network {
   void send(NodeId to, Lane lane, Bytes message) override;
   void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
   bool has_refused(NodeId peer, Duration within) const override;
+  bool is_deaf(NodeId peer, Duration within) const override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
@@ -106,6 +107,9 @@ class Fabric {
     uint64_t recoveries = 0;      // Each voids the losses that were drawn ahead of time.
     size_t queued_bytes = 0;
     Transmissions transmissions;
+    Time acknowledged_at;      // For the last message. It may lie ahead, and then
+    Time owed_since;           // the first of those that wait left at this time,
+    Time acknowledged_before;  // and the one before that was acknowledged at this.
   };
 
   struct Packet {
@@ -127,6 +131,7 @@ class Fabric {
 
   void send(Port& sender, NodeId to, Lane lane, Bytes message);
   bool loses(const Port& sender, NodeId to, Lane lane, Link& link);
+  void expect_acknowledgement(const Port& sender, NodeId to, Link& link);
   void transmit(const Port& sender, NodeId to, Lane lane, double loss);
   void break_at(Time when, NodeId from, NodeId to, Lane lane, double loss);
   void retry_at(Time when, NodeId from, NodeId to, Lane lane);

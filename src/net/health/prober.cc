@@ -178,6 +178,30 @@ std::vector<NodeId> Prober::stalled() const {
   });
 }
 
+// Connections to a deaf machine soon time out, and the evidence goes with them.
+std::vector<NodeId> Prober::find_deaf() {
+  std::vector<NodeId> peers;
+  if (rpc_.topology().is_sparse(company_.members.size())) return peers;
+  const Time since = rpc_.env().now() - kDeafness;
+  std::ranges::copy_if(company_.members, std::back_inserter(peers), [&](NodeId peer) {
+    return peer != rpc_.self() && rpc_.last_heard(peer) < since &&
+           rpc_.env().network().is_deaf(peer, kDeafness);
+  });
+  std::vector<NodeId> voters;
+  std::ranges::set_intersection(peers, company_.voters, std::back_inserter(voters));
+  if (!voters.empty() && voters.size() > largest_minority(company_.voters.size())) {
+    cut_off_from_ = std::move(voters);
+    cut_off_at_ = rpc_.env().now();
+  }
+  const auto is_back = [this](NodeId peer) { return rpc_.last_heard(peer) >= cut_off_at_; };
+  if (std::ranges::any_of(cut_off_from_, is_back) ||
+      !std::ranges::includes(company_.voters, cut_off_from_)) {
+    cut_off_from_.clear();
+  }
+  rpc_.set_cut_off(!cut_off_from_.empty());
+  return peers;
+}
+
 bool Prober::is_worse_linked_than_most() const {
   if (!is_fully_probed()) return false;
   int votes = 0;

@@ -11,6 +11,9 @@ inline constexpr size_t kProbeWindow = 16;
 inline constexpr int kSomeLoss = 2;
 inline constexpr int kHeavyLoss = 5;
 
+// A deaf machine is reported once it has not been heard for this long.
+inline constexpr Duration kDeafness = 700ms;
+
 // The cluster as this node knows it. The lists ascend.
 struct Company {
   std::vector<NodeId> members;
@@ -54,6 +57,10 @@ class Prober {
   // The peers whose control connection waits for a resend, while another connection shows that the
   // link is sound. With slight loss that can take seconds, by bad luck alone.
   std::vector<NodeId> stalled() const;
+
+  // Returns the peers whose machines acknowledge nothing, and updates Rpc::is_cut_off(). A sparse
+  // cluster has too few links to tell.
+  std::vector<NodeId> find_deaf();
 
   // Whether most of the peers that it reaches have fewer disputed links. A sample cannot tell.
   bool is_worse_linked_than_most() const;
@@ -124,6 +131,8 @@ class Prober {
   Company company_;
   std::map<NodeId, Link> links_;
   Outlook outlook_;
+  std::vector<NodeId> cut_off_from_;  // Too many voters, until any is heard after `cut_off_at_`.
+  Time cut_off_at_;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;
   Delays overslept_;

@@ -184,15 +184,16 @@ TEST_P(DeferredPeriods, GiveNoWrongAnswerThroughTwoFailures) {
       --asking;
     });
   }
-  for (const NodeId node : {GetParam(), 4}) {
-    const ledger::AttemptNumber attempt = state().work.attempt;
-    cluster().stop(node);
-    EXPECT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 1ms));
-  }
   const auto restores = [&] {
     return cluster().marks()["restored the old periods of the lost tiles in s"];
   };
-  const auto before = restores();
+  uint64_t before = 0;  // If the gate is closed, the last restore comes before the version.
+  for (const NodeId node : {GetParam(), 4}) {
+    const ledger::AttemptNumber attempt = state().work.attempt;
+    before = restores();
+    cluster().stop(node);
+    EXPECT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 1ms));
+  }
   EXPECT_TRUE(world().run_until([&] { return restores() > before; }, 5s));
   end = std::max(least_end, world().now() + 2s);
   ASSERT_TRUE(world().run_until([&] { return asking == 0; }, 120s));

@@ -65,7 +65,44 @@ TEST_F(Restarts, AKilledProcessIsNotWaitedForAndASilentLeaderNoLongerThanAnother
   };
   EXPECT_LT(time_to_leave_out((cluster().leader().value() + 1) % 5, true), 500ms);
   EXPECT_LT(time_to_leave_out(cluster().leader().value(), true), 1900ms);
-  EXPECT_LT(time_to_leave_out(cluster().leader().value(), false), 2700ms);
+  EXPECT_LT(time_to_leave_out(cluster().leader().value(), false), 1900ms);
+  EXPECT_LT(time_to_leave_out((cluster().leader().value() + 1) % 5, false), 1500ms);
+}
+
+TEST_F(Restarts, APausedProcessIsWaitedForLongerThanADeafMachine) {
+  found(5);
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  const NodeId node = (cluster().leader().value() + 1) % 5;
+  cluster().machine(node).pause();
+  world().run_for(1600ms);
+  cluster().machine(node).resume();
+  world().run_for(5s);
+  EXPECT_EQ(state().work.attempt, attempt);
+}
+
+TEST_F(Restarts, ManyNodesSoonReplaceALeaderThatIsCutOff) {
+  found(45);
+  const NodeId leader = cluster().leader().value();
+  world().fabric().partition({leader});
+  EXPECT_TRUE(world().run_until([&] { return !state().is_worker(leader); }, 2s));
+  world().fabric().heal();
+}
+
+TEST_F(Restarts, ANodeThatIsCutOffSoonSendsClientsElsewhere) {
+  found(5);
+  const NodeId leader = cluster().leader().value();
+  const auto time_to_fail = [&] {
+    const Time began = cluster().now();
+    EXPECT_TRUE(clients().put(leader, clients().new_batch("late")).error);
+    EXPECT_FALSE(clients().read(leader));
+    return cluster().now() - began;
+  };
+  world().fabric().partition({leader});
+  EXPECT_LT(time_to_fail(), 2s);
+  world().run_for(30s);
+  EXPECT_LT(time_to_fail(), 100ms);
+  world().fabric().heal();
+  demand_progress(cluster(), clients(), {leader}, 30s);
 }
 
 // After one failure the coded rows build on the old fragments. After two, those are too few.

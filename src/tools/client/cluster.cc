@@ -18,9 +18,11 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kShunAfterAnswer = 2s;
 constexpr Duration kShunAfterSilence = 20s;
 
-// With the second that a request first waits, this is about as long as the cluster itself waits.
+// A request waits this long before its node is probed, and then between probes. In all it waits
+// about as long as the cluster itself does, for a hung process and for a deaf machine.
+constexpr Duration kBetweenProbes = 500ms;
 constexpr Duration kProbeLimit = 1500ms;
-constexpr Duration kBetweenProbes = 1s;
+constexpr Duration kProbeConnectLimit = 700ms;
 
 // Neighbours in the list tend to fail together, as a zone does. So the turn skips this share of the
 // list after a failure. The golden section spreads successive tries most evenly.
@@ -154,21 +156,21 @@ std::string Cluster::pick(std::string_view other_than) {
   return best != nullptr ? best->url : nodes_.front().url;
 }
 
-bool Cluster::should_leave(const std::string& url) {
+bool Cluster::should_leave(const std::string& url, Duration waited) {
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();
   const auto is_better = [&](const Node& it) { return it.url != url && it.shunned_until <= now; };
   auto node = std::ranges::find(nodes_, url, &Node::url);
   if (node == nodes_.end() || std::ranges::none_of(nodes_, is_better)) return false;
-  if (now < node->next_probe) return node->is_silent;
+  if (now < node->silent_until) return true;
+  if (waited < kBetweenProbes || now < node->next_probe) return false;
   node->next_probe = now + kProbeLimit + kBetweenProbes;
-  node->is_silent &= now < node->shunned_until;
   lock.unlock();
-  const bool is_silent = Connection(url, credentials()).has_hung(kProbeLimit);
+  const bool is_silent = Connection(url, credentials()).has_hung(kProbeLimit, kProbeConnectLimit);
   lock.lock();
   if (node = std::ranges::find(nodes_, url, &Node::url); node != nodes_.end()) {
     node->next_probe = Clock::now() + kBetweenProbes;
-    node->is_silent = is_silent;
+    if (is_silent) node->silent_until = Clock::now() + kShunAfterSilence;
   }
   return is_silent;
 }

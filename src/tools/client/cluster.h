@@ -61,8 +61,8 @@ class Cluster {
   void report_failure(const std::string& url, const Response& response = {});
 
   // Whether a request should leave this node for another, since it has gone silent. All callers
-  // share one probe a second, and only the one who sends it waits.
-  bool should_leave(const std::string& url);
+  // share the probes, and only the one who sends one waits.
+  bool should_leave(const std::string& url, Duration waited);
 
  private:
   struct Node {
@@ -70,7 +70,7 @@ class Cluster {
     Time shunned_until;
     bool was_foreign = false;
     Time next_probe;
-    bool is_silent = false;  // By the last probe.
+    Time silent_until;  // After a probe that failed.
   };
 
   void add(std::string_view url);

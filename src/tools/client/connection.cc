@@ -23,6 +23,7 @@ namespace {
 namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
+using Clock = std::chrono::steady_clock;
 using Request = http::request<http::span_body<const char>>;
 using Sink = absl::FunctionRef<void(BytesView)>;
 
@@ -103,6 +104,7 @@ class Connection::Impl {
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();
+    called_at_ = Clock::now();
 
     // A node may have closed a connection that lay idle, which is no fault of the node.
     for (bool reused = reusable_;; reused = false) {
@@ -119,8 +121,9 @@ class Connection::Impl {
     }
   }
 
-  bool has_hung(Duration limit) const {
+  bool has_hung(Duration limit, Duration connect_limit = kMaxConnectTime) const {
     Impl probe(url, {.ca_file = credentials_.ca_file}, limit);
+    probe.connect_limit_ = connect_limit;
     try {
       probe.call("GET", "/healthz", {}, {}, nullptr);
     } catch (const Error&) {
@@ -130,7 +133,7 @@ class Connection::Impl {
   }
 
   const std::string url;
-  std::function<bool()> is_hopeless;
+  std::function<bool(Duration)> is_hopeless;
 
  private:
   // Runs one asynchronous operation to its end, since only those can time out.
@@ -141,10 +144,12 @@ class Connection::Impl {
     start([&result](beast::error_code error, const auto&...) { result = error; });
     io_.restart();
     const auto gives_up = [&] {
-      return is_hopeless ? is_hopeless() : timeout > 2 * kSignOfLife && has_hung(kSignOfLife);
+      return is_hopeless ? is_hopeless(Clock::now() - called_at_)
+                         : timeout > 2 * kSignOfLife && has_hung(kSignOfLife);
     };
-    io_.run_for(is_hopeless ? 1s : kSignOfLife);
-    while (!io_.stopped() && !gives_up()) io_.run_for(is_hopeless ? 100ms : kSignOfLife);
+    do {
+      io_.run_for(is_hopeless ? 100ms : kSignOfLife);
+    } while (!io_.stopped() && !gives_up());
     io_.poll();  // The answer may have come meanwhile.
     if (io_.stopped()) return result;
     tcp_->close();
@@ -162,7 +167,7 @@ class Connection::Impl {
     buffer_.clear();
     buffer_.reserve(kPieceBytes);
     const auto endpoints = asio::ip::tcp::resolver(io_).resolve(host_, port_);
-    require(await(std::min(timeout_, kMaxConnectTime),
+    require(await(std::min(timeout_, connect_limit_),
                   [&](auto done) { tcp_->async_connect(endpoints, done); }));
     tcp_->socket().set_option(asio::ip::tcp::no_delay(true));
     setsockopt(tcp_->socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes,
@@ -219,6 +224,7 @@ class Connection::Impl {
 
   const Credentials credentials_;
   const Duration timeout_;
+  Duration connect_limit_ = kMaxConnectTime;
   std::string host_;
   bool host_is_name_ = false;
   std::string port_;
@@ -229,6 +235,7 @@ class Connection::Impl {
   std::optional<beast::tcp_stream> tcp_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
+  Time called_at_;
   bool reusable_ = false;
   bool timed_out_ = false;  // Of the last failure.
 };
@@ -241,11 +248,13 @@ Connection::~Connection() = default;
 
 const std::string& Connection::url() const { return impl_->url; }
 
-void Connection::give_up_if(std::function<bool()> is_hopeless) {
+void Connection::give_up_if(std::function<bool(Duration)> is_hopeless) {
   impl_->is_hopeless = std::move(is_hopeless);
 }
 
-bool Connection::has_hung(Duration limit) const { return impl_->has_hung(limit); }
+bool Connection::has_hung(Duration limit, Duration connect_limit) const {
+  return impl_->has_hung(limit, connect_limit);
+}
 
 Response Connection::get(std::string_view target) { return request("GET", target); }
 

@@ -45,13 +45,14 @@ class Connection {
 
   const std::string& url() const;
 
-  // A call that has waited a second asks this now and then, and gives up if it holds. It may be
-  // null.
-  void give_up_if(std::function<bool()> is_hopeless);
+  // A call that waits tells this now and then how long it has taken, and gives up if it holds. It
+  // may be null.
+  void give_up_if(std::function<bool(Duration)> is_hopeless);
 
-  // Whether the node fails to answer /healthz within this time. One that refuses the call is not
-  // hung: a node that is stopping does so, and ends its replies.
-  bool has_hung(Duration limit) const;
+  // Whether the node fails to answer /healthz within `limit`, or its machine to accept the call
+  // within `connect_limit`. One that refuses the call is not hung: a node that is stopping does so,
+  // and ends its replies.
+  bool has_hung(Duration limit, Duration connect_limit) const;
 
   // `target` is a path and query, already percent-encoded.
   Response get(std::string_view target);

@@ -48,12 +48,15 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
   const std::string target = fmt::format("/v1/batches/{}/{}{}{}", percent_encode(producer), seq,
                                          query.empty() ? "" : "?", query);
   const Time deadline = Clock::now() + options_.patience;
+  const auto is_silent = [this](Duration waited) {
+    return cluster_.should_leave(connection_->url(), waited);
+  };
+  if (connection_ && is_silent(0s)) connection_.reset();
   bool has_failed = false;  // A link that is merely slow must not lose every try.
   for (Duration backoff = 5ms;; backoff = std::min<Duration>(2 * backoff, 400ms)) {
     if (!connection_)
       connection_.emplace(cluster_.pick(), cluster_.credentials(), options_.attempt_timeout);
-    const auto is_silent = [this] { return cluster_.should_leave(connection_->url()); };
-    connection_->give_up_if(has_failed ? nullptr : std::function<bool()>(is_silent));
+    connection_->give_up_if(has_failed ? nullptr : std::function<bool(Duration)>(is_silent));
     Response response;
     try {
       response = connection_->put(target, content_type, body);

@@ -106,6 +106,19 @@ TEST(Sender, LeavesAHungNodeLongBeforeItsTimeout) {
   EXPECT_EQ(sender.send("p", 0, "text/csv", "body").url, alive.url());
 }
 
+TEST(Sender, DropsItsConnectionToANodeThatAnotherFoundSilent) {
+  FakeNode hangs(script({kAck, {0}}));
+  FakeNode alive(script({kAck}));
+  Cluster cluster({hangs.url(), alive.url()}, {});
+  Sender sender(cluster);
+  sender.send("p", 0, "text/csv", "body");
+  while (!cluster.should_leave(hangs.url(), 1h)) std::this_thread::sleep_for(10ms);
+  cluster.report_failure(hangs.url());
+  const uint64_t failures = sender.counters().failures;
+  EXPECT_EQ(sender.send("p", 1, "text/csv", "body").url, alive.url());
+  EXPECT_EQ(sender.counters().failures, failures);
+}
+
 TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
   FakeNode node(script({{400, R"({"error": "line 2: bad"})"}, {409}, {410}, {503}}));
   Cluster cluster({node.url()}, {});
