@@ -69,7 +69,8 @@ bool RebalanceSchedule::must_finish(bool done) const {
 }
 
 bool RebalanceSchedule::is_filling_a_host(std::span<const Tally> tallies) const {
-  return (running_ || continuing_ || wanted(tallies)) && filled_hosts(tallies) != hosts();
+  return (running_ || continuing_ || wanted(tallies)) &&
+         (!returning_.empty() || filled_hosts(tallies) != hosts());
 }
 
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {

@@ -16,7 +16,8 @@ class RebalanceSchedule {
   // Whether one is running, and is `done` or has fallen so far behind that the rounds wait for it.
   bool must_finish(bool done) const;
 
-  // Whether a host lacks much of its share, and tiles are moving or about to.
+  // Whether a host lacks much of its share, or some of its own tiles,
+  // and tiles are moving or about to.
   bool is_filling_a_host(std::span<const Tally> tallies) const;
 
   // The edits that should come before a round on the stripes after the share's, up to `through`.
