@@ -19,6 +19,7 @@ from test_rolling_upgrade import await_up, restart
 from trial import TIDECP, print_logs, tidecp
 
 ENTRIES = 9_000_000  # Three hours, each just large enough for three workers to seal.
+HOUR = ENTRIES // 3
 LOADED = 7_000_000
 
 
@@ -33,7 +34,9 @@ def loaded(program: Path, folder: Path) -> Iterator[Cluster]:
         try:
             cluster.up()
             cluster.await_repair()
-            send(cluster, 0, LOADED)
+            # A batch that the next hour overtook could come after its own was sealed, and would stay in memory.
+            for first in range(0, LOADED, HOUR):
+                send(cluster, first, min(first + HOUR, LOADED))
             yield cluster
         finally:
             print_logs(folder)
