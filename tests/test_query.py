@@ -189,6 +189,17 @@ def test_python_takes_its_own_types(cluster: Cluster, cells: Cells) -> None:
     assert (len(first), first.total) == (7, len(cells))
 
 
+def test_an_age_counts_back_from_now(cluster: Cluster, cells: Cells) -> None:
+    client = tidecp.Client(cluster.urls)
+    assert as_groups(client.query(from_="99999d").rows) == counted(cells, {})
+    assert client.decompose(from_="99999d", rank=1)["nonzeros"] == len(cells)
+    before = datetime.now(UTC).timestamp()
+    reply = post(cluster, {"from": "7d", "to": "36h"}).json()
+    after = datetime.now(UTC).timestamp()
+    assert before - 3602 <= reply["from"] + 7 * 86_400 <= after
+    assert before - 2 <= reply["to"] + 36 * 3600 <= after + 3600
+
+
 def test_pages_are_of_one_version_under_load_and_a_crash(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, rank=2)
     first_covering = [put(cluster, "p/0", ONE_MORE).json()["version"]]

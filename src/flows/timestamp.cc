@@ -117,6 +117,13 @@ std::optional<uint64_t> parse_timestamp(std::string_view text) {
   return seconds ? seconds : parse_iso_time(text, absl::UTCTimeZone());
 }
 
+std::optional<uint64_t> parse_span(std::string_view text) {
+  if (!text.ends_with('h') && !text.ends_with('d')) return std::nullopt;
+  const uint64_t unit = text.ends_with('h') ? 3600 : 86'400;
+  const auto units = parse_number<uint32_t>(text.substr(0, text.size() - 1));
+  return units ? in_range(*units * unit) : std::nullopt;
+}
+
 std::string format_timestamp(uint64_t seconds) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(seconds),
                           absl::UTCTimeZone());

@@ -25,6 +25,9 @@ std::optional<uint64_t> parse_iso_time(std::string_view text, absl::TimeZone zon
 // Either of the two, in UTC.
 std::optional<uint64_t> parse_timestamp(std::string_view text);
 
+// From a number of hours or days, as in "36h" and "7d".
+std::optional<uint64_t> parse_span(std::string_view text);
+
 // As in "2023-11-14T22:13:20Z".
 std::string format_timestamp(uint64_t seconds);
 

@@ -32,9 +32,14 @@ KeyRange parse_range(const Schema& schema, int mode, std::string_view text) {
   return {key, key};
 }
 
+// "36h" and "7d" count back from now.
 std::optional<Key> time_of(const Body& body, std::string_view name, const Schema& schema) {
   const std::optional<std::string> text = body.time(name);
   if (!text) return std::nullopt;
+  if (const auto age = flows::parse_span(*text); age && schema.is_flows()) {
+    const auto now = static_cast<uint64_t>(time(nullptr));
+    return Key{0, now - std::min(now, *age)};
+  }
   return of_field(name, [&] { return schema.unbinned().parse_label(schema.modes() - 1, *text); });
 }
 

@@ -31,12 +31,8 @@ PortRange parse_ports(std::string_view text) {
 // A time, or so many hours or days from now, as in "36h" and "7d".
 uint64_t parse_end(std::string_view text, uint64_t now) {
   std::optional<uint64_t> end = flows::parse_timestamp(text);
-  if (text.ends_with('h') || text.ends_with('d')) {
-    const uint64_t unit = text.ends_with('h') ? 3600 : 86'400;
-    if (const auto units = flows::parse_number<uint16_t>(text.substr(0, text.size() - 1)))
-      end = now + *units * unit;
-  }
-  if (!end) {
+  if (const auto span = flows::parse_span(text)) end = now + *span;
+  if (!end || *end > flows::kMaxTimestamp) {
     throw Error(Code::kInvalid,
                 "until must be epoch seconds, a time such as 2030-01-31T08:00Z, or a span such as "
                 "36h or 7d, not {}",

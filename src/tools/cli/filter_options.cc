@@ -5,24 +5,12 @@
 #include <fstream>
 #include <thread>
 
-#include "flows/number.h"
 #include "flows/text.h"
 #include "serve/json.h"
 
 namespace tidecp::cli {
-namespace {
 
 namespace json = boost::json;
-
-// "36h" and "7d" count back from now. The node reads any other time.
-json::value time_of(std::string_view text) {
-  const int64_t unit = text.ends_with('h') ? 3600 : text.ends_with('d') ? 86'400 : 0;
-  const auto units = flows::parse_number<uint32_t>(text.substr(0, text.size() - 1));
-  if (unit == 0 || !units) return json::string(text);
-  return std::max<int64_t>(time(nullptr) - *units * unit, 0);
-}
-
-}  // namespace
 
 std::vector<std::string> read_list(const std::string& path) {
   std::ifstream file(path);
@@ -69,7 +57,7 @@ json::object FilterOptions::body() const {
     if (!list.empty()) body[mode] = json::value_from(list);
   }
   for (const auto& [field, text] : times_) {
-    if (text) body[field] = time_of(*text);
+    if (text) body[field] = *text;
   }
   return body;
 }
