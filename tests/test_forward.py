@@ -212,6 +212,36 @@ def test_alerts_follow_the_findings_through_restarts_and_a_restore(start_cluster
     await_alerts(url, "198.51.100.3")
 
 
+def test_an_alert_has_the_labels_that_its_finding_is_known_by(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, (_, url) = Feed(start_cluster(1, rank=2)), plant.alertmanager()
+    rows = calls("10.0.0.1")
+    rows += [("10.0.0.2", f"192.0.{hour % 3}.7", 8443, hour, 12) for hour in range(12)]
+    rows += [("198.51.100.1", f"10.0.2.{host}", 445, 3, 1) for host in range(100)]
+    rows += [(f"198.18.0.{port % 40}", "10.0.1.1", port, 3, 1) for port in range(1, 401)]
+    rows += [(f"198.19.0.{host % 20}", f"10.7.{host // 2}.{host % 2}", 22, 3, 1) for host in range(400)]
+    feed.send(rows)
+    ids = sorted(str(it["id"]) for it in feed.surveyed()["findings"])
+    plant.forward(feed.cluster, "--alertmanager", url)
+
+    def all_labels() -> list[Json] | None:
+        with suppress(OSError), urlopen(f"{url}/api/v2/alerts") as reply:
+            labels = [it["labels"] for it in json.load(reply)]
+            if sorted(it.pop("finding") for it in labels) == ids:
+                return labels
+        return None
+
+    shared = {"alertname": "TidecpFinding", "tidecp_cluster": feed.cluster.describe()["ids"][0]}
+    wanted = [
+        {"kind": "beacon", "dst": "203.0.113.9", "port": "443"},
+        {"kind": "beacon", "src": "10.0.0.2", "port": "8443"},
+        {"kind": "host_scan", "src": "198.51.100.1"},
+        {"kind": "distributed_scan", "dst": "10.0.1.1"},
+        {"kind": "distributed_scan", "port": "22"},
+    ]
+    found = eventually("an alert for each finding", all_labels)
+    assert sorted(sorted(it.items()) for it in found) == sorted(sorted((shared | it).items()) for it in wanted)
+
+
 def test_syslog_gets_again_what_a_dying_server_left_unread(start_cluster: StartCluster, plant: Plant) -> None:
     feed, port, messages = Feed(start_cluster(1, rank=2)), plant.port(), plant.file("messages", "")
     victims = [f"2001:db8:1111:2222:3333:4444:5555:{0x1000 + it:x}" for it in range(90)]
