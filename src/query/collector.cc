@@ -42,11 +42,12 @@ struct Collector::Changes {
 void Collector::add(const Block& block, const Marks& cells, const Column* before,
                     const Column& after) {
   if (before != nullptr && is_small(*before) && before->coding.most() == 0) before = nullptr;
+  const auto add_cell = [&](size_t i, double old, double now) {
+    hold(block, i, {old, now, (now != 0) - (old != 0)});
+  };
   if (cells.count() <= kFewCells) {
-    return cells.for_each([&](size_t i) {
-      if (Total* total = total_of(block, i))
-        total->change(before != nullptr ? before->count(i) : 0, after.count(i));
-    });
+    return cells.for_each(
+        [&](size_t i) { add_cell(i, before != nullptr ? before->count(i) : 0, after.count(i)); });
   }
   if (!sink_.boxes && is_small(after) && (before == nullptr || is_small(*before))) {
     if (has_one_row(block)) return add_to_one_row(block, cells, {before, after});
@@ -56,9 +57,7 @@ void Collector::add(const Block& block, const Marks& cells, const Column* before
   std::array<double, kBlockCells> news;
   if (before != nullptr) before->counts(olds.data());
   after.counts(news.data());
-  cells.for_each([&](size_t i) {
-    if (Total* total = total_of(block, i)) total->change(olds[i], news[i]);
-  });
+  cells.for_each([&](size_t i) { add_cell(i, olds[i], news[i]); });
 }
 
 bool Collector::has_one_row(const Block& block) const {
@@ -82,35 +81,57 @@ void Collector::add_to_one_row(const Block& block, const Marks& cells, const Cha
   } else {
     cells.for_each(add);
   }
-  total_of(block, cells.lowest())->add(Subtotal{count, number});
+  hold(block, cells.lowest(), {0, static_cast<double>(count), number});
 }
 
 // Common labels arrive early, so most cells have a low index and need no key.
 void Collector::add_by_index(const Block& block, const Marks& cells, const Changes& changes) {
   const uint8_t mode = sink_.needed.front();
   const std::span<Subtotal> sums = sink_.tally.by_index(slot_, labels_[mode]);
-  is_total_stale_ = true;
   const Index* const translated = binding_ != nullptr ? binding_->indexes(mode).data() : nullptr;
   cells.for_each([&](size_t i) {
     const Index number = block.index[mode][i];
     const Index index = translated != nullptr ? translated[number] : number;
     if (index >= sums.size()) [[unlikely]]
-      return total_of(block, i)->add(Subtotal{changes.count[i], changes.cells[i]});
+      return hold(block, i, {0, static_cast<double>(changes.count[i]), changes.cells[i]});
     sums[index].count += changes.count[i];
     sums[index].cells += changes.cells[i];
   });
 }
 
-Total* Collector::total_of(const Block& block, size_t i) {
-  bool is_new = std::exchange(is_total_stale_, false);
+void Collector::hold(const Block& block, size_t i, Change change) {
+  for (const uint8_t mode : sink_.needed) numbers_[mode][held_] = block.index[mode][i];
+  changes_[held_] = change;
+  if (++held_ == kMostHeld) flush();
+}
+
+void Collector::flush() {
+  const size_t held = std::exchange(held_, 0);
   for (const uint8_t mode : sink_.needed) {
-    const Index number = block.index[mode][i];
-    if (std::exchange(indexes_[mode], number + 1) == number + 1) continue;
-    cell_[mode] = labels_[mode][binding_ != nullptr ? binding_->indexes(mode)[number] : number];
-    is_new = true;
+    const std::span numbers = std::span(numbers_[mode]).first(held);
+    if (binding_ != nullptr) {
+      const std::span indexes = binding_->indexes(mode);
+      for (Index& it : numbers) it = indexes[it];
+    }
+    for (const Index it : numbers) labels_[mode].prefetch(it);
   }
-  if (is_new) total_ = sink_.total_of(cell_, slot_);
-  return total_;
+  std::array<Key, kMaxModes> cell;
+  Total* total = nullptr;
+  for (size_t i = 0; i < held; ++i) {
+    // Neighbours often share a row.
+    bool is_new = i == 0;
+    for (const uint8_t mode : sink_.needed) {
+      if (i > 0 && numbers_[mode][i] == numbers_[mode][i - 1]) continue;
+      cell[mode] = labels_[mode][numbers_[mode][i]];
+      is_new = true;
+    }
+    if (is_new) total = sink_.total_of(cell, slot_);
+    if (total == nullptr) continue;
+    const auto [before, after, cells] = changes_[i];
+    total->count.add(after);
+    if (before != 0) total->count.add(-before);
+    total->cells += cells;
+  }
 }
 
 }  // namespace tidecp::query

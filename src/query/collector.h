@@ -34,8 +34,8 @@ struct Sink {
   std::optional<BoxIndex> boxes;
 };
 
-// Takes one thread's cells of one run or file. Neighbours often share a row, which it then finds
-// without their keys. It borrows its arguments.
+// Takes one thread's cells of one run or file. It finds the rows of many at once, so that their
+// cache misses overlap. It borrows its arguments.
 class Collector {
  public:
   // A run's blocks hold the labels' indexes, and a file's hold numbers that its binding translates.
@@ -48,23 +48,35 @@ class Collector {
   void add(const tensor::Block& block, const tensor::Marks& cells, const tensor::Column* before,
            const tensor::Column& after);
 
+  // Call it after the last cell.
+  void flush();
+
  private:
   struct Changes;
+
+  static constexpr size_t kMostHeld = 256;
+
+  struct Change {
+    double before;
+    double after;
+    int cells;
+  };
 
   bool has_one_row(const tensor::Block& block) const;
   void add_to_one_row(const tensor::Block& block, const tensor::Marks& cells,
                       const Changes& changes);
   void add_by_index(const tensor::Block& block, const tensor::Marks& cells, const Changes& changes);
-  Total* total_of(const tensor::Block& block, size_t i);
+  void hold(const tensor::Block& block, size_t i, Change change);
 
   const Sink& sink_;
   const int slot_;
   const std::span<const tensor::Labels> labels_;
   const tensor::Binding* const binding_ = nullptr;
-  bool is_total_stale_ = true;
-  std::array<tensor::Index, kMaxModes> indexes_{};  // The last cell's, counted from one.
-  std::array<Key, kMaxModes> cell_;
-  Total* total_ = nullptr;
+
+  // The cells that wait for a flush.
+  size_t held_ = 0;
+  std::array<std::array<tensor::Index, kMostHeld>, kMaxModes> numbers_{};
+  std::array<Change, kMostHeld> changes_{};
 };
 
 }  // namespace tidecp::query

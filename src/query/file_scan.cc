@@ -55,6 +55,7 @@ void FileScan::read(std::span<const uint32_t> pages, int slot) const {
     }
     return true;
   });
+  collector.flush();
 }
 
 void read_all(std::span<FileScan> scans, Effort& effort) {

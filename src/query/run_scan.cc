@@ -72,6 +72,7 @@ void RunScan::read(const Step& step, int slot) const {
     const auto [before, after] = run.counts(number);
     collector.add(block, passed, &before, after);
   }
+  collector.flush();
 }
 
 }  // namespace tidecp::query

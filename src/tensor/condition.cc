@@ -1,6 +1,7 @@
 #include "tensor/condition.h"
 
 #include "tensor/block_kernels.h"
+#include "tensor/column.h"
 
 namespace tidecp::tensor {
 
@@ -27,6 +28,11 @@ bool Condition::may_allow(Index least, Index greatest) const {
 // Two comparisons of a vector are quicker than a load for each cell.
 Marks Condition::passing(const Block& block) const {
   if (end_ - first_ != size_) return cells_in(block, mode_, allowed_.words.data());
+  if (size_ == 1) {
+    Marks equal = numbers_like(block.index[mode_], ~0U, first_);
+    equal &= Marks::first(block.size);
+    return equal;
+  }
   const Marks from = cells_from(block, mode_, first_);
   const Marks past = cells_from(block, mode_, end_);
   return {{from.words[0] & ~past.words[0], from.words[1] & ~past.words[1]}};
