@@ -2,7 +2,7 @@
 
     python3 bench/hunt_accuracy.py --seeds 501 502 503
 
-The cluster models the stream's last day, and has the days before as its history. Only the last list counts.
+By default the cluster models the stream's last day, and has the days before as its history. Only the last list counts.
 """
 
 import argparse
@@ -21,6 +21,7 @@ from local_cluster import await_publication, local_cluster, tidecp
 KINDS = ("port_scan", "host_scan", "beacon", "distributed_scan")
 KNOWN = {"one-host-72h": {"73.54.23.243"}, "three-hosts-labelled": {"104.156.155.13", "79.124.62.34"}}
 DAY = 86_400
+KEEPING = {"all": (), "day": ("--retain-hours", 24), "history": ("--retain-hours", 24, "--history-hours", 720)}
 
 
 def names(finding: Document, campaign: Document) -> bool:
@@ -48,11 +49,11 @@ def settled_findings(url: str, window_start: int) -> list[Document]:
 def run(options: argparse.Namespace, seed: int, tally: Counter[tuple[str, bool]]) -> None:
     hours = 24 * options.days
     stream = ["--scenario", "hunt", "--seed", seed, "--entries", options.hour_entries * hours, "--hours", hours]
-    settings = ["--rank", 4, "--threads", 1, "--retain-hours", 24, "--history-hours", 720]
+    settings = ["--rank", 4, "--threads", 1, *KEEPING[options.keep]]
     with tempfile.NamedTemporaryFile("r") as file, local_cluster(options.nodes, *settings) as url:
-        tidecp("generate", *stream, "--truth", file.name, "--url", url)
+        tidecp("generate", *stream, "--truth", file.name, "--url", url, "--rate", options.rate)
         campaigns = json.load(file)["campaigns"]
-        window_start = campaigns[0]["first_hour"] + DAY * (options.days - 1)
+        window_start = campaigns[0]["first_hour"] + (0 if options.keep == "all" else DAY * (options.days - 1))
         findings = settled_findings(url, window_start)
     attacks = [it for it in campaigns if it["kind"] in KINDS and it["last_hour"] >= window_start]
     for attack in attacks:
@@ -72,7 +73,7 @@ def run(options: argparse.Namespace, seed: int, tally: Counter[tuple[str, bool]]
 
 def run_captures(options: argparse.Namespace) -> None:
     for capture, sources in KNOWN.items():
-        for window in ((), ("--retain-hours", 24), ("--retain-hours", 24, "--history-hours", 720)):
+        for window in KEEPING.values():
             with local_cluster(options.nodes, "--rank", 4, "--threads", 1, *window) as url:
                 tidecp("ingest", "--url", url, options.captures / capture)
                 findings = settled_findings(url, 0)
@@ -86,8 +87,10 @@ def run_captures(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description="Recall and order of the findings.")
     parser.add_argument("--seeds", type=int, nargs="+", default=[501, 502, 503])
-    parser.add_argument("--days", type=int, default=3, help="with 1 there is no history")
+    parser.add_argument("--days", type=int, default=3, help="with 1 there is no past")
+    parser.add_argument("--keep", choices=KEEPING, default="history", help="what the cluster stores")
     parser.add_argument("--hour-entries", type=int, default=400_000)
+    parser.add_argument("--rate", default="300k", help="entries a second, which must not make a backlog")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--captures", type=Path, help="instead, place the known answers of this folder's captures")
     options = parser.parse_args()

@@ -7,6 +7,8 @@ import sys
 from collections.abc import Iterable
 from ipaddress import IPv4Address
 
+import pytest
+
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from test_backup import back_up, restore, resume, while_stopped
@@ -261,3 +263,18 @@ def test_what_a_backfilled_history_has_comes_after_what_is_new(start_cluster: St
     feed.send(day(0))
     eventually("the new order", lambda: order() == [("198.51.100.2", None), ("198.51.100.1", START + 3 * 3600)])
     assert [it["seen_before"] for it in feed.surveyed("kind=beacon")["findings"]] == [START]
+
+
+@pytest.mark.parametrize("flags", [(), ("--retain-hours", 24)])
+def test_a_daily_audit_comes_after_what_is_new_with_no_history(
+    start_cluster: StartCluster, flags: tuple[object, ...]
+) -> None:
+    feed = Feed(start_cluster(1, *flags, rank=2))
+
+    def order() -> list[tuple[str, int | None]]:
+        return [(it["src"][0], it["seen_before"]) for it in feed.surveyed()["findings"]]
+
+    feed.send(port_scan("198.51.100.1", "10.0.1.1", 200, 3))
+    assert order() == [("198.51.100.1", None)]
+    feed.send(port_scan("198.51.100.1", "10.0.1.1", 200, 27) + port_scan("198.51.100.2", "10.0.1.1", 40, 30))
+    eventually("the new order", lambda: order() == [("198.51.100.2", None), ("198.51.100.1", START + 3 * 3600)])

@@ -56,7 +56,7 @@ void for_each_known(const FibreReader& reader, std::span<const Key> destinations
 template <class Sum, class Visit>
 ByHost<Sum> read(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
   std::vector<ByHost<Sum>> by_tile(reader.store.tiles().size());
-  reader.read_destinations(destinations, [&](size_t tile, const Fibre& it) {
+  reader.read_destinations(destinations, std::nullopt, [&](size_t tile, const Fibre& it) {
     visit(it, by_tile[tile].values[reader.labels[kDst][it.dst]]);
   });
   ByHost<Sum> all;

@@ -69,14 +69,22 @@ void CallerCounter::prepare(const FibreReader& reader) {
   most_sure_ = std::min(most_sure_, reader.terms.bytes_of_one_use() / sizeof(Timer));
 }
 
+void CallerCounter::forget(const Networks& sources, Flocks& flocks) {
+  for (std::vector<Timer>& timers : std::views::values(flocks.by_port)) {
+    const size_t dropped =
+        std::erase_if(timers, [&](const Timer& it) { return sources.contains(it.caller.source); });
+    if (sure_count_ <= most_sure_) sure_count_ -= dropped;
+  }
+}
+
 void CallerCounter::forget(const Networks& sources) {
-  const bool has_all = sure_count_ <= most_sure_;
-  for (Flocks& flocks : std::views::values(sure_.values)) {
-    for (std::vector<Timer>& timers : std::views::values(flocks.by_port)) {
-      const size_t dropped = std::erase_if(
-          timers, [&](const Timer& it) { return sources.contains(it.caller.source); });
-      if (has_all) sure_count_ -= dropped;
-    }
+  for (Flocks& flocks : std::views::values(sure_.values)) forget(sources, flocks);
+}
+
+void CallerCounter::forget(Key source, std::span<const Key> destinations) {
+  for (const Key destination : destinations) {
+    if (const auto it = sure_.values.find(destination); it != sure_.values.end())
+      forget(Networks::of({{source, source}}), it->second);
   }
 }
 

@@ -41,6 +41,7 @@ class CallerCounter {
 
   // Drops the sure callers among these, who are then counted again.
   void forget(const Networks& sources);
+  void forget(Key source, std::span<const Key> destinations);
 
   // The destinations that might have a beacon, ascending. If one has, then at least one worker
   // names it.
@@ -67,6 +68,8 @@ class CallerCounter {
   bool is_hopeless(const Fibre& fibre, const tensor::Labels& bins) const;
 
  private:
+  void forget(const Networks& sources, Flocks& flocks);
+
   tensor::Labels destinations_;
   uint64_t bin_seconds_ = 0;
   uint64_t newest_bin_ = 0;

@@ -40,6 +40,32 @@ std::vector<Key> Census::sources_to_recount(const tensor::Cells& changes) const 
   return sources;
 }
 
+// Returns those that then need no recount. A large source has no clues to renew.
+std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tensor::Cells& changes) {
+  std::map<Key, std::vector<Endpoint>> changed;
+  const tensor::Entries entries = changes.entries();
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const auto it = tracks_.values.find(entries.keys[kSrc][i]);
+    if (it != tracks_.values.end() && it->second.is_large)
+      changed[it->first].push_back({entries.keys[kDst][i], entries.keys[flows::kPort][i]});
+  }
+  std::set<Key> amended;
+  for (auto& [source, fibres] : changed) {
+    make_distinct(fibres);
+    if (!scans_.amend({reader, busy_}, source, fibres)) continue;
+    amended.insert(source);
+    std::vector<Key> hosts;
+    std::ranges::transform(fibres, std::back_inserter(hosts), &Endpoint::host);
+    make_distinct(hosts);
+    callers_.forget(source, hosts);
+    std::vector by_tile(reader.store.tiles().size(), CallerCounter::Intake(callers_, reader, true));
+    reader.read_destinations(hosts, source,
+                             [&](size_t tile, const Fibre& it) { by_tile[tile].add(it); });
+    for (CallerCounter::Intake& it : by_tile) it.finish();
+  }
+  return amended;
+}
+
 bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
   Basis now{{}, reader.labels, reader.terms, reader.store.digest()};
   for (const tensor::Tile& tile : reader.store.tiles()) now.tiles.push_back(tile.range);
@@ -56,7 +82,9 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
   if (!is_recount) {
     count(reader, nullptr);
   } else if (!changes->empty()) {
-    const std::vector<Key> keys = sources_to_recount(*changes);
+    const std::set<Key> amended = amend_large_sources(reader, *changes);
+    std::vector<Key> keys = sources_to_recount(*changes);
+    std::erase_if(keys, [&](Key it) { return amended.contains(it); });
     const Networks sources = Networks::of({}, keys);
     scans_.forget(sources);
     callers_.forget(sources);

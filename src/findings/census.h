@@ -7,7 +7,7 @@
 namespace tidecp::findings {
 
 // All that full surveys need to know of one worker's sources. It reads a source's cells again only
-// once that source has changed.
+// once that source has changed, and of a large source only those near the changes.
 class Census {
  public:
   // Brings it up to date with the reader's store. `changes` are those since the last call, if they
@@ -44,6 +44,7 @@ class Census {
 
   bool leads_to(const Basis& now, const tensor::Cells& changes) const;
   std::vector<Key> sources_to_recount(const tensor::Cells& changes) const;
+  std::set<Key> amend_large_sources(const FibreReader& reader, const tensor::Cells& changes);
   void count(const FibreReader& reader, const tensor::LabelSet* sources);
   void count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources, Finds& finds);
   void for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const;

@@ -95,7 +95,11 @@ Traffic busy_day(uint32_t hosts) {
 }
 
 TEST(Census, ReadsOnlyAFewPagesOfSealedHoursForASmallChange) {
-  CellStore store = busy_day(4000).store();
+  Traffic traffic = busy_day(4000);
+  const Key harmless_proxy = ipv4(55);
+  for (uint32_t i = 0; i < 400'000; ++i)
+    traffic.add(harmless_proxy, ipv4(mix(~(i / 100))), i % 13, i % kHours, 1 + mix(i) % 999);
+  CellStore store = traffic.store();
   std::vector<std::shared_ptr<sealed::MemoryFile>> files;
   for (uint64_t hour = 0; hour < kHours; ++hour) {
     const auto& file = files.emplace_back(std::make_shared<sealed::MemoryFile>());
@@ -118,7 +122,68 @@ TEST(Census, ReadsOnlyAFewPagesOfSealedHoursForASmallChange) {
   take_read_bytes();
   EXPECT_EQ(sorted(surveyor.survey_all(team, store, {}, {}, &changes)), sorted(in_pieces));
   EXPECT_LT(take_read_bytes(), all / 50);
-  EXPECT_EQ(sorted(in_pieces), sorted(full_survey(team, busy_day(4000).store())));
+  EXPECT_EQ(sorted(in_pieces), sorted(full_survey(team, traffic.store())));
+
+  auto bytes_for_proxy = [&, stamp = 1](uint64_t least_amended_fibres) mutable {
+    Traffic one;
+    one.add(harmless_proxy, ipv4(77), 443, 2);
+    const tensor::Cells more = store.apply(one.entries, ++stamp);
+    take_read_bytes();
+    surveyor.survey_all(team, store, {},
+                        {.piece_cells = 5000, .least_amended_fibres = least_amended_fibres}, &more);
+    return take_read_bytes();
+  };
+  EXPECT_LT(2 * bytes_for_proxy(0), bytes_for_proxy(UINT64_MAX));
+}
+
+// Each activity of the proxy crosses its rule's bar at some step.
+Traffic proxy_step(uint32_t step) {
+  Traffic traffic;
+  const uint64_t hour = step % kHours;
+  traffic.add(kAttacker, ipv4(77), 443, hour, 12);
+  traffic.add(kAttacker, ipv4(mix(1001)), 8443, hour, 12);
+  for (uint32_t i = 0; i < 4; ++i) {
+    traffic.add(kAttacker, ipv4(mix(~(step % 2))), 1000 + 4 * step + i, hour);
+    traffic.add(kAttacker, ipv4(88), 4 * step + i, 5);
+    traffic.add(kAttacker, ipv4(0x0a090000 + 4 * step + i), 22, hour);
+  }
+  return traffic;
+}
+
+TEST(Census, AmendsALargeSourceToWhatAFreshSurveyGives) {
+  const Terms terms{.least_amended_fibres = 0};
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&, traffic = busy_day(1000)](Team& team) {
+      CellStore store = traffic.store();
+      store.recut(tiles_of(team));
+      for (uint64_t hour = 0; hour < kHours / 2; ++hour)
+        store.seal(sealed::written(store, hour_of(hour)), 0);
+      DeepSurveyor surveyor;
+      for (uint32_t step = 0; step < 24; ++step) {
+        const tensor::Cells changes = apply_own(proxy_step(step), team, store);
+        const Surveyed amended = surveyor.survey_all(team, store, {}, terms, &changes);
+        EXPECT_EQ(sorted(amended), sorted(full_survey(team, store))) << step;
+      }
+    });
+  }
+}
+
+TEST(Census, SeesALargeSourceTurnIntoAScatteredScan) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 24'000; ++i)
+    traffic.add(kAttacker, ipv4(mix(i)), i % 3 == 0 ? 25 : 23, 0);
+  SoloTeam team;
+  CellStore store = traffic.store();
+  store.recut(tiles_of(team));
+  DeepSurveyor surveyor;
+  for (uint32_t hosts = 24'000; hosts < 33'000;) {
+    Traffic more;
+    for (int i = 0; i < 100; ++i) more.add(kAttacker, ipv4(mix(hosts++)), 23, 0);
+    const tensor::Cells changes = store.apply(more.entries);
+    const Surveyed surveyed =
+        surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes);
+    EXPECT_EQ(surveyed.findings.size(), hosts >= 32'000) << hosts;
+  }
 }
 
 TEST(Census, SendsAsLittleForASmallChangeWhateverTheTensor) {

@@ -7,6 +7,7 @@
 #include "findings/growth.h"
 #include "findings/precedent.h"
 #include "findings/room.h"
+#include "findings/routine.h"
 
 namespace tidecp::findings {
 namespace {
@@ -66,12 +67,36 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
   if (!is_full) next.components = before.components;
   // Only deep surveys read the history.
-  if (!is_full && is_of_one_source(next.kind)) {
+  if (!is_full && is_of_one_source(next.kind) && !now.recalls_routines) {
     next.seen_before = before.seen_before;
     set_weight(next, before.weight);
   }
   packed = Packed::of(next);
   if (!growth.empty()) candidate.growth = Blob(wire::encode(growth));
+}
+
+// What the book has of one subject.
+struct Known {
+  const Revision* last = nullptr;   // The current finding, or else the same as `ended`.
+  const Revision* ended = nullptr;  // The newest that has ended.
+};
+
+void recall_routine(const Known& known, Candidate& candidate, uint64_t retained_seconds) {
+  if (!is_of_one_source(candidate.finding.kind) ||
+      candidate.finding.summary == known.last->finding.summary) {
+    return;
+  }
+  Finding scan = candidate.finding.unpack();
+  if (scan.seen_before) return;
+  const Finding before = known.last->finding.unpack();
+  std::optional<uint64_t> bin = earlier_pass(before, scan, retained_seconds);
+  if (!bin && candidate.before != nullptr && before.seen_before && keeps_to_targets(before, scan))
+    bin = before.seen_before;
+  if (!bin && known.ended != nullptr)
+    bin = earlier_pass(known.ended->finding.unpack(), scan, retained_seconds);
+  if (!bin) return;
+  mark_as_routine(scan, *bin);
+  candidate.finding = Packed::of(scan);
 }
 
 // Why a survey no longer finds it.
@@ -104,11 +129,12 @@ void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
   for (const Candidate& it : candidates) places.emplace(it.finding.subject(), places.size());
   const absl::flat_hash_set<Subject> crowded_out(surveyed.crowded_out.begin(),
                                                  surveyed.crowded_out.end());
-  std::vector<const Revision*> known(candidates.size());
+  std::vector<Known> known(candidates.size());
   for (const Revision& revision : book.history().all()) {
     const Subject subject = revision.finding.subject();
     if (const auto place = places.find(subject); place != places.end()) {
-      const Revision*& last = known[place->second];
+      auto& [last, ended] = known[place->second];
+      if (!revision.is_current()) ended = &revision;
       if (last == nullptr || !last->is_current()) last = &revision;
     } else if (!revision.is_current()) {
       continue;
@@ -122,10 +148,12 @@ void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
     }
   }
   for (size_t i = 0; i < known.size(); ++i) {
-    if (known[i] == nullptr) continue;
-    carry_on(*known[i], candidates[i], surveyed.scope.is_full(), now);
-    if (candidates[i].before == nullptr && known[i]->is_current())
-      update.ended.push_back({known[i]->id(), Cause::kExpired});
+    const Revision* last = known[i].last;
+    if (last == nullptr) continue;
+    carry_on(*last, candidates[i], surveyed.scope.is_full(), now);
+    if (now.recalls_routines) recall_routine(known[i], candidates[i], now.retained_seconds);
+    if (candidates[i].before == nullptr && last->is_current())
+      update.ended.push_back({last->id(), Cause::kExpired});
   }
 }
 

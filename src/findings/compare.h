@@ -40,6 +40,7 @@ struct Circumstances {
   KnownGood known_good;
 
   uint64_t retained_seconds = 0;  // Or all.
+  bool recalls_routines = false;  // From the book, since nothing else remembers what has expired.
 
   size_t most_current = kPolicy.most_current;
   bool may_drop = true;  // Whether a listed finding may lose its place to another.

@@ -73,11 +73,12 @@ uint64_t FibreReader::sealed_cells(size_t tile, Key source) const {
   return wide_slices(store.tiles()[tile], slice_of(source))[slice_of(source).first];
 }
 
-void FibreReader::read_destinations(std::span<const Key> destinations,
+void FibreReader::read_destinations(std::span<const Key> destinations, std::optional<Key> source,
                                     absl::FunctionRef<void(size_t, const Fibre&)> visitor) const {
   const tensor::LabelSet wanted = set_of(kDst, destinations);
   if (wanted.size() == 0) return;
   const flows::KeyRanges keys(runs_of(destinations));
+  const Range range = source ? slice_of(*source) : Range();
   std::map<const tensor::Binding*, tensor::Selection::InFile> in_files;
   std::vector<const tensor::Binding*> bindings;
   for (const Tile& tile : store.tiles()) {
@@ -95,11 +96,15 @@ void FibreReader::read_destinations(std::span<const Key> destinations,
     }
     if (numbers.size() == 0) return;
     const sealed::Selection named(static_cast<const sealed::Reader&>(*bindings[i]->file()),
-                                  std::array{Range()}, {nullptr, &keys});
+                                  std::array{range}, {nullptr, &keys});
     pages.assign(named.pages().begin(), named.pages().end());
   });
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
-    read(store.tiles()[i], {kDst, &wanted, &in_files}, [&](const Fibre& it) { visitor(i, it); });
+    const Tile& tile = store.tiles()[i];
+    if (tile.range.last < range.first || tile.range.first > range.last) return;
+    read(tile, {kDst, &wanted, &in_files}, [&](const Fibre& it) {
+      if (!source || labels[kSrc][it.src] == source) visitor(i, it);
+    });
   });
 }
 

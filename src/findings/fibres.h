@@ -40,6 +40,14 @@ inline std::vector<Key> keys_named(const tensor::Cells& cells, int mode) {
   return keys;
 }
 
+// What one source's fibre is known by.
+struct Endpoint {
+  Key host;
+  Key port;
+
+  friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
 // Boyer and Moore's vote, which finds the label that most fibres have, if there is one.
 struct Majority {
   tensor::Index leader = 0;
@@ -52,8 +60,12 @@ struct Majority {
     ++votes;
   }
 
-  // False if no label has this share of the votes, which is over a half.
-  bool may_have(double share) const { return votes > 0 && lead >= (2 * share - 1) * votes; }
+  // The lead of a label that has this share of the votes, which is over a half.
+  double least_lead(double share) const { return (2 * share - 1) * votes; }
+  bool may_have(double share) const { return votes > 0 && lead >= least_lead(share); }
+
+  // Fewer votes than this cannot make that true of another label.
+  double margin(double share) const { return least_lead(share) - (may_have(share) ? 0 : lead); }
 };
 
 // That vote among one source's fibres at each site.

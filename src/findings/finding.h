@@ -114,7 +114,7 @@ struct Finding {
   Detail detail;
 
   // Control records of format 5 have none of the fields below.
-  std::optional<uint64_t> seen_before;  // A bin of the history that has the same activity.
+  std::optional<uint64_t> seen_before;  // An earlier bin that has the same activity.
   float weight = 1;                     // How new the activity is. See set_weight().
   std::vector<float> caller_scores;     // Of a beacon: one for each of the detail's callers.
   Subject target;                       // Of a distributed scan,

@@ -75,9 +75,4 @@ std::vector<KeyRange> KeySet::ranges() const {
   return ranges;
 }
 
-void make_distinct(std::vector<Key>& keys) {
-  std::ranges::sort(keys);
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-}
-
 }  // namespace tidecp::findings

@@ -2,6 +2,7 @@
 
 #include <absl/numeric/int128.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -37,6 +38,10 @@ struct KeySet {
 };
 
 // Sorts keys, and leaves each once.
-void make_distinct(std::vector<Key>& keys);
+template <class Item>
+void make_distinct(std::vector<Item>& items) {
+  std::ranges::sort(items);
+  items.erase(std::unique(items.begin(), items.end()), items.end());
+}
 
 }  // namespace tidecp::findings

@@ -114,6 +114,12 @@ struct Policy {
   size_t sources_looked_up = 8;
   uint64_t labels_of_precedent = 64;
 
+  // A routine's passes have silences between them, and each has a share of all its targets.
+  uint64_t seconds_between_passes = 6UL * 3600;
+  uint64_t least_routine_seconds = 20UL * 3600;  // From the start of one pass to that of another.
+  double share_of_pass = 0.75;
+  uint64_t most_regrowth = 16;  // How much wider it may be than what was left of the last pass.
+
   // What a finding lists, and what its detail knows beyond that.
   size_t listed_sources = 1024;
   size_t listed_hosts = 256;
@@ -178,6 +184,7 @@ struct Policy {
   // and this share of the cells. More would name nearly all sources.
   size_t kept_changes = 8192;
   double kept_change_share = 1.0 / 1024;
+  size_t most_amended_fibres = 1024;  // Of a large source. With more changes it is read whole.
 
   // Otherwise it costs a worker about 50 ns for each of its cells, so this keeps it to a fortieth
   // of a core. Up to the longest shared rest, that is of one core for all workers together.

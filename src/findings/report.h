@@ -21,6 +21,9 @@ struct Terms {
   uint64_t memory_bytes = UINT64_MAX;
   uint64_t piece_cells = 1 << 21;  // See FibreReader::for_each_piece().
 
+  // A source with so many fibres on a worker is not read whole again for a few changes.
+  uint64_t least_amended_fibres = 100'000;
+
   // For any one of the tables that may be smaller than they would like.
   size_t bytes_of_one_use() const { return memory_bytes / 8; }
 };

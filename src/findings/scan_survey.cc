@@ -5,11 +5,13 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "findings/scans.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
 
 using Keep = SourceCounter::Keep;
+using Measured = std::pair<Aim, Widths::Width>;
 
 // Cuts the longest lists of aims until all fit the room, and sorts each.
 void fit(ByHost<Nomination>& named, size_t room) {
@@ -61,32 +63,96 @@ void ScanSurvey::forget(const Networks& sources) {
   std::erase_if(shared_, [&](const auto& it) { return sources.contains(it.first); });
 }
 
-// Collective. The sums of count(part, question) for each source that the root has a question of.
-template <class Question, class Answer, class Count>
-ByHost<Answer> ScanSurvey::ask(Team& team, const std::map<Key, Question>& of_root,
-                               Memo<Answer> Shared::* memo, Count count) {
+bool ScanSurvey::amend(const SourceCounter& counter, Key source, std::span<const Endpoint> fibres) {
+  Shared& known = shared_.at(source);
+  const Part& part = known.part;
+  if (part.fibres < counter.reader().terms.least_amended_fibres || !known.nomination ||
+      fibres.size() >= std::min<double>(known.nomination->margin, kPolicy.most_amended_fibres)) {
+    return false;
+  }
+  std::vector<Aim> aims;
+  for (const auto& [host, port] : fibres) {
+    const std::array keys{source, host, port};
+    const Position position =
+        cell_position(flows::kFlowModes, Atom::kFibre, [&](int mode) { return keys.at(mode); });
+    const auto holds = [&](size_t tile) {
+      return counter.reader().store.tiles()[tile].range.contains(position);
+    };
+    if (site_of(source, host) != site_of(source) || std::ranges::none_of(part.tiles, holds))
+      return false;
+    aims.insert(aims.end(), {{host}, {network_of(host), port.low}});
+  }
+  make_distinct(aims);
+  std::erase_if(known.widths,
+                [&](const auto& it) { return std::ranges::binary_search(aims, it.first); });
+  const Widths widths = counter.measure_few(part, aims);
+  std::vector<Aim>& named = known.nomination->aims;
+  for (size_t i = 0; i < aims.size(); ++i) {
+    known.widths.emplace_back(aims[i], widths.all[i]);
+    if (widths.all[i].fibres >= (aims[i].port ? part.bar_of_block() : part.bar_of_host()) &&
+        std::ranges::find(named, aims[i]) == named.end()) {
+      named.push_back(aims[i]);
+    }
+  }
+  std::ranges::inplace_merge(known.widths, known.widths.end() - std::ssize(aims), {},
+                             &Measured::first);
+  known.nomination->margin -= fibres.size();
+  known.counts = known.labels = {};
+  known.is_amended = true;
+  return true;
+}
+
+// Collective. The sums of answer(source, question) for each source that the root has a question of.
+template <class Answer, class Question>
+ByHost<Answer> ScanSurvey::ask(Team& team, const std::map<Key, Question>& of_root, auto answer) {
   const std::map<Key, Question> questions = team.agree(of_root);
   ByHost<Answer> mine;
   if (questions.empty()) return mine;
   for (const auto& [source, question] : questions) {
     const auto shared = shared_.find(source);
-    if (shared == shared_.end()) continue;
-    Memo<Answer>& last = shared->second.*memo;
-    if (const uint64_t asked = checksum(wire::encode(question)); last.question != asked)
-      last = {asked, count(shared->second.part, question)};
-    mine.values[source] = last.answer;
+    if (shared != shared_.end()) mine.values[source] = answer(shared->second, question);
   }
   return sum(team, mine);
 }
 
-ByHost<Nomination> ScanSurvey::nominate(Team& team, const SourceCounter& counter) {
-  ByHost<Nomination> mine;
-  for (auto& [source, it] : shared_) {
-    if (!it.nomination)
-      it.nomination = it.part.abandoned ? Nomination{.abandoned = true} : counter.nominate(it.part);
-    mine.values[source] = *it.nomination;
+// The aims ascend. It reads only for those whose widths are not known.
+Widths ScanSurvey::measure(const SourceCounter& counter, Shared& source,
+                           std::span<const Aim> aims) {
+  std::vector<Measured>& known = source.widths;
+  std::erase_if(known, [&](const auto& it) { return !std::ranges::binary_search(aims, it.first); });
+  std::vector<Aim> unknown;
+  std::ranges::set_difference(aims, std::views::keys(known), std::back_inserter(unknown));
+  if (!unknown.empty()) {
+    const bool are_few = unknown.size() <= kPolicy.most_amended_fibres &&
+                         source.part.fibres >= counter.reader().terms.least_amended_fibres;
+    const Widths more =
+        are_few ? counter.measure_few(source.part, unknown) : counter.measure(source.part, unknown);
+    for (size_t i = 0; i < unknown.size(); ++i) known.emplace_back(unknown[i], more.all[i]);
+    std::ranges::inplace_merge(known, known.end() - std::ssize(unknown), {}, &Measured::first);
   }
-  fit(mine, std::max(kPolicy.most_nominees_of_all / team.size(), kPolicy.least_nominees));
+  const auto widths = std::views::values(known);
+  return {{widths.begin(), widths.end()}};
+}
+
+ByHost<Nomination> ScanSurvey::nominate(Team& team, const SourceCounter& counter) {
+  const size_t room = std::max(kPolicy.most_nominees_of_all / team.size(), kPolicy.least_nominees);
+  ByHost<Nomination> mine;
+  for (bool is_done = false; !is_done;) {
+    for (auto& [source, it] : shared_) {
+      if (!it.nomination)
+        it.nomination =
+            it.part.abandoned ? Nomination{.abandoned = true} : counter.nominate(it.part);
+      mine.values[source] = *it.nomination;
+    }
+    fit(mine, room);
+    // An amended list does not end with its weakest aims, so it is made anew if it has to be cut.
+    is_done = true;
+    for (auto& [source, it] : shared_) {
+      if (!it.is_amended || mine.values[source].aims.size() == it.nomination->aims.size()) continue;
+      it.nomination.reset();
+      it.is_amended = is_done = false;
+    }
+  }
   return sum(team, mine);
 }
 
@@ -97,8 +163,7 @@ std::map<Key, Targets> ScanSurvey::sift(Team& team, const SourceCounter& counter
     if (!it.aims.empty()) aims[source] = it.aims;
   }
   for (const auto& [source, widths] :
-       ask(team, aims, &Shared::widths, std::bind_front(&SourceCounter::measure, &counter))
-           .values) {
+       ask<Widths>(team, aims, std::bind_front(measure, std::cref(counter))).values) {
     widths.sift(named.values.at(source));
   }
   fit(named, kPolicy.most_nominees);
@@ -110,10 +175,13 @@ std::map<Key, Targets> ScanSurvey::sift(Team& team, const SourceCounter& counter
 }
 
 ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) {
-  const auto keeping = [&](Keep keep) {
-    return [&counter, keep](const Part& part, const Targets& it) {
-      return counter.count(part, it, keep);
-    };
+  const auto count = [&](const std::map<Key, Targets>& of_root, Keep keep) {
+    return ask<Tally>(team, of_root, [&](Shared& source, const Targets& targets) {
+      Memo& last = keep == Keep::kAll ? source.labels : source.counts;
+      if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked)
+        last = {asked, counter.count(source.part, targets, keep)};
+      return last.tally;
+    });
   };
   Result result{sum(team, scans_)};
   ByHost<Nomination> named = nominate(team, counter);
@@ -123,13 +191,11 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
   for (const Key source : result.abandoned) named.values.erase(source);
   const std::map<Key, Targets> wide = sift(team, counter, std::move(named));
   std::map<Key, Targets> scanned;
-  for (const auto& [source, tally] :
-       ask(team, wide, &Shared::counts, keeping(Keep::kNone)).values) {
+  for (const auto& [source, tally] : count(wide, Keep::kNone).values) {
     if (Targets targets = judge(source, tally); !targets.empty())
       scanned[source] = std::move(targets);
   }
-  for (const auto& [source, tally] :
-       ask(team, scanned, &Shared::labels, keeping(Keep::kAll)).values)
+  for (const auto& [source, tally] : count(scanned, Keep::kAll).values)
     result.scans.add({describe_scans(source, scanned.at(source), tally)});
   return result;
 }

@@ -31,6 +31,10 @@ class ScanSurvey {
   void add(Finds finds);
   void forget(const Networks& sources);
 
+  // Takes note that these fibres of a large source are new or have grown, and reads only what they
+  // aim at. If it returns false, the source has to be forgotten and added anew.
+  bool amend(const SourceCounter& counter, Key source, std::span<const Endpoint> fibres);
+
   // Those of the sources that lie in one tile.
   const Scans& own_scans() const { return scans_; }
 
@@ -38,24 +42,24 @@ class ScanSurvey {
   Result finish(Team& team, const SourceCounter& counter);
 
  private:
-  // The last answer to a question that the root has asked.
-  template <class Answer>
+  // The last count that the root has asked for.
   struct Memo {
-    std::optional<uint64_t> question;  // Its checksum.
-    Answer answer;
+    std::optional<uint64_t> targets;  // Their checksum.
+    Tally tally;
   };
 
   struct Shared {
     Part part;
     std::optional<Nomination> nomination;
-    Memo<Widths> widths;
-    Memo<Tally> counts;
-    Memo<Tally> labels;
+    std::vector<std::pair<Aim, Widths::Width>> widths;  // Those that still hold, ascending.
+    bool is_amended = false;
+    Memo counts;
+    Memo labels;
   };
 
-  template <class Question, class Answer, class Count>
-  ByHost<Answer> ask(Team& team, const std::map<Key, Question>& of_root,
-                     Memo<Answer> Shared::* memo, Count count);
+  template <class Answer, class Question>
+  ByHost<Answer> ask(Team& team, const std::map<Key, Question>& of_root, auto answer);
+  static Widths measure(const SourceCounter& counter, Shared& source, std::span<const Aim> aims);
   ByHost<Nomination> nominate(Team& team, const SourceCounter& counter);
   std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, ByHost<Nomination> named);
 

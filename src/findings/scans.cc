@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "findings/policy.h"
+#include "findings/routine.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
@@ -100,6 +101,11 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
                   .flows = all.flows};
   const auto bins = std::views::keys(all.by_bin);
   set_hours(finding, {bins.begin(), bins.end()});
+  std::vector<std::optional<uint64_t>> passes;
+  std::ranges::transform(std::views::values(fans), std::back_inserter(passes), repeated_pass);
+  // The least is null if any victim or port is new.
+  if (const std::optional<uint64_t> first = std::ranges::min(passes))
+    mark_as_routine(finding, *first);
   std::ranges::sort(hosts);
   std::ranges::sort(ports);
   Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};

@@ -23,7 +23,54 @@ std::vector<Key> sorted(const absl::flat_hash_set<Key>& set) {
   return keys;
 }
 
+// Counts fibres into the widths of some aims. It borrows the reader.
+class Gauge {
+ public:
+  Gauge(const FibreReader& reader, std::span<const Aim> aims) : reader_(reader) {
+    for (const Aim& aim : aims) places_.emplace(aim, places_.size());
+  }
+
+  void add(const Fibre& fibre, Widths& widths) const {
+    const std::vector<tensor::Labels>& labels = reader_.labels;
+    const Key host = labels[kDst][fibre.dst];
+    widths.all.resize(places_.size());
+    if (const auto it = places_.find({network_of(host), labels[kPort][fibre.port].low});
+        it != places_.end())
+      ++widths.all[it->second].fibres;
+    const auto it = places_.find({host});
+    if (it == places_.end()) return;
+    auto& [fibres, by_bin] = widths.all[it->second];
+    ++fibres;
+    for (const Fibre::Cell& cell : fibre.cells) {
+      uint8_t& count =
+          by_bin[labels[kHour][cell.bin].low / reader_.terms.bin_seconds % by_bin.size()];
+      count += count < UINT8_MAX;
+    }
+  }
+
+  Widths sum(std::span<const Widths> parts) const {
+    Widths sum{std::vector<Widths::Width>(places_.size())};
+    for (const Widths& it : parts) {
+      if (!it.all.empty()) sum.add(it);
+    }
+    return sum;
+  }
+
+ private:
+  const FibreReader& reader_;
+  absl::flat_hash_map<Aim, size_t> places_;
+};
+
 }  // namespace
+
+// A quiet source's victim has a tenth of the fibres of some part.
+double Part::bar_of_host() const {
+  if (share < 1 && !may_span_sites)
+    return std::min(share * kPolicy.ports_in_bin, kPolicy.quiet_source_share * fibres);
+  return share * kPolicy.fewest_ports(may_span_sites ? 0 : fibres);
+}
+
+double Part::bar_of_block() const { return share * kPolicy.hosts_in_network; }
 
 double share_of(Key source, Range range) {
   const Range held = overlap(range, slice_of(source));
@@ -81,16 +128,11 @@ Targets targets_of(const Nomination& nomination) {
 }
 
 Nomination SourceCounter::nominate(const Part& part) const {
-  // A quiet source's victim has a tenth of the fibres of some part.
-  double ports_bar = part.share * kPolicy.fewest_ports(part.may_span_sites ? 0 : part.fibres);
-  if (part.share < 1 && !part.may_span_sites)
-    ports_bar =
-        std::min(part.share * kPolicy.ports_in_bin, kPolicy.quiet_source_share * part.fibres);
   const size_t counters = std::min<size_t>(part.fibres + 64, kPolicy.most_nominee_counters);
   const auto most =
       static_cast<size_t>(part.share * kPolicy.most_nominees) + kPolicy.least_nominees;
-  Nominees hosts(counters, thread_count(), ports_bar, most);
-  Nominees blocks(counters, thread_count(), part.share * kPolicy.hosts_in_network, most);
+  Nominees hosts(counters, thread_count(), part.bar_of_host(), most);
+  Nominees blocks(counters, thread_count(), part.bar_of_block(), most);
   std::vector<Majorities> ports(part.tiles.size());
   parallel_for(part.tiles.size(), [&](size_t i, int slot) {
     reader_.read_source(part.tiles[i], part.index, {}, [&](const Fibre& fibre) {
@@ -108,8 +150,12 @@ Nomination SourceCounter::nominate(const Part& part) const {
   std::ranges::sort(nominees, std::greater());
   Nomination named{.fibres = part.fibres, .may_span_sites = part.may_span_sites};
   std::ranges::transform(nominees, std::back_inserter(named.aims), &Nominees::Nominee::aim);
+  // A site may have no vote yet.
+  named.margin = part.may_span_sites ? 0 : part.fibres;
   for (const Majorities& of_tile : ports) {
     of_tile.for_each([&](uint64_t site, const Majority& port) {
+      if (port.votes > 0)
+        named.margin = std::min(named.margin, port.margin(kPolicy.scattered_source_share));
       const Key leader{0, port.leader};
       if (!port.may_have(kPolicy.scattered_source_share) ||
           kPolicy.scattered_hosts_on(leader) == UINT64_MAX)
@@ -122,11 +168,9 @@ Nomination SourceCounter::nominate(const Part& part) const {
 }
 
 Widths SourceCounter::measure(const Part& part, std::span<const Aim> aims) const {
-  absl::flat_hash_map<Aim, size_t> places;
   absl::flat_hash_set<Key> blocks;
   std::vector<Key> hosts;
   for (const Aim& aim : aims) {
-    places.emplace(aim, places.size());
     aim.port ? void(blocks.insert(aim.host)) : hosts.push_back(aim.host);
   }
   // To find the hosts of blocks pays only for a part that has more fibres than there are hosts.
@@ -136,34 +180,31 @@ Widths SourceCounter::measure(const Part& part, std::span<const Aim> aims) const
   for (Index i = 0; selects && !blocks.empty() && i < all.size(); ++i) {
     if (blocks.contains(network_of(all[i]))) wanted.insert(i);
   }
+  const Gauge gauge(reader_, aims);
   std::vector<Widths> by_slot(thread_count());
   parallel_for(part.tiles.size(), [&](size_t i, int slot) {
-    std::vector<Widths::Width>& widths = by_slot[slot].all;
-    widths.resize(aims.size());
-    reader_.read_source(
-        part.tiles[i], part.index, {kDst, selects ? &wanted : nullptr}, [&](const Fibre& fibre) {
-          if (selects && !wanted.contains(fibre.dst)) return true;
-          const Key host = all[fibre.dst];
-          if (const auto it = places.find({network_of(host), labels_[kPort][fibre.port].low});
-              it != places.end())
-            ++widths[it->second].fibres;
-          const auto it = places.find({host});
-          if (it == places.end()) return true;
-          auto& [fibres, by_bin] = widths[it->second];
-          ++fibres;
-          for (const Fibre::Cell& cell : fibre.cells) {
-            uint8_t& count =
-                by_bin[labels_[kHour][cell.bin].low / terms_.bin_seconds % by_bin.size()];
-            count += count < UINT8_MAX;
-          }
-          return true;
-        });
+    reader_.read_source(part.tiles[i], part.index, {kDst, selects ? &wanted : nullptr},
+                        [&](const Fibre& fibre) {
+                          if (!selects || wanted.contains(fibre.dst))
+                            gauge.add(fibre, by_slot[slot]);
+                          return true;
+                        });
   });
-  Widths sum;
-  for (const Widths& it : by_slot) {
-    if (!it.all.empty()) sum.add(it);
+  return gauge.sum(by_slot);
+}
+
+Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) const {
+  std::vector<Key> hosts;
+  for (const auto& [host, port] : aims) {
+    for (uint64_t i = 0; i < (port ? kNetworkHosts : 1); ++i)
+      hosts.push_back({host.high, host.low + i});
   }
-  return sum;
+  make_distinct(hosts);
+  const Gauge gauge(reader_, aims);
+  std::vector<Widths> by_tile(reader_.store.tiles().size());
+  reader_.read_destinations(hosts, part.source,
+                            [&](size_t tile, const Fibre& it) { gauge.add(it, by_tile[tile]); });
+  return gauge.sum(by_tile);
 }
 
 Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep) const {

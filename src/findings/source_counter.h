@@ -16,6 +16,10 @@ struct Part {
   uint64_t fibres = 0;
   bool may_span_sites = false;
   bool abandoned = false;  // It is too large for a quick survey.
+
+  // With so many of its fibres, a host or a block's port is nominated.
+  double bar_of_host() const;
+  double bar_of_block() const;
 };
 
 // The share of a source's positions that lie in a range, which has some.
@@ -28,6 +32,7 @@ struct Nomination {
   uint64_t fibres = 0;
   bool may_span_sites = false;
   bool abandoned = false;
+  double margin = 0;  // Of one part: fewer new fibres than this add nothing to `scattered`.
 
   void add(const Nomination& other);
 };
@@ -64,7 +69,10 @@ class SourceCounter {
   // parts add up to 1 at most, so whatever it scanned is named by one of them.
   Nomination nominate(const Part& part) const;
 
+  // Both give the same. The second goes by the files' indexes, for few aims of a large part.
   Widths measure(const Part& part, std::span<const Aim> aims) const;
+  Widths measure_few(const Part& part, std::span<const Aim> aims) const;
+
   Tally count(const Part& part, const Targets& targets, Keep keep) const;
 
  private:

@@ -60,6 +60,10 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
   const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
+  now.recalls_routines = !is_format5 && locked(attempt.env(), [&] {
+    const ledger::Retention& retention = attempt.state().retention;
+    return retention.bins != 0 && retention.stored_bins() == retention.bins;
+  });
   if (is_format5) {
     // That format cannot say that a finding was dropped, so none is.
     now.most_current = findings::format5::kMostCurrent;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "findings/policy.h"
 #include "flows/timestamp.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
@@ -81,20 +82,33 @@ void print_finding(size_t place, const json::value& finding) {
   }
 }
 
+constexpr Duration kPatience = 10s;
+constexpr Duration kPatienceUnderStream = 500ms;
+
+// While batches keep coming, a large tensor rests for longer between its full surveys than anyone
+// would wait.
+bool is_surveyed_rarely(client::Cluster& cluster) {
+  const json::value latest = cluster.get_json("/v1/versions/latest?covers=false");
+  return findings::kPolicy.full_rest_per_cell * latest.at("nonzeros").to_number<int64_t>() >
+         kPatience;
+}
+
 // A survey follows the version that it counts, so the latest one may not account for every batch.
 json::value await_survey(client::Cluster& cluster, const std::string& target) {
-  constexpr Duration kPatience = 10s;
-  const Time end = std::chrono::steady_clock::now() + kPatience;
+  const Time start = std::chrono::steady_clock::now();
   json::value document = cluster.get_json(target);
   const auto batches = document.at("batches").to_number<uint64_t>();
+  std::optional<Duration> patience;  // It is set once a later batch shows a stream.
   while (document.at("surveyed_batches").to_number<uint64_t>() < batches) {
-    if (std::chrono::steady_clock::now() > end) {
+    if (!patience && document.at("batches").to_number<uint64_t>() > batches)
+      patience = is_surveyed_rarely(cluster) ? kPatienceUnderStream : kPatience;
+    if (std::chrono::steady_clock::now() > start + patience.value_or(kPatience)) {
       fmt::print(stderr,
                  "No full survey has counted the newest batches yet, so a beacon or a slow scan "
                  "may be missing.\n");
       break;
     }
-    std::this_thread::sleep_for(100ms);
+    std::this_thread::sleep_for(50ms);
     document = cluster.get_json(target);
   }
   return document;

@@ -1,0 +1,27 @@
+#pragma once
+
+// A *routine* is a scan that comes again, such as a nightly audit. A history shows that by itself.
+// These tell it from the window's cells, and from the findings of hours that are no longer stored.
+
+#include "findings/counts.h"
+#include "findings/finding.h"
+
+namespace tidecp::findings {
+
+// The first bin of a pass over most of a fan's labels, if another such pass came about a day later
+// or more.
+std::optional<uint64_t> repeated_pass(const Fan& fan);
+
+// The last bin of the scan `before`, if `now` is its return after a silence, by when its beginning
+// had left a window of so many seconds.
+std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
+                                     uint64_t retained_seconds);
+
+// Whether a scan has no new victim or swept port, and keeps to about the same networks. `before`
+// may have lost most of its labels to expiry.
+bool keeps_to_targets(const Finding& before, const Finding& now);
+
+// Gives a scan the weight of what was seen before, in that bin.
+void mark_as_routine(Finding& scan, uint64_t bin);
+
+}  // namespace tidecp::findings
