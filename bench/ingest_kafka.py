@@ -19,7 +19,7 @@ from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
-from local_cluster import local_cluster
+from local_cluster import await_publication, local_cluster, tidecp
 from plant import Flow, Kafka, Program
 from trial import TIDECP
 
@@ -119,6 +119,8 @@ def main() -> None:
     parser.add_argument("--flows-per-message", type=int, default=1)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--discard", action="store_true", help="send to a server that stores nothing")
+    parser.add_argument("--threads", type=int, default=1, help="of each of the three nodes")
+    parser.add_argument("--preload", help="so many generated entries come first, such as 100M")
     flags = parser.parse_args()
     with ProcessPoolExecutor(8) as pool:
         shape = flags.form, flags.flows_per_message, flags.connections
@@ -128,7 +130,10 @@ def main() -> None:
             kafka.produce(made.pop().result(), partition)
             assert not (lost := kafka.first_offset(partition)), f"the mock had no room for {lost} messages"
         for run in range(flags.runs):
-            with discarder() if flags.discard else local_cluster(3, "--rank", 8, "--threads", 1) as url:
+            with discarder() if flags.discard else local_cluster(3, "--rank", 8, "--threads", flags.threads) as url:
+                if flags.preload:
+                    tidecp("generate", "--entries", flags.preload, "--batch-entries", "200k", "--url", url)
+                    await_publication(url)
                 time_run(url, kafka, f"run{run}", flags.partitions * flags.connections)
 
 
