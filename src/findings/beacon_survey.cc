@@ -55,12 +55,12 @@ void for_each_known(const FibreReader& reader, std::span<const Key> destinations
 // Calls visit(fibre, sum) for the fibres to those destinations.
 template <class Sum, class Visit>
 ByHost<Sum> read(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
-  std::vector<ByHost<Sum>> by_tile(reader.store.tiles().size());
-  reader.read_destinations(destinations, std::nullopt, [&](size_t tile, const Fibre& it) {
-    visit(it, by_tile[tile].values[reader.labels[kDst][it.dst]]);
+  std::vector<ByHost<Sum>> by_slot(thread_count());
+  reader.read_destinations(destinations, std::nullopt, [&](int slot, const Fibre& it) {
+    visit(it, by_slot[slot].values[reader.labels[kDst][it.dst]]);
   });
   ByHost<Sum> all;
-  for (const ByHost<Sum>& part : by_tile) all.add(part);
+  for (ByHost<Sum>& part : by_slot) all.add(std::exchange(part, {}));
   return all;
 }
 
@@ -180,6 +180,11 @@ ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCount
       mine.values[destination] = callers.sure().values.at(destination);
     }
   }
+  // Threads find them in any order, and a message should differ little from the last survey's.
+  for (Flocks& flocks : std::views::values(mine.values)) {
+    for (std::vector<Timer>& timers : std::views::values(flocks.by_port))
+      std::ranges::sort(timers, {}, [](const Timer& it) { return it.caller.source; });
+  }
   return mine;
 }
 
@@ -242,18 +247,18 @@ std::set<Key> put_off_doubtful(Team& team, const FibreReader& reader,
   std::ranges::transform(rays, std::back_inserter(sources), &Ray::source);
   const tensor::LabelSet wanted = reader.set_of(kSrc, sources);
   const std::vector<tensor::Labels>& labels = reader.labels;
-  std::vector<RayWidths> by_tile(reader.store.tiles().size());
-  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
+  std::vector<RayWidths> by_slot(thread_count());
+  parallel_for(reader.store.tiles().size(), [&](size_t i, int slot) {
     reader.read(reader.store.tiles()[i], {kSrc, &wanted}, [&](const Fibre& fibre) {
       if (!timer_of(fibre, labels[kHour], reader.terms.bin_seconds)) return;
       for (const Ray& ray :
            rays_of(labels[kSrc][fibre.src], labels[kDst][fibre.dst], labels[kPort][fibre.port])) {
-        if (rays.contains(ray)) ++by_tile[i].widths[ray];
+        if (rays.contains(ray)) ++by_slot[slot].widths[ray];
       }
     });
   });
   RayWidths mine;
-  for (const RayWidths& part : by_tile) mine.add(part);
+  for (const RayWidths& part : by_slot) mine.add(part);
   return drop_doubtful(sum(team, mine), beacons);
 }
 

@@ -15,7 +15,7 @@ std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, do
 class CallerCounter {
  public:
   // Takes the fibres of one thread. It borrows its arguments.
-  class Intake {
+  class alignas(64) Intake {
    public:
     // With `is_recount`, any fibre may have been counted before, with fewer flows.
     Intake(CallerCounter& counter, const FibreReader& reader, bool is_recount)

@@ -1,7 +1,5 @@
 #include "findings/census.h"
 
-#include <deque>
-
 #include "base/parallel.h"
 
 namespace tidecp::findings {
@@ -11,7 +9,6 @@ using flows::kSrc;
 
 // What one thread finds in one tile.
 struct Census::Finds {
-  CallerCounter::Intake callers;
   size_t room_for_clues;  // In bytes.
   ScanSurvey::Finds scans;
   std::map<Key, Clues> clues;
@@ -58,10 +55,10 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
     std::ranges::transform(fibres, std::back_inserter(hosts), &Endpoint::host);
     make_distinct(hosts);
     callers_.forget(source, hosts);
-    std::vector by_tile(reader.store.tiles().size(), CallerCounter::Intake(callers_, reader, true));
+    std::vector by_slot(thread_count(), CallerCounter::Intake(callers_, reader, true));
     reader.read_destinations(hosts, source,
-                             [&](size_t tile, const Fibre& it) { by_tile[tile].add(it); });
-    for (CallerCounter::Intake& it : by_tile) it.finish();
+                             [&](int slot, const Fibre& it) { by_slot[slot].add(it); });
+    for (CallerCounter::Intake& it : by_slot) it.finish();
   }
   return amended;
 }
@@ -101,15 +98,13 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
 
 void Census::count(const FibreReader& reader, const tensor::LabelSet* sources) {
   const size_t tiles = reader.store.tiles().size();
-  std::deque<Finds> by_tile;
-  while (by_tile.size() < tiles)
-    by_tile.push_back(
-        {{callers_, reader, sources != nullptr}, reader.terms.bytes_of_one_use() / tiles});
-  parallel_for(tiles, [&](size_t i, int /*slot*/) {
-    if (stop_ == nullptr || !*stop_) count(reader, i, sources, by_tile[i]);
+  std::vector by_tile(tiles, Finds{reader.terms.bytes_of_one_use() / std::max<size_t>(tiles, 1)});
+  std::vector by_slot(thread_count(), CallerCounter::Intake(callers_, reader, sources != nullptr));
+  parallel_for(tiles, [&](size_t i, int slot) {
+    if (stop_ == nullptr || !*stop_) count(reader, i, sources, by_tile[i], by_slot[slot]);
   });
+  for (CallerCounter::Intake& it : by_slot) it.finish();
   for (Finds& finds : by_tile) {
-    finds.callers.finish();
     scans_.add(std::move(finds.scans));
     clues_.merge(finds.clues);
     tracks_.add(finds.tracks);
@@ -117,7 +112,7 @@ void Census::count(const FibreReader& reader, const tensor::LabelSet* sources) {
 }
 
 void Census::count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources,
-                   Finds& finds) {
+                   Finds& finds, CallerCounter::Intake& callers) {
   const SourceCounter counter(reader, busy_);
   Screen screen(reader.labels, reader.store.tiles()[tile].nonzeros(), crowds_);
   ClueFinder finder(reader.labels, busy_, reader.terms);
@@ -140,7 +135,7 @@ void Census::count(const FibreReader& reader, size_t tile, const tensor::LabelSe
       source = fibre.src;
       screen.add(fibre);
       finder.add(fibre);
-      finds.callers.add(fibre);
+      callers.add(fibre);
     });
     finish();
   });

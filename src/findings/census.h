@@ -46,7 +46,8 @@ class Census {
   std::vector<Key> sources_to_recount(const tensor::Cells& changes) const;
   std::set<Key> amend_large_sources(const FibreReader& reader, const tensor::Cells& changes);
   void count(const FibreReader& reader, const tensor::LabelSet* sources);
-  void count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources, Finds& finds);
+  void count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources, Finds& finds,
+             CallerCounter::Intake& callers);
   void for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const;
 
   std::optional<Basis> basis_;

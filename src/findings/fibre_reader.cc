@@ -74,7 +74,7 @@ uint64_t FibreReader::sealed_cells(size_t tile, Key source) const {
 }
 
 void FibreReader::read_destinations(std::span<const Key> destinations, std::optional<Key> source,
-                                    absl::FunctionRef<void(size_t, const Fibre&)> visitor) const {
+                                    absl::FunctionRef<void(int, const Fibre&)> visitor) const {
   const tensor::LabelSet wanted = set_of(kDst, destinations);
   if (wanted.size() == 0) return;
   const flows::KeyRanges keys(runs_of(destinations));
@@ -99,11 +99,11 @@ void FibreReader::read_destinations(std::span<const Key> destinations, std::opti
                                   std::array{range}, {nullptr, &keys});
     pages.assign(named.pages().begin(), named.pages().end());
   });
-  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+  parallel_for(store.tiles().size(), [&](size_t i, int slot) {
     const Tile& tile = store.tiles()[i];
     if (tile.range.last < range.first || tile.range.first > range.last) return;
     read(tile, {kDst, &wanted, &in_files}, [&](const Fibre& it) {
-      if (!source || labels[kSrc][it.src] == source) visitor(i, it);
+      if (!source || labels[kSrc][it.src] == source) visitor(slot, it);
     });
   });
 }

@@ -45,10 +45,10 @@ class FibreReader {
   // A tile's files have at least about so many cells in a source's slice.
   uint64_t sealed_cells(size_t tile, Key source) const;
 
-  // The fibres to some destinations, of one source or of all, on all threads. A tile's come from
-  // one thread.
+  // The fibres to some destinations, of one source or of all, on all threads. The slots are those
+  // of parallel_for(). Sums go by slot, since a worker may have a thousand tiles.
   void read_destinations(std::span<const Key> destinations, std::optional<Key> source,
-                         absl::FunctionRef<void(size_t tile, const Fibre&)> visitor) const;
+                         absl::FunctionRef<void(int slot, const Fibre&)> visitor) const;
 
   const tensor::CellStore& store;
   const Terms& terms;

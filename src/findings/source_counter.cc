@@ -201,10 +201,10 @@ Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) c
   }
   make_distinct(hosts);
   const Gauge gauge(reader_, aims);
-  std::vector<Widths> by_tile(reader_.store.tiles().size());
+  std::vector<Widths> by_slot(thread_count());
   reader_.read_destinations(hosts, part.source,
-                            [&](size_t tile, const Fibre& it) { gauge.add(it, by_tile[tile]); });
-  return gauge.sum(by_tile);
+                            [&](int slot, const Fibre& it) { gauge.add(it, by_slot[slot]); });
+  return gauge.sum(by_slot);
 }
 
 Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep) const {
