@@ -60,7 +60,7 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
   const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
-  now.recalls_routines = !is_format5 && locked(attempt.env(), [&] {
+  now.recalls_routines = !is_format5 && locked(attempt.env(), [&]() LOCKED {
     const ledger::Retention& retention = attempt.state().retention;
     return retention.bins != 0 && retention.stored_bins() == retention.bins;
   });
