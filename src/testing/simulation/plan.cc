@@ -1,6 +1,7 @@
 #include "testing/simulation/plan.h"
 
 #include "cp/search_policy.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::simulation {
 namespace {
@@ -60,6 +61,12 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   static constexpr cp::SearchPolicy kEager{
       .least_miniature_pieces = 100, .most_kept = 2, .audit = {.most_open = 2}};
   if (mix(seed + 11) % 2 == 0) options.engine.search = &kEager;
+  // Its changes then wait for flushes, which in the second case may not read all cells.
+  static constexpr cp::UpdatePolicy kWaiting{
+      .least_nonzeros = 0, .least_pieces = 0, .largest_batch = 100};
+  static constexpr cp::UpdatePolicy kHuge{
+      .least_nonzeros = 0, .least_pieces = 0, .largest_batch = 2, .cheap_cells = 0};
+  options.engine.update = std::array{&cp::kUpdatePolicy, &kWaiting, &kHuge}[mix(seed + 13) % 3];
   options.control.least_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
   if (mix(seed + 7) % 3 != 0) {
     options.objects = {.chunk_bytes = 256,
