@@ -1,6 +1,5 @@
 #include "node/keeper.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/refusals.h"
@@ -10,17 +9,6 @@ FILE_RUNS_LOCKED
 
 namespace tidecp::node {
 namespace {
-
-constexpr uint32_t kFormat = 1;
-
-constexpr size_t kSegmentBytes = 2 << 20;
-
-// A share is read whole only if that leaves a node within this part of its limit. It takes up to
-// so many times its stored size.
-constexpr double kMostMemory = 0.85;
-constexpr uint64_t kReadBytesPerStored = 4;
-
-constexpr uint64_t kCachedFindingBytes = uint64_t{1} << 30;
 
 constexpr Duration kTick = 200ms;
 constexpr Duration kAskPatience = 2s;
@@ -32,18 +20,6 @@ constexpr Duration kHold = 30s;
 
 // Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
 constexpr size_t kMostFindingBytesInLedger = 64 << 10;
-
-void check_format(wire::Reader& reader) { reader.format("a pinned version", kFormat, kFormat); }
-
-using Shares = std::map<NodeId, factors::Rows>;
-
-Shares decode_shares(Env& env, BytesView bytes) {
-  return unlocked(env, [&] {
-    wire::Reader reader(bytes);
-    check_format(reader);
-    return wire::decode<Shares>(reader.rest());
-  });
-}
 
 }  // namespace
 
@@ -69,19 +45,8 @@ Keeper::Keeper(const engine::Site& site, uint64_t memory_limit_bytes)
       env_(site.rpc.env()),
       state_(site.ledger.state()),
       asked_(env_.make_signal()),
-      memory_limit_bytes_(memory_limit_bytes == 0 ? UINT64_MAX : memory_limit_bytes),
-      cache_bytes_(std::min(memory_limit_bytes_ / 50, kCachedFindingBytes)) {
+      reader_(site, memory_limit_bytes) {
   site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
-  site.holder.fall_back_on(
-      {.has =
-           [this](const versions::Holding& share) {
-             return state_.kept.versions.contains(share.version) &&
-                    state_.versions.retained.at(share.version).published->attempt == share.attempt;
-           },
-       .read = [this](const versions::Holding& share) { return read(share); },
-       .is_away = [this](NodeId node) { return !state_.is_worker(node); },
-       .fits = std::bind_front(&Keeper::fits, this),
-       .scan = std::bind_front(&Keeper::scan, this)});
 }
 
 void Keeper::start() {
@@ -257,8 +222,8 @@ void Keeper::write(Version version) {
   ledger::Keep record{version};
   const ledger::FindingExcerpt findings = state_.findings.lists(version)
                                               ? state_.findings.excerpt(state_, version)
-                                              : read_findings(version);
-  Shares shares;
+                                              : reader_.read_findings(version);
+  PinnedShares shares;
   size_t bytes = 0;
   for (const NodeId owner : *location.workers) {
     const std::optional<factors::Rows> here = site_.holder.find(version, location.attempt, owner);
@@ -266,7 +231,8 @@ void Keeper::write(Version version) {
     shares[owner] = here ? *here : site_.reader.fetch(location, owner, {&all, 1});
     bytes += shares[owner].bytes();
     if (bytes >= site_.options.pin_bundle_bytes || owner == location.workers->back()) {
-      record.bundles.push_back(write_bundle(owner, std::pair(kFormat, std::exchange(shares, {}))));
+      record.bundles.push_back(
+          write_bundle(owner, std::pair(kPinFormat, std::exchange(shares, {}))));
       unrecorded_era_ = record.bundles.back().receipt.era;
       bytes = 0;
     } else if (env_.now() >= hold_at_) {
@@ -289,9 +255,9 @@ ledger::Bundle Keeper::write_bundle(NodeId last_owner, const Content& content) {
   const Bytes bytes = unlocked(env_, [&] { return wire::encode(content); });
   const auto segment = [&](size_t number) {
     if (number > 0 || env_.now() >= hold_at_) note_progress();
-    return bytes.substr(number * kSegmentBytes, kSegmentBytes);
+    return bytes.substr(number * kPinSegmentBytes, kPinSegmentBytes);
   };
-  const size_t segments = (bytes.size() + kSegmentBytes - 1) / kSegmentBytes;
+  const size_t segments = (bytes.size() + kPinSegmentBytes - 1) / kPinSegmentBytes;
   return {last_owner, site_.log.write(site_.ledger.targets(), segments, segment,
                                       fragments::Patience::kThorough)};
 }
@@ -303,108 +269,6 @@ void Keeper::note_progress() {
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   if (state_.kept.versions.contains(writing_)) return;
   site_.ledger.propose(ledger::PinVersion{writing_, {kHold, fmt::format("writing {}", writing_)}});
-}
-
-factors::Rows Keeper::read(const versions::Holding& share) const {
-  return decode_shares(env_, read_bundle(share.version, share.owner))[share.owner];
-}
-
-bool Keeper::fits(const versions::Holding& share) const {
-  const uint64_t stored = find_bundle(share.version, share.owner).segments * kSegmentBytes;
-  return env_.memory_bytes() + kReadBytesPerStored * stored <= kMostMemory * memory_limit_bytes_;
-}
-
-void Keeper::scan(const versions::Holding& share, versions::Vault::Take take) const {
-  const fragments::Receipt receipt = find_bundle(share.version, share.owner);
-  size_t segment = 0;
-  wire::Stream stream([&] {
-    if (segment == receipt.segments) return Bytes();
-    return locked(env_, [&] { return read_segment(share.version, receipt, segment++); });
-  });
-  env_.unlocked([&] {
-    check_format(stream.reader(kSegmentBytes));
-    for (auto shares = stream.get<size_t>(); shares > 0; --shares) {
-      if (stream.get<NodeId>() == share.owner) return factors::Rows::read_in_pieces(stream, take);
-      factors::Rows::read_in_pieces(stream, [](const factors::Rows&) {});
-    }
-  });
-}
-
-ledger::FindingExcerpt Keeper::read_findings(Version version) const {
-  const Bytes bytes = read_bundle(version, ledger::Bundle::kFindings);
-  return unlocked(env_, [&] { return wire::decode<ledger::FindingExcerpt>(bytes); });
-}
-
-// One read at a time. Those who wait hold threads that the latest version's readers need too, so a
-// failure answers all of them.
-Shared<findings::Book> Keeper::findings_of(Version version) const {
-  const auto cached = [&] { return std::ranges::find(books_, version, &Cached::version); };
-  read_findings_->wait_until(kNever,
-                             [&] { return !is_reading_findings_ || cached() != books_.end(); });
-  if (const auto found = cached(); found != books_.end()) {
-    books_.splice(books_.begin(), books_, found);
-    return found->book;
-  }
-  if (failure_ && env_.now() < failed_at_ + kAfterFailure) throw Error(*failure_);
-  is_reading_findings_ = true;
-  const absl::Cleanup done = [this] {
-    is_reading_findings_ = false;
-    read_findings_->notify();
-  };
-  try {
-    const Shared<findings::Book> book = read_findings(version).book;
-    books_.push_front({version, book->bytes_kept_for({&version, 1}), book});
-  } catch (const Error& error) {
-    if (error.code() != Code::kUnavailable) throw;
-    failure_ = Error(Code::kUnavailable, "stored findings cannot be read now: {}", error.what());
-    failed_at_ = env_.now();
-    throw;
-  }
-  uint64_t bytes = 0;
-  books_.remove_if([&](const Cached& it) {
-    return (bytes += it.bytes) > cache_bytes_ && it.version != version;
-  });
-  return books_.front().book;
-}
-
-fragments::Receipt Keeper::find_bundle(Version version, NodeId owner) const {
-  if (!state_.kept.versions.contains(version))
-    throw Error(Code::kGone, "version {} has expired", version);
-  const std::vector<ledger::Bundle>& bundles = state_.kept.versions.at(version);
-  const auto found = std::ranges::lower_bound(bundles, owner, {}, &ledger::Bundle::last_owner);
-  if (found == bundles.end() || (found->has_findings() && owner != found->last_owner)) {
-    throw Error(Code::kGone, "node {} had no rows", owner);
-  }
-  return found->receipt;
-}
-
-Bytes Keeper::read_bundle(Version version, NodeId owner) const {
-  const fragments::Receipt receipt = find_bundle(version, owner);
-  Bytes bytes;
-  bytes.reserve(receipt.segments * kSegmentBytes);
-  for (size_t segment = 0; segment < receipt.segments; ++segment) {
-    bytes += read_segment(version, receipt, segment);
-  }
-  return bytes;
-}
-
-Bytes Keeper::read_segment(Version version, const fragments::Receipt& receipt,
-                           size_t segment) const {
-  for (const auto& [node, member] : state_.roster.members) {
-    if (!state_.is_worker(node)) site_.log.doubt(node);
-  }
-  try {
-    return site_.log.read(receipt, segment);
-  } catch (const Error& error) {
-    // The copy may have been replaced meanwhile, or its holders may be starting.
-    const auto kept = state_.kept.versions.find(version);
-    if (kept == state_.kept.versions.end()) throw;
-    const auto is_same_and_lost = [&](const ledger::Bundle& bundle) {
-      return bundle.receipt.id == receipt.id && bundle.receipt.holders.size() < receipt.k;
-    };
-    if (std::ranges::any_of(kept->second, is_same_and_lost)) throw;
-    throw Error(Code::kUnavailable, "version {} cannot be read now: {}", version, error.what());
-  }
 }
 
 // The worker's collection of garbage would wait for a checkpoint, which a full cluster may not

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <list>
 #include <set>
 
-#include "engine/attempt/site.h"
+#include "node/pin_reader.h"
 
 namespace tidecp::node {
 
@@ -12,7 +11,7 @@ namespace tidecp::node {
 NodeId stand_in_writer(const ledger::State& state, NodeId self, size_t turn);
 
 // Keeps the rows and large findings of pinned versions in the fragment store, where they are as
-// safe as the batches, and reads them back for the Holder. One worker writes for all, and writes
+// safe as the batches. One worker writes for all, and writes
 // again what a lost disk or a new membership has left unsafe. Use it under the node's lock. It
 // lives as long as the node, and borrows the site.
 class Keeper {
@@ -25,16 +24,10 @@ class Keeper {
   // no room for it, and kUnavailable if the writing makes no progress.
   Version keep(Version least);
 
-  // Of a version that has stored findings. It may wait, and throws as a read of rows does.
-  Shared<findings::Book> findings_of(Version version) const;
+  PinReader& reader() { return reader_; }
 
  private:
   struct Ask;
-  struct Cached {
-    Version version;
-    size_t bytes;
-    Shared<findings::Book> book;
-  };
 
   uint64_t answer(const Ask& ask);
   std::optional<Version> kept_from(Version least) const;
@@ -49,13 +42,6 @@ class Keeper {
   template <class Content>
   ledger::Bundle write_bundle(NodeId last_owner, const Content& content);
   void note_progress();
-  factors::Rows read(const versions::Holding& share) const;
-  bool fits(const versions::Holding& share) const;
-  void scan(const versions::Holding& share, versions::Vault::Take take) const;
-  fragments::Receipt find_bundle(Version version, NodeId owner) const;
-  Bytes read_segment(Version version, const fragments::Receipt& receipt, size_t segment) const;
-  Bytes read_bundle(Version version, NodeId owner) const;
-  ledger::FindingExcerpt read_findings(Version version) const;
   void free_forever();
   void free_unclaimed();
 
@@ -63,6 +49,7 @@ class Keeper {
   Env& env_;
   const ledger::State& state_;
   const std::unique_ptr<Signal> asked_;
+  PinReader reader_;
 
   Version wanted_ = 0;  // The least that would serve all who have asked.
   Time wanted_until_;
@@ -77,14 +64,6 @@ class Keeper {
   uint64_t progress_ = 0;
   std::optional<fragments::Era> unrecorded_era_;  // Of the last bundle that this write has stored.
   std::set<Version> discarded_;  // Versions of which a write has failed part of the way.
-
-  const uint64_t memory_limit_bytes_;
-  const uint64_t cache_bytes_;       // For the findings that it has read back.
-  mutable std::list<Cached> books_;  // The last to be used comes first.
-  mutable std::optional<Error> failure_;
-  mutable Time failed_at_;
-  mutable bool is_reading_findings_ = false;
-  const std::unique_ptr<Signal> read_findings_ = env_.make_signal();
 };
 
 }  // namespace tidecp::node

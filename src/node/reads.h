@@ -28,7 +28,7 @@ class Reads {
   ledger::Producers producers_of(Version version) const;  // Throws unless that is retained.
   const CellReads& cells() const { return cells_; }
   CellSource& cell_source() { return cells_.source(); }
-  const Keeper& keeper() const { return keeper_; }
+  PinReader& pin_reader() { return keeper_.reader(); }
 
  private:
   const ledger::Retained& retained(Version version) const;

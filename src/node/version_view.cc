@@ -39,7 +39,7 @@ VersionView::VersionView(Reads& reads, Shared<ledger::Published> published,
 const findings::Book& VersionView::findings() const {
   return *locked(env_, [&]() LOCKED {
     if (!findings_) {
-      Shared<findings::Book> stored = reads_.keeper().findings_of(published_->version);
+      Shared<findings::Book> stored = reads_.pin_reader().findings_of(published_->version);
       if (!findings_) findings_ = std::move(stored);
     }
     return &**findings_;

@@ -10,32 +10,12 @@
 #include "tools/ingest/link_moves.h"
 #include "tools/ingest/plan.h"
 #include "tools/ingest/report.h"
+#include "tools/ingest/watched.h"
 
 namespace tidecp::ingest {
 
 // A watcher keeps up to this many files open. The other half is for the jobs.
 size_t half_of_file_limit();
-
-// A file as it was at the last look.
-struct Watched : Found {
-  SharedHandle handle;  // Null where descriptors are short.
-  Mark mark;            // Of its end.
-  uint64_t life = 0;    // How often it has been truncated.
-  std::string head;     // The start of its text, with the first line, if rotation may matter.
-  uint64_t text_bytes = 0;
-  std::string log;  // The path of the live log that it is, or was rotated from.
-
-  bool is_live = false;
-  bool is_wanted = false;    // Otherwise it only shows how the files beside it begin or end.
-  bool is_rotated = false;   // Out of the paths, where a later run would not find it.
-  bool awaits_copy = false;  // It was truncated, and what it held has not turned up yet.
-  bool is_lost = false;      // It stands for a life of which no whole copy turned up.
-
-  // The same file, also if it has been renamed. Throws kIo.
-  SharedHandle open() const;
-
-  bool has_writer() const;
-};
 
 // Keeps hold of the files under a plan's paths, and of those that rotation makes of them. For a
 // follower it looks on a thread of its own, so that no wait for the cluster lets a log slip away.
