@@ -10,6 +10,8 @@
 
 namespace tidecp::partition {
 
+// The last is the default, since it moves the fewest cells. The others gain nothing in use, and are
+// there to be compared with it. See journal/partitioning.md.
 enum class Strategy : uint8_t {
   kNaive,         // Equal ranges. Never splits, and moves only the tiles of nodes that have left.
   kGreedyTarget,  // Walks the tiles in order, and fills one node after another to the mean.

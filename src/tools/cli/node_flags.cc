@@ -9,10 +9,10 @@
 namespace tidecp::cli {
 namespace {
 
-// What a new cluster of flows gets. Nonnegative factors never cancel, so choose them where people
-// read the components. They are not the default because they keep only 0.94 of the signed fit where
-// services drift for a day: see journal/nonnegative.md.
-constexpr factors::Kind kFactorsOfFlows = factors::Kind::kSigned;
+// Nonnegative factors never cancel, so choose them where people read the components. They are not
+// the default because they keep only 0.94 of the signed fit where services drift for a day: see
+// journal/nonnegative.md.
+constexpr factors::Kind kUsualFactors = factors::Kind::kSigned;
 
 constexpr uint64_t kRoundEntriesPerThread = 250'000;
 
@@ -50,10 +50,9 @@ void NodeFlags::add_to(CLI::App& command) {
   settings_->add_option("--values", values_, "How a cell's count becomes its value")
       ->check(CLI::IsMember(tensor::kValuesNames));
   settings_
-      ->add_option(
-          "--factors", factors_,
-          fmt::format("Whether the model may have negative entries [{} for flows, else signed]",
-                      factors::name_of(kFactorsOfFlows)))
+      ->add_option("--factors", factors_,
+                   fmt::format("Whether the model may have negative entries [{}]",
+                               factors::name_of(kUsualFactors)))
       ->check(CLI::IsMember(factors::kKindNames));
   auto* bins = settings_->add_option("--bin-seconds", bin_seconds_, "The width of a time bin");
   settings_->add_option("--modes", modes_, "Hold a generic tensor with this many modes, not flows")
@@ -142,9 +141,8 @@ node::Options NodeFlags::options() const {
                                 << 20;
   const uint64_t round_entries =
       std::min(kRoundEntriesPerThread * threads(), memory_limit / kLimitBytesPerRoundEntry);
-  const factors::Kind usual = schema.is_flows() ? kFactorsOfFlows : factors::Kind::kSigned;
   return {.settings = {schema, tensor::values_named(values_), rank_,
-                       factors_.empty() ? usual : factors::kind_named(factors_)},
+                       factors_.empty() ? kUsualFactors : factors::kind_named(factors_)},
           .insist_on_settings = settings_->count_all() > 0,
           .insist_on_factors = !factors_.empty(),
           .retain_seconds = seconds_in(retain_hours_ > 0 ? retain_hours_ : history_hours_),

@@ -14,7 +14,11 @@ struct Plan {
 
   std::string sensor = "log";  // Begins the producers' names.
   std::string site;
-  bool by_name = false;  // Logs with different paths are different logs.
+
+  // Logs with different paths are different logs, so equal exports all count. It is off because a
+  // copied or renamed log then counts again: turn it on for files that keep their names. See
+  // journal/cursor.md.
+  bool by_name = false;
 
   size_t jobs = 1024;  // Logs in flight at once, whether they are files or joined in one.
   size_t batch_entries = 1 << 17;

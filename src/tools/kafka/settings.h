@@ -16,6 +16,9 @@ struct Source {
   Settings settings;
   std::string sensor;
   std::string cluster;  // The id of the cluster that gets the flows. It is empty in a dry run.
+
+  // Goes on past messages that the brokers have lost. It is off because their rows are then missing
+  // for good, so turn it on once that loss is known. See journal/kafka.md.
   bool skips_gaps = false;
 };
 

@@ -21,9 +21,17 @@ struct Options {
   Mapping mapping;
   std::vector<std::string> fields;  // The columns of a table that has no header.
   flows::TimeReader times;
-  std::string year;          // Of syslog's dates that name none: a number, kRecentYear or nothing.
-  bool portless = false;     // Send ICMP and the like, with port 0.
-  bool all_records = false;  // Send every record, also of other events and repeated ones.
+  std::string year;  // Of syslog's dates that name none: a number, kRecentYear or nothing.
+
+  // Sends ICMP and the like, with port 0. It is off because such rows have no place in the mode of
+  // ports, so turn it on to see sweeps of pings. See journal/collectors.md.
+  bool portless = false;
+
+  // Sends every record, also of other events and repeated ones. It is off because one connection
+  // then counts many times, and may look like a beacon. Turn it on if each record of a log is a
+  // flow. See journal/records-and-connections.md.
+  bool all_records = false;
+
   std::optional<bool> one_way;  // Whether to leave out replies. If unset, the columns tell.
 };
 
