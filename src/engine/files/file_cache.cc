@@ -160,28 +160,11 @@ std::shared_ptr<CachedFile> FileCache::open_cached(const ledger::SealedFile& fil
   return cached;
 }
 
-// With many nodes away, most reads are decoded from all the others, however small they are. So a
-// file that one fetch can take comes whole. If that fails, the local copy may still have enough.
-void FileCache::fetch_whole_if_cheaper(const std::shared_ptr<CachedFile>& file) {
-  if (file->size() > kChunksAtOnce * policy_.chunk_bytes ||
-      !locked(env_, [this]() LOCKED { return ledger_.state().is_degraded(); })) {
-    return;
-  }
-  Need all{file};
-  file->add_chunks_of({0, file->size()}, all.chunks);
-  try {
-    fetch(all, [] {});
-  } catch (const Error& error) {
-    spdlog::debug("could not fetch a sealed file whole: {}", error.what());
-  }
-}
-
 std::shared_ptr<const sealed::Reader> FileCache::open(const ledger::SealedFile& file) {
   const std::string stem = stem_of(file.identity);
   const std::shared_ptr<CachedFile> cached = open_cached(file);
   if (auto reader = locked(env_, [&]() LOCKED { return entries_[stem].reader.lock(); }))
     return reader;
-  fetch_whole_if_cheaper(cached);
   const auto read_again = [this, stem, cached](const Error& cause, uint64_t offset, size_t size) {
     Bytes bytes = cached->read_again({offset, size});
     report_damage(stem, cause);

@@ -71,7 +71,6 @@ class FileCache final : public FileSource {
   std::shared_ptr<CachedFile> open_cached(const ledger::SealedFile& file);
   std::map<std::string, Need> needs_of(std::span<const tensor::Tile> tiles) const;
   void fetch(const Need& need, absl::FunctionRef<void()> insist);
-  void fetch_whole_if_cheaper(const std::shared_ptr<CachedFile>& file);
   void report_damage(const std::string& stem, const Error& cause);
 
   // These need the lock.
