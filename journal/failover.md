@@ -123,6 +123,8 @@ A stream whose late rows name every hour gains nothing.
 
 So four times the window adds nothing. The one slow version came only after the old periods, so the gate was closed and no probe opened it. That can still happen, and then follows the tensor.
 
+What a file costs to open on 63 machines is in [a later entry](many-labels.md).
+
 ### Rows
 
 A new attempt coded all rows anew in its first round, and sent them whole to any new backup: 53 MB a node here. That now runs beside the restore. The time from the log's end to the version fell from 1.5 s to between 0.6 and 1.0.
