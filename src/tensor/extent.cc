@@ -19,6 +19,26 @@ bool covers(Range outer, Range inner) {
 
 bool meet(Range a, Range b) { return a.first <= b.last && b.first <= a.last; }
 
+// A file numbers its sources in the order of their keys. The search steps over those that have no
+// index, since their keys are not in memory.
+std::optional<Index> number_of_source(const Binding& binding, Key source) {
+  const std::span<const Index> indexes = binding.indexes(0);
+  const Labels& keys = binding.labels()[0];
+  for (size_t first = 0, end = indexes.size(); first < end;) {
+    const size_t middle = std::midpoint(first, end);
+    size_t number = middle;
+    while (number < end && indexes[number] == Dictionary::kAbsent) ++number;
+    if (number == end || source < keys[indexes[number]]) {
+      end = middle;
+    } else if (source == keys[indexes[number]]) {
+      return number;
+    } else {
+      first = number + 1;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ExtentPointer Extent::of(const BindingPointer& binding, Range range, Times times) {
@@ -172,6 +192,27 @@ Runs Extent::load(Range within) const {
     }
   });
   return sorter.finish();
+}
+
+void Extent::load_source(Key source, RunSorter& sorter) const {
+  const std::optional<Index> wanted = number_of_source(*binding_, source);
+  if (!wanted) return;
+  read_pages(pages(slice_of(source)), [&](size_t number, const Run& page) {
+    Table& table = sorter.table();
+    const size_t held = table.size();
+    for (size_t block = 0; block < page.blocks(); ++block) {
+      if (const auto [least, most] = page.span_of(block); *wanted < least || most < *wanted)
+        continue;
+      std::array<Index, kBlockCells> sources{};
+      page.decode(block, 0, sources);
+      Marks cells = numbers_like(sources, UINT32_MAX, *wanted);
+      cells &= has_all_of(number) ? Marks::first(page.block_size(block))
+                                  : cells_within(page, block, range_);
+      page.append_marked(block, cells, table);
+    }
+    for (int mode = 0; mode < table.modes; ++mode)
+      translate(binding_->indexes(mode).data(), std::span(table.index[mode]).subspan(held));
+  });
 }
 
 void Extent::look_up(std::span<const uint32_t> rows, Table& table) const {

@@ -8,6 +8,7 @@
 namespace tidecp::tensor {
 
 class Extent;
+class RunSorter;
 using ExtentPointer = std::shared_ptr<const Extent>;
 using Extents = std::vector<ExtentPointer>;
 
@@ -60,6 +61,9 @@ class Extent {
 
   // The cells in a range, as sorted runs in memory that share no cell.
   Runs load(Range within = {}) const;
+
+  // Adds the cells of one source. It decodes only the blocks that may have some.
+  void load_source(Key source, RunSorter& sorter) const;
 
   // Sets the old count of each of these ascending rows of a sorted table, if this extent has it.
   void look_up(std::span<const uint32_t> rows, Table& table) const;

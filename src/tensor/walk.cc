@@ -209,13 +209,13 @@ void walk(const Tile& tile, const Labels& sources, Selection selection,
 }
 
 Runs runs_with_source(const Tile& tile, Key source) {
-  Runs runs;
+  if (tile.extents.empty()) return tile.unsealed_runs();
   for (const ExtentPointer& extent : tile.extents) {
     extent->file()->read_ahead(extent->pages(slice_of(source)));
   }
-  for (const ExtentPointer& extent : tile.extents) {
-    std::ranges::move(extent->load(slice_of(source)), std::back_inserter(runs));
-  }
+  RunSorter sorter(tile.extents[0]->kind());
+  for (const ExtentPointer& extent : tile.extents) extent->load_source(source, sorter);
+  Runs runs = sorter.finish();
   std::ranges::move(tile.unsealed_runs(), std::back_inserter(runs));
   return runs;
 }
