@@ -100,31 +100,49 @@ Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* p
   return coding;
 }
 
-HWY_INLINE void add_patches(const Column& column, uint32_t* __restrict out) {
-  const Coding coding = column.coding;
+// A column's patches, unpacked. A vector may be loaded from just after the last.
+using Patches = std::array<uint32_t, kBlockCells + 16>;
+
+HWY_INLINE void add_patches(const Column& column, const Patches& patches,
+                            uint32_t* __restrict out) {
+  const int low_bits = column.coding.low;
   const Marks marks = column.patched();
-  const uint8_t* const patches = column.patches();
-  size_t next = 0;
+  const uint32_t* next = patches.data();
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  // Each vector unpacks its own patches. Loading them from a list that was just stored would stall.
   const Tag d;
-  const auto places = hn::Iota(d, 0) * hn::Set(d, coding.high);
-  const auto mask = hn::Set(d, Frame{0, coding.high}.mask());
 #pragma clang loop unroll(full)
   for (size_t i = 0; i < kBlockCells; i += 16) {
     const auto wide = static_cast<uint16_t>(marks.words[i / 64] >> i % 64);
-    const auto listed = bits_at(d, patches + next / 8, places + hn::Set(d, next % 8)) & mask;
     // This release of Highway has no operation that expands a vector. The form that zeroes the
     // other lanes would, on AMD's processors, wait for the last value of its register.
-    const __m512i high = hn::ShiftLeftSame(listed, coding.low).raw;
+    const __m512i high = hn::ShiftLeftSame(hn::LoadU(d, next), low_bits).raw;
     const __m512i low = hn::LoadU(d, out + i).raw;
     const __m512i spread = _mm512_mask_expand_epi32(high, wide, high);
     _mm512_storeu_si512(out + i, _mm512_mask_add_epi32(low, wide, low, spread));
-    next += std::popcount(wide) * coding.high;
+    next += std::popcount(wide);
+  }
+#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
+  // For each set of eight lanes, the patch that each of them takes.
+  alignas(64) static constexpr auto kRanks = [] {
+    std::array<std::array<uint8_t, 8>, 256> ranks{};
+    for (uint32_t wide = 0; wide < ranks.size(); ++wide) {
+      for (int lane = 0; lane < 8; ++lane) ranks[wide][lane] = std::popcount(wide % (1U << lane));
+    }
+    return ranks;
+  }();
+  const Tag d;
+#pragma clang loop unroll(full)
+  for (size_t i = 0; i < kBlockCells; i += 8) {
+    const uint64_t wide = marks.words[i / 64] >> i % 64 & 255;
+    const auto ranks = hn::PromoteTo(d, hn::Load(hn::Rebind<uint8_t, Tag>(), kRanks[wide].data()));
+    const auto spread = hn::TableLookupLanes(hn::LoadU(d, next), hn::IndicesFromVec(d, ranks));
+    const auto is_wide = hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&wide));
+    const auto high = hn::IfThenElseZero(is_wide, hn::ShiftLeftSame(spread, low_bits));
+    hn::StoreU(hn::LoadU(d, out + i) + high, d, out + i);
+    next += std::popcount(wide);
   }
 #else
-  marks.for_each(
-      [&](size_t i) { out[i] += unpack_one(patches, {0, coding.high}, next++) << coding.low; });
+  marks.for_each([&](size_t i) { out[i] += *next++ << low_bits; });
 #endif
 }
 
@@ -138,8 +156,11 @@ HWY_INLINE void add_up_steps(Coding coding, size_t size, uint32_t* out) {
   auto earlier = hn::Zero(d);
   for (size_t i = 0; i < size; i += kLanes) {
     auto sums = hn::LoadU(d, out + i);
-    for (uint32_t back = 1; back < kLanes; back *= 2) {
-      const auto from = hn::IndicesFromVec(d, (lane - hn::Set(d, back)) & last);
+    // Shuffles are cheapest within groups of four lanes, so those are summed first.
+    sums += hn::ShiftLeftLanes<1>(d, sums);
+    sums += hn::ShiftLeftLanes<2>(d, sums);
+    for (uint32_t back = 4; back < kLanes; back *= 2) {
+      const auto from = hn::IndicesFromVec(d, ((lane | hn::Set(d, 3)) - hn::Set(d, back)) & last);
       sums += hn::IfThenZeroElse(hn::FirstN(d, back), hn::TableLookupLanes(sums, from));
     }
     hn::StoreU(((earlier + sums) & hn::Set(d, mask)) + hn::Set(d, coding.base), d, out + i);
@@ -155,9 +176,13 @@ void decode_numbers(const Column& column, uint32_t* out) {
   const Coding coding = column.coding;
   if (coding.width == 0) return void(std::fill_n(out, kBlockCells, coding.base));
   const bool steps = coding.style == Style::kSteps;
+  alignas(64) Patches patches;
+  unpack_any(column.patches(), {0, coding.high}, coding.patches, patches.data());
   HWY_NAMESPACE::unpack(column.packed, {steps ? 0 : coding.base, coding.low}, column.size, out);
-  if (coding.patches != 0) add_patches(column, out);
-  if (steps) add_up_steps(coding, column.size, out);
+  if (coding.patches != 0) add_patches(column, patches, out);
+  if (!steps) return;
+  column.size == kBlockCells ? add_up_steps(coding, kBlockCells, out)
+                             : add_up_steps(coding, column.size, out);
 }
 
 void decode_counts(const Column& column, double* out) {

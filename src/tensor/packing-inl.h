@@ -49,6 +49,18 @@ HWY_INLINE void unpack_any(const uint8_t* packed, Frame frame, size_t size, uint
   const uint32_t lanes = hn::Lanes(d);
   const auto bit = hn::Iota(d, 0) * hn::Set(d, frame.width);
   const auto mask = hn::Set(d, frame.mask());
+  // If a vector's numbers fit 16 bytes, one shuffle of bytes does it, and crosses no lanes.
+  if (lanes * frame.width <= 128) {
+    const hn::Repartition<uint8_t, decltype(d)> bytes;
+    const auto from = (hn::ShiftRight<3>(bit) * hn::Set(d, 0x01010101) + hn::Set(d, 0x03020100)) &
+                      hn::Set(d, 0x0f0f0f0f);
+    const auto down = bit & hn::Set(d, 7);
+    for (size_t i = 0; i < size; i += lanes, packed += lanes / 8 * frame.width) {
+      const auto words = hn::TableLookupBytes(hn::LoadDup128(bytes, packed), from);
+      hn::StoreU((words >> down & mask) + hn::Set(d, frame.base), d, numbers + i);
+    }
+    return;
+  }
   for (size_t i = 0; i < size; i += lanes, packed += lanes / 8 * frame.width) {
     hn::StoreU((bits_at(d, packed, bit) & mask) + hn::Set(d, frame.base), d, numbers + i);
   }
