@@ -35,6 +35,8 @@ void BusyHosts::count(const tensor::Run& run, const tensor::Labels& sources) {
   for (size_t b = 0; b < run.blocks(); ++b) {
     run.read_ahead(b);
     run.decode(b, kDst, block.index[kDst]);
+    for (size_t i = 0; i < run.block_size(b); ++i)
+      __builtin_prefetch(&callers_[shared_ + block.index[kDst][i]]);
     run.decode(b, kSrc, block.index[kSrc]);
     for (size_t i = 0; i < run.block_size(b); ++i) {
       if (std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i]) {

@@ -97,7 +97,7 @@ bool ClueFinder::may_share_a_network() {
   bool is_dense = false;
   for (const Policy::Region& region : kPolicy.regions) {
     by_network_.assign(std::bit_ceil(2 * fibres_.size()), 0);
-    for (size_t i = 0; i < fibres_.size(); ++i) {
+    for (size_t i = 0; i < fibres_.size() && !is_dense; ++i) {
       const uint16_t on_port = by_port_[fibres_[i].port];
       if (fibres_[i].cells.size() > 1 || on_port < region.least_hosts) continue;
       const uint64_t spot = hash(network_of(hosts_[i], region.host_bits), fibres_[i].port);

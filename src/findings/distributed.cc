@@ -32,12 +32,35 @@ Probes probes_of(Key source, const Group& tracks, Key Track::* label) {
   return probes;
 }
 
+// The tracks by key_of(track). It may leave out the keys that have fewer than `least`, and as a
+// rule those are nearly all. It finds them by counts under hashes, where a collision only costs
+// time.
+template <class KeyOf>
+std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_of) {
+  std::map<Key, Group> groups;
+  if (tracks.size() < least) return groups;
+  std::vector<uint32_t> sizes(std::bit_ceil(2 * tracks.size()));
+  const auto size_of = [&](Key key) -> uint32_t& { return sizes[hash(key) & (sizes.size() - 1)]; };
+  for (const Track* track : tracks) ++size_of(std::invoke(key_of, track));
+  for (const Track* track : tracks) {
+    if (const Key key = std::invoke(key_of, track); size_of(key) >= least)
+      groups[key].push_back(track);
+  }
+  return groups;
+}
+
+Group probes_among(Group tracks, uint64_t retained_bins) {
+  std::erase_if(tracks,
+                [&](const Track* it) { return !is_probe(it->beats, it->port, retained_bins); });
+  return tracks;
+}
+
 // The probes are those among a source's `fibres` on one port. The narrowest networks go first.
 void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares) {
   for (const Policy::Region& region : kPolicy.regions) {
-    std::map<Key, Group> by_network;
-    for (const Track* track : probes)
-      by_network[network_of(track->destination, region.host_bits)].push_back(track);
+    const auto by_network = large_groups(
+        probes, std::max<double>(region.least_hosts, region.least_share * fibres),
+        [&](const Track* it) { return network_of(it->destination, region.host_bits); });
     const size_t before = shares.size();
     for (const auto& [network, own] : by_network) {
       if (!is_share(own, region.least_hosts, region.least_share * fibres)) continue;
@@ -49,20 +72,17 @@ void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares
 }
 
 void add_site(Key source, const Group& tracks, uint64_t retained_bins, Shares& shares) {
-  std::map<Key, Group> by_host;
-  std::map<Key, Group> by_port;
-  std::map<Key, size_t> fibres_by_port;
-  for (const Track* track : tracks) {
-    ++fibres_by_port[track->port];
-    if (!is_probe(track->beats, track->port, retained_bins)) continue;
-    by_host[track->destination].push_back(track);
-    by_port[track->port].push_back(track);
-  }
-  for (const auto& [host, own] : by_host) {
-    if (is_share(own, kPolicy.ports_of_share, kPolicy.victim_share * tracks.size()))
+  const double of_victim = kPolicy.victim_share * tracks.size();
+  const double least = std::max<double>(kPolicy.ports_of_share, of_victim);
+  for (const auto& [host, all] : large_groups(tracks, least, &Track::destination)) {
+    const Group own = probes_among(all, retained_bins);
+    if (is_share(own, kPolicy.ports_of_share, of_victim))
       shares[{Kind::kDistributedScan, host}] = probes_of(source, own, &Track::port);
   }
-  for (const auto& [port, own] : by_port) add_networks(source, own, fibres_by_port[port], shares);
+  const uint64_t hosts =
+      std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
+  for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
+    add_networks(source, probes_among(all, retained_bins), all.size(), shares);
 }
 
 // The sources that have a share in a target.

@@ -86,8 +86,10 @@ class ExtentCursor {
     if (selection_.in_files == nullptr && selection_.labels != nullptr)
       return extent_.read({&page, 1}, append);
     extent_.read_numbered({&page, 1}, append);
-    for (int mode = 0; mode < cells_.modes; ++mode)
-      translate(extent_.binding().indexes(mode).data(), cells_.index[mode]);
+    for (int mode = 0; mode < cells_.modes; ++mode) {
+      for (size_t first = 0; first < cells_.size(); first += kBlockCells)
+        extent_.binding().translate(mode, tensor::slice(cells_.index[mode], first, kBlockCells));
+    }
   }
 
   void refill() {
@@ -98,8 +100,10 @@ class ExtentCursor {
       read(pages_[next_page_]);
       const Labels& keys = extent_.binding().labels()[0];
       for_each_streak(std::span(cells_.index[0]), [&](size_t first, size_t end) {
-        sources_.push_back({row_position(0, keys[cells_.index[0][first]]), first, end});
+        keys.prefetch(cells_.index[0][first]);
+        sources_.push_back({0, first, end});
       });
+      for (Source& it : sources_) it.slice = row_position(0, keys[cells_.index[0][it.first]]);
       std::ranges::sort(sources_, std::greater(), &Source::slice);
     }
   }
@@ -159,6 +163,25 @@ class RunCursor {
   std::vector<std::pair<Position, Index>> sources_;  // Those that are left. The next is the last.
 };
 
+// A batch has few sources. With their ranks in place of their indexes a cell fits the word that the
+// sort compares, so the cells of a fibre do not tie.
+void sort_batch(Table& batch, Table& sorted) {
+  const std::span<Index> column = batch.index[0];
+  std::vector<std::tuple<Index, uint32_t, uint32_t>> streaks;
+  for_each_streak(column, [&](size_t first, size_t end) {
+    streaks.emplace_back(column[first], first, end - first);
+  });
+  std::ranges::sort(streaks);
+  std::vector<Index> sources;
+  for (const auto& [source, first, size] : streaks) {
+    if (sources.empty() || sources.back() != source) sources.push_back(source);
+    std::ranges::fill(column.subspan(first, size), sources.size() - 1);
+  }
+  sort_and_join(batch, sorted);
+  translate(sources.data(), sorted.index[0]);
+  batch.resize(0);
+}
+
 void give_merged(const Runs& runs, absl::FunctionRef<void(Table&)> visitor) {
   Merger merger(runs);
   while (Table* table = merger.next_table()) visitor(*table);
@@ -194,8 +217,7 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
       give_merged(batch.finish(), visitor);
       end_batch();
     } else if (unpacked.size() >= (slice == kAfterAllSlices ? 1 : kBatchCells)) {
-      sort_and_join(unpacked, sorted);
-      unpacked.resize(0);
+      sort_batch(unpacked, sorted);
       visitor(sorted);
       end_batch();
     }
