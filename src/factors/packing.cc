@@ -3,22 +3,37 @@
 #include <algorithm>
 #include <array>
 
-namespace tidecp::factors {
-namespace {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "factors/packing.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-using Buffer = std::array<Word, kMaxRowWords>;
-
-}  // namespace
+HWY_BEFORE_NAMESPACE();
+namespace tidecp::factors::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
 
 size_t pack_row(const float* row, size_t width, Word* out) {
+  const hn::CappedTag<Word, 16> d;
+  const hn::RebindToFloat<decltype(d)> df;
   size_t used = mask_words(width);
   for (size_t first = 0; first < width; first += 32) {
+    const size_t size = std::min<size_t>(32, width - first);
     Word mask = 0;
-    for (size_t i = 0; i < std::min<size_t>(32, width - first); ++i) {
-      const auto bits = std::bit_cast<Word>(row[first + i]);
-      out[used] = bits;
-      used += bits != 0;
-      mask |= Word{bits != 0} << i;
+    size_t i = 0;
+    for (; i + hn::Lanes(d) <= size; i += hn::Lanes(d)) {
+      const auto words = hn::BitCast(d, hn::LoadU(df, row + first + i));
+      const auto kept = hn::Ne(words, hn::Zero(d));
+      uint64_t bits = 0;
+      hn::StoreMaskBits(d, kept, reinterpret_cast<uint8_t*>(&bits));
+      hn::StoreU(hn::Compress(words, kept), d, out + used);
+      used += std::popcount(bits);
+      mask |= bits << i;
+    }
+    for (; i < size; ++i) {
+      const auto word = std::bit_cast<Word>(row[first + i]);
+      out[used] = word;
+      used += word != 0;
+      mask |= Word{word != 0} << i;
     }
     out[first / 32] = mask;
   }
@@ -34,11 +49,35 @@ void unpack_row(const Word* packed, size_t width, float* row) {
       value += 32;
       continue;
     }
-    std::fill_n(row + first, std::min<size_t>(32, width - first), 0.0F);
+    // A constant size spares the call of memset.
+    first + 32 <= width ? std::fill_n(row + first, 32, 0.0F)
+                        : std::fill_n(row + first, width - first, 0.0F);
     for (; mask != 0; mask &= mask - 1) {
       row[first + std::countr_zero(mask)] = std::bit_cast<float>(*value++);
     }
   }
+}
+
+}  // namespace tidecp::factors::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tidecp::factors {
+namespace {
+
+using Buffer = std::array<Word, kMaxRowWords>;
+
+}  // namespace
+
+HWY_EXPORT(pack_row);
+HWY_EXPORT(unpack_row);
+
+size_t pack_row(const float* row, size_t width, Word* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_row)(row, width, out);
+}
+
+void unpack_row(const Word* packed, size_t width, float* row) {
+  HWY_DYNAMIC_DISPATCH(unpack_row)(packed, width, row);
 }
 
 size_t add_row(const Word* packed, size_t width, float* row) {
@@ -88,3 +127,4 @@ void read_row(wire::Reader& reader, float* row, size_t width) {
 }
 
 }  // namespace tidecp::factors
+#endif

@@ -37,6 +37,9 @@ class Rows {
   size_t count(int mode) const;  // Walks the mode.
   size_t bytes() const;          // Layers shared with other snapshots count in full.
 
+  // The same as count() for a small mode. Of a large one it walks a sample, and errs by about 1%.
+  size_t rough_count(int mode) const;
+
   // Makes `out` a keys.size() x width() matrix of those keys' rows, with zeros for unknown keys.
   void gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const;
 

@@ -83,6 +83,16 @@ size_t Rows::count(int mode) const {
   return stack.size() == 1 ? stack[0]->size() : rows_before(stack, shares_of(stack)).back();
 }
 
+// Hashes are random, so the first share is a fair sample of how much the other layers add to the
+// largest.
+size_t Rows::rough_count(int mode) const {
+  const Stack& stack = stacks_.at(mode);
+  const std::vector<HashRange> shares = shares_of(stack);
+  if (shares.size() <= 2) return count(mode);
+  const auto largest = std::ranges::max_element(stack, {}, &Layer::size);
+  return (*largest)->size() * count_in(stack, shares[0]) / count_in({largest, 1}, shares[0]);
+}
+
 size_t Rows::bytes() const {
   size_t bytes = 0;
   for (const Stack& stack : stacks_) {

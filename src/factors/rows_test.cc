@@ -1,6 +1,7 @@
 #include "factors/rows.h"
 
 #include <gtest/gtest.h>
+#include <hwy/highway.h>
 
 #include <algorithm>
 #include <map>
@@ -66,6 +67,46 @@ class RowsTest : public testing::TestWithParam<size_t> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Widths, RowsTest, testing::Values(0, 1, 7, 32, 65));
+
+TEST_P(RowsTest, PackingKeepsEveryBitInEveryInstructionSet) {
+  constexpr Word kUntouched = 0xdeadbeef;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (int trial = 0; trial < 300; ++trial) {
+      std::vector<Word> expected(mask_words(width_));
+      Row row(width_);
+      for (size_t c = 0; c < width_; ++c) {
+        if (random_() % 4 >= trial % 5) continue;
+        row[c] = random_() % 9 == 0 ? -0.0F : static_cast<float>(random_() % 999) - 499.5F;
+        expected[c / 32] |= 1U << c % 32;
+        expected.push_back(std::bit_cast<Word>(row[c]));
+      }
+      std::vector<Word> packed(mask_words(width_) + width_ + 1, kUntouched);
+      const size_t used = pack_row(row.data(), width_, packed.data());
+      EXPECT_EQ(packed.back(), kUntouched);
+      packed.resize(used);
+      EXPECT_EQ(packed, expected) << hwy::TargetName(target);
+      Row unpacked(width_ + 1, 7);
+      unpack_row(packed.data(), width_, unpacked.data());
+      row.push_back(7);
+      EXPECT_EQ(unpacked, row) << hwy::TargetName(target);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Rows, ARoughCountIsExactIfSmallAndCloseIfLarge) {
+  for (const uint64_t size : {1000, 300'000}) {
+    Rows rows(1, 1);
+    for (const auto [first, count] : {std::pair(0UL, size), {size - size / 20, size / 10}}) {
+      std::vector<Key> keys(count);
+      for (uint64_t i = 0; i < count; ++i) keys[i] = {0, first + i};
+      rows = rows.with(0, keys, tensor::Matrix(count, 1));
+    }
+    ASSERT_EQ(rows.count(0), size + size / 20);
+    EXPECT_NEAR(rows.rough_count(0), rows.count(0), size > 1000 ? size / 100 : 0);
+  }
+}
 
 TEST_P(RowsTest, LookupsSeeTheNewestRowAndSnapshotsDoNotMove) {
   grow();

@@ -71,7 +71,7 @@ void MemoryWatch::describe(leader::Report& report) {
   footprint.planned_bytes = is_full_ ? 0 : cluster_room(0);
 }
 
-// A count walks all rows, so it is made beside the rounds.
+// A count walks many rows, so it is made beside the rounds.
 void MemoryWatch::count_rows_forever() {
   Env& env = site_.rpc.env();
   for (Version version = 0;;) {
@@ -81,7 +81,7 @@ void MemoryWatch::count_rows_forever() {
     const Time began_at = env.now();
     RowCount count{state_.latest()->attempt, 0, worker_.published_share()->store.label_count()};
     env.unlocked([&count, rows = worker_.published_share()->model.rows] {
-      for (int mode = 0; mode < rows.modes(); ++mode) count.rows += rows.count(mode);
+      for (int mode = 0; mode < rows.modes(); ++mode) count.rows += rows.rough_count(mode);
     });
     counted_ = count;
     site_.ledger.wait_until(env.now() + kRestAfterCount * (env.now() - began_at),
