@@ -352,10 +352,14 @@ class Parts {
   size_t size_;
 };
 
+// One matrix goes by columns and the other by rows, so it takes a cache line of rows at a time.
 Matrix in_floats(const Eigen::MatrixXd& small) {
   Matrix padded(small.rows(), small.cols());
-  for (Eigen::Index i = 0; i < small.rows(); ++i) {
-    for (Eigen::Index j = 0; j < small.cols(); ++j) padded(i, j) = static_cast<float>(small(i, j));
+  for (Eigen::Index first = 0; first < small.rows(); first += 8) {
+    const Eigen::Index end = std::min(first + 8, small.rows());
+    for (Eigen::Index j = 0; j < small.cols(); ++j) {
+      for (Eigen::Index i = first; i < end; ++i) padded(i, j) = static_cast<float>(small(i, j));
+    }
   }
   return padded;
 }

@@ -142,16 +142,16 @@ Tuple Run::first_cell(size_t block) const {
 const std::map<Index, int64_t>& Run::nonzeros_by_time() const {
   std::call_once(tallied_, [this] {
     absl::flat_hash_map<Index, int64_t> sums;
-    for_each_table([&](const Table& table) {
-      const Buffer<Index>& times = table.index[kind_.modes - 1];
-      int64_t sum = 0;
-      for (size_t i = 0; i < table.size(); ++i) {
-        sum += (table.after[i] != 0) - (table.before[i] != 0);
-        if (i + 1 == table.size() || times[i + 1] != times[i]) {
-          sums[times[i]] += std::exchange(sum, 0);
-        }
-      }
-    });
+    std::array<Index, kBlockCells> times;
+    Births births;
+    for (size_t block = 0; block < blocks(); ++block) {
+      read_ahead(block);
+      decode(block, kind_.modes - 1, times);
+      decode_births(block, births);
+      for_each_streak(slice(times, 0, block_size(block)), [&](size_t first, size_t end) {
+        sums[times[first]] += std::reduce(births.begin() + first, births.begin() + end);
+      });
+    }
     nonzeros_by_time_.insert(sums.begin(), sums.end());
   });
   return nonzeros_by_time_;

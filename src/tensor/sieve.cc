@@ -7,10 +7,14 @@ namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kLeastPieces = 100'000;
-constexpr size_t kSampledCells = 512;
 
 // Sifting costs what this share of the cells would, and marking a row about what one cell does.
 constexpr double kSiftingShare = 0.15;
+
+// To sample a cell costs as much as to multiply a hundred, and a probe makes many small passes.
+size_t sampled_cells(const Cells& cells) {
+  return std::clamp<size_t>(cells.pieces() / 8192, 64, 512);
+}
 
 bool is_zero(const Operands& factors, int mode, Index row) {
   return nonzero_rows(factors.rows[mode] + row * factors.stride, factors.stride, 1) == 0;
@@ -34,7 +38,7 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
     : subsets_(factors.subsets) {
   if (cells.pieces() < kLeastPieces) return;
   std::vector<Piece> pieces = sample(cells);
-  const double cells_each = static_cast<double>(cells.pieces()) / kSampledCells;
+  const double cells_each = static_cast<double>(cells.pieces()) / sampled_cells(cells);
   const auto saved = [&](int mode) {
     const auto useless = [&](const Piece& piece) {
       return is_zero(factors, mode, piece.cell[mode]) && is_among(subsets_, piece);
@@ -71,7 +75,7 @@ Marks Sieve::sift(Block& block) const {
 // Evenly spaced pieces, less those of the blocks that go unread.
 std::vector<Piece> Sieve::sample(const Cells& cells) const {
   std::vector<Piece> pieces;
-  const size_t step = cells.pieces() / kSampledCells;
+  const size_t step = cells.pieces() / sampled_cells(cells);
   size_t i = step / 2;
   for (const RunPointer& run : cells.runs()) {
     for (; i < run->size(); i += step) {

@@ -29,14 +29,17 @@ void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Fact
   const auto row_out = [&](const Sifted::Cell* cell) {
     return out.row(wanted.labels->before(cell->index[wanted.mode])).data();
   };
+  const auto fetch = [&](const float* row) {
+    for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) __builtin_prefetch(row + r);
+  };
   std::array<const float*, kMaxModes> rows{};
   for (size_t i = 0; i < cells.size(); ++i) {
     const Sifted::Cell* later = cells[std::min(i + kAhead, cells.size() - 1)];
-    const float* cold = wanted.mode == 1 ? row_out(later) : row_in(1, later);
+    for (const int mode : modes) fetch(row_in(mode, later));
+    fetch(row_out(later));
     for (size_t k = 0; k < modes.size(); ++k) rows[k] = row_in(modes[k], cells[i]);
     float* sums = row_out(cells[i]);
     for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) {
-      __builtin_prefetch(cold + r);
       Line product = Line::Constant(cells[i]->value);
       for (size_t k = 0; k < modes.size(); ++k) product *= Line::Map(rows[k] + r);
       Line::Map(sums + r) += product;
