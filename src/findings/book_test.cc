@@ -82,6 +82,15 @@ class BookTest : public testing::Test {
   std::vector<Version> readable;
 };
 
+TEST_F(BookTest, AFindingThatNoVersionListedIsBornWhenItReturns) {
+  survey({scan(1, 40)});
+  --version;
+  survey({});
+  survey({scan(1, 40)});
+  ASSERT_EQ(book.current_count(), 1);
+  EXPECT_EQ(book.current().front().born, version);
+}
+
 TEST_F(BookTest, KeepsIdsAndWhatEachReadableVersionListed) {
   survey({scan(1, 100), scan(2, 200)});
   readable = {1};

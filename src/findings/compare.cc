@@ -44,6 +44,8 @@ bool is_urgent(const Finding& before, const Finding& now, const Growth& growth) 
 
 // Makes a candidate the next revision of a finding, if it is more of the same activity.
 void carry_on(const Revision& known, Candidate& candidate, bool is_full, const Circumstances& now) {
+  // One that came and went between two versions was never listed, so its return must be news.
+  if (known.until <= known.finding.born) return;
   Packed& packed = candidate.finding;
   if (packed.summary == known.finding.summary &&
       (known.finding.whole.empty() || packed.whole == known.finding.whole)) {
