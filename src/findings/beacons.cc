@@ -150,9 +150,11 @@ void Flocks::add(const Flocks& other) {
 }
 
 // Twelve flows a bin score 0.61 after 3 bins, and 0.82 after 24. A faster timer is easier to prove,
-// but no likelier to be an attack.
+// but no likelier to be an attack. Nor is one that has run for weeks, which would outrank any new
+// one.
 Member Member::of(Timer timer, double bar) {
-  const double bits = std::min(timer.bits, kPolicy.most_scored_bits * timer.caller.steady_bins);
+  const size_t bins = std::min<size_t>(timer.caller.steady_bins, kPolicy.lasting_bins);
+  const double bits = std::min(timer.bits, kPolicy.most_scored_bits * bins);
   const double odds = (2 + bits * (bar > 0 ? 1 - bar / timer.bits / 2 : 1)) / 3;
   const double score = kPolicy.best_beacon_score * odds / (odds + 1);
   return {std::move(timer.caller), static_cast<float>(score), timer.bits >= kPolicy.sure_bits};

@@ -207,6 +207,18 @@ TEST(Order, AWideScanComesBeforeABeaconAndThatBeforeAResolversCalls) {
   EXPECT_THAT(found[1].src, ElementsAre(kVictim));
 }
 
+TEST(Order, ANewBeaconComesBeforeOneThatHasAlwaysBeenThere) {
+  Traffic traffic;
+  add_timer(traffic, ipv4(1), ipv4(2), 443, 0, 720);
+  add_timer(traffic, kVictim, ipv4(3), 443, 704, 720);
+  SoloTeam team;
+  Surveyed surveyed = full_survey(team, traffic.store());
+  Precedents().weigh(surveyed.findings, {0, 719 * kHour});
+  ASSERT_EQ(surveyed.findings.size(), 2);
+  EXPECT_THAT(std::ranges::max(findings_of(surveyed), {}, &Finding::score).src,
+              ElementsAre(kVictim));
+}
+
 TEST(Order, WhatTheHistoryHasScoresLessThanWhatIsNew) {
   Traffic old;
   Traffic today;
