@@ -41,10 +41,6 @@ constexpr Duration kFirstRest = 30s;
 constexpr Duration kMostForSenders = 1s;
 constexpr Duration kSendersSilence = 300ms;
 
-// If what they brought dwarfs the tensor, the next refresh will hold them up far longer than the
-// last.
-constexpr Duration kMostForDwarfingSenders = 3s;
-
 constexpr int kSilencesInAPause = 5;
 
 // Outside a backlog, about this many may share the refresh that opens the gate.
@@ -68,12 +64,6 @@ constexpr double kLongestWaitInPauses = 5;
 // By then the leader refuses batches, if a worker lacks the memory to search an inherited model.
 constexpr Duration kWordOfRoom = 2s;
 constexpr Duration kWordOfRoomByWorker = 8ms;
-
-bool would_dwarf(const Attempt& attempt, double entries) {
-  const ledger::Published* latest = attempt.state().latest();
-  return latest != nullptr && entries >= std::max<double>(kDwarfing * latest->figures.nonzeros,
-                                                          attempt.version_entries());
-}
 
 }  // namespace
 
@@ -170,16 +160,18 @@ bool RefreshSchedule::are_dear() const {
 }
 
 bool RefreshSchedule::dwarfs_the_tensor() const {
-  return !outgrew_window_ && backlog_.age(attempt_.env().now()).value_or(kFirstRest) < kFirstRest &&
-         would_dwarf(attempt_, backlog_.entries());
+  const ledger::Published* latest = attempt_.state().latest();
+  return latest != nullptr && !outgrew_window_ &&
+         backlog_.age(attempt_.env().now()).value_or(kFirstRest) < kFirstRest &&
+         backlog_.entries() >=
+             std::max<double>(kDwarfing * latest->figures.nonzeros, attempt_.version_entries());
 }
 
 bool RefreshSchedule::awaits_senders() const {
   const ledger::Published* latest = attempt_.state().latest();
-  if (latest == nullptr || entries_ <= latest->figures.nonzeros) return false;
-  const Duration most =
-      would_dwarf(attempt_, entries_) ? kMostForDwarfingSenders : std::min(took_, kMostForSenders);
-  return attempt_.env().now() < std::min(finished_at_ + most, last_round_at_ + kSendersSilence);
+  return latest != nullptr && entries_ > latest->figures.nonzeros &&
+         attempt_.env().now() < std::min(finished_at_ + std::min(took_, kMostForSenders),
+                                         last_round_at_ + kSendersSilence);
 }
 
 Duration RefreshSchedule::pause_before_the_rest() const {
