@@ -276,3 +276,13 @@ a new version must come within 90 s. The faults then end, and the cluster must:
 
 One checker for each promise then judges the clients' record against true time. A seed simulates about 40 s, in 0.1 s of one core.
 The simulation does not see data races inside parallel loops, real sockets and files, or the cost of computing, and it does not judge fit.
+
+## Random seeds never flushed
+
+Changes wait for a flush only in a tensor of a million cells, times the effort, which is 2,000 cells here. A batch that is large beside what may wait is also a flush by itself, on the rounds' own thread.
+So `simulate --seeds 100 --marks` showed no flush beside the rounds at all, although every large cluster lives by them.
+
+Two thirds of the seeds now get an `UpdatePolicy` with no least size. In half of those, larger batches wait too, and in the other half no pass over all cells counts as cheap. 66 of the same 100 seeds then flushed, and 2,500 seeds passed.
+The simulation judges cells, coverage and equal factors, so this says nothing about how accurate those rows are.
+
+Still fixed in every run are the limits of the cell store, of checkpoints, of findings, of intake and of the ledger. They are one value for each folder, but are read as constants. The cell store's are on its hottest paths, and the ledger's must be equal on all nodes.

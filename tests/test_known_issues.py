@@ -3,17 +3,24 @@
 Some rest on a race, so one may pass now and then. A fix replaces its script with an ordinary test.
 """
 
+import itertools
 import os
+import random
 import re
 import signal
 import subprocess
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import eventually, kill
+from promises.cap import MIB, peak_bytes, resident_bytes
+from promises.nemesis import Cluster
+from promises.workload import FIRST_HOUR, HEADER, host
+from test_ledger import ask
+from test_outage import settled
 from trial import ROOT, TIDECP, StartCluster, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
@@ -56,35 +63,72 @@ def test_disabled_unit_test(program: str, name: str) -> None:
     assert subprocess.run(command, env=os.environ | {"TIDECP_EPISODES": "2"}, check=False).returncode == 0
 
 
-def test_a_version_that_is_not_pinned_outlasts_any_minority(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(5, rank=2)
-    tidecp("generate", "--url", cluster.urls[0], "--entries", "20k")
-    url = f"{cluster.urls[0]}/v1/versions"
-    eventually("a version", lambda: cluster.transport.get(f"{url}/latest").status == 200)
-    version = cluster.transport.get(f"{url}/latest").json()["version"]
-    kill(cluster.nodes[1:3])
-    statuses = []
-
-    def is_settled() -> bool:
-        statuses.append(cluster.transport.get(f"{url}/{version}/factors/src").status)
-        return statuses[-1] in (200, 410)
-
-    eventually("a final answer", is_settled)
-    assert statuses[-1] == 200
-
-
 @pytest.fixture
 def at_scale(pytestconfig: pytest.Config) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
 
 
-def output_of(*command: object) -> str:
-    return subprocess.run([*map(str, command)], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
+def bench(script: str, *arguments: object) -> str:
+    command = [sys.executable, f"bench/{script}", *map(str, arguments)]
+    environment = os.environ | {"PYTHONPATH": "tests"}
+    return subprocess.run(command, cwd=ROOT, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
 @pytest.mark.usefixtures("at_scale")
 def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
     load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
-    text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 333, 334, *load)
+    text = bench("findings_accuracy.py", "--seeds", 333, 334, *load)
     assert float(re.findall(r"worst ([\d.]+) s", text)[0]) <= 60, text
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_the_loss_of_a_zone_holds_up_versions_for_15_seconds_at_most() -> None:
+    load = ("--nodes", 9, "--threads", 3, "--preload", 4_500_000_000, "--hour-entries", 560_000_000, "--seconds", 120)
+    text = bench("failover.py", "--server", TIDECP, *load, "--rate", 1_500_000, "--zones", "kill:zone")
+    assert float(re.findall(r"worst freshness ([\d.]+) s", text)[0]) <= 15, text
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_restart_of_all_nodes_takes_little_longer_for_a_day_than_for_three_hours() -> None:
+    def seconds(hours: int) -> float:
+        load = ("--entries", 100_000_000 * hours, "--hours", hours)
+        text = bench("restart_times.py", TIDECP, "--nodes", 1, "--threads", 4, "--repeats", 1, *load)
+        return float(re.findall(r"all restart: a fresh version after ([\d.]+) s", text)[0])
+
+    assert seconds(24) <= 2 * seconds(3)
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_the_disks_never_hold_over_16_bytes_a_cell() -> None:
+    text = bench("disk.py", TIDECP, "--entries", 360_000_000)
+    assert max(map(float, re.findall(r"peak: ([\d.]+) bytes", text))) <= 16, text
+
+
+def fill(cluster: Cluster, bodies: Iterable[str]) -> None:
+    """Sends batches until one is refused although all before it are published."""
+    for seq, body in enumerate(bodies):
+        if ask(cluster, "PUT", f"/v1/batches/fill/{seq}", body).status != 200:
+            return
+        settled(cluster)
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_small_node_is_full_only_once_it_holds_about_half_of_its_limit(start_cluster: StartCluster) -> None:
+    cluster, step = start_cluster(1, "--memory-limit-mb", 600, rank=32), 200_000
+    stream = ("generate", "--entries", "200M", "--hours", 8)
+    fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
+    resident, peak = resident_bytes(cluster.nodes[0]) // MIB, peak_bytes(cluster.nodes[0]) // MIB
+    assert resident >= 0.45 * 600, f"full at {settled(cluster)['nonzeros']} cells, after a peak of {peak} MB"
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_small_nodes_stay_within_their_limit_under_flows_with_no_pattern(start_cluster: StartCluster) -> None:
+    cluster, draw = start_cluster(3, "--memory-limit-mb", 300, rank=32), random.Random(1).randrange
+
+    def body() -> str:
+        lines = (f"{host(draw(180_000))},{host(draw(180_000))},{draw(1000)},{FIRST_HOUR},1" for _ in range(400_000))
+        return "\n".join([HEADER, *lines, ""])
+
+    fill(cluster, iter(body, None))
+    assert max(map(peak_bytes, cluster.nodes)) <= 300 * MIB
