@@ -80,6 +80,22 @@ The timed load met no refusal. Its p99 was 4.3 s. Labels do not fall to a tenth 
   We left the price, since the worst case would halve every large batch.
 - **The test of overload had never overloaded anything.** Its refusals came from the old estimate. A shorter queue, and letting batches wait for memory, were tried on the way and undone.
 
+## Small nodes, again
+
+**A lone node of 600 MB is full while a third of it is resident.** A lone node has no failure to leave room for, so the obvious fix was to let it use the excess too. We measured first, on the standard stream at rank 32, one run each on a busy machine:
+
+| Fed | Cells when full | Resident then | Peak |
+|---|---|---|---|
+| As fast as it would take them, with two threads | 4.7M | 194 MB | 427 MB |
+| 200,000 entries at a time, each published before the next, with one thread | 1.95M | 221 MB | **582 MB** |
+
+So the other two thirds are not spare, and more room would take the second case past the limit. We changed nothing. A real fix needs a search of a young tensor that takes less.
+
+**We did not see the 106% again,** and had not kept its workload. The highest peaks of three nodes of 300 MB were 171 MB with 300,000 flows between new hosts, 230 MB when full of the standard stream,
+and 280 MB with over 8M random cells among 180,000 hosts. That last run was stopped after ten minutes, before the cluster was full. It is now the issue's test. We tried no fix, since none could have been seen to work.
+
+`bench/memory_cap.py` has still not been run with its control groups.
+
 ## What is left
 
 - **Spilling has not run under a real control group.** The tests watch the resident size. Under a cap the kernel must write dirty pages out, and how slow a sweep then gets is unknown.
