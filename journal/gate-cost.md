@@ -91,4 +91,4 @@ These followed: [open sums](open-sums.md), [probes of the open bins](open-bin-pr
 | | d72d2646 | 247,000 | 1.26 | 75 |
 
 That is 1.17 and 1.11 times, with equal fits. The stages' own figures promised more, but most were taken on a busy machine, and against a build that was slower than 0.5.0.
-A window of 8 hours also gains nothing from the expiry without a sweep. Why one node's preload is slower is not known.
+A window of 8 hours also gains nothing from the expiry without a sweep. [A later profile](work-per-core.md) says why one node's preload is slower.
