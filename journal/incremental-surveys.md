@@ -61,3 +61,27 @@ On 16 nodes with 3M entries the command took 0.4 to 1.0 s.
 The limit of 15 ns an entry is missed by far. A stream that turns the window over quickly also pays one pass for each cell, about 100 ns an entry here. A stream in real time names nearly every source, so each full survey there still reads all hours, every 47 minutes at 1.4 billion cells a node.
 About 7 bytes for each destination of a node lie outside the budget, and so do the tallies of a survey while it runs.
 The next step would be to keep a large source's nominees by piece, and to screen hours without joining them into fibres.
+
+## Amending a large source
+
+At 300M cells, a survey after 100 entries took about 7 s of processor time. The batch named three proxies of 5.9M cells each, and about a million cells of all other sources. The nominees' counters alone were 29%.
+
+A new cell can change only the width of its host, that of its block and port, and its own fibre's timer. So for a source with 100,000 fibres on a worker, only those destinations are read, through the files' indexes. Widths are now remembered for each aim.
+The one rule that needs the whole source is the scattered scan. Its vote says how many new fibres could turn it, and the source is read whole once that margin is used up. A large source that is suspected of a scan is still counted whole, though without the passes that nominate.
+That left 0.9 s of processor time, of which a third goes to loading the smaller sources.
+
+Under a steady stream the command always waited its full 10 s, for a survey that was minutes away. It now gives up once a later batch shows a stream, and says what may be missing. That is no faster survey, only an earlier answer.
+
+`bench/findings_wait.py`, one node with 8 threads on 8 cores of a Zen 3, with other benchmarks on its other cores:
+
+| | Seconds |
+|---|---|
+| At rest | 0.02, three times |
+| After 100 entries | 0.48, 0.38, 0.43, 0.63, 0.79, 0.81, 0.95 |
+| Under a stream, with the warning | 0.54, 0.63, 0.53 |
+
+The old build was timed only on a busy machine with 4 threads: 3.4 to over 10 s, against 0.7 to 1.0 s for the new one on the same folder. Just after a load or a restart the command still waits for a pass over all cells, which took 15 s there.
+
+## Sums by thread
+
+A node with 2.8 billion cells was killed at its limit of 8 GiB. Its survey of beacons kept a map of up to 16,384 destinations for each of 894 tiles, 1.9 GB in a heap profile. Those sums are now kept for each thread, and callers are sorted before they are sent, so that messages still differ little. The fix was not measured at that size when it was made.

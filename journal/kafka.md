@@ -99,3 +99,19 @@ A partition has one thread, which reads 200,000 to 400,000 flows/s, so use 8 or 
 Acknowledgements wait for such a cluster's first refresh. These runs of about two million flows took up to 630 MiB, and a partition that stays busy may take about 300 MB.
 
 The tests use softflowd, nfacctd and librdkafka's mock brokers, since Debian packages no Kafka. The mock has no TLS, SASL or compaction.
+
+## The slow run, traced
+
+On ten cores of a Zen 3, shared with the mock and a new cluster of three nodes, in million flows/s:
+
+| | Runs |
+|---|---|
+| JSON | 1.41, 1.47, 1.32, 0.12, 1.56, 1.74 |
+| Protobuf | 2.62, 2.36, 2.33, 2.13, 0.14, 1.84 |
+
+Polling the acknowledged entries caught two slow runs in ten, on four cores of a busy machine. Each had over 99% of its rows acknowledged after 2.1 s, like the others. The last 2,000 and 8,000 came just after the cluster's second refresh had begun, and waited 17 s.
+That refresh fits 1.1M cells where the last had a few thousand, and nothing is admitted behind its closed gate. In the quick runs the same refresh begins just after the last row. There, the first refresh is half or more of the time.
+
+I guessed that the wait for senders was too short, and made it 3 s where their rows dwarf the tensor (1dfb035d). Two of five runs were still slow, so that was taken back. Presumably those rows come after the 0.3 s of silence that also ends the wait. Any limit only moves the edge: the cure is to admit during such a refresh, which was not built.
+
+With `--preload 30M` no run of six stalled. They gave 0.83 to 0.95M for JSON and 0.69 to 1.10M for protobuf, but on four busy cores for everything, where the consumer alone needs 2.3 to 2.7 us a flow. So 1.5M flows/s take about four cores, and six on the Zen 3 for JSON.

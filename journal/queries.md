@@ -144,3 +144,34 @@ These are single runs on one node, on a Zen 5 machine that had other work too.
 | One destination in a billion cells, on 8 threads | 98 ms | 0.5 s | `bench/queries.py --entries 1440M` |
 | 10,000 destinations that all occur | 0.64 s | 1.3 s | The same |
 | A decomposition of a million cells at rank 16, on 4 threads | 4.8 s | 5.2 s | `bench/campaigns.py` |
+
+## By the clock, on cores of their own
+
+A Zen 3 with 32 cores and no AVX-512. Each benchmark had its own cores, and up to four ran side by side. 63M cells of seed 122 on 8 threads. Figures are the ranges of three rounds' medians, in ms. The new build and DuckDB ran in turn, and the old build after them.
+
+| Query | c23b973b | Rows found in batches | DuckDB |
+|---|---|---|---|
+| One destination | 6.4 to 6.8 | 5.8 to 6.3 | 18 to 24 |
+| 10,000, of which 10 occur | 23 to 26 | 19 to 22 | 65 to 75 |
+| One drawn by traffic, by source | 20 to 27 | 19 to 25 | 22 to 28 |
+| The busiest, by hour | 32 to 37 | 26 to 33 | 32 to 39 |
+| One source | 2.4 to 3.4 | 2.1 to 2.8 | 2 to 3 |
+| 10,000 that all occur | 123 to 133 | 107 to 115 | 136 to 174 |
+| All cells, by hour | 25 to 30 | 23 to 28 | 39 to 49 |
+| All cells, by port | 99 to 102 | 83 to 94 | 148 to 175 |
+
+So twice DuckDB's speed holds for the first two, and for no query that meets most pages. Processor time had flattered us there.
+
+A profile had 44% of a long list in finding each cell's row, one cache miss after another. Cells now wait in batches of 256, and a single label takes one comparison and not two. I expected a third, and got about a tenth. The two were not timed apart, and sums by hour, which neither should help, moved nearly as much.
+
+At 1.01 billion cells, on a node that had come to rest, one destination took 18 to 21 ms and 39 at worst. So the earlier 98 ms were most likely those of hours that were not sealed yet. A list of 10,000 that all occur took 0.55 to 0.71 s.
+A destination drawn by traffic took 67 to 70 ms, and the busiest, with 3.6M cells, 0.31 to 0.34 s.
+
+`bench/query_load.py -- --window 50M --rate 500k --seconds 60` had time for only one pair on each cluster:
+
+| | p99 without queries | With | A query's median and worst | The list |
+|---|---|---|---|---|
+| One node of 4 threads | 0.78 s, and 0.82 in a further run | 0.81 s | 20 ms, 0.38 s | 0.17 s |
+| Three nodes of 3 threads | 1.30 s | 0.94 s | 14 ms, 0.32 s | 0.08 s |
+
+Both are within a fifth, but the second pair shows that runs differ by more than that.

@@ -136,3 +136,36 @@ On a busy machine with 300 million cells, `tidecp findings` waited 4 to 8 s for 
 - A very large source is spread over many nodes, and a small scan can then be lost among its other traffic. A port scan counts up to 65,536 victims.
 - A survey gathers up to 500,000 callers and 4 million targets of distributed scans, and counts the rest as `unlisted`. A node that is short of memory may leave out some of such a scan's sources.
 - Filters know 131,072 ranges of a finding's addresses, and 16,384 of a beacon's callers. Large findings share 64 MiB, and those that get none keep 20 labels and 16 ranges. A rough filter may match too much, but misses nothing.
+
+## Order with no history
+
+A default cluster has no history, and the look-up read only that. So a nightly audit stayed at the top for ever, even with a month of its runs in the window.
+
+| Option | Outcome |
+|---|---|
+| Search the window's first day as the history is searched | Not built. A scan of that day would be its own precedent, and a window of one day has no earlier one |
+| Demote what recurs at one time of day | Not built. It would also demote a scanner that takes a new victim each night |
+| **Two passes in the window, 20 hours apart, that each have three quarters of the targets** | Kept. The counts by bin were already there |
+| **The book's earlier finding of that source, if the targets agree** | Kept, for a window with no history. A new victim, port or network, or 16 times the width, makes it new again |
+
+The second is rough, since a finding's last revision has lost most of its labels to expiry. A scattered scan that comes back to other strangers on the same port counts as a routine.
+
+The first run with all hours retained showed another fault: five of the top ten beacons were agents. Their evidence grew with every bin, and after three days it outweighed the penalty for age. A score now counts 48 bins at most.
+**That has a price on the one real beacon that we know.** With all 72 hours retained it fell from 4th of all findings to 20th, and from the first beacon to the second. The routines alone moved no known answer of either capture.
+To raise new beacons instead would have put three bins of chance above scans of hundreds of ports.
+
+`bench/hunt_accuracy.py --seeds 511 512 513 --rate 100M`, three days, once each. The rules were set on seed 1.
+
+| `--keep` | Listed | Harmless in a top ten |
+|---|---|---|
+| `all` | 573 of 576 | None |
+| `day` | 191 of 192 | None |
+
+On a cluster's first day nothing has changed: an audit's cells are an attack's, and three or four of the top ten are harmless.
+With three days retained, about 900 light clients of services are listed as beacons. Those that I looked at scored below 0.5. They keep a pace of 2 to 4 flows for 48 bins by chance. That rule should ask for more as the window grows.
+
+## A birth that no version listed
+
+Two fault tests failed on a busy machine with a finding whose `born` version did not list it. While the gate is closed, several surveys can end before the next version. A doubtful beacon can so open and end in one version, and later come back with its old id and birth.
+A reader that polled with `since` would never have seen it. To set `born` anew would change how records are applied, which must stay the same as in 0.5.0 during an upgrade. So the root now opens it as a new finding.
+The runs left no record, so the cause comes from their messages and from a unit test that repeats it.
