@@ -58,6 +58,26 @@ Three nodes of 0.5.0 took 18,000 batches from as many producers, with pins. Two 
 The third node was then emptied and caught up from them, and the two went back to 0.5.0 on their own folders. After a full upgrade and a crash of all nodes,
 `covers` was the same on all three, as at each step before. `tests/test_rolling_upgrade.py` passes with that program too.
 
+## A newcomer's trial of the contributing page
+
+A model that had not seen the code followed [the page](../docs/contributing.md) at d2fb65dd. It added named notes: a book with a bounded map,
+`PUT` and `GET /v1/notes/{name}` with a JSON body in a routes file of their own, and a test through a crash of three nodes.
+That took three new files and edits to nine. It compiled and passed at the first try, and was then thrown away.
+
+Nothing left it stuck. It had to guess, or to read the code, for these, which the page now says:
+
+- Which types a book may hold. It guessed that a `std::map` would do.
+- Whether a part of the path is also declared as an argument.
+- What `call.body()` returns, and how a test sends a body.
+- Which audiences there are, and where `server.cc` takes new routes. It adds them in several places.
+- Where `formats/formats.cc` is, and which of its functions look at the level.
+
+Two things were left as they are:
+
+- The new record was written at level 6, which 0.6.0 also speaks and could not read. `ledger_test` and `serve_test` still passed.
+  A test that pins the number of records and books of each released level would catch that.
+- The notes went into the findings' interface, as the page's banner does, though neither is a finding. The page does not show how to add an interface.
+
 ## The stored formats in 0.6.0
 
 ### Stored
