@@ -1,6 +1,6 @@
 # Reviews of the tests that changed
 
-The last section is about the changes since 0.5.0. For those before it, a model reviewing the tests, which had written none of these changes, compared them with 0.4.0 (81bd249).
+The last two sections are about the changes since 0.5.0. For those before them, a model reviewing the tests, which had written none of these changes, compared them with 0.4.0 (81bd249).
 
 ## Made strict again
 
@@ -92,3 +92,47 @@ Both exit with 0. No other old right answer or refusal in those tests became a s
 - `history_test.cc` races its runs on real threads, so a seed does not replay. One of its tests allows 5% of refusals, which the race could move. It had none in the runs made here.
 
 The 115 cases of ten new or much changed files passed once with three workers on two cores of a busy machine. No other new test rests on measured time or memory.
+
+## Before 0.6.0
+
+A model that had written none of these changes read every change to an existing test from c23b973b to 164e4a21. It then read `tests/promises` and most Python fault tests against 92d3f4f.
+It ran none of them, and changed none.
+
+### Looser since c23b973b
+
+| Test | Change | What it no longer shows | What would be as strict |
+|---|---|---|---|
+| `DeferredPeriods.GiveNoWrongAnswerThroughTwoFailures` (5e736a40) | It counts restores from before the second failure, and not from the version after it. | That this version came out while old periods were deferred, which is the state that its queries are meant to meet. A cluster that always restores first now passes. | A closed gate does allow that order. So demand the old order unless the gate was closed, and in at least one case. |
+| All of `test_sealed.py` (34f69f43) | The shared load sends one hour after another. | Crashes, damage and an upgrade after batches have raced the sealing of their hour. The first test still sends late rows after the sealing. | Only `test_a_planned_stop_sends_no_sealed_cells` was wrong. The other two could keep the old load. |
+
+`Plan` (6d743490) now gives two thirds of the seeds a policy under which changes wait for flushes. That reaches new code, and no check changed.
+But the seeds are no more, so the default policy gets about 133 of `Random`'s 400. No mark demands a flush either. Scenarios on `calm_plan` are untouched.
+
+### Looser since 0.5.0
+
+| Test | Change | What it no longer shows |
+|---|---|---|
+| `test_overload_is_refused_and_passes` | The memory limit fell from 600 to 130 MB, with the same flood. | A refusal because rounds fall behind on nodes with ample memory. Its bound on memory is tighter. |
+| `test_a_log_that_was_read_behind_another_writers_is_not_sent_again` | This expected failure gave way to a test that waits between the writers. | That [writers with no gap can still count twice](bugs/replay_into_pipe_counts_twice.md). The manual says without exception that each writer's output is a log of its own. |
+| `test_a_refusal_under_a_writer_ends_the_follower` | The edited log now runs to row 41, past the 40 that were sent. It ended at 30. | A refusal, in a pipe, of an edited copy that is shorter than the sent log. |
+| The checker's `one_content_per_id` | A 409 is excused for a batch with a cursor once its successor may be stored. | Nothing for the old loads, which have no cursors. |
+| The checker's `outside_window_is_true` | Its lower bound also looks one version further. | Nothing while windows only advance, which has its own check. |
+
+### As strict
+
+- `Cluster.found` takes a 409 only after a first request that got neither 200 nor 409.
+- `LateScans.AreEventsThoughAttempts…` has the same loop in another form. `Restarts.AKilledProcess…` has a tighter limit and one more case.
+- The test of an unpinned version was an expected failure. `test_rows_outlive_both_of_their_holders` tries again after a 410, but fails if a node logs lost rows.
+- `Census.ReadsOnlyAFewPages…` is no fault test. Its bound is a fiftieth of a full read, so its 400,000 new entries raised that bound in bytes.
+- The test of a full list of findings moved to `test_events.py`.
+- The storms of `test_partitions.py` keep their limits and episodes. All now run with three zones and a history, so none has a cluster without zones.
+- `test_a_full_cluster_publishes_after_losing_two_of_five` begins with larger batches, and still fills the cluster until it refuses.
+
+### New tests that a busy machine could fail
+
+- `test_an_upgrade_under_load_fails_no_read` and the others that call `change` read once which releases hold cells, from any node. A node with an old report could name both.
+- `test_an_inherited_model_is_searched_once…` reads older versions once each, and a 503 fails it.
+- `test_findings_go_on_through_an_upgrade…` changes the known-good list with single requests, one of them soon after a restart of all nodes. A 503 fails it.
+- `Sender.DropsItsConnection…` waits with no deadline, so a regression would hang it and not fail it.
+
+Not read: the changes to `finding_rules.py` and the tests of the rules, console, clients, exporters and formats, seven files of `ingest` tests, and most files that are new since 0.5.0.
