@@ -3,7 +3,6 @@
 import dataclasses
 import functools
 import itertools
-import signal
 import subprocess
 import threading
 import time
@@ -60,22 +59,11 @@ def expect_refusal(trial: Trial, cause: str) -> None:
 
 
 def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell.
-
-    Rounds may be as fast as parsing, and then nothing is refused. So a worker stutters, which holds up only the rounds.
-    """
+    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell."""
     cluster = start_cluster(3, "--memory-limit-mb", 130, rank=32)
     trial = start_trial(cluster)
-    workers, began = itertools.cycle(cluster.followers()), time.monotonic()
-
-    def is_refused() -> bool:
-        (worker := next(workers)).signal(signal.SIGSTOP)
-        time.sleep(1.5)
-        worker.signal(signal.SIGCONT)
-        return any(put.status == 429 for put in trial.puts_since(began))
-
     with flood(trial, generated_batches(200_000, 100_000), connections=64):
-        eventually("a 429", is_refused)
+        trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")
     assert not trial.latest()["staleness"]["refusing"]
