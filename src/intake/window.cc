@@ -70,6 +70,8 @@ void Window::await_change(absl::FunctionRef<bool()> is_settled) {
 }
 
 Window::Late Window::count_late(const TimeCounts& times, Version version) {
+  // The node that wrote the batch may know of later windows than this one.
+  if (!times.empty() && state_.next_version() < version) ledger_.confirm();
   await_change([&] {
     return !is_about_to_store_more() || version <= state_.latest_version() || !would_drop(times);
   });

@@ -1,5 +1,6 @@
 // Retention under wrong clocks, and a pair that must not compute on one node.
 
+#include "consensus/messages.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -43,6 +44,34 @@ TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, SlowClock, testing::Values(2, 3, 5));
+
+class Forwarding : public SlowClock {};
+
+TEST_F(Forwarding, ANodeThatLagsCountsOldRowsByTheWindowThatItsWriterKnows) {
+  Plan plan = calm_plan(5);
+  plan.options.retain_seconds = 3 * kHour;
+  plan.options.topology.least_writers = 1;
+  trial_.emplace(plan, false);
+  for (const NodeId node : cluster().members()) {
+    cluster().machine(node).conditions().wall_skew_seconds = 0;
+  }
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 5; }, 60s, 10ms));
+  world().run_for(5s);
+  const NodeId laggard = 1;  // Neither the root nor a writer.
+  ASSERT_NE(cluster().leader(), laggard);
+  send(4, 0);
+  Time deaf_until = kNever;
+  world().fabric().set_filter([&](NodeId, NodeId to, Lane, BytesView message) {
+    return to != laggard || world().now() > deaf_until ||
+           wire::Reader(message).get<net::MessageKind>() != consensus::Append::kKind;
+  });
+  EXPECT_TRUE(world().run_until([&] { return state().has_window(); }, 60s, 1ms));
+  deaf_until = world().now() + 200ms;
+  EXPECT_FALSE(cluster().ledger(laggard)->state().has_window());
+  EXPECT_EQ(send(laggard, 9).outside_window, 20);
+  world().fabric().set_filter(nullptr);
+  trial_.reset();  // The clients' record lacks those batches.
+}
 
 class Lengthening : public Scenario, public testing::WithParamInterface<uint64_t> {};
 
