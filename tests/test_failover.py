@@ -25,7 +25,7 @@ def logs(cluster: Cluster) -> str:
     return "".join(node.log.read_text() for node in cluster.nodes)
 
 
-@pytest.mark.parametrize(("size", "lost"), [(5, [2, 3]), (9, [3, 4, 5, 6])])
+@pytest.mark.parametrize(("size", "lost"), [(5, [1, 2]), (5, [2, 3]), (9, [3, 4, 5, 6])])
 def test_rows_outlive_both_of_their_holders(start_cluster: StartCluster, size: int, lost: list[int]) -> None:
     """The victims include the node that merges reads, and its backup."""
     cluster = start_cluster(size, rank=4)

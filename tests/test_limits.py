@@ -59,15 +59,18 @@ def expect_refusal(trial: Trial, cause: str) -> None:
 
 
 def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell."""
-    cluster = start_cluster(3, "--memory-limit-mb", 130, rank=32)
+    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell.
+
+    At this rank a refresh lasts many times as long as the flood takes to fill the nodes, however busy the machine is.
+    """
+    cluster = start_cluster(3, "--memory-limit-mb", 110, rank=64)
     trial = start_trial(cluster)
     with flood(trial, generated_batches(200_000, 100_000), connections=64):
         trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")
     assert not trial.latest()["staleness"]["refusing"]
-    assert all(node["peak_memory_bytes"] < 130 * MIB for node in cluster.describe()["nodes"])
+    assert all(node["peak_memory_bytes"] < 110 * MIB for node in cluster.describe()["nodes"])
     assert trial.finish(refits=0).cases["refusals_are_explicit"] > 0
 
 

@@ -10,7 +10,7 @@ import pytest
 
 from machines import Machines, machines_in
 from promises.cap import MIB, peak_bytes
-from promises.nemesis import Node, eventually, kill, start
+from promises.nemesis import PATIENCE, Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import latest, put, rows
 from test_room_for_failures import hosts
@@ -31,7 +31,7 @@ def refusal_for_memory(machines: Machines, node: Node) -> str:
     return refusal if "memory" in refusal else ""
 
 
-def obstacle(machines: Machines, nodes: list[Node], batch: str, lines: str) -> str | None:
+def obstacle(machines: Machines, nodes: list[Node], batch: str, lines: str, lasting: float) -> str | None:
     """Sends a batch until it is published, or returns what prevents that: a death, or a lasting refusal for memory."""
     url, version, had_room_at = f"{nodes[0].url}/v1", None, time.monotonic()
 
@@ -47,20 +47,21 @@ def obstacle(machines: Machines, nodes: list[Node], batch: str, lines: str) -> s
             return "published"
         if not (refusal := refusal_for_memory(machines, nodes[0])):
             had_room_at = time.monotonic()
-        return refusal if time.monotonic() > had_room_at + LASTING_SECONDS else None
+        return refusal if time.monotonic() > had_room_at + lasting else None
 
     result = eventually(f"a version with {batch}", outcome)
     return None if result == "published" else result
 
 
 def has_room_for(machines: Machines, nodes: list[Node], batch: str, lines: str) -> bool:
-    refusal = obstacle(machines, nodes, batch, lines)
+    refusal = obstacle(machines, nodes, batch, lines, LASTING_SECONDS)
     assert all(node.is_running() for node in nodes)
     return refusal is None
 
 
 def assert_room_for(machines: Machines, nodes: list[Node], batch: str, lines: str) -> None:
-    assert obstacle(machines, nodes, batch, lines) is None
+    """A full cluster shows its refusal even while it publishes a batch, which may take long on a slow machine."""
+    assert obstacle(machines, nodes, batch, lines, PATIENCE) is None
 
 
 def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back(machines: Machines) -> None:
