@@ -115,6 +115,7 @@ But the seeds are no more, so the default policy gets about 133 of `Random`'s 40
 | `test_overload_is_refused_and_passes` | The memory limit fell from 600 to 130 MB, with the same flood. | A refusal because rounds fall behind on nodes with ample memory. Its bound on memory is tighter. |
 | `test_a_log_that_was_read_behind_another_writers_is_not_sent_again` | This expected failure gave way to a test that waits between the writers. | That [writers with no gap can still count twice](bugs/replay_into_pipe_counts_twice.md). The manual says without exception that each writer's output is a log of its own. |
 | `test_a_refusal_under_a_writer_ends_the_follower` | The edited log now runs to row 41, past the 40 that were sent. It ended at 30. | A refusal, in a pipe, of an edited copy that is shorter than the sent log. |
+| Four more expected failures of `ingest` | They were deleted: a piece of a sent log by itself, an unmarked copy within a file, a lone bare row of Zeek, and a row commented out at a word. | That these readings stay as they are. The manual now lists the first two as limits. |
 | The checker's `one_content_per_id` | A 409 is excused for a batch with a cursor once its successor may be stored. | Nothing for the old loads, which have no cursors. |
 | The checker's `outside_window_is_true` | Its lower bound also looks one version further. | Nothing while windows only advance, which has its own check. |
 
@@ -124,7 +125,7 @@ But the seeds are no more, so the default policy gets about 133 of `Random`'s 40
 - `LateScans.AreEventsThoughAttempts…` has the same loop in another form. `Restarts.AKilledProcess…` has a tighter limit and one more case.
 - The test of an unpinned version was an expected failure. `test_rows_outlive_both_of_their_holders` tries again after a 410, but fails if a node logs lost rows.
 - `Census.ReadsOnlyAFewPages…` is no fault test. Its bound is a fiftieth of a full read, so its 400,000 new entries raised that bound in bytes.
-- The test of a full list of findings moved to `test_events.py`.
+- The test of a full list of findings moved to `test_events.py`. Those of logs that earlier releases sent gave way to `test_ingest_upgrade.py`, which was not compared case by case.
 - The storms of `test_partitions.py` keep their limits and episodes. All now run with three zones and a history, so none has a cluster without zones.
 - `test_a_full_cluster_publishes_after_losing_two_of_five` begins with larger batches, and still fills the cluster until it refuses.
 
@@ -135,4 +136,4 @@ But the seeds are no more, so the default policy gets about 133 of `Random`'s 40
 - `test_findings_go_on_through_an_upgrade…` changes the known-good list with single requests, one of them soon after a restart of all nodes. A 503 fails it.
 - `Sender.DropsItsConnection…` waits with no deadline, so a regression would hang it and not fail it.
 
-Not read: the changes to `finding_rules.py` and the tests of the rules, console, clients, exporters and formats, seven files of `ingest` tests, and most files that are new since 0.5.0.
+Not read: the changes to `finding_rules.py` and its tests, the additions to the tests of the console, clients, connections and formats, and most files that are new since 0.5.0.
