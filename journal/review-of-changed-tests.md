@@ -95,7 +95,7 @@ The 115 cases of ten new or much changed files passed once with three workers on
 
 ## Before 0.6.0
 
-A model that had written none of these changes read every change to an existing test from c23b973b to 164e4a21. It then read `tests/promises` and most Python fault tests against 92d3f4f.
+A model that had written none of these changes read every change to an existing test from c23b973b to 67bc4f62. It then read `tests/promises` and most Python fault tests against 92d3f4f.
 It ran none of them, and changed none.
 
 ### Looser since c23b973b
@@ -104,6 +104,8 @@ It ran none of them, and changed none.
 |---|---|---|---|
 | `DeferredPeriods.GiveNoWrongAnswerThroughTwoFailures` (5e736a40) | It counts restores from before the second failure, and not from the version after it. | That this version came out while old periods were deferred, which is the state that its queries are meant to meet. A cluster that always restores first now passes. | A closed gate does allow that order. So demand the old order unless the gate was closed, and in at least one case. |
 | All of `test_sealed.py` (34f69f43) | The shared load sends one hour after another. | Crashes, damage and an upgrade after batches have raced the sealing of their hour. The first test still sends late rows after the sealing. | Only `test_a_planned_stop_sends_no_sealed_cells` was wrong. The other two could keep the old load. |
+| `assert_room_for`, in two restart tests of `test_memory_budgets.py` (6c19b22d) | A refusal for memory may last 120 s, where it had 10. | That batches are taken soon after a restart. A cluster that refuses each for 100 s now passes. | Only the wait for the version raced. Keep 10 s until the batch gets its 200, and allow 120 s after that. |
+| `test_overload_is_refused_and_passes` (6c19b22d) | The limit fell from 130 to 110 MB, and the rank rose from 32 to 64. | Nothing more than in the next table. The load is harsher, and the refusal easier to get. | Add a case with ample memory whose rounds are held up. |
 
 `Plan` (6d743490) now gives two thirds of the seeds a policy under which changes wait for flushes. That reaches new code, and no check changed.
 But the seeds are no more, so the default policy gets about 133 of `Random`'s 400. No mark demands a flush either. Scenarios on `calm_plan` are untouched.
@@ -112,7 +114,7 @@ But the seeds are no more, so the default policy gets about 133 of `Random`'s 40
 
 | Test | Change | What it no longer shows |
 |---|---|---|
-| `test_overload_is_refused_and_passes` | The memory limit fell from 600 to 130 MB, with the same flood. | A refusal because rounds fall behind on nodes with ample memory. Its bound on memory is tighter. |
+| `test_overload_is_refused_and_passes` | The memory limit fell from 600 to 110 MB, with the same flood. | A refusal because rounds fall behind on nodes with ample memory. Its bound on memory is tighter. |
 | `test_a_log_that_was_read_behind_another_writers_is_not_sent_again` | This expected failure gave way to a test that waits between the writers. | That [writers with no gap can still count twice](bugs/replay_into_pipe_counts_twice.md). The manual says without exception that each writer's output is a log of its own. |
 | `test_a_refusal_under_a_writer_ends_the_follower` | The edited log now runs to row 41, past the 40 that were sent. It ended at 30. | A refusal, in a pipe, of an edited copy that is shorter than the sent log. |
 | Four more expected failures of `ingest` | They were deleted: a piece of a sent log by itself, an unmarked copy within a file, a lone bare row of Zeek, and a row commented out at a word. | That these readings stay as they are. The manual now lists the first two as limits. |
