@@ -14,7 +14,7 @@ struct Run {
         catalog(destination, plan.sensor),
         neighbours(plan.options),
         series(plan.options, neighbours),
-        traffic(destination, plan.jobs) {}
+        traffic(destination, plan.jobs, plan.pipelined_batches) {}
 
   const Plan& plan;
   Report& report;
