@@ -59,3 +59,8 @@ The model log still holds up a version, because a restart of all must find its r
 
 - Writers could send their forecast with each stripe, which would save 2 hops.
 - A patch of the rows is still computed three times: for the log, the backup and the fragments.
+
+## Staging early and agreement
+
+`spec/` models only the control log, and staging early leaves that alone. A version is still published by one committed record, and only if its attempt, its number and its last stripe are current.
+The root still asks for that only once it has every worker's tally, which each sends after its rows are staged. What a worker may lack then is the summary, which can be recomputed, and on which no acknowledgement rests.

@@ -148,3 +148,36 @@ and leaves after 1.5 s without an answer. The Python client does not.
 - **With 129 of 261 nodes cut off there was no version for 32.6 s.** The files took 13.0 s of that and the log 7.7, for only 265M cells. We suspect that each small read of a file then decodes from over a hundred holders. We did not trace it.
 - A failure ends a running refresh, and a returning node waits for one that moves the window. That was 78 s in one run.
 - **A rolling upgrade from 0.5.0 still refreshes the model.** That release has no message that gives the gate's books, and without them nothing bounds a refit's lead.
+
+## A deaf machine
+
+On 63 machines a leader that was cut off cost 12.3 s. By the logs, about 0.9 s of that was the oldest batch's age, 1.7 the election, 1.1 the new leader's wait, 7.7 the rebuilding and 0.8 the first round.
+`bench/failover.py` had hidden the senders' part, since it sent only to survivors. It now sends to all, and can cut nodes off. A trace of each batch then showed two more costs:
+
+- A node that is cut off from its peers still answers `/healthz`. It held each batch for 5 s, and senders came back to it 2 s later, for as long as the cut lasted.
+- A sender kept its connection to a node that another had found silent, and waited 2.5 s again.
+
+| Option for detection | Outcome |
+|---|---|
+| A shorter limit for every silence | Rejected on paper. Busy processes pause for a second |
+| A limit that follows the pauses seen lately | Rejected on paper. The first long pause after a calm minute would cost a recovery |
+| **Ask the kernel** | Kept. It acknowledges packets for a busy or paused process. A machine that owes an acknowledgement past a timeout, and has given none on any lane, is *deaf* |
+
+Nodes report the deaf, and the leader leaves out after 1 s one that a majority reports. Followers give up on a deaf leader after a fixed silence, since a canvass that the others still refuse would cost a whole timeout.
+A node to which a majority is deaf answers 503 at once, until it hears one of them. A sender probes after 0.5 s, gives a connection 0.7 s, and shares the verdict with the others.
+
+    bench/failover.py --nodes 9 --threads 1 --preload 24000000 --hour-entries 4000000 --rate 100000 --seconds 15 cut:1:leader cut:1 freeze:1:leader
+
+| Seconds, on 4 busy cores | New attempt, before | After, two runs | Worst freshness, before | After |
+|---|---|---|---|---|
+| The leader is cut off | 2.14 | 1.22, 1.11 | 5.8 | 4.6, 3.5 |
+| A follower is cut off | 2.14 | 1.06, 1.12 | 6.4 | 5.8, 3.7 |
+| The leader is paused | 2.10 | 2.06, 2.05 | 4.1 | 6.4, 6.2 |
+
+Freshness is noisy here: two earlier pauses of the old build's leader gave 3.8 and 6.1 s. The slow runs had 1.4 to 3 s between the rebuilding and the version, probably at the gate of so small a tensor.
+Before, batches waited over 5 s for their acknowledgements throughout a cut. In the one run that we traced afterwards, none waited 2 s. The changes were not timed apart.
+
+**The price** is that a break of 1 to 2 s in a machine's network, or a stall of a whole virtual machine, now costs a recovery. A paused process still takes 2 s and 8 ms a node, and so does any silence from 257 nodes on.
+A read that is under way at the silent node still waits for its reader's timeout.
+
+The rule of agreement is unchanged. These changes move only the moment at which a node stands, which `spec/` leaves free.

@@ -135,3 +135,28 @@ The first two have a limit near 15 and 35 ns, at 10 GB/s for each pass over an e
 
 A log has one batch of at most a million rows in flight, so its rate is one such batch for each upload, stripe and admission in turn. For 3M rows/s those must overlap: a batch would name the cursor of one
 that is not yet admitted, its node would store it at once, and offer it only after that one. The ledger already refuses a batch whose cursor is wrong. It was not built. Nine new nodes of one thread took 15M rows of CSV at 0.61M a second, under a load average of 130, and the pipe used 0.58 us a row.
+
+It was built later, as `pipelined=true`.
+
+| Option | Outcome |
+|---|---|
+| Larger batches | Rejected on paper. One thread of one node decodes and deals out each, so its time grows with it |
+| Offer a batch once the one before is admitted | Rejected on paper. That is still one batch a version |
+| Send all to one node, which offers them in order | Rejected on paper. Its link would carry every row three times |
+| **Any node stores an early batch, and the leader holds its offer** | Kept. One record then admits a whole run of them, under the ledger's old rule |
+
+- The ledger keeps only a producer's last batch. So each node remembers the last 4,096 that it applied, to acknowledge the others. If it has forgotten, the sender finds a later batch's cursor.
+- An early batch is tried once. After any failure it waits for the one before, and goes the usual way. That also covers a split, which shifts all later seqs.
+- Early batches could fill a queue, and keep out the one that they wait for. So they leave room, and never count against it alone.
+- Only a lone log that fills a whole batch while one is in flight becomes a pipeline, of 16 batches of 262,144 rows.
+
+| One run each, on 4 cores of a machine with a load of over 100 | Before | After |
+|---|---|---|
+| 20M rows of CSV to a stand-in that answers after 0.8 s (`bench/ingest_pipe.py`) | 0.92M rows/s | 1.93M |
+| 10M rows into three new nodes of rank 2, on the same cores | 7.3 s | 8.6 s |
+| Into one | 8.3 s | 7.5 s |
+| Into three, whose leader is killed | 20.9 s | 19.4 s |
+| The sender's peak memory in those | 360 to 390 MB | 440 to 760 MB |
+
+All gave the same cells and digest, as did a run with the leader paused. So it gains where acknowledgements are the limit, and nothing where cores are. **Nine machines were not tried, and 3M rows/s is not shown.**
+The sender's profile is flat. About a third of it is on the one thread that hashes and orders the records, which should be the next limit.

@@ -334,3 +334,6 @@ The likely cause is that clients tried nodes in the list's order, so that each o
 | 32.6 | A version, with no refresh before it |
 
 Two of three targets were missed, so we did not go on to 1,000 nodes.
+
+That traced run had three full refreshes in 100 s, since it added 15% to so small a tensor, and a survey of 12 to 14 s beside two of them or the save. We changed nothing for that p99 afterwards.
+A signed model still takes two sums in a round.
