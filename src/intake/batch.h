@@ -17,7 +17,6 @@ struct Batch {
   wire::Added<std::optional<ledger::CursorMove>> move;
   wire::Added<tensor::Times> times;    // No entry lies outside them.
   wire::Added<uint64_t> known_labels;  // About how many of `labels` the cluster has already.
-  wire::Added<bool> is_pipelined;      // It may come before the batch whose cursor it follows.
 
   uint64_t new_labels() const { return labels.value - std::min(known_labels.value, labels.value); }
 };

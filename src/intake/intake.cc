@@ -17,7 +17,6 @@ constexpr const char* kQueueIsFull = "batches arrive faster than they are publis
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
 constexpr Duration kDoubtAfter = 1s;
-constexpr Duration kRoomPoll = 20ms;
 constexpr size_t kQueueBatches = 4096;
 
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
@@ -38,10 +37,6 @@ Error no_memory(NodeId node) {
   return Error(Code::kBusy, "node {} has no memory for more batches now", node);
 }
 
-Error not_its_turn() {
-  return Error(Code::kUnavailable, "the batches before this one are not admitted yet");
-}
-
 Error only_smaller_batches(NodeId node) {
   return Error(Code::kBusy, "node {} has {} now", node, kOnlySmallerBatches);
 }
@@ -57,7 +52,7 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 }
 
 Admission Intake::put(Batch batch) {
-  const Request request(batch);
+  const Request request{batch.stub, batch.move.value};
   if (const auto admission = outcome(request)) return *admission;
   if (!writer_.find(batch.stub.id) && room_.never_fits(batch)) {
     return refuse(request, Error(Code::kTooLarge,
@@ -93,13 +88,11 @@ void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
 
 // Applied records are committed, so even a node that lags can answer for the batches that it knows.
 std::optional<Admission> Intake::outcome(const Request& request) const {
-  const auto& [stub, move, is_pipelined] = request;
+  const auto& [stub, move] = request;
   if (!is_admitted(stub)) return std::nullopt;
-  const std::optional<Admission> recent =
-      is_pipelined && move ? ledger_.recent_moves().find(stub.id, move->cursor) : std::nullopt;
-  const std::optional<Admission> admission = recent ? recent : ledger_.producers().find(stub.id);
+  const std::optional<Admission> admission = ledger_.producers().find(stub.id);
   const std::optional<ledger::Cursor> cursor = ledger_.state().cursors.find(stub.id.producer);
-  const bool moves_alike = recent || (cursor ? move && move->cursor == cursor->value : !move);
+  const bool moves_alike = cursor ? move && move->cursor == cursor->value : !move;
   if (admission && moves_alike && admission->digest == stub.digest &&
       admission->entries == stub.entries && !admission->rows.differ_from(stub.rows)) {
     return admission;
@@ -112,14 +105,7 @@ std::optional<Admission> Intake::outcome(const Request& request) const {
               ledger_.state().batches.admitted.at(stub.id.producer).back().second + 1);
 }
 
-bool Intake::is_early(const Request& request) const {
-  const uint64_t missing =
-      request.is_pipelined ? ledger_.producers().missing_before(request.stub.id) : 0;
-  return missing > 0 && missing <= kPolicy.most_missing_batches;
-}
-
 std::optional<Error> Intake::objection(const Request& request) const {
-  if (is_early(request)) return std::nullopt;
   return ledger_.producers().objection(request.stub.id, request.move);
 }
 
@@ -131,16 +117,12 @@ bool Intake::cluster_refuses_all() const {
   return ledger::refuses_all(ledger_.state().backlog.refusing);
 }
 
-bool Intake::would_overflow(uint64_t entries) const {
+bool Intake::has_room_in_queue(uint64_t entries) const {
   const bool few_write = rpc_.topology().is_sparse(ledger_.state().work.workers->size());
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
-  return writer_.waiting_batches() >= kQueueBatches ||
-         (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
-}
-
-// The batch that early ones wait for may be far larger than they are.
-bool Intake::has_room_in_queue(uint64_t entries) const {
-  return !would_overflow(entries) || writer_.has_only_early_batches();
+  const bool full = writer_.waiting_batches() >= kQueueBatches ||
+                    (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
+  return writer_.waiting_batches() == 0 || !full;
 }
 
 bool Intake::fits_in_memory(const Batch& batch) {
@@ -209,7 +191,7 @@ NodeId Intake::choose_writer(const Batch& batch) const {
 
 Admission Intake::forward(Batch batch) {
   const Deposit deposit{std::move(batch)};
-  const Request request(deposit.batch);
+  const Request request{deposit.batch.stub, deposit.batch.move.value};
   const ledger::BatchStub& stub = request.stub;
   const Time deadline = rpc_.env().now() + kPatience;
   for (bool is_first = true;; is_first = false) {
@@ -238,25 +220,6 @@ bool Intake::is_admitted(const ledger::BatchStub& stub) const {
   return ledger_.producers().has(stub.id);
 }
 
-// An early batch is stored at once only where that leaves room for those that it must follow.
-void Intake::wait_for_turn(const Batch& batch) {
-  const Request request(batch);
-  const uint64_t entries = batch.stub.entries;
-  const auto leaves_room = [&] {
-    const uint64_t ahead = ledger_.producers().missing_before(batch.stub.id) * entries;
-    return 2 * ahead <= queue_entries_ * ledger_.state().work.workers->size() &&
-           !would_overflow(2 * entries) && !cluster_refuses_all() && room_.fits(batch) &&
-           !room_.most_ahead_of(batch);
-  };
-  Env& env = rpc_.env();
-  for (const Time deadline = env.now() + kPolicy.wait_for_turn;
-       is_early(request) && !leaves_room();) {
-    if (env.now() >= deadline) throw not_its_turn();
-    ledger_.refuse_if_cut_off();
-    ledger_.wait_until(env.now() + kRoomPoll, [&] { return !is_early(request); });
-  }
-}
-
 void Intake::wait_for_queue(const Batch& batch) {
   const uint64_t entries = batch.stub.entries;
   if (batches_in_line_ >= kPolicy.least_batches_in_line &&
@@ -283,7 +246,7 @@ std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
 }
 
 Admission Intake::write_here(Batch batch) {
-  const Request request(batch);
+  const Request request{batch.stub, batch.move.value};
   const ledger::BatchStub& stub = request.stub;
   const auto led = [&] {
     return ledger_.consensus().leader() && ledger_.state().work.attempt != 0;
@@ -291,8 +254,6 @@ Admission Intake::write_here(Batch batch) {
   if (!ledger_.wait_until(rpc_.env().now() + kLeaderlessPatience, led)) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
-
-  if (request.is_pipelined) wait_for_turn(batch);
 
   // This node may lag behind the cursor that the client has read. Any later objection is final.
   if (objection(request)) ledger_.confirm();
@@ -328,7 +289,6 @@ Admission Intake::write_here(Batch batch) {
   }
   if (const auto admission = outcome(request)) return *admission;
   insist_on_no_objection(request);
-  if (is_early(request)) throw not_its_turn();
   if (!ticket->failure) {
     ledger_.refuse_if_cut_off();
     const std::string& cause = ledger_.state().backlog.refusing;

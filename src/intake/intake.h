@@ -40,26 +40,19 @@ class Intake {
   struct Request {
     ledger::BatchStub stub;
     std::optional<ledger::CursorMove> move;
-    bool is_pipelined = false;
-
-    explicit Request(const Batch& batch)
-        : stub(batch.stub), move(batch.move.value), is_pipelined(batch.is_pipelined.value) {}
   };
 
   bool is_admitted(const ledger::BatchStub& stub) const;
   std::optional<ledger::Admission> outcome(const Request& request) const;
-  bool is_early(const Request& request) const;
   std::optional<Error> objection(const Request& request) const;
   void insist_on_no_objection(const Request& request) const;
   bool cluster_refuses_all() const;
-  bool would_overflow(uint64_t entries) const;
   bool has_room_in_queue(uint64_t entries) const;
   bool fits_in_memory(const Batch& batch);
   void note_lack_of_room(bool for_large_batch);
   std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
-  void wait_for_turn(const Batch& batch);
   void wait_for_queue(const Batch& batch);
   std::optional<uint64_t> must_claim(const Batch& batch);
   ledger::Admission write_here(Batch batch);

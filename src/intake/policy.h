@@ -15,11 +15,6 @@ struct Policy {
   uint64_t queues_in_line = 4;
   size_t least_batches_in_line = 16;
 
-  // A pipelined batch waits this long for those before it, first to be stored and then to be
-  // admitted. At most so many of them may be missing.
-  Duration wait_for_turn = 10s;
-  uint64_t most_missing_batches = 64;
-
   // By how much of its cells a full cluster may grow in order to move its window.
   double reserve_share = 0.05;
 

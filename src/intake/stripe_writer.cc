@@ -6,7 +6,6 @@
 
 #include "cluster/ledger/messages.h"
 #include "cluster/ledger/refusals.h"
-#include "intake/policy.h"
 #include "intake/stripe_format.h"
 
 namespace tidecp::intake {
@@ -44,12 +43,6 @@ std::shared_ptr<const StripeWriter::Ticket> StripeWriter::find(const ledger::Bat
   return ticket == waiting_.end() ? nullptr : ticket->second;
 }
 
-bool StripeWriter::has_only_early_batches() const {
-  return std::ranges::all_of(waiting_, [this](const auto& it) {
-    return it.second->batch.is_pipelined.value && ledger_.producers().missing_before(it.first) > 0;
-  });
-}
-
 std::shared_ptr<const Bytes> StripeWriter::cached(fragments::ObjectId stripe) const {
   const auto bytes = cache_.find(stripe);
   return bytes == cache_.end() ? nullptr : bytes->second;
@@ -64,10 +57,6 @@ void StripeWriter::pack_forever() {
     Tickets tickets;
     for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes;
          unpacked_.pop_front()) {
-      // A pipelined batch may have to wait for its turn, and must hold up no other.
-      if (!tickets.empty() &&
-          (tickets.back()->batch.is_pipelined.value || unpacked_.front()->batch.is_pipelined.value))
-        break;
       bytes += unpacked_.front()->batch.entries.size();
       tickets.push_back(unpacked_.front());
     }
@@ -126,10 +115,12 @@ void StripeWriter::carry(const Tickets& tickets) {
   auto bytes = std::make_shared<const Bytes>(unlocked(env_, [&] { return pack_stripe(parts); }));
   for (const auto& ticket : tickets) Bytes().swap(ticket->batch.entries);
 
-  const auto decided = [&, packed_at = env_.now()] {
-    return std::ranges::all_of(tickets,
-                               [&](const auto& it) { return is_decided(it->batch, packed_at); });
+  const auto is_decided = [&](const auto& ticket) {
+    const Batch& batch = ticket->batch;
+    return ledger_.producers().has(batch.stub.id) ||
+           ledger_.producers().objection(batch.stub.id, batch.move.value);
   };
+  const auto decided = [&] { return std::ranges::all_of(tickets, is_decided); };
   const auto may_use_headroom = [](const auto& ticket) { return ticket->may_use_headroom; };
   const auto patience = std::ranges::all_of(tickets, may_use_headroom)
                             ? fragments::Patience::kThorough
@@ -163,14 +154,6 @@ void StripeWriter::carry(const Tickets& tickets) {
     });
     cache_.erase(receipt.id);
   }
-}
-
-bool StripeWriter::is_decided(const Batch& batch, Time packed_at) const {
-  const ledger::Producers producers = ledger_.producers();
-  if (batch.is_pipelined.value && producers.missing_before(batch.stub.id) > 0) {
-    return env_.now() > packed_at + kPolicy.wait_for_turn;
-  }
-  return producers.has(batch.stub.id) || producers.objection(batch.stub.id, batch.move.value);
 }
 
 fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience patience) {

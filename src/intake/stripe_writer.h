@@ -32,9 +32,6 @@ class StripeWriter {
   size_t waiting_batches() const { return waiting_.size(); }
   uint64_t waiting_entries() const { return waiting_entries_; }
 
-  // Whether each waiting batch, if there is any, waits for an earlier one of its pipeline.
-  bool has_only_early_batches() const;
-
   // Waits for batches to leave the queue until `ready()` holds.
   void wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
     wake_->wait_until(deadline, ready);
@@ -55,7 +52,6 @@ class StripeWriter {
   void linger(double expansion);
   void shed(double expansion);
   void carry(const Tickets& tickets);
-  bool is_decided(const Batch& batch, Time packed_at) const;
   fragments::Receipt write(const Bytes& bytes, fragments::Patience patience);
   void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);

@@ -19,8 +19,7 @@ void BatchService::check_memory(const std::string& producer, uint64_t seq, size_
 
 serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t seq,
                                          tensor::Entries entries,
-                                         std::optional<ledger::CursorMove> move, bool is_pipelined,
-                                         Packed packed) {
+                                         std::optional<ledger::CursorMove> move, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     if (move) {
@@ -39,7 +38,6 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
   intake::Batch made = intake::make_batch({producer, seq}, std::move(move), std::move(entries),
                                           times, horizon, &sample);
   made.stub.rows.digest = rows_digest;
-  made.is_pipelined = {is_pipelined};
   packed(made.entries.size());
   return locked(env_, [&]() LOCKED {
     readiness_.await_intake();

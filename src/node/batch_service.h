@@ -23,17 +23,15 @@ class BatchService final : public serve::BatchService {
 
   void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                             std::optional<ledger::CursorMove> move, bool is_pipelined,
-                             Packed packed) override;
+                             std::optional<ledger::CursorMove> move, Packed packed) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
   std::vector<std::string> producers(const std::string& prefix) override;
   ledger::CursorPage cursors(const ledger::CursorQuery& query) override;
 
   // For callers that keep no account of memory.
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                             std::optional<ledger::CursorMove> move = std::nullopt,
-                             bool is_pipelined = false) {
-    return put(producer, seq, std::move(entries), std::move(move), is_pipelined, [](size_t) {});
+                             std::optional<ledger::CursorMove> move = std::nullopt) {
+    return put(producer, seq, std::move(entries), std::move(move), [](size_t) {});
   }
 
  private:

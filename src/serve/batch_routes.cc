@@ -55,7 +55,7 @@ std::optional<ledger::CursorMove> move_of(const Call& call) {
                               .time = call.integer("time", 0, kLastTime).value_or(0),
                               .keep = call.flag("keep")};
   }
-  for (const char* argument : {"previous", "time", "keep", "epoch", "pipelined"}) {
+  for (const char* argument : {"previous", "time", "keep", "epoch"}) {
     if (call.text(argument)) throw Error(Code::kInvalid, "{} goes only with cursor", argument);
   }
   return std::nullopt;
@@ -102,12 +102,11 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
   std::optional<ledger::CursorMove> move = move_of(call);
-  const bool is_pipelined = call.flag("pipelined");
   insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack = services.batches.put(
       producer, seq, read_entries(services, call, memory.capacity(), entry_memory), std::move(move),
-      is_pipelined, [&](size_t bytes) { entry_memory.settle(bytes); });
+      [&](size_t bytes) { entry_memory.settle(bytes); });
   if (ack.entries > 0) sensors.note(producer, call.text("site").value_or(""), time(nullptr));
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
@@ -175,7 +174,7 @@ Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_byt
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}",
-       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}, {"pipelined"}}),
+       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
        Audience::kCollector,
        [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
        Work::kBatch, std::bind_front(check_memory, services)},

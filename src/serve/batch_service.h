@@ -33,11 +33,10 @@ class BatchService {
   virtual void check_memory(const std::string& producer, uint64_t seq, size_t held,
                             size_t total) = 0;
 
-  // The times are as they were sent, not yet binned. A pipelined batch waits for those before it.
+  // The times are as they were sent, not yet binned.
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                              std::optional<ledger::CursorMove> move, bool is_pipelined,
-                              Packed packed) = 0;
+                              std::optional<ledger::CursorMove> move, Packed packed) = 0;
 
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;

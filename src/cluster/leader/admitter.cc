@@ -8,7 +8,6 @@ namespace tidecp::leader {
 namespace {
 
 constexpr size_t kMostOffers = 16'384;
-constexpr size_t kMostEarlyOffers = 256;
 constexpr size_t kMostBatchesInRecord = 8192;
 
 // While lost tiles are rebuilt, batches are still acknowledged, up to this many versions' worth.
@@ -18,11 +17,6 @@ uint64_t entries_of(const ledger::Offer& offer) {
   uint64_t entries = 0;
   for (const ledger::BatchStub& batch : offer.batches) entries += batch.entries;
   return entries;
-}
-
-ledger::BatchId batch_before(const ledger::Offer& offer) {
-  const auto& [producer, seq] = offer.batches.front().id;
-  return {producer, seq - 1};
 }
 
 }  // namespace
@@ -35,8 +29,14 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
       round_entries_(round_entries),
       freshness_(freshness),
       wake_(env_.make_signal()) {
-  rpc.on<ledger::PleaseAdmit>(
-      [this](NodeId, ledger::PleaseAdmit request) { take(std::move(request.offer)); });
+  rpc.on<ledger::PleaseAdmit>([this](NodeId, ledger::PleaseAdmit request) {
+    if (offers_.size() >= kMostOffers || !offered_.insert(request.offer.receipt.id).second) return;
+    offered_entries_ += entries_of(request.offer);
+    offers_.push_back(std::move(request.offer));
+    pace_.note_offer(env_.now());
+    // While it rests, one more offer can only make it rest longer.
+    if (!resting_ || offered_entries_ >= version_entries()) wake_->notify();
+  });
   rpc.on<ledger::PleasePublish>([this](NodeId, ledger::PleasePublish request) {
     if (!ledger_.state().accepts(request.publication)) return;
     publication_ = std::move(request.publication);
@@ -46,33 +46,6 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
     more_ = request;
     wake_->notify();
   });
-}
-
-// The ledger takes the batches of a pipeline only in order, so an early one waits for its turn.
-// Writers repeat their offers, and any may therefore be dropped.
-void Admitter::take(ledger::Offer offer) {
-  if (is_early(offer)) {
-    if (early_.size() >= kMostEarlyOffers) early_.clear();
-    early_[batch_before(offer)] = offer;
-    return;
-  }
-  if (offers_.size() >= kMostOffers || !offered_.insert(offer.receipt.id).second) return;
-  offered_entries_ += entries_of(offer);
-  const ledger::Offer& taken = offers_.emplace_back(std::move(offer));
-  pace_.note_offer(env_.now());
-  // While it rests, one more offer can only make it rest longer.
-  if (!resting_ || offered_entries_ >= version_entries()) wake_->notify();
-  for (const auto& [place, move] : taken.moves.value) {
-    const ledger::BatchId& id = *offered_moves_.insert(taken.batches.at(place).id).first;
-    if (auto next = early_.extract(id)) take(std::move(next.mapped()));
-  }
-}
-
-// A pipelined batch has a stripe of its own.
-bool Admitter::is_early(const ledger::Offer& offer) const {
-  return offer.batches.size() == 1 && !offer.moves.value.empty() &&
-         ledger_.producers().missing_before(offer.batches.front().id) > 0 &&
-         !offered_moves_.contains(batch_before(offer));
 }
 
 void Admitter::start() {
@@ -98,11 +71,7 @@ void Admitter::advance_forever() {
     } catch (const Error& error) {
       spdlog::debug("could not advance: {}", error.what());  // The senders will ask again.
     }
-    for (const ledger::Offer& offer : advance.admit) {
-      offered_.erase(offer.receipt.id);
-      for (const auto& [place, move] : offer.moves.value)
-        offered_moves_.erase(offer.batches[place].id);
-    }
+    for (const ledger::Offer& offer : advance.admit) offered_.erase(offer.receipt.id);
   }
 }
 

@@ -20,8 +20,6 @@ class Admitter {
   void start();
 
  private:
-  void take(ledger::Offer offer);
-  bool is_early(const ledger::Offer& offer) const;
   void advance_forever();
   ledger::Advance compose();
   bool may_admit(bool publishing) const;
@@ -41,8 +39,6 @@ class Admitter {
   ledger::PleaseAdmitMore more_;
   std::deque<ledger::Offer> offers_;
   std::set<fragments::ObjectId> offered_;
-  std::set<ledger::BatchId> offered_moves_;         // Their batches that have cursors.
-  std::map<ledger::BatchId, ledger::Offer> early_;  // By the batch that each must follow.
   uint64_t offered_entries_ = 0;
   Pace pace_;
   bool resting_ = false;  // Offers wait only for the pace.

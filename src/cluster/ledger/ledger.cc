@@ -192,8 +192,6 @@ T Ledger::decode_or_die(T (*decode)(BytesView), BytesView bytes) {
 void Ledger::apply(uint64_t index, BytesView bytes) {
   const auto record = decode_or_die(decode_record, bytes);
   const Version before = state_.latest_version();
-  const StripeNumber last_stripe = state_.catalog.last();
-  const Version awaited = state_.next_version();
   state_.apply(index, record);
   const Flaw flaw = state_.flaw();
   check(flaw.empty(), flaw);
@@ -214,7 +212,6 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
   }
   if (const auto* unpin = std::get_if<Unpin>(&record)) pinned_until_.erase(unpin->name);
   if (const auto* advance = std::get_if<Advance>(&record)) {
-    recent_moves_.note(state_, *advance, last_stripe);
     for (const Version version : advance->expire) {
       if (!state_.versions.retained.contains(version)) times_.erase(version);
     }
@@ -222,8 +219,6 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
       std::erase_if(pinned_until_,
                     [&](const auto& pin) { return !state_.versions.pins.contains(pin.first); });
     }
-  } else if (state_.next_version() != awaited) {
-    recent_moves_ = {};  // Some of them name the version that is now skipped.
   }
 }
 
@@ -253,7 +248,6 @@ std::function<Bytes()> Ledger::snapshot() {
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
   state_ = decode_or_die(decode_snapshot, snapshot);
   snapshot_bytes_ = snapshot.size();
-  recent_moves_ = {};
   for (const NodeId member : std::views::keys(state_.roster.members)) show_last_boot(member);
   times_.clear();
   for (const Version version : std::views::keys(state_.versions.retained)) {

@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "cluster/ledger/producers.h"
-#include "cluster/ledger/recent_moves.h"
 #include "consensus/consensus.h"
 
 namespace tidecp::ledger {
@@ -75,8 +74,6 @@ class Ledger : private consensus::StateMachine {
     }
   }
 
-  const RecentMoves& recent_moves() const { return recent_moves_; }
-
   // Where to write an object now.
   fragments::Targets targets() const;
 
@@ -115,7 +112,6 @@ class Ledger : private consensus::StateMachine {
   net::Rpc& rpc_;
   Env& env_;
   State state_;
-  RecentMoves recent_moves_;
   std::atomic<size_t> snapshot_bytes_ = 0;  // Of the last one.
   bool in_touch_ = true;
   mutable std::mutex shown_mutex_;

@@ -83,11 +83,6 @@ std::optional<Error> Producers::objection(const BatchId& id,
                id.producer);
 }
 
-uint64_t Producers::missing_before(const BatchId& id) const {
-  const std::optional<Cursor> cursor = cursors_.find(id.producer);
-  return cursor ? id.seq - std::min(id.seq, cursor->account.last + 1) : 0;
-}
-
 std::vector<Account> Producers::accounts(const std::string& producer) const {
   const std::optional<Cursor> cursor = cursors_.find(producer);
   return cursor ? std::vector{cursor->account} : plain_.accounts(producer);

@@ -22,9 +22,6 @@ class Producers {
   // Why a batch with an unused id cannot be admitted, with that move or with none.
   std::optional<Error> objection(const BatchId& id, const std::optional<CursorMove>& move) const;
 
-  // How many batches a producer with a cursor must have admitted before that one.
-  uint64_t missing_before(const BatchId& id) const;
-
   // Ascending. Old batches, and all of a producer with a cursor, are summed.
   std::vector<Account> accounts(const std::string& producer) const;
 

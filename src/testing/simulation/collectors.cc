@@ -1,6 +1,5 @@
 #include "testing/simulation/collectors.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 namespace tidecp::simulation {
@@ -11,15 +10,6 @@ constexpr uint64_t kLogs = 4;
 
 // Each start of a log has its own numbers, so that an id tells which start won.
 constexpr uint64_t kSeqsOfStart = 1'000'000;
-
-constexpr int kPipelinedBatches = 4;
-
-size_t row_of(const std::string& cursor) { return cursor.empty() ? 0 : std::stoull(cursor); }
-
-void note_ends(Log& log, uint64_t last_seq, const std::string& cursor) {
-  for (const auto end : absl::StrSplit(cursor, ','))
-    log.note_end(last_seq--, row_of(std::string(end)));
-}
 
 }  // namespace
 
@@ -42,59 +32,33 @@ bool Collectors::advance(const std::string& producer) {
   Log& log = logs_.at(producer);
   if (page.items.empty()) {
     if (!log.ends.empty()) cluster_.mark("a log was sent again after it was forgotten");
-    send_some({producer, page.first_seq + ++starts_ * kSeqsOfStart}, "");
+    send({producer, page.first_seq + ++starts_ * kSeqsOfStart}, 0);
     return false;
   }
-  const auto& [name, cursor, next_seq] = page.items[0];
-  note_ends(log, next_seq - 1, cursor);
-  if (row_of(cursor) == log.rows.size()) return true;
-  cluster_.plan().has_pipelines&& cluster_.random().chance(0.5)
-      ? send_pipeline({producer, next_seq}, cursor)
-      : send_some({producer, next_seq}, cursor);
+  const size_t end = std::stoull(page.items[0].cursor);
+  log.note_end(page.items[0].next_seq - 1, end);
+  if (end == log.rows.size()) return true;
+  send({producer, page.items[0].next_seq}, end);
   return false;
 }
 
-void Collectors::send_some(const ledger::BatchId& id, const std::string& previous) {
-  const size_t from = row_of(previous);
-  const size_t left = logs_.at(id.producer).rows.size() - from;
+void Collectors::send(const ledger::BatchId& id, size_t from) {
+  Log& log = logs_.at(id.producer);
+  const size_t left = log.rows.size() - from;
   const size_t end =
       from + (cluster_.random().chance(0.7) ? left : 1 + cluster_.random().below(left));
-  send(id, {std::to_string(end), previous}, /*is_pipelined=*/false);
-}
-
-void Collectors::send_pipeline(ledger::BatchId id, std::string previous) {
-  const size_t size = logs_.at(id.producer).rows.size();
-  int flying = 0;
-  for (; flying < kPipelinedBatches && row_of(previous) < size; ++flying, ++id.seq) {
-    const size_t from = row_of(previous);
-    std::string cursor = std::to_string(from + 1 + cluster_.random().below(size - from));
-    if (flying > 0) cursor += "," + previous;
-    const ledger::CursorMove move{cursor, std::exchange(previous, cursor)};
-    cluster_.world().spawn([this, id, move, &flying] {
-      cluster_.world().run_for(cluster_.random().between(0ms, 20ms));
-      send(id, move, /*is_pipelined=*/true);
-      --flying;
-    });
-  }
-  while (flying > 0) cluster_.world().run_for(10ms);
-}
-
-void Collectors::send(const ledger::BatchId& id, const ledger::CursorMove& move,
-                      bool is_pipelined) {
-  Log& log = logs_.at(id.producer);
-  const size_t end = row_of(move.cursor);
   tensor::Entries rows(flows::kFlowModes);
-  for (size_t row = row_of(move.previous); row < end; ++row)
-    rows.append(log.keys_of(row), log.rows.counts[row]);
+  for (size_t row = from; row < end; ++row) rows.append(log.keys_of(row), log.rows.counts[row]);
+  const ledger::CursorMove move{std::to_string(end), from == 0 ? "" : std::to_string(from)};
 
   Version version = 0;
   const auto error = cluster_.ask(cluster_.any_of(cluster_.members()), [&](node::Node& asked) {
-    version = asked.batches().put(id.producer, id.seq, rows, move, is_pipelined).version;
+    version = asked.batches().put(id.producer, id.seq, rows, move).version;
   });
   spdlog::trace("put {}/{} up to row {}: {}", id.producer, id.seq, end,
                 error ? error->what() : fmt::format("version {}", version));
   if (!error) {
-    note_ends(log, id.seq, move.cursor);
+    log.note_end(id.seq, end);
     log.acknowledged.emplace_back(id.seq, version);
   } else if (error->code() == Code::kConflict) {
     cluster_.mark("a collector lost a race");

@@ -6,8 +6,7 @@
 namespace tidecp::simulation {
 
 // Clients that keep no state of their own. They race to send a few growing logs by their cursors,
-// each of which is the number of rows that the cluster has. In a pipeline it also lists the ends of
-// the batches before, whose answers may be lost. They borrow the cluster and the logs.
+// each of which is the number of rows that the cluster has. They borrow the cluster and the logs.
 class Collectors {
  public:
   Collectors(Cluster& cluster, std::map<std::string, Log>& logs) : cluster_(cluster), logs_(logs) {}
@@ -20,9 +19,7 @@ class Collectors {
   bool advance(const std::string& producer);
 
  private:
-  void send_some(const ledger::BatchId& id, const std::string& previous);
-  void send_pipeline(ledger::BatchId id, std::string previous);
-  void send(const ledger::BatchId& id, const ledger::CursorMove& move, bool is_pipelined);
+  void send(const ledger::BatchId& id, size_t from);
 
   Cluster& cluster_;
   std::map<std::string, Log>& logs_;

@@ -27,37 +27,6 @@ TEST_F(Cursors, LogsThatExpireAndGrowAgainCountOnceWhileNodesCrash) {
   EXPECT_TRUE(cluster().marks().contains("a log was sent again after it was forgotten"));
 }
 
-TEST_F(Cursors, APipelineThatArrivesBackwardsIsAdmittedInOrderByOneVersion) {
-  found(3);
-  std::map<uint64_t, Version> versions;
-  const auto put = [&](uint64_t seq, const std::string& previous, bool is_pipelined) {
-    const auto error = cluster().ask(seq % 3, [&](node::Node& node) {
-      const ledger::CursorMove move{fmt::format("0-{}", seq), previous};
-      versions[seq] =
-          node.batches().put("log-0", seq, tensor::Entries(4), move, is_pipelined).version;
-    });
-    return error ? std::optional(error->code()) : std::nullopt;
-  };
-  EXPECT_FALSE(put(0, "", false));
-  EXPECT_EQ(put(2, "0-1", false), Code::kConflict);
-  EXPECT_EQ(put(1000, "0-999", true), Code::kConflict);
-  EXPECT_EQ(put(2, "0-1", true), Code::kUnavailable);
-
-  for (uint64_t seq = 6; seq > 0; --seq, world().run_for(300ms)) {
-    world().spawn([&, seq] {
-      EXPECT_EQ(put(seq, seq == 6 ? "other" : fmt::format("0-{}", seq - 1), true),
-                seq == 6 ? std::optional(Code::kConflict) : std::nullopt);
-      versions.try_emplace(seq);
-    });
-  }
-  ASSERT_TRUE(world().run_until([&] { return versions.size() == 7; }, 5s));
-  for (uint64_t seq = 2; seq < 6; ++seq) EXPECT_EQ(versions[seq], versions[1]);
-  EXPECT_FALSE(put(3, "0-2", true));
-  EXPECT_EQ(versions[3], versions[1]);
-  EXPECT_EQ(state().cursors.find("log-0").value().value, "0-5");
-  trial_.reset();  // The clients' history lacks these batches.
-}
-
 // A million producers take too long, so this node's book is filled by hand.
 TEST_F(Cursors, AClusterThatIsFullOfPlainProducersTakesThem) {
   found(1);

@@ -92,7 +92,6 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   if (random.chance(0.7)) options.engine.files = tiny_files();
   network.refusals = random.chance(0.5);
   collectors = one_of(random, {0, 0, 2});
-  has_pipelines = seed % 4 >= 2;
   zones = mix(seed + 1) % 4;
   options.row_coding.least_chain_bytes = one_of<uint64_t>(random, {0, 1 << 20});
   options.deliveries = {.file_bytes = one_of<uint64_t>(random, {500, 1 << 20}),

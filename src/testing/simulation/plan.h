@@ -21,11 +21,10 @@ struct Plan {
   Duration compute;
 
   int producers;
-  int collectors;              // They send logs by their cursors.
-  bool has_pipelines = false;  // Collectors sometimes send several batches at once.
-  Duration pause;              // Typical, between a client's requests.
-  double scan_chance;          // That a batch is a scan, large enough to split a tile.
-  double attack_chance = 0;    // That a batch has a port scan, which the surveys find.
+  int collectors;            // They send logs by their cursors.
+  Duration pause;            // Typical, between a client's requests.
+  double scan_chance;        // That a batch is a scan, large enough to split a tile.
+  double attack_chance = 0;  // That a batch has a port scan, which the surveys find.
   int fault_steps;
   double copy_rot_chance = 0;  // That a byte of some local copy of a sealed file rots, every 0.1 s.
 };

@@ -75,11 +75,9 @@ class ToCluster final : public Destination {
     if (settings_.keep && slot.cursor.empty()) query += "&keep=true";
     if (time) query += fmt::format("&time={}", *time);
     if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
-    if (slot.overlap != Overlap::kNone) query += "&pipelined=true";
-    const Duration patience = slot.overlap == Overlap::kEarlier ? 0s : settings_.patience;
     const tensor::Entries none(settings_.schema.modes());
     const client::Ack ack =
-        client::Sender(cluster_, {.patience = patience, .can_split = can_split})
+        client::Sender(cluster_, {.patience = settings_.patience, .can_split = can_split})
             .send(slot.producer, slot.next_seq, flows::kBinaryType,
                   flows::encode_binary(settings_.schema, entries.empty() ? none : entries), query);
     if (settings_.acknowledged) settings_.acknowledged();

@@ -11,20 +11,12 @@
 
 namespace tidecp::ingest {
 
-// Whether other batches of a log may be in flight beside one.
-enum class Overlap : uint8_t {
-  kNone,
-  kLater,    // Only later ones.
-  kEarlier,  // Also the one whose cursor it names. It is then tried only once.
-};
-
 // A producer that has a cursor, or is about to get one.
 struct Slot {
   std::string producer;
   std::string cursor;  // Empty if it has none yet.
   uint64_t next_seq = 0;
   std::string epoch;  // If it is not empty, the slot is taken only in that epoch.
-  Overlap overlap = Overlap::kNone;
 };
 
 // How many of a batch's entries lie outside each.

@@ -1,7 +1,4 @@
-#include <numeric>
-
 #include "tools/client/fake_node.h"
-#include "tools/ingest/outbox.h"
 #include "tools/ingest/testing.h"
 
 namespace tidecp::ingest {
@@ -75,80 +72,6 @@ TEST_F(RefusedIngest, APipeGoesOnIfTheBatchThatItSplitsWasAdmittedAfterAll) {
   EXPECT_TRUE(late.has_refused);
   EXPECT_EQ(late.all().size(), 300);
   close(ends[0]);
-}
-
-// Lets early batches wait for their turn, and holds the first of a pipeline until others follow it.
-class PipelineCluster final : public FakeCluster {
- public:
-  enum class Fault : uint8_t { kNone, kSplit, kLostAnswer, kRefusal, kOutage };
-  static constexpr uint64_t kFaultySeq = 3;
-  static constexpr uint64_t kDepth = 6;
-
-  explicit PipelineCluster(Fault fault) : fault_(fault) {}
-
-  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
-              const tensor::Entries& entries, bool can_split) override {
-    const bool is_early = slot.overlap == Overlap::kEarlier;
-    early_ += is_early;
-    await([&] { return early_ >= kDepth - 1 && (next_seq() >= slot.next_seq || is_out_); });
-    const Fault fault = slot.next_seq == kFaultySeq ? fault_ : Fault::kNone;
-    if (fault == Fault::kOutage) is_out_ = true;
-    if (is_out_) throw Error(Code::kUnavailable, "no answer");
-    if (fault == Fault::kSplit && entries.size() > 1) throw Error(Code::kTooLarge, "no room");
-    if (fault == Fault::kRefusal && is_early) throw Error(Code::kBusy, "no room");
-    FakeCluster::put(slot, cursor, time, entries, can_split);
-    if (fault != Fault::kLostAnswer) return {};
-    await([&] { return next_seq() >= kDepth; });
-    throw Error(Code::kUnavailable, "stored, but the answer was lost");
-  }
-
- private:
-  static void await(absl::FunctionRef<bool()> holds) {
-    while (!holds()) std::this_thread::sleep_for(1ms);
-  }
-
-  uint64_t next_seq() {
-    const std::vector<Slot> slots = cursors("log", {}).slots;
-    return slots.empty() ? 0 : slots.front().next_seq;
-  }
-
-  const Fault fault_;
-  std::atomic<uint64_t> early_ = 0;
-  std::atomic<bool> is_out_ = false;
-};
-
-// Each batch has two entries, whose counts go up from 1.
-void send_pipeline(Destination& cluster, uint64_t batches, Sent& sent) {
-  Traffic traffic(cluster, 100, PipelineCluster::kDepth);
-  Outbox outbox(traffic, sent);
-  const auto lane = std::make_shared<Outbox::Lane>(Slot{"log"});
-  for (uint64_t row = 0; row < 2 * batches; row += 2) {
-    Batch batch{.stops = {{1, {row + 1}}}, .cursor = {{row + 2}}, .begins_pipeline = row == 0};
-    for (const double count : {row + 1, row + 2}) batch.entries.append(std::array<Key, 4>{}, count);
-    outbox.send(lane, std::move(batch), nullptr);
-  }
-  outbox.flush();
-}
-
-TEST(Pipeline, StoresEachRowOnceAndInOrder) {
-  using enum PipelineCluster::Fault;
-  std::vector<double> counts(40);
-  std::iota(counts.begin(), counts.end(), 1);
-  for (const auto fault : {kNone, kSplit, kLostAnswer, kRefusal}) {
-    PipelineCluster cluster(fault);
-    Sent sent;
-    send_pipeline(cluster, counts.size() / 2, sent);
-    EXPECT_EQ(cluster.all().counts, counts);
-    EXPECT_EQ(sent.entries, counts.size());
-  }
-}
-
-TEST(Pipeline, EndsWithTheBatchThatFails) {
-  PipelineCluster cluster(PipelineCluster::Fault::kOutage);
-  Sent sent;
-  EXPECT_THROW(send_pipeline(cluster, 20, sent), Error);
-  EXPECT_EQ(cluster.all().size(), 2 * PipelineCluster::kFaultySeq);
-  EXPECT_EQ(sent.entries, cluster.all().size());
 }
 
 }  // namespace

@@ -136,13 +136,9 @@ void Log::send_if_due() {
   const size_t size = batch_.entries.size();
   if (size == 0 || is_half_line()) return;
   const size_t share = plan.growth_entries / std::max<size_t>(run_.traffic.flights, 1);
-  if (!lane_->is_busy()) {
-    if (size >= plan.batch_entries || std::chrono::steady_clock::now() > sent_at_ + kMaxWait)
-      send();
-  } else if (outbox_.may_overlap(*lane_)) {
-    if (size >= 2 * plan.batch_entries) send();
-  } else if (size >= plan.batch_entries && size + plan.batch_entries > share) {
-    batch_.begins_pipeline = run_.traffic.flights == 1 && plan.pipelined_batches > 1;
+  if (lane_->is_busy()
+          ? size >= plan.batch_entries && size + plan.batch_entries > share
+          : size >= plan.batch_entries || std::chrono::steady_clock::now() > sent_at_ + kMaxWait) {
     send();
   }
 }

@@ -20,17 +20,13 @@ struct Batch {
   tensor::Entries entries;
   std::vector<Stop> stops;
   Cursor cursor;  // Below its last record.
-  bool begins_pipeline =
-      false;  // The later batches of its log need not wait for it, or each other.
 };
 
 // What the uploads of one run share.
 struct Traffic {
-  Traffic(Destination& destination, size_t jobs, size_t pipelined_batches)
-      : destination(destination), pipelined_batches(pipelined_batches), turns(jobs) {}
+  Traffic(Destination& destination, size_t jobs) : destination(destination), turns(jobs) {}
 
   Destination& destination;
-  const size_t pipelined_batches;
   std::counting_semaphore<> turns;  // For a batch to be in flight.
   std::atomic<size_t> flights = 0;
 };
@@ -42,21 +38,16 @@ struct Sent {
   std::atomic<uint64_t> outside_history = 0;
 };
 
-// Sends the batches of one file. Those of one log count in turn, and those of joined logs side by
+// Sends the batches of one file. Those of one log go in turn, and those of joined logs side by
 // side. Any call may throw what an earlier batch met. Borrows what it is given. One thread at a
 // time.
 class Outbox {
  public:
-  // A log's place in the cluster. The slot belongs to the oldest of its batches in flight.
+  // A log's place in the cluster. It belongs to the log's batch while that is in flight.
   struct Lane {
     Slot slot;
-    std::optional<uint64_t> time;     // That of the log's first record that has one, or else 1.
-    std::shared_future<void> flight;  // The newest. They land in order.
-    bool is_pipelined = false;
-
-    std::mutex mutex;
-    std::deque<std::string> cursors;  // Of the batches in flight, oldest first. Under the mutex.
-    uint64_t next_seq = 0;            // Of the oldest. Under the mutex.
+    std::optional<uint64_t> time;  // That of the log's first record that has one, or else 1.
+    std::shared_future<void> flight;
 
     bool is_busy() const;
   };
@@ -65,11 +56,7 @@ class Outbox {
   Outbox(const Outbox&) = delete;
   ~Outbox();
 
-  // Whether the lane is a pipeline, and no other lane has a batch in flight.
-  bool may_overlap(Lane& lane) const;
-
-  // Waits for the lane's batch before, unless it may overlap that. The lease is kept until this one
-  // has landed.
+  // Waits for the lane's batch before, if any. The lease is kept until this one has landed.
   void send(const std::shared_ptr<Lane>& lane, Batch batch, Catalog::Lease lease);
 
   // Returns once all batches are acknowledged.
@@ -82,12 +69,7 @@ class Outbox {
     std::shared_future<void> landed;
   };
 
-  void make_way(Lane& lane);
-  bool try_early(const Slot& slot, const Lane& lane, const Batch& batch);
-  void put_in_turn(Lane& lane, const Batch& batch);
-  bool was_admitted(Lane& lane, const std::string& cursor);
-  void put(const Slot& slot, const Lane& lane, const Batch& batch);
-  void move_on(Lane& lane, const Batch& batch);
+  void put(Lane& lane, const Batch& batch);
   void put_in_parts(Lane& lane, const Batch& batch);
   void await_oldest();
 

@@ -27,10 +27,6 @@ struct Plan {
   // while the one before it is in flight, up to its share of this many entries.
   size_t growth_entries = flows::kMaxBatchEntries;
 
-  // A lone log that outgrows even that has up to this many batches in flight from then on, each of
-  // twice `batch_entries`.
-  size_t pipelined_batches = 16;
-
   // To follow is to look again at each `poll`, for new rows and new files. A followed file is taken
   // for complete once it has been left alone for `settle`, and is opened again if it changes.
   bool follow = false;

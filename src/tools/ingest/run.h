@@ -14,7 +14,7 @@ struct Run {
         catalog(destination, plan.sensor),
         neighbours(plan.options),
         series(plan.options, neighbours),
-        traffic(destination, plan.jobs, plan.pipelined_batches) {}
+        traffic(destination, plan.jobs) {}
 
   const Plan& plan;
   Report& report;

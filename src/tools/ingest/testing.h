@@ -64,7 +64,6 @@ class IngestTest : public testing::Test {
     std::string pattern = testing::TempDir() + "tidecp-logs-XXXXXX";
     folder_ = mkdtemp(pattern.data());
     plan_.paths = {folder_};
-    plan_.pipelined_batches = 1;
   }
   ~IngestTest() override { std::filesystem::remove_all(folder_); }
 
