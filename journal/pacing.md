@@ -136,7 +136,8 @@ The first two have a limit near 15 and 35 ns, at 10 GB/s for each pass over an e
 A log has one batch of at most a million rows in flight, so its rate is one such batch for each upload, stripe and admission in turn. For 3M rows/s those must overlap: a batch would name the cursor of one
 that is not yet admitted, its node would store it at once, and offer it only after that one. The ledger already refuses a batch whose cursor is wrong. It was not built. Nine new nodes of one thread took 15M rows of CSV at 0.61M a second, under a load average of 130, and the pipe used 0.58 us a row.
 
-It was built later, as `pipelined=true`.
+It was built later, as `pipelined=true` (the commit "Let one log have several batches in flight"), and **is not in the release**. One simulated seed failed with it, and was traced too late to finish the tests.
+By our reading the cause lay elsewhere: a recovery that warmed the last deferred period kept that period's totals, and later versions counted them twice.
 
 | Option | Outcome |
 |---|---|
