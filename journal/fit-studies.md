@@ -102,3 +102,25 @@ Of 1,030 nonnegative versions of up to a few million cells, none was below 0.98.
 The largest tensor that was refitted had a billion nonzeros, and signed factors from an earlier release. Its version had 0.995 of the best refit's fit.
 The sections above have that study and the other long ones. In those the promise failed for one version of 1,149, at 0.977, on communities that exchange their members all the time.
 Components were not yet split then.
+
+## The gate of release 0.6.0
+
+Unlike the studies above, this one has both kinds of factors. Of 1,253 versions pinned under load on three nodes, **none was below 0.98.** The worst had 0.989, on `wide-logs`, and the worst error of a reported fit was 0.0020.
+
+| Cells above | Streams | Seeds | Signed: versions, worst | Nonnegative | With random starts |
+|---|---|---|---|---|---|
+| 250k | All six | 9111, 9112, 9115, 9116 | 553, 0.993 | 542, 0.997 | 91 |
+| 2M | All six | 9114 | 60, 0.989 | 60, 0.996 | 12 |
+| 10M | standard | 9113 | 7, 0.999 | 7, 0.999 | 2 |
+| 50M, up to 67M | standard | 9113, 9117 | 13, 0.993 | 11, 0.996 | 1 |
+
+    python3 bench/pinned_fit.py out --factors KIND --seeds 9111 9112 9115 9116 --sizes 250k --versions 24 --random-every 12 --logs ONE_HOST THREE_HOSTS
+    python3 bench/pinned_fit.py out --factors KIND --seeds 9114 --sizes 2M --versions 10 --random-every 10 --logs ONE_HOST THREE_HOSTS
+
+**The builds had the released gate and search, but not quite the released flushes.** They had [a change for lagging rows](open-sums.md#the-rows-that-still-lag-a-second-attempt) that was then left out.
+It acts only from a million cells on, and so could affect 161 of the versions. Before it, on c23b973b, 137 signed versions of up to 2.9M cells had 0.996 or more, on seed 9101.
+
+A version cost about 9 core-seconds at 250k cells, 65 at 2M and 200 at 50M. The one set of random starts at 50M took about 45 core-minutes.
+
+The script's 10M and 50M sizes are too slow as released: eight senders of 4,000 entries had reached 4M cells after 15 minutes on a busy machine.
+So these runs used batches of 16,000, and 192 senders first loaded 1.25 entries for each cell of the size. That is commit e0a92638, which is not on main.

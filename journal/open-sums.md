@@ -131,3 +131,48 @@ Looks cost 13 us there. Above that size it happens once in 10% of growth at most
 - A full refresh solves the sources first, and leaves about 2% of them 6% off. If it ended with them, the pass after it would be rare.
 - `books.cc` still takes off the optimism of the old cache. On the standard stream the reported fit is now too low by about that much, and on `classic` still too high.
 - The folder has one kind of round with two readers in place of seven paths, but it has grown from 2,300 lines to 3,500.
+
+## The rows that still lag: a second attempt
+
+**This change is not in release 0.6.0.** It missed the target, and its last tests were not done in time. It is commit a035e979, which is not on main, so this section says enough to build it again.
+
+We listed the wrong rows by component at every second version. Nearly all are servers of services that have *no* component. Such a row has an energy of 0.01 to 2, and is all residual, so the cache knows next to nothing of it.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| Checks sample only the sources | 5 of 242 servers were wrong just after a full refresh whose sample found nothing | Up to 20M cells, each full refresh ends by solving the hosts. Once many were 10% off, each flush does so for 20% of growth |
+| `solve_hosts` takes peers below `least_peer` for zeros, and they add up | It found no lag in six rows that were 11% off for ten batches | It also keeps the strongest faint rows, as many as the others |
+| A pattern with up to `kClearLead` times the weakest component's energy gets no place, but pulls at it. Each turn of the two modes multiplies its rows by that ratio, so no nearby model has both at least squares | Flush after flush, five passes left the same ten servers 17% off | The last step of the sources is a half step, which shares the error |
+| One cell from another service's client can move a weak server by a tenth, and it waited for a flush | The wrong rows had no active sums, and lacked most of one entry | A destination with an energy from 0.005 to 2 is always restless |
+
+A pass also skips the rows that stay faint, which about halved its cost.
+
+The runs are `fit_study` with 5M cells, one each: `--entries 11000000 --hours 11 --retain-bins 8 --batch-entries 25000 --preload 8000000 --lag-rounds 3`. The steps are on `many-campaigns` 301, over 60 versions:
+
+| Step | Wrong destinations, worst and mean | Versions above 1% | Flushes, us an entry |
+|---|---|---|---|
+| As released | 4.3%, 1.81% | 35 | 7.5 |
+| Only: every flush and refresh solves the hosts | 4.3%, 1.55% | 32 | 7.7 |
+| Only: weak destinations are restless | 4.3%, 1.33% | 30 | 6.8 |
+| Both, and the least patience | 4.3%, 1.11% | 23 | 8.3 |
+| Restless ones, the solve after a refresh, faint peers and the half step, not measured apart | 1.3%, 0.14% | 5 | 6.6 |
+| All, with the cheaper pass and up to four turns | 1.1%, 0.07% | 2 | 4.2 |
+
+Seeds that were not used in tuning, as released and then with the change:
+
+| Seed | Destinations at worst | Versions above 1% | Sources at worst | Flushes, us |
+|---|---|---|---|---|
+| 9201 | 4.0%; 1.7% | 53 of 60; 7 of 120 | 1.1%; 0.8% | 5.9; 4.1 |
+| 9202 | 2.1%; 2.3% | 6 of 60; 1 of 120 | 1.3%; 1.2% | 4.6; 3.9 |
+
+On the standard stream at 5M cells, flushes and full refreshes together rose from about 1.5 to 1.8 us an entry. At ten times the size they were unchanged.
+
+**99% at every version is still missed.** Of 300 read servers, the four of one service are over 1%. Their rows move with their peers' in the three batches that a flush takes, so only rounds that read old cells could follow them.
+
+**Wrong guesses.** Tenfold lower `least_peer` and `least_open_energy` changed nothing. Nor did a lower `least_restless` with three times the faint peers, or dropping a half step that finds no lag.
+
+We had also expected large tensors to be worse. With ten times the entries, the released code had at worst 0.3% of wrong destinations and 0.1% of sources on `many-campaigns` 314, and 0.1% and 0.0% on `standard` 313, over 40 versions each.
+That is one seed each, and for two thirds of the first run 52,000 victims of scans outnumbered the 900 servers. The small tensor with the large one's budget (`cheap_cells` of 0) had 6.7% and 2.9%, against 4.5% and 0.7%.
+
+**A flaw of the simulation that the change met.** `compare_cells` fails with "refused or never sent" if a node crashed in a put that was admitted, and the client has yet to resend it. Any shift in timing may bring that on.
+It should try again while the version covers a batch that has no acknowledgement and a put that ended in `kUnavailable`. Commit 02e5f3c6 does so, and is not on main either.
