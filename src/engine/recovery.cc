@@ -130,6 +130,7 @@ void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& 
   std::optional<CellTotals> totals{
       {static_cast<int64_t>(latest.nonzeros), latest.cell_digest, latest.energy}};
   if (may_defer(attempt, team, *totals, saved, share)) return;
+  share.old_periods.end_deferral();  // This recovery may have restored what the last deferred.
   if (ahead)
     totals = team.agree(team.is_root() ? totals_saved_ahead(attempt, saved, share) : totals);
   if (totals) check_cells(attempt, team, *totals, share.store);
