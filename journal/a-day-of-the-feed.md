@@ -96,3 +96,30 @@ Eight hours showed that an hour of the full feed fits. They cannot show what gro
 **Do 90 billion nonzeros hold on the same 63 machines, at a p99 of 2 s in 3 bytes of memory each, and are the stall after a save and the wait for files gone?** Fewer machines of that kind lack the disk.
 
 Two more machines of 8 cores answer two questions that need a disk and cores of their own. **Does one node hold its billions under a real control group? How long does publishing pause in an upgrade from 0.5.0 at a billion nonzeros?**
+
+## The whole day
+
+The machines were as before, with four senders and seed 5401. [The manual](../docs/performance.md) has the timed figures. The cluster took 613 core-hours, of which about a third were idle.
+It ended before its logs were copied, so we have only each run's summary, and **cannot split freshness by fault**.
+
+**The load** (c23b973b) ran at 65M entries/s between refreshes, and left 91,944,886,561 nonzeros. Its digest was the sum of the 16 generators'. A script paused any generator that led the slowest.
+
+- The day did not fit 24 GB a machine, so we moved finished fragments to a second volume and left links. The nodes kept the old files open, which freed nothing until we restarted them, at 117 billion entries.
+  That restart cost a full refresh. The rest then counted as a stream, and took 15 minutes.
+- There were 8,564 tiles before that restart, and 25,982 after the load.
+- A survey of beacons took 1,889 s, partly beside that stream. A full one took 151 s when idle.
+
+**A restart of all** on 5e736a40 took 207 s. One machine lost links at the end of the first attempt, and the second began from nothing. Each took 100 s, and files were 80 s of the second. With 8 hours the whole had taken 21 s.
+
+**The timed runs** used 5e736a40 with one private line, which made a full survey due. We saw none end. The first run's p99 of 7.6 s includes a failover of the same machine, after which no version came for 7 s.
+We suspect that it made the p99, but cannot show it. That machine was later lost for good.
+
+- The stall after a save did not return. Swapping the files in took 8 s beside the rounds, and the save held them for 2.3 s. No outage of a zone came before it, as it had when we saw the stall.
+- The heirs waited 2.7 s for files, against 4.6 s with a third of the hours.
+- The cuts of the leader and of a zone were not run at this size.
+
+**One node under a control group was killed** near the end of a load of 3 billion (c23b973b). Its disk had been too full to seal the last hours. A second load, under the heap profiler, peaked at 8.8 GB.
+A survey of beacons held 1.9 GB of that, in a map of destinations for each of 894 tiles. We had suspected the refresh. Those sums are now kept by thread (bd615a63). The load was not repeated, but on d2fb65dd
+the loaded node went through a timed hour and two full surveys under the cap, and was not killed.
+
+**The upgrade** to c23b973b paused for 48 s, of which 28 rebuilt the cells.
