@@ -34,6 +34,7 @@ The two commits' programs differ by two lines of `src/intake/window.cc`. Soaks h
 | 5a71cb39 | 12503 | Soak, 3 nodes, files: a cut, a restart of all, an outage, a backup, full and lost disks | 1,604 | Held |
 | 5a71cb39 | 12504 | Soak, 5 nodes: failed and rotten disks, no majority, a replacement, a rolling restart | 3,617 | Held |
 | 5a71cb39 | 12505 | Soak, 3 nodes, files: four power losses of all, with lossy links | 739 | Held |
+| 5a71cb39 | 12506 | Soak, 3 nodes: a power loss of all, and a resume | 458 | Held |
 | 5a71cb39 | 12701 | A pipe and a followed log of 29,520 rows in all, with 8 faults of nodes and 2 kills of the follower | | Exact |
 
 Eighteen versions of the large tensors were judged. Each had the right number of cells, a reported fit within 0.0001, and 1.0000 of the refit's fit.
@@ -42,7 +43,7 @@ That refit was two sweeps from the version and a contest with the planted patter
 ## The run that broke off
 
 Soak 12501 paused its three nodes to cut their power, and all three were gone 80 ms later, with nothing in their logs. The test then waited in vain for them to be paused.
-Their exit statuses were not kept. They ended in the same second as the shell that had launched the run, so the likely cause is outside the product. The same episode held four times in soak 12505.
+Their exit statuses were not kept. They ended in the same second as the shell that had launched the run. A paused `sleep` that was launched in the same way died of SIGHUP when its shell ended, while a running one lived. So the cause was almost certainly the launch, and not the product. The same episode held four times in soak 12505.
 
 ## Not tried
 
