@@ -101,3 +101,9 @@ So it is more work, and I had wrongly suspected sealing. At rank 128, full refre
 - Elementwise work on rows in whole cache lines was written and dropped untimed, since no such function has over 1.4% of any profile.
 
 The next steps, by size: end a full refresh with the sources' pass, so that it needs no check of hosts (93 ns on one node); count a sealed hour once in surveys; read a suspect once; and share the pass for time and ports in files of several bins.
+
+## The last comparison
+
+On a6230947, `--window 300M --nodes 1 --seed 7401` gave 287,000, 278,000 and 262,000 entries/s a core. Release 0.5.0 gave 207,000, 340,000 and 349,000, in turn with those.
+**The ratio of the medians is 0.82.** An earlier comparison at this size had given 1.17, on another host and an older build. We do not know whether the seed, the host or the later changes made the difference.
+So no gain is shown on the target's own benchmark.
