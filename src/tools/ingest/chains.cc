@@ -16,6 +16,10 @@ namespace {
 constexpr size_t kMaxPairs = 1'000'000;
 constexpr size_t kMinReach = 8;
 
+// A run of short files is broken by a longer pause.
+constexpr int64_t kMaxPause = 15 * kMaxDisorder;
+constexpr size_t kMaxOpenRuns = 1024;
+
 // A log may have its newest rows first.
 Times times_of(const LogFile& file) {
   const int64_t first = file.span.first();
@@ -27,6 +31,13 @@ bool overlap(Times one, Times other, int64_t disorder) {
   if (other.first < one.first) std::swap(one, other);
   const int64_t shorter = std::min(one.last - one.first, other.last - other.first);
   return one.last - other.first > std::clamp(shorter / 2, disorder, parsers::kMaxReportGap);
+}
+
+// One exporter's next file moves on, however much the two overlap.
+bool coincide(Times one, Times other) {
+  const int64_t both = std::min(one.last, other.last) - std::max(one.first, other.first);
+  const int64_t either = std::max(one.last, other.last) - std::min(one.first, other.first);
+  return both > kMaxDisorder / 2 && 4 * both > 3 * either;
 }
 
 // What shows whether a log was written beside another.
@@ -42,19 +53,67 @@ struct Outline {
   Times times;
   Times sure;  // Without the last rows, of which some may be from a fast clock.
   std::string_view log;
-  std::string letters;  // Of its path, so without dates and numbers.
+  std::string letters;  // Of its path, and those of its numbers that name a device.
 };
 
 // The less alike two names are, the less overlap it takes to show two devices.
 bool are_of_two_devices(const Outline& one, const Outline& other) {
+  if (one.letters != other.letters) return overlap(one.times, other.times, parsers::kSecond);
   if (one.log == other.log) return are_concurrent(one.sure, other.sure);
-  return overlap(one.times, other.times,
-                 one.letters == other.letters ? kMaxDisorder : parsers::kSecond);
+  return are_concurrent(one.times, other.times) || coincide(one.times, other.times);
+}
+
+// The path's runs of digits. The seconds of a time are left empty, since they come round as often
+// as a device's number does.
+std::vector<std::string_view> numbers_of(std::string_view path) {
+  constexpr std::string_view kDigits = "0123456789";
+  std::vector<std::string_view> numbers;
+  size_t pairs = 0;
+  for (size_t at = 0; (at = path.find_first_of(kDigits, at)) != path.npos;) {
+    const std::string_view number = path.substr(at, path.find_first_not_of(kDigits, at) - at);
+    const bool goes_on = at >= 2 && absl::ascii_isdigit(path[at - 2]) && path[at - 1] != '.';
+    pairs = number.size() != 2 ? 0 : goes_on ? pairs + 1 : 1;
+    numbers.push_back(pairs >= 3 ? std::string_view() : number);
+    at += number.size();
+  }
+  return numbers;
+}
+
+// Files of a minute are too short to show that they were written side by side. But an unbroken run
+// of them that keeps one of its path's numbers is long enough, and the number then names a device.
+void name_devices(const Chain& logs, std::vector<Outline>& outlines) {
+  using Field = std::pair<std::string, size_t>;  // A path's letters, and a place among its numbers.
+  std::map<Field, std::map<std::string_view, Times>> runs;
+  std::set<Field> devices;
+  std::vector<std::vector<std::string_view>> numbers;
+  for (size_t at = 0; at < logs.size(); ++at) {
+    numbers.push_back(numbers_of(logs[at].back()->file.path));
+    const Times own = outlines[at].times;
+    if (own.last - own.first > 2 * kMaxDisorder) continue;
+    for (Field field(outlines[at].letters, 0); field.second < numbers[at].size(); ++field.second) {
+      if (devices.contains(field)) continue;
+      std::map<std::string_view, Times>& open = runs[field];
+      std::erase_if(open, [&](const auto& it) { return it.second.last + kMaxPause < own.first; });
+      Times& run = open.try_emplace(numbers[at][field.second], own).first->second;
+      run.last = std::max(run.last, own.first);
+      for (const Times& other : std::views::values(open)) {
+        if (&other != &run && are_concurrent(run, other)) devices.insert(field);
+      }
+      if (open.size() > kMaxOpenRuns) open.clear();
+    }
+  }
+  for (size_t at = 0; at < logs.size() && !devices.empty(); ++at) {
+    for (Field field(outlines[at].letters, 0); field.second < numbers[at].size(); ++field.second) {
+      if (devices.contains(field))
+        outlines[at].letters.append("/").append(numbers[at][field.second]);
+    }
+  }
 }
 
 std::vector<Outline> outlines_of(const Chain& logs) {
   std::vector<Outline> outlines;
   for (const Copies& copies : logs) outlines.emplace_back(*copies.back());
+  name_devices(logs, outlines);
   return outlines;
 }
 

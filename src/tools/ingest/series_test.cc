@@ -91,6 +91,44 @@ TEST_F(SeriesTest, DevicesThatRotateEachMinuteDoNotHideEachOthersCalls) {
   EXPECT_EQ(send(), 2 * 9 + 1 + 9);
 }
 
+TEST_F(SeriesTest, NumberedDevicesThatRotateEachMinuteDoNotHideEachOthersCalls) {
+  for (const char* const form :
+       {"gw{0}-{1}.csv", "10.0.0.{0}-2026010100{1:02}.csv", "00-{1:02}_gw{0}.csv"}) {
+    const auto name = [&](int device, int minute) {
+      return fmt::format(fmt::runtime(form), device, minute);
+    };
+    for (int minute = 0; minute < 9; ++minute) {
+      add(name(1, minute), {60 * minute, 0, "TCP,S", 2, "0.0.0.0", 1});
+      append(name(1, minute), Rows{60 * minute, 59, "UDP,", 1, "0.0.0.0", 1}.text() +
+                                  Rows{60 * minute + 59, 0, "TCP,S", 3, "0.0.0.0", 1}.text());
+      add(name(2, minute), {60 * minute + 20, 0, "UDP,", 1, "0.0.0.0", 1});
+    }
+    EXPECT_EQ(send(), 2 * 9 + 1 + 9) << form;
+    cluster_.clear();
+    for (const auto& file : std::filesystem::directory_iterator(folder_)) remove(file);
+  }
+}
+
+TEST_F(SeriesTest, TwoFilesOfTheSameMinuteAreOfTwoDevices) {
+  for (const int device : {1, 2}) {
+    write(fmt::format("gw{}.csv", device),
+          kHeader + Rows{0, 0, "TCP,S", 10 + device, "0.0.0.0", 1}.text() +
+              Rows{10 * device, 40 * (2 - device), "UDP,", 1, "0.0.0.0", 1}.text() +
+              Rows{55, 0, "TCP,S", 20 + device, "0.0.0.0", 1}.text());
+  }
+  EXPECT_EQ(send(), 6);
+}
+
+TEST_F(SeriesTest, OneDevicesShortFilesMayOverlap) {
+  for (int start = 0; start < 600; start += 10) {
+    write(fmt::format("gw1-00-{:02}-{:02}x.csv", start / 60, start % 60),
+          kHeader + Rows{start, 0, "TCP,S", 2, "0.0.0.0", 1}.text() +
+              Rows{start, 9, "UDP,", 1, "0.0.0.0", 1}.text() +
+              Rows{start + 25, 0, "TCP,S", 3, "0.0.0.0", 1}.text());
+  }
+  EXPECT_EQ(send(), 2 * 60 + 1);
+}
+
 TEST_F(SeriesTest, RowsFromAFastClockDoNotPartARotatedLog) {
   add("a.log.1", {.kind = "TCP,APS", .count = 200});
   append("a.log.1", Rows{.start = 3900, .kind = "TCP,S", .host = 2, .count = 9}.text());
