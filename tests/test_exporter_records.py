@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -714,8 +715,62 @@ def test_a_reserved_port_may_be_the_server(
     assert entries(save(tmp_path, table([request, reply][::order]))) == [entry(port)]
 
 
-@pytest.mark.xfail(strict=True, reason="its rows equal those of a name server whose requests take another route")
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("protocol", ["UDP", "TCP"])
+@pytest.mark.parametrize(("src_port", "port"), [(800, 35000), (1023, 4045), (35000, 800)])
+def test_a_call_with_no_flags_is_told_by_its_prompt_answer(
+    tmp_path: Path, src_port: int, port: int, protocol: str, order: int
+) -> None:
+    request = ends("sa da sp dp", A, B, src_port, port) | {"ts": T + 0.25, "pr": protocol, "ipkt": 5}
+    reply = request | ends("sa da sp dp", B, A, port, src_port) | {"ts": T + 0.26}
+    lone_reply = reply | {"sp": 700, "dp": 50000}
+    assert entries(save(tmp_path, table([request, reply, lone_reply][::order]))) == [entry(port)]
+
+
 def test_a_scan_with_a_payload_from_port_53_counts(tmp_path: Path) -> None:
     ports = range(2000, 2100)
     scan = [ends("sa da sp dp", A, B, 53, port) | {"ts": T, "pr": "UDP", "ipkt": 1, "ibyt": 68} for port in ports]
     assert entries(save(tmp_path, table(scan))) == [entry(port) for port in ports]
+
+
+def datagram(src_port: int, port: int, size: int = 68, time: float = T, src: str = A, dst: str = B) -> Record:
+    return ends("sa da sp dp", src, dst, src_port, port) | {"ts": time, "pr": "UDP", "ipkt": 1, "ibyt": size}
+
+
+@pytest.mark.parametrize("src_port", [53, 67, 700])
+def test_a_shuffled_scan_from_a_low_port_counts_among_other_rows(tmp_path: Path, src_port: int) -> None:
+    ports = random.Random(1).sample(range(3000, 20000), 200)
+    rows = []
+    for i, port in enumerate(ports):
+        rows += [datagram(src_port, port, time=T + i / 20), datagram(53, 1024 + i, 80 + i, T + i / 20, POD)]
+    assert entries(save(tmp_path, table(rows))) == sorted(entry(port) for port in ports)
+
+
+def test_a_sweep_from_port_53_counts(tmp_path: Path) -> None:
+    assert len(entries(save(tmp_path, table([datagram(53, 47808, dst=f"10.9.9.{i}") for i in range(99)])))) == 99
+
+
+DRAWN = random.Random(2).sample(range(1024, 65536), 20000)
+ANSWERS = {
+    "of one size to random ports": [datagram(53, port) for port in DRAWN],
+    "of one size to rising ephemeral ports": [datagram(53, port) for port in range(50000, 50100)],
+    "of several sizes to a gateway's ports": [datagram(53, 2000 + i, 80 + port % 9) for i, port in enumerate(DRAWN)],
+    "of a time server to a gateway's ports": [datagram(123, port, 76) for port in range(2000, 2100)],
+}
+
+
+@pytest.mark.parametrize("name", ANSWERS)
+def test_answers_whose_requests_took_another_route_are_no_scan(tmp_path: Path, name: str) -> None:
+    assert entries(save(tmp_path, table([datagram(50000, 443), *ANSWERS[name]]))) == ONE
+
+
+def test_equal_answers_above_their_requests_are_no_scan(tmp_path: Path) -> None:
+    answers = [datagram(53, port, src=B, dst=A) for port in range(2000, 2100)]
+    assert entries(save(tmp_path, table(answers + [datagram(port, 53) for port in range(2000, 2090)]))) == 90 * [
+        entry(53)
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="its rows equal those of a name server whose requests take another route")
+def test_a_scan_of_ephemeral_ports_from_port_53_counts(tmp_path: Path) -> None:
+    assert len(entries(save(tmp_path, table(ANSWERS["of one size to rising ephemeral ports"])))) == 100

@@ -16,6 +16,9 @@ constexpr uint64_t kSecondsOfUnknown = 120;
 
 constexpr int64_t kMaxAnswerTime = 30 * kSecond;
 
+// With no flags, a flow to a reserved port is doubted only if it is as short as one answer.
+constexpr uint64_t kMaxAnswerPackets = 8;
+
 // NFS itself, and its mount service.
 bool is_nfs(uint64_t port) { return port == 2049 || port == 20048; }
 
@@ -29,11 +32,11 @@ bool is_reserved(uint64_t port) { return port >= 600 && port < 1024; }
 constexpr uint64_t kPublicServices[] = {631, 636, 853, 873, 989, 990, 992, 993, 995};
 constexpr uint64_t kManagementServices[] = {623, 646, 749, 830, 902};
 
-// Whether the record's start, beside its opposite's, can show which end called. With no SYN it
-// may be from the middle of a connection, where either end's record begins first.
+// Whether the record's start, beside its opposite's, can show which end called. In the middle of
+// a connection, either end's record begins first.
 bool shows_start(const Sighting& record) {
   return record.unit == Unit::kFlow && !record.is_sampled && !record.has_windows &&
-         (record.flags & kSyn) != 0;
+         (record.flags == 0 ? !seems_cut(record) && !record.was_cut : (record.flags & kSyn) != 0);
 }
 
 void turn_round(Sighting& record, Flow& flow) {
@@ -74,6 +77,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   last_seconds_ = flow.seconds;
   std::optional<Doubt> doubt = Doubt::kNone;
   if (row.zeek == Row::Zeek::kBare && entries_ < kZeekSampleRows) doubt = Doubt::kBare;
+  uint64_t volley = 0;
   if (row.sighting) {
     const Ends ends(*row.sighting, flow);
     const bool is_first = span_.is_empty();
@@ -81,7 +85,8 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     if (is_first) begin_log();
     past_->next_row(*row.sighting);
     tally_.sampled += row.sighting->is_sampled;
-    doubt = judge(*row.sighting, ends, flow);
+    volley = volley_of(*row.sighting, ends, flow);
+    doubt = judge(*row.sighting, ends, flow, volley != 0);
     if (doubt && starts_ && row.sighting->names_observer) {
       if (starts_->size() == kMaxStarts) starts_->pop_front();
       starts_->push_back(
@@ -95,8 +100,12 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   }
   if (doubt) {
     ++tally_.left;
+    const bool is_bare = row.sighting && row.sighting->flags == 0 && *doubt != Doubt::kLoneEnd &&
+                         *doubt != Doubt::kProbe;
+    const int64_t patience = is_bare ? kMaxSkew : kMaxCutGap;
     queue_.push_back({flow, *doubt, row.sighting ? Ends(*row.sighting, flow).key : 0,
-                      past_ ? past_->rows() : 0, entries_, past_ ? past_->now() : 0});
+                      past_ ? past_->rows() : 0, entries_, past_ ? past_->now() + patience : 0,
+                      volley});
   }
   release(/*hurry=*/false, out);
 }
@@ -120,7 +129,8 @@ void Connections::begin_log() {
 }
 
 // Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
-std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends, Flow& flow) {
+std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends, Flow& flow,
+                                                     bool may_be_probe) {
   // With no source port, a reply can be neither paired nor turned round.
   if (record.src_port == 0 && record.way == Way::kReply && record.unit != Unit::kSession) {
     ++tally_.replies;
@@ -149,6 +159,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     if (Waiting* const reply = overturned(*known, record, ends)) return replace(*reply, flow);
   }
   if (way == Way::kReply) {
+    if (may_be_probe) return Doubt::kVolley;
     if (is_opposite) known->was_answered = true;
     const bool is_counted =
         is_opposite && !continues(*known, record) && gap_between(*known, record) <= kMaxAnswerTime;
@@ -206,6 +217,8 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
   if (ends.rise == 0 && ends.lean <= 0 && (keeps_way || record.unit == Unit::kPacket))
     return Doubt::kNone;
 
+  if (ends.lean < 0 && record.flags == 0 && record.packets > kMaxAnswerPackets) return Doubt::kNone;
+
   connection.is_doubted = true;
   if (ends.lean != 0) return ends.lean > 0 ? Doubt::kReserved : Doubt::kToReserved;
   return ends.rise == 0 ? Doubt::kLikePorts : Doubt::kExporter;
@@ -233,8 +246,9 @@ Connections::Waiting* Connections::overturned(Connection& opposite, const Sighti
                                               const Ends& ends) {
   if (!opposite.is_doubted) return nullptr;
   opposite.is_doubted = false;
-  const bool times_tell =
-      record.start != opposite.start && (ends.lean == 0 || record.observer == opposite.observer);
+  const bool is_prompt = record.flags != 0 || std::abs(record.start - opposite.start) < kSecond;
+  const bool times_tell = record.start != opposite.start && ends.rise == 0 &&
+                          (ends.lean == 0 || (record.observer == opposite.observer && is_prompt));
   const bool began_first = times_tell ? record.start < opposite.start : ends.lean < 0;
   const bool is_request =
       record.way != Way::kReply && (ends.rise < 0 || record.way == Way::kRequest || began_first);
@@ -325,6 +339,29 @@ Connection& Connections::begin(const Sighting& record, const Ends& ends) {
   return past_->put(ends.key, connection);
 }
 
+// Another router's copy of a probe is none.
+uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const Flow& flow) {
+  if (!Volleys::may_take(record, flow.cell)) return 0;
+  const Connection* const known = past_->find(ends.key);
+  if (known != nullptr && known->client_is_first != ends.src_is_first) return 0;
+  if (record.names_observer && past_->has_aside(ends.key, ends.src_is_first, record)) return 0;
+  const uint64_t volley = past_->volleys().add(record, flow.cell);
+  if (volley != 0 && record.names_observer) {
+    past_->set_aside({ends.key, record.start, record.observer, ends.src_is_first});
+  }
+  return volley;
+}
+
+// Whether a connection between its ports has begun below it.
+bool Connections::has_opposite(const Waiting& waiting) const {
+  const Connection* const known = past_->find(waiting.ends);
+  return known != nullptr && known->row > waiting.row;
+}
+
+bool Connections::is_probe(const Waiting& waiting) {
+  return waiting.volley != 0 && past_->volleys().settle(waiting.volley, has_opposite(waiting));
+}
+
 bool Connections::is_settled(const Waiting& waiting) const {
   switch (waiting.doubt) {
     case Doubt::kNone:
@@ -338,10 +375,13 @@ bool Connections::is_settled(const Waiting& waiting) const {
     case Doubt::kProbe:
     case Doubt::kReserved:
     case Doubt::kToReserved:
-      if (past_->now() > waiting.since + kMaxCutGap) return true;
+      if (past_->now() > waiting.until) return true;
       [[fallthrough]];
     case Doubt::kLikePorts:
       return entries_ >= waiting.position + kRowsOfDoubt;
+    case Doubt::kVolley:
+      return entries_ >= waiting.position + kRowsOfUnknown || past_->now() > waiting.until ||
+             has_opposite(waiting);
     case Doubt::kExporter:
       return entries_ >= waiting.position + kRowsOfUnknown ||
              last_seconds_ > waiting.flow.seconds + kSecondsOfUnknown;
@@ -361,9 +401,10 @@ void Connections::release(bool hurry, std::vector<Flow>& out) {
       continue;
     }
     const bool is_reply = waiting.is_reply || waiting.doubt == Doubt::kReserved ||
+                          waiting.doubt == Doubt::kVolley ||
                           (waiting.doubt == Doubt::kExporter && past_->has_replies());
     if (waiting.doubt == Doubt::kExporter) past_->count_unpaired(1);
-    if (is_reply) {
+    if (is_reply && !is_probe(waiting)) {
       ++tally_.replies;
       const Connection* const known = past_->find(waiting.ends);
       if (known != nullptr && known->row == waiting.row) past_->forget(waiting.ends);

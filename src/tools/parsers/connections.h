@@ -84,6 +84,7 @@ class Connections {
                   // first.
     kToReserved,  // It is to such a port, and a request unless its opposite began first.
     kExporter,    // It is a reply if its unknown exporter logs any.
+    kVolley,      // It is a reply unless the next rows show a scan from its port.
     kProbe,       // It is a keep-alive of an earlier connection if the server acknowledges it.
     kLoneEnd,     // It ends an earlier connection if its exporter logs their beginnings.
   };
@@ -94,7 +95,8 @@ class Connections {
     uint64_t ends = 0;       // Its key in the past, if it is doubted.
     uint64_t row = 0;        // As the past numbers it, if it has a record.
     uint64_t position = 0;   // Among this log's entries.
-    int64_t since = 0;       // By the past's clock.
+    int64_t until = 0;       // By the past's clock, for the doubts that end with time.
+    uint64_t volley = 0;     // As Volleys::add() gave it.
     bool is_midway = false;  // It has turned out to be a further record.
     bool is_reply = false;   // Or a reply.
   };
@@ -102,7 +104,7 @@ class Connections {
   struct Ends;
 
   void begin_log();
-  std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow);
+  std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow, bool may_be_probe);
   std::optional<Doubt> judge_first(const Sighting& record, const Ends& ends,
                                    const Connection* known, Way way);
   Way way_of(const Sighting& record, const Ends& ends, const Connection* opposite) const;
@@ -113,6 +115,9 @@ class Connections {
   void note_reply(const Sighting& record, Ends ends, Connection* request);
   Waiting* waiting_of(const Connection& connection);
   Connection& begin(const Sighting& record, const Ends& ends);
+  uint64_t volley_of(const Sighting& record, const Ends& ends, const Flow& flow);
+  bool is_probe(const Waiting& waiting);
+  bool has_opposite(const Waiting& waiting) const;
   bool is_settled(const Waiting& waiting) const;
   void release(bool hurry, std::vector<Flow>& out);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "tools/parsers/lasting.h"
+#include "tools/parsers/volleys.h"
 
 namespace tidecp::parsers {
 
@@ -137,6 +138,8 @@ class Past {
   void count_paired() { ++paired_; }
   void count_unpaired(int change) { unpaired_ += change; }
 
+  Volleys& volleys() { return volleys_; }
+
  private:
   static constexpr uint64_t kBeginsPerLoneEnd = 8;
 
@@ -153,6 +156,7 @@ class Past {
 
   Prelude feed_;
   Lasting lasting_;
+  Volleys volleys_;
   int64_t first_ = 0;              // The end of the first record.
   int64_t now_ = 0;                // The end of the last record.
   uint64_t lacked_observers_ = 0;  // It lacks connections of these,

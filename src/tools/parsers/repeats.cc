@@ -17,12 +17,6 @@ constexpr int64_t kWindow = 60 * kSecond;
 // The headers of IP and TCP, with the usual options, are no longer.
 constexpr uint64_t kMaxBareBytes = 72;
 
-// Whether the record may have been ended by an active timeout: it is long, and not for one or two
-// packets in a long window.
-bool seems_cut(const Sighting& record) {
-  return record.end - record.start >= kMinCutRecord && (record.packets == 0 || record.packets > 2);
-}
-
 bool follows_cut(const Connection& connection, const Sighting& record, int64_t gap) {
   const bool is_later = record.start >= connection.start;
   if (!(is_later ? connection.was_cut : seems_cut(record))) return false;
@@ -111,6 +105,10 @@ int64_t max_packet_gap(const Connection& connection, const Sighting& record) {
 }
 
 }  // namespace
+
+bool seems_cut(const Sighting& record) {
+  return record.end - record.start >= kMinCutRecord && (record.packets == 0 || record.packets > 2);
+}
 
 int64_t gap_between(const Connection& connection, const Sighting& record) {
   return record.start >= connection.start ? record.start - connection.end()

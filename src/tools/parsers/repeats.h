@@ -6,6 +6,10 @@
 
 namespace tidecp::parsers {
 
+// Whether the record may have been ended by an active timeout: it is long, and not for one or two
+// packets in a long window.
+bool seems_cut(const Sighting& record);
+
 // The time from the end of the earlier of the two to the start of the later. It is negative if
 // they overlap.
 int64_t gap_between(const Connection& connection, const Sighting& record);

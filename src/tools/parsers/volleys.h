@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <span>
+
+#include "base/key.h"
+#include "tools/parsers/sighting.h"
+
+namespace tidecp::parsers {
+
+// Tells a UDP scan from a service's port, such as 53, from answers whose requests took another
+// route. Answers vary in size, and at least half of them go to ports from 32768 up, which clients
+// pick at random. A scan is a volley of one size, to lower ports or to one port of many hosts. See
+// journal/bugs/udp_scan_from_53_is_dropped.md.
+class Volleys {
+ public:
+  // Whether the record is a datagram or two from a service's port, of no stated direction.
+  static bool may_take(const Sighting& record, std::span<const Key> cell);
+
+  // Takes such a record that has had no opposite. Returns the key of its source if it may be a
+  // probe, and otherwise 0.
+  uint64_t add(const Sighting& record, std::span<const Key> cell);
+
+  // Whether such a record was a probe, as the rows so far show.
+  bool settle(uint64_t source, bool has_opposite);
+
+ private:
+  struct Volley {
+    int64_t time = 0;  // This and the next two are of the source's last record.
+    uint64_t port = 0;
+    uint64_t size = 0;
+    std::bitset<256> targets;  // By their hashes, since the score was last at a bound.
+    int score = 0;
+    bool has_hit_service = false;  // It has gone to a port that no client calls from.
+  };
+
+  absl::flat_hash_map<uint64_t, Volley> volleys_;
+};
+
+}  // namespace tidecp::parsers
