@@ -11,7 +11,13 @@ A cluster's *lineage* is now the lineage of the backup that it was restored from
 | `events --follow` | Goes on | Goes on | Starts at the oldest | Starts at the oldest |
 | `backup` | Replaces | Replaces, if it has every batch and is in the owner's place | Is refused | Is refused |
 
-A restore may be a trial, so its nodes answer 421 to a client that knows only inherited ids. The reply has the lineage. The client adopts that if its user named this URL, and no other URL that it knows still serves the original. A trial at a named URL during an outage of the whole original still passes for its heir.
+A restore may be a trial, so its nodes answer 421 to a client that knows only inherited ids. The reply has the lineage. The client adopts that if more than half of the URLs that its user named lead to the restore, and no URL that it knows still serves the original. A command never adopts one that it has met while the original had a leader.
+
+| Rule for a sender | Why it lost |
+|---|---|
+| One named URL is enough | Built first. A trial on a removed machine got the rows during an outage of the original. |
+| Go back when the original returns | Not built. A Python client cannot send its batches again, and a command may have exited with 0. |
+| Most of all members, named or learnt | Not built. A restore behind the one name that the user gave would end a pipe, though a new command would go there. |
 
 A Kafka group has the newest id, and a running consumer changes its group when that changes.
 
@@ -26,7 +32,7 @@ Ids cannot tell a restore after a disaster from a trial, or a move from a copy. 
 | The command asks whether the original still answers | It would call addresses that nobody gave it, and a firewall would look like a disaster. |
 | It replaces if it has the owner's addresses (one after a resume, most after a restore), and otherwise needs `--take-over` | Chosen. Two clusters cannot run at one address. Two machines that both use loopback addresses and share a folder defeat it. |
 
-A descendant elsewhere with no batch of its own and no shorter retention may also write the folder, as in 0.6.0, but the owner stays. Whether a descendant has a backup's batches follows from the number of batches at each fork, which the ledger notes.
+A descendant elsewhere with no batch of its own and no shorter retention writes nothing. Its backup succeeds, as in 0.6.0, only if the folder has its triage, known-good list and tokens too. Whether a descendant has a backup's batches follows from the number of batches at each fork, which the ledger notes.
 
 ## What stays
 

@@ -94,6 +94,23 @@ def test_a_trial_restore_gets_the_folder_only_if_told(feed: Feed, start_cluster:
     assert "another cluster" in refusal("backup", feed.cluster, folder)
 
 
+def test_a_trial_with_the_same_flows_writes_nothing(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
+    trial, folder = Feed(start_cluster(1, rank=2)), tmp_path / "backup"
+    scan(feed, 1)
+    (finding,) = feed.surveyed()["findings"]
+    transfer("backup", feed, folder)
+    before = {path: path.read_bytes() for path in folder.iterdir()}
+    transfer("restore", trial, folder)
+    transfer("backup", trial, folder)
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
+    tidecp("known-good", "--url", trial.cluster.urls[0], "--add", "192.0.2.1")
+    assert "--take-over" in refusal("backup", trial.cluster, folder)
+    tidecp("known-good", "--url", trial.cluster.urls[0], "--remove", "192.0.2.1")
+    trial.client.triage(finding["id"], note="a drill")
+    assert "--take-over" in refusal("backup", trial.cluster, folder)
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
+
+
 def test_a_trial_that_keeps_less_leaves_the_backup(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
     trial, folder = Feed(start_cluster(1, "--retain-hours", "2", rank=2)), tmp_path / "backup"
     scan(feed, 1)
@@ -131,6 +148,55 @@ def test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder(start_cluster: 
     Client(removed.url).send("trial", 0, ROW)
     assert "may still be running" in run("backup", "--url", removed.url, folder).stderr
     tidecp("backup", "--url", live.url, folder)
+
+
+@pytest.mark.parametrize("given", [slice(0, 2), slice(1, 2)], ids=["both_urls", "the_trials_url"])
+def test_a_trial_gets_no_rows_while_the_original_is_down(
+    start_cluster: StartCluster, plant: Plant, given: slice
+) -> None:
+    cluster, folder, logs = start_cluster(2, rank=2), plant.folder / "backup", plant.folder / "logs"
+    site, (live, removed), client = Site(cluster, plant.folder), cluster.nodes, Client(cluster.urls)
+    logs.mkdir()
+    ports: list[int] = []
+
+    def add_row() -> None:
+        ports.append(len(ports) + 1)
+        site.log(f"logs/{ports[-1]}.csv", ports[-1:])
+
+    def await_rows() -> None:
+        eventually("all rows", lambda: len(Client(live.url).query(src=[site.host])) == len(ports))
+
+    def refusals() -> int:
+        lines = cluster.transport.get(f"{removed.url}/metrics").text.splitlines()
+        return sum(int(line.split()[-1]) for line in lines if '"421"' in line)
+
+    def has_met_the_trial() -> bool:
+        add_row()
+        await_rows()
+        return refusals() > 0
+
+    plant.start("ingest", TIDECP, "ingest", "--url", ",".join(cluster.urls[given]), "--follow", logs)
+    add_row()
+    site.await_rows(ports)
+    client.get("/v1/cluster")
+    tidecp("backup", "--url", live.url, folder)
+    tidecp("members", "--url", live.url, "remove", cluster.id_of(removed))
+    found_alone(cluster, removed)
+    tidecp("restore", "--url", removed.url, folder)
+    trial = Client(removed.url)
+    restored = trial.get("/v1/producers")["producers"]
+    eventually("a request to the trial", has_met_the_trial)
+    kill([live], signal.SIGTERM)
+    before = refusals()
+    add_row()
+    eventually("requests", lambda: refusals() > before + 2 or trial.get("/v1/producers")["producers"] != restored)
+    with ThreadPoolExecutor() as pool:
+        before, sent = refusals(), pool.submit(client.send, "python", 0, ROW)
+        eventually("more requests", lambda: sent.done() or refusals() > before + 30)
+        start([live])
+    assert trial.get("/v1/producers")["producers"] == restored
+    assert sent.exception() is None
+    await_rows()
 
 
 def test_a_python_sender_waits_for_a_restore(feed: Feed, tmp_path: Path) -> None:

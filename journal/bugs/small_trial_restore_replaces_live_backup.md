@@ -11,5 +11,3 @@
 **Cost:** None.
 
 **Test:** `test_a_trial_that_keeps_less_leaves_the_backup` in `tests/test_lineage.py`
-
-**What stays:** A trial with the same flows may still write the folder, as 0.6.0 allows and tests. Its triage, known-good list and tokens are then in the backup until the owner's next.

@@ -79,7 +79,7 @@ class Transport:
                     self._lineage = self._lineage or response.getheader("Tidecp-Cluster", "")
                     break
                 if response.status == 421:
-                    if self._follow_restore(node, meant, response.getheader("Tidecp-Cluster", "")):
+                    if self._follow_restore(meant, response.getheader("Tidecp-Cluster", "")):
                         continue
                     if not target.startswith("/v1/batches/"):  # A sender waits for a restore.
                         foreign.add(node)
@@ -95,18 +95,20 @@ class Transport:
             time.sleep(pause * random.uniform(1, 1.25))
         return response, reply
 
-    def _follow_restore(self, node: int, meant: str, met: str) -> bool:
-        """Moves on to a cluster that was restored from the one that was meant, unless that still answers."""
+    def _follow_restore(self, meant: str, met: str) -> bool:
+        """Moves on to a restore of the cluster that was meant, if most URLs lead to it and none to the original."""
         known, ids = meant.split(","), met.split(",")
-        is_heir = ids[-1] not in known and not set(known).isdisjoint(ids)
-        if is_heir and not any(self._answers(other) for other in range(len(self._nodes)) if other != node):
-            self._lineage = met
+        if ids[-1] not in known and not set(known).isdisjoint(ids):
+            answers = [self._identify(node) for node in range(len(self._nodes))]
+            if 2 * answers.count((421, met)) > len(answers) and all(status != 200 for status, _ in answers):
+                self._lineage = met
         return self._lineage != meant
 
-    def _answers(self, node: int) -> bool:
+    def _identify(self, node: int) -> tuple[int | None, str]:
         with suppress(OSError, http.client.HTTPException):
-            return self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None)[0].status == 200
-        return False
+            response = self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None)[0]
+            return response.status, response.getheader("Tidecp-Cluster", "")
+        return None, ""
 
     def _timeout_of(self, attempt: int, deadline: float | None) -> float:
         if deadline is None:

@@ -19,10 +19,7 @@ class Copier {
   void copy(const Manifest::Object& object) {
     if (has(object_name(object.id))) return;
     Folder::Writer file(folder_, object_name(object.id));
-    for (uint64_t offset = 0; offset < object.bytes; offset += ReadObject::kMostBytes) {
-      const uint64_t bytes = std::min(ReadObject::kMostBytes, object.bytes - offset);
-      append(file, link_.call(ReadObject{backup_, {object.id, offset, bytes}}));
-    }
+    link_.read(backup_, object, [&](BytesView bytes) { append(file, bytes); });
     file.finish();
   }
 
@@ -98,6 +95,20 @@ std::vector<std::span<const Receipt>> cut_into_runs(std::span<const Receipt> log
   return runs;
 }
 
+BackupReport check_earlier(Link& link, const Folder& folder) {
+  const Manifest earlier = *folder.manifest();
+  const std::vector<std::string> names = names_in(earlier);
+  std::atomic<uint64_t> bytes = 0;
+  link.for_each(names.size(), [&](size_t i) {
+    folder.read(names[i], [&](BytesView more) { bytes += more.size(); });
+  });
+  spdlog::warn(
+      "the folder belongs to the cluster that this one descends from, and stays as it is, since "
+      "its "
+      "backup has all of this one: later backups need another folder, or --take-over");
+  return {earlier, bytes};
+}
+
 }  // namespace
 
 // The log comes first, since the cluster cannot free what it has saved meanwhile.
@@ -110,9 +121,13 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
 
   Lease lease(link, manifest.id, bytes);
   Copier copier(link, folder, lease, manifest.id);
-  std::optional<Provenance> provenance;
+  Claim claimed;
   try {
-    provenance = claim(link, folder, manifest, takes_over);
+    claimed = claim(link, folder, manifest, takes_over);
+    if (!claimed.may_write) {
+      lease.end();
+      return check_earlier(link, folder);
+    }
     folder.prune(manifest);  // What a killed run has left may take the room that this one needs.
     const std::vector<std::span<const Receipt>> runs = cut_into_runs(listing.log);
     link.for_each(runs.size(), [&](size_t i) { copier.copy(runs[i]); });
@@ -122,7 +137,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
     if (error.code() != Code::kUnavailable) lease.end();
     throw;
   }
-  folder.commit(manifest, provenance);
+  folder.commit(manifest, claimed.owner);
   lease.end();
   return {manifest, bytes, copier.copied_bytes()};
 }

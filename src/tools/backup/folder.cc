@@ -62,11 +62,11 @@ std::optional<Manifest> Folder::manifest() const {
   return read_manifest().first;
 }
 
-Provenance Folder::provenance() const {
+Owner Folder::owner() const {
   const auto [manifest, noted] = read_manifest();
-  const Owner owner{.lineage = {manifest.cluster},
-                    .milestone = {.version = manifest.version, .batches = manifest.batches}};
-  return noted.value.value_or(Provenance{owner.lineage, owner});
+  return noted.value.value_or(
+      Owner{.lineage = {manifest.cluster},
+            .milestone = {.version = manifest.version, .batches = manifest.batches}});
 }
 
 Folder::ManifestFile Folder::read_manifest() const {
@@ -95,10 +95,9 @@ void Folder::read(const std::string& name, Sink sink) const {
   if (buffer != sum.digest()) throw Error(Code::kCorrupt, "{} is cut short or damaged", path);
 }
 
-void Folder::commit(const Manifest& manifest, const std::optional<Provenance>& provenance) {
+void Folder::commit(const Manifest& manifest, const std::optional<Owner>& owner) {
   Writer writer(*this, kManifest);
-  writer.append(provenance ? pack(ManifestFile{manifest, {provenance}}, kManifestFormat)
-                           : pack(manifest));
+  writer.append(owner ? pack(ManifestFile{manifest, {owner}}, kManifestFormat) : pack(manifest));
   writer.finish([&] { os::checked(syncfs(descriptor_.get()), "sync", path_.native()); });
   os::sync_names_in(path_);
   prune(manifest);

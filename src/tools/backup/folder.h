@@ -17,17 +17,12 @@ std::string object_name(ObjectId object);
 std::string log_name(ObjectId object);
 std::vector<std::string> names_in(const Manifest& manifest);
 
-// The cluster that a folder belongs to, as of its last backup.
+// The cluster that a folder belongs to, as of its last backup. It follows the Manifest in format 2.
+// A backup that release 0.6.0 can restore stays in format 1.
 struct Owner {
   Lineage lineage;
   std::vector<std::string> addresses;
   ledger::Milestone milestone;
-};
-
-// It follows the Manifest in format 2. A backup that release 0.6.0 can restore stays in format 1.
-struct Provenance {
-  Lineage lineage;  // Of the cluster that was backed up.
-  Owner owner;
 };
 
 // Any threads may use it, each for its own files. Its calls throw kIo or kFull.
@@ -48,7 +43,7 @@ class Folder {
   std::optional<Manifest> manifest() const;
 
   // Of the manifest, which must exist. For format 1 it is as much as that tells.
-  Provenance provenance() const;
+  Owner owner() const;
 
   // Gives a file's bytes to the sink. Throws kCorrupt, perhaps only after the last of them, if it
   // is missing, cut short or damaged.
@@ -56,13 +51,13 @@ class Folder {
 
   // Makes all files durable, replaces the manifest, and then deletes the files that it does not
   // list.
-  void commit(const Manifest& manifest, const std::optional<Provenance>& provenance);
+  void commit(const Manifest& manifest, const std::optional<Owner>& owner);
 
   // Deletes the files that neither the folder's manifest nor this one lists.
   void prune(const Manifest& next);
 
  private:
-  using ManifestFile = std::pair<Manifest, wire::Added<std::optional<Provenance>>>;
+  using ManifestFile = std::pair<Manifest, wire::Added<std::optional<Owner>>>;
 
   ManifestFile read_manifest() const;
 

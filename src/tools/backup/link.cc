@@ -4,6 +4,14 @@
 
 namespace tidecp::backup {
 
+void Link::read(BackupId backup, const Manifest::Object& object,
+                absl::FunctionRef<void(BytesView)> sink) {
+  for (uint64_t offset = 0; offset < object.bytes; offset += ReadObject::kMostBytes) {
+    const uint64_t bytes = std::min(ReadObject::kMostBytes, object.bytes - offset);
+    sink(call(ReadObject{backup, {object.id, offset, bytes}}));
+  }
+}
+
 void Lease::note_progress(uint64_t bytes) {
   const uint64_t done = done_bytes_ += bytes;
   Time due = due_;

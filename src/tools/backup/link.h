@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 
 #include "backup/messages.h"
@@ -27,6 +29,10 @@ class Link {
     return unpack<typename Request::Reply>(post(Request::kPath, pack(request), stays),
                                            "the cluster's answer");
   }
+
+  // Gives the bytes of one object of a backup to `sink`, in pieces.
+  void read(BackupId backup, const Manifest::Object& object,
+            absl::FunctionRef<void(BytesView)> sink);
 
   // For a request that release 0.6.0 lacks.
   template <class Request>

@@ -17,12 +17,22 @@ Identify::Reply guess_identity(const Manifest& next, const ledger::Milestone& ea
   return {.lineage = {next.cluster}, .has_passed = next.version >= earlier.version};
 }
 
+ledger::State ledger_in(const Folder& folder, const Manifest& manifest) {
+  Bytes snapshot;
+  folder.read(object_name(manifest.objects.back().id), [&](BytesView more) { snapshot += more; });
+  return ledger::decode_snapshot(snapshot);
+}
+
+ledger::State ledger_at(Link& link, const Manifest& manifest) {
+  Bytes snapshot;
+  link.read(manifest.id, manifest.objects.back(), [&](BytesView more) { snapshot += more; });
+  return ledger::decode_snapshot(snapshot);
+}
+
 // Format 1 has them only in its ledger. None are known if that is damaged.
 std::vector<std::string> addresses_in(const Folder& folder, const Manifest& manifest) try {
   if (manifest.objects.empty()) return {};
-  Bytes snapshot;
-  folder.read(object_name(manifest.objects.back().id), [&](BytesView more) { snapshot += more; });
-  const ledger::State state = ledger::decode_snapshot(snapshot);
+  const ledger::State state = ledger_in(folder, manifest);
   std::vector<std::string> addresses;
   for (const ledger::Member& member : std::views::values(state.roster.members)) {
     if (!member.address.empty()) addresses.push_back(member.address);
@@ -48,25 +58,37 @@ bool keeps_as_much(const Manifest& next, const Manifest& earlier) {
          (earlier.stored_bins != 0 && next.stored_bins >= earlier.stored_bins);
 }
 
+// Whether a backup has all that users have told a cluster apart from flows. A restore suspends each
+// token, so only a revocation counts as a change.
+bool has_decisions(const ledger::State& backup, const ledger::State& cluster) {
+  const auto has_token = [&](const access::Tokens::value_type& named) {
+    const auto found = backup.tokens.named->find(named.first);
+    return found != backup.tokens.named->end() && found->second.hash == named.second.hash &&
+           (named.second.standing != access::Standing::kRevoked ||
+            found->second.standing == access::Standing::kRevoked);
+  };
+  return wire::encode(backup.triage) == wire::encode(cluster.triage) &&
+         wire::encode(backup.findings.known_good()) ==
+             wire::encode(cluster.findings.known_good()) &&
+         std::ranges::all_of(*cluster.tokens.named, has_token);
+}
+
 }  // namespace
 
-std::optional<Provenance> claim(Link& link, const Folder& folder, const Manifest& next,
-                                bool takes_over) {
+Claim claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over) {
   const std::optional<Manifest> earlier = earlier_in(folder);
-  Owner owner = earlier ? folder.provenance().owner : Owner();
+  Owner owner = earlier ? folder.owner() : Owner();
   const std::optional<Identify::Reply> told = link.call_if_known(Identify{owner.milestone});
   const Identify::Reply cluster = told.value_or(guess_identity(next, owner.milestone));
   const Owner itself{
       cluster.lineage, cluster.addresses, {next.version, cluster.least, next.batches}};
-  const auto owned_by = [&](const Owner& chosen) {
-    return told ? std::optional(Provenance{cluster.lineage, chosen}) : std::nullopt;
-  };
+  Claim granted{.owner = told ? std::optional(itself) : std::nullopt};
   const auto refusal = [&](std::string_view whose) {
     return Error(Code::kConflict,
                  "{} has a backup {}: name another folder, or replace that backup with --take-over",
                  folder.path().native(), whose);
   };
-  if (!earlier || takes_over) return owned_by(itself);
+  if (!earlier || takes_over) return granted;
 
   const Kinship kin = kinship(owner.lineage, cluster.lineage);
   if (kin != Kinship::kSame && kin != Kinship::kDescendant && next.restored_from != earlier->id) {
@@ -76,12 +98,12 @@ std::optional<Provenance> claim(Link& link, const Folder& folder, const Manifest
     throw refusal(
         "of another cluster, or from after the state that this one was copied or restored from");
   }
-  if (kin == Kinship::kSame || !told) return owned_by(itself);
+  if (kin == Kinship::kSame || !told) return granted;
   if (owner.addresses.empty()) owner.addresses = addresses_in(folder, *earlier);
-  if (is_in_place_of(owner, cluster, next)) return owned_by(itself);
-  // It has just the owner's flows, so the owner's next backup will lose none.
-  if (next.batches == owner.milestone.batches && keeps_as_much(next, *earlier)) {
-    return owned_by(owner);
+  if (is_in_place_of(owner, cluster, next)) return granted;
+  if (next.batches == owner.milestone.batches && keeps_as_much(next, *earlier) &&
+      has_decisions(ledger_in(folder, *earlier), ledger_at(link, next))) {
+    return {.may_write = false};
   }
   throw refusal("of another cluster, which this one descends from, and which may still be running");
 }

@@ -7,9 +7,13 @@
 
 namespace tidecp::backup {
 
-// The provenance of a backup that has just begun, or nothing if its cluster keeps no lineage yet.
-// Throws kConflict if it may not replace the folder's earlier one, unless the cluster `takes_over`.
-std::optional<Provenance> claim(Link& link, const Folder& folder, const Manifest& next,
-                                bool takes_over);
+struct Claim {
+  bool may_write = true;       // If not, the backup is another cluster's, and has all of this one.
+  std::optional<Owner> owner;  // From now on. A cluster below protocol level 7 leaves it unset.
+};
+
+// For a backup that has just begun. Throws kConflict if it may not replace the folder's earlier one
+// and differs from it, unless the cluster `takes_over`.
+Claim claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
 
 }  // namespace tidecp::backup

@@ -55,13 +55,19 @@ Lineage lineage_in(const json::value& document) {
   return {};
 }
 
+bool names_leader(const Response& description) try {
+  return !description.json().at("leader").is_null();
+} catch (const std::exception&) {
+  return false;
+}
+
 }  // namespace
 
 Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
     : credentials_(std::move(credentials)) {
   if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
   for (const std::string& url : urls) add(url);
-  for (Node& node : nodes_) node.was_given = true;
+  given_ = nodes_.size();
 }
 
 void Cluster::add(std::string_view url) {
@@ -198,19 +204,29 @@ bool Cluster::should_leave(const std::string& url, Duration waited) {
   return is_silent;
 }
 
-bool Cluster::answers_elsewhere(const std::string& url) const {
-  const auto answers = [this](const std::string& other) {
+Cluster::Census Cluster::take_census(const Lineage& restored) const {
+  const auto describe = [credentials = credentials()](const std::string& url) {
     try {
-      return Connection(other, credentials(), kSurvivorLimit).get("/v1/cluster").status == 200;
+      return Connection(url, credentials, kSurvivorLimit).get("/v1/cluster");
     } catch (const Error&) {
-      return false;
+      return Response();
     }
   };
-  std::vector<std::future<bool>> probes;
-  for (const std::string& other : urls()) {
-    if (other != url) probes.push_back(std::async(std::launch::async, answers, other));
+  std::vector<std::future<Response>> probes;
+  for (const std::string& url : urls()) {
+    probes.push_back(std::async(std::launch::async, describe, url));
   }
-  return std::ranges::any_of(probes, [](std::future<bool>& probe) { return probe.get(); });
+  Census census;
+  for (size_t node = 0; node < probes.size(); ++node) {
+    const Response response = probes[node].get();
+    if (response.lineage() == restored) {
+      census.given_to_restored += node < given_;
+    } else if (response.status == 200) {
+      census.has_survivor = true;
+      census.has_leader |= names_leader(response);
+    }
+  }
+  return census;
 }
 
 // Ids cannot tell a trial from a restore after a disaster. See journal/lineage.md.
@@ -218,15 +234,19 @@ bool Cluster::follow_restore(const std::string& url, const Lineage& met) {
   std::unique_lock lock(mutex_);
   const Kinship kin = kinship(credentials_.cluster, met);
   if (kin != Kinship::kDescendant && kin != Kinship::kForked) return kin == Kinship::kSame;
-  const auto node = std::ranges::find(nodes_, url, &Node::url);
-  if (node == nodes_.end() || !node->was_given) return false;
-  lock.unlock();
-  if (answers_elsewhere(url)) return credentials().cluster == met;  // Another thread followed it.
-  lock.lock();
-  if (std::exchange(credentials_.cluster, met) != met) {
-    spdlog::warn("going on with the cluster that was restored at {}, since its original is silent",
-                 url);
+  if (std::ranges::count(std::span(nodes_).first(given_), url, &Node::url) == 0 ||
+      std::ranges::find_first_of(met, trials_) != met.end()) {
+    return false;
   }
+  lock.unlock();
+  const Census census = take_census(met);
+  lock.lock();
+  if (credentials_.cluster == met) return true;  // Another thread has followed it.
+  if (census.has_leader) trials_.push_back(met.back());
+  if (census.has_survivor || 2 * census.given_to_restored <= given_) return false;
+  credentials_.cluster = met;
+  spdlog::warn("going on with the cluster that was restored at {}, since its original is silent",
+               url);
   return true;
 }
 

@@ -75,20 +75,28 @@ class Cluster {
   struct Node {
     std::string url;
     Time shunned_until;
-    bool was_given = false;
     bool was_foreign = false;
     Time next_probe;
     Time silent_until;  // After a probe that failed.
   };
 
+  // What the known URLs lead to, once a restore of the cluster has answered at one.
+  struct Census {
+    size_t given_to_restored = 0;  // So many of the given URLs lead to the restore.
+    bool has_survivor = false;     // A node of the original answers,
+    bool has_leader = false;       // and knows a leader.
+  };
+
   void add(std::string_view url);
-  bool answers_elsewhere(const std::string& url) const;
+  Census take_census(const Lineage& restored) const;
   bool follow_restore(const std::string& url, const Lineage& met);
 
   mutable std::mutex mutex_;
   Credentials credentials_;
   Lineage discovered_;
   std::vector<Node> nodes_;
+  size_t given_ = 0;               // The user named so many of the first nodes.
+  std::vector<ClusterId> trials_;  // Restores that have run beside the working original.
   size_t next_ = 0;
   std::atomic<ClusterId> current_id_ = 0;
 };
