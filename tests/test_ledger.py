@@ -241,6 +241,5 @@ def test_other_flows_that_add_up_to_the_same_cells_are_no_resend(
     for _ in ("before", "after a replay of the log"):
         assert put(cluster, "p/0", lines(other)).status == 409
         assert put(cluster, "p/0", lines(first[::-1])).json() == ack
-        assert put(cluster, "p/0", lines([(host, 0, count) for host, _, count in first])).json() == ack
         kill(cluster.nodes)
         start(cluster.nodes)

@@ -1,6 +1,7 @@
 """The private addresses of different sites are different hosts, through every interface."""
 
 import ipaddress
+import json
 import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -147,3 +148,45 @@ def test_an_empty_site_is_not_taken_for_none(start_cluster: StartCluster, tmp_pa
     assert result.returncode != 0
     assert "a site's name is 1 to 64" in result.stderr
     assert ask(cluster, "GET", "/v1/producers").json()["producers"] == []
+
+
+def test_a_sites_hosts_are_in_the_order_of_their_addresses(start_cluster: StartCluster) -> None:
+    """The larger site takes several pages of a factor, and its subnets come in no order."""
+    cluster, draw = start_cluster(3, rank=2), random.Random(1)
+    expected = list(PUBLIC)
+    publish(cluster, "p/0", calls(PUBLIC))
+    for site, subnets in ("north", 5), ("south", 300), ("west", 4):
+        hosts = [[f"fd00:{subnet:x}::{host:x}" for host in range(1, 60)] for subnet in range(1, subnets + 1)]
+        expected += [f"{host}@{site}" for subnet in [["10.0.0.1"], *hosts] for host in subnet]
+        draw.shuffle(hosts)
+        for seq in range(4):
+            publish(cluster, f"{site}/{seq}?site={site}", calls([host for subnet in hosts[seq::4] for host in subnet]))
+        publish(cluster, f"{site}/4?site={site}", calls(["10.0.0.1"], "fd00::1"))
+    assert ask(cluster, "GET", "/v1/versions/latest/factors/src?format=labels").text.split() == expected
+    for order in "labels", "count":
+        reply = ask(cluster, "POST", "/v1/query", json.dumps({"group_by": ["port", "src"], "order_by": order}))
+        found = [row["src"] for row in reply.json()["rows"]]
+        assert len(found) >= 100
+        assert found == expected[: len(found)]
+
+
+def test_a_batch_that_its_cursor_rules_out_adds_no_site(start_cluster: StartCluster, tmp_path: Path) -> None:
+    lost, target = start_cluster(1, rank=2), start_cluster(1, rank=2)
+    publish(lost, "feed/0?cursor=a&site=north", calls(["10.0.0.1"]))
+    tidecp("backup", "--url", lost.urls[0], tmp_path / "backup")
+    assert put(target, "feed/1?cursor=b&previous=a&site=north", calls(["10.0.0.2"])).status == 409
+    tidecp("restore", "--url", target.urls[0], tmp_path / "backup")
+    publish(target, "feed/1?cursor=b&previous=a&site=north", calls(["10.0.0.2"]))
+    assert labels(target) == ["10.0.0.1@north", "10.0.0.2@north"]
+
+
+def test_sites_stay_apart_after_a_flood_of_random_sources(start_cluster: StartCluster) -> None:
+    cluster, draw = start_cluster(1, rank=2), random.Random(1)
+    later = ["fd00::1", "fd12:3456:789a:7::1", "fd9c:27e1:b548:2::1", "fe80::1"]
+    for site in "north", "south":
+        forged = [str(ipaddress.IPv6Address(0xFD << 120 | draw.getrandbits(120))) for _ in range(66_000)]
+        publish(cluster, f"{site}/0?site={site}", calls(["fd9c:27e1:b548:1::1"]))
+        for _ in ("first", "again"):
+            publish(cluster, f"{site}/1?site={site}", calls(forged))
+            publish(cluster, f"{site}/2?site={site}", calls(later))
+    assert {f"{host}@{site}" for host in later for site in ("north", "south")} - set(labels(cluster)) == set()

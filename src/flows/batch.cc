@@ -3,13 +3,10 @@
 #include <cmath>
 
 namespace tidecp::flows {
-namespace {
 
 bool is_binary(std::string_view content_type, BytesView body) {
   return content_type.starts_with(kBinaryType) || body.starts_with(kBinaryMagic);
 }
-
-}  // namespace
 
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
                              std::string_view content_type, BytesView body) {

@@ -20,8 +20,11 @@ inline constexpr size_t kMaxBatchEntries = 1'000'000;
 inline constexpr double kMinCount = 1e-18;
 inline constexpr double kMaxCount = 1e15;
 
-// Decodes a body of either form, which its first bytes tell apart unless `content_type` names the
-// binary one. Times are binned. Throws kInvalid, naming the line or entry and the cause.
+// A body's first bytes tell its form, unless `content_type` names the binary one.
+bool is_binary(std::string_view content_type, BytesView body);
+
+// Decodes a body of either form. Times are binned. Throws kInvalid, naming the line or entry and
+// the cause.
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
                              std::string_view content_type, BytesView body);
 

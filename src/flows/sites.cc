@@ -14,6 +14,20 @@ constexpr uint64_t upper_half(uint64_t site, uint64_t subnet) {
 
 constexpr uint64_t subnet_of(Key key) { return key.high & 0xffff; }
 
+constexpr uint64_t prefix_of(uint64_t subnet) { return subnet >> 16; }
+
+// Whether the ten digits that RFC 4193 wants random are mostly zeros, repeats or a count upwards,
+// as in fd00:: and fd12:3456:789a::. These are the prefixes that sites have in common. One random
+// prefix in about 30,000 passes.
+bool is_made_up(uint64_t prefix) {
+  int odd_digits = 0;
+  for (int left = 10; left > 0; --left, prefix >>= 4) {
+    const uint64_t digit = prefix & 15;
+    odd_digits += digit == 0 || digit - (prefix >> 4 & 15) <= 1 ? 0 : 1;
+  }
+  return odd_digits <= 2;
+}
+
 // Those that lie within no other. Two networks of a site are either nested or apart.
 std::vector<Network> outermost(std::vector<Network> networks) {
   std::ranges::sort(networks, [](const Network& a, const Network& b) {
@@ -67,6 +81,10 @@ size_t Sites::Site::subnets_below(uint64_t subnet) const {
   return std::ranges::lower_bound(subnets.ascending, subnet, {}, value) - subnets.ascending.begin();
 }
 
+bool Sites::Site::has_prefix_of(uint64_t subnet) const {
+  return subnets_below(prefix_of(subnet) << 16) < subnets_below((prefix_of(subnet) + 1) << 16);
+}
+
 uint16_t Sites::number_of(std::string_view site) const { return sites_->find(site, name_of); }
 
 std::optional<Key> Sites::numbered(uint16_t site, Key address) const {
@@ -76,22 +94,33 @@ std::optional<Key> Sites::numbered(uint16_t site, Key address) const {
   return subnet == 0 ? std::nullopt : std::optional(Key{upper_half(site, subnet), address.low});
 }
 
-std::optional<Enrolment> Sites::lacking(const Enrolment& wanted) const {
+std::optional<Enrolment> Sites::lacking(const Enrolment& wanted, Reserve reserve) const {
   const uint16_t site = number_of(wanted.site);
   if (site == 0 && sites_->values.size() == kMostSites) return std::nullopt;
   const size_t own = site == 0 ? 0 : (*sites_)[site]->subnets.values.size();
-  const size_t free_in_all = kMostSubnetsInAll - std::min(subnets_, kMostSubnetsInAll);
-  const size_t room = std::clamp(own + free_in_all, kSureSubnets, kMostSubnets) - own;
+  const auto room_within = [&](size_t sixteenths) {
+    const size_t in_all = kMostSubnetsInAll * sixteenths / 16;
+    const size_t free_in_all = in_all - std::min(subnets_, in_all);
+    const size_t most = std::clamp(own + free_in_all, kSureSubnets, kMostSubnets * sixteenths / 16);
+    return most - std::min(own, most);
+  };
+  const size_t room = room_within(16);
+  const size_t room_for_any = reserve == Reserve::kKept ? room_within(15) : room;
   Enrolment lacks{wanted.site};
+  const auto is_planned = [&](uint64_t subnet) {
+    return is_made_up(prefix_of(subnet)) || (site != 0 && (*sites_)[site]->has_prefix_of(subnet)) ||
+           (!lacks.subnets.empty() && prefix_of(lacks.subnets.back()) == prefix_of(subnet));
+  };
   for (const uint64_t subnet : wanted.subnets) {
     if (lacks.subnets.size() == room) break;
-    if (!numbered(site, {subnet, 0})) lacks.subnets.push_back(subnet);
+    if (numbered(site, {subnet, 0})) continue;
+    if (lacks.subnets.size() < room_for_any || is_planned(subnet)) lacks.subnets.push_back(subnet);
   }
   return site != 0 && lacks.subnets.empty() ? std::nullopt : std::optional(std::move(lacks));
 }
 
-Sites Sites::with(const Enrolment& wanted) const {
-  const std::optional<Enrolment> lacks = lacking(wanted);
+Sites Sites::with(const Enrolment& wanted, Reserve reserve) const {
+  const std::optional<Enrolment> lacks = lacking(wanted, reserve);
   if (!lacks) return *this;
   const uint16_t number = number_of(wanted.site);
   Site site = number == 0 ? Site{wanted.site} : *(*sites_)[number];
@@ -152,6 +181,26 @@ std::vector<KeyRange> Sites::in_order(const Network& network) const {
   if (last_place < first_place) return {};
   return {
       {{upper_half(number, first_place), first.low}, {upper_half(number, last_place), last.low}}};
+}
+
+KeyRange Sites::stretch_from(Key place) const {
+  const auto is_moved = [](const Site& site, uint64_t subnet) {
+    return subnet != 0 && site.subnets.ascending[subnet - 1] != subnet;
+  };
+  if (const Site* site = site_with(place); site != nullptr && is_moved(*site, subnet_of(place))) {
+    const uint64_t high = upper_half(site_of(place), site->subnets.ascending[subnet_of(place) - 1]);
+    return {{high, place.low}, {high, kAllOnes}};
+  }
+  const Key from = std::max(place, Key{upper_half(1, 0), 0});
+  uint64_t subnet = subnet_of(from);
+  for (uint64_t number = site_of(from); number != 0 && number <= sites_->values.size(); ++number) {
+    const Site& site = *(*sites_)[number];
+    for (; subnet <= site.subnets.values.size(); ++subnet) {
+      if (is_moved(site, subnet)) return {place, {upper_half(number, subnet) - 1, kAllOnes}};
+    }
+    subnet = 0;
+  }
+  return {place, {kAllOnes, kAllOnes}};
 }
 
 std::vector<KeyRange> Sites::keys_of(std::vector<Network> networks) const {

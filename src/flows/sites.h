@@ -44,13 +44,17 @@ class Sites {
   static constexpr size_t kSureSubnets = 16;
   static constexpr size_t kMostSubnetsInAll = 1'000'000;
 
+  // The last sixteenth of both limits can be kept from a flood of random sources. It then goes only
+  // to subnets in a /48 that the site has already, or in one that a person would make up.
+  enum class Reserve : uint8_t { kNone, kKept };
+
   bool empty() const { return sites_->values.empty(); }
   size_t numbers() const { return sites_->values.size() + subnets_; }  // It only grows.
   bool has(std::string_view site) const { return number_of(site) != 0; }
 
   // The part of `wanted` that with() would add, if any.
-  std::optional<Enrolment> lacking(const Enrolment& wanted) const;
-  [[nodiscard]] Sites with(const Enrolment& wanted) const;
+  std::optional<Enrolment> lacking(const Enrolment& wanted, Reserve reserve = Reserve::kNone) const;
+  [[nodiscard]] Sites with(const Enrolment& wanted, Reserve reserve = Reserve::kNone) const;
 
   // Replaces each private address by the key of that host at a site that is known.
   void place(std::string_view site, std::span<Key> addresses) const;
@@ -66,6 +70,10 @@ class Sites {
   // network is at most two ranges of such keys. They change as subnets are added.
   Key in_order(Key key) const;
   std::vector<KeyRange> in_order(const Network& network) const;
+
+  // The keys that in_order() takes to `place` and the places after it, for as long as they ascend
+  // with no gap.
+  KeyRange stretch_from(Key place) const;
 
   void append_host(std::string& out, Key key) const;
 
@@ -91,6 +99,7 @@ class Sites {
     Numbered<uint64_t> subnets;
 
     size_t subnets_below(uint64_t subnet) const;
+    bool has_prefix_of(uint64_t subnet) const;
     bool operator==(const Site&) const = default;
   };
 

@@ -24,7 +24,7 @@ void BatchService::note_refused(tensor::Entries sample) {
 }
 
 serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t seq,
-                                         tensor::Entries entries,
+                                         tensor::Entries entries, Form form,
                                          std::optional<ledger::CursorMove> move, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
@@ -32,9 +32,9 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
       readiness_.insist_on_upgrade("cursors");
       move->taken_after = ledger_.state().latest_version();
     }
+    if (ledger_.state().roster.protocol() < kLevel7) form = Form::kUnknown;
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
-  // A sender may bin the times itself, in one form of a batch and not in the other.
   const uint32_t rows_digest =
       schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
   schema.bin_times(entries.keys.back());
@@ -44,6 +44,7 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
   intake::Batch made = intake::make_batch({producer, seq}, std::move(move), std::move(entries),
                                           times, horizon, &sample);
   made.stub.rows.digest = rows_digest;
+  made.stub.rows.form = form;
   packed(made.entries.size());
   return locked(env_, [&]() LOCKED {
     readiness_.await_intake();

@@ -24,7 +24,8 @@ class BatchService final : public serve::BatchService {
   void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
   void note_refused(tensor::Entries sample) override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                             std::optional<ledger::CursorMove> move, Packed packed) override;
+                             Form form, std::optional<ledger::CursorMove> move,
+                             Packed packed) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
   std::vector<std::string> producers(const std::string& prefix) override;
   ledger::CursorPage cursors(const ledger::CursorQuery& query) override;
@@ -32,7 +33,7 @@ class BatchService final : public serve::BatchService {
   // For callers that keep no account of memory.
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                              std::optional<ledger::CursorMove> move = std::nullopt) {
-    return put(producer, seq, std::move(entries), std::move(move), [](size_t) {});
+    return put(producer, seq, std::move(entries), Form::kBinary, std::move(move), [](size_t) {});
   }
 
  private:

@@ -57,8 +57,9 @@ QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
       std::make_unique<query::Tally>(query_.group_by.size(), source_.memory(), effort_.policy());
   add_up(*tally);
   end();
-  return {view_, query_,
-          unlocked(env_, [&] { return std::exchange(tally, {})->finish(order, effort_); })};
+  return {view_, query_, unlocked(env_, [&] {
+            return std::exchange(tally, {})->finish(order, effort_, view_->notation().sites());
+          })};
 } catch (const Error& error) {
   end();
   // The history of a later version will be there.

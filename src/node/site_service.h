@@ -11,7 +11,8 @@ class SiteService final : public serve::SiteService {
   SiteService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
       : env_(env), ledger_(ledger), readiness_(readiness) {}
 
-  flows::Sites enrol(const flows::Enrolment& wanted) override;
+  flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
+                     std::optional<ledger::CursorMove> move) override;
 
  private:
   Env& env_;

@@ -125,7 +125,8 @@ std::unique_ptr<serve::FactorPages> VersionView::open_factor(int mode) const {
     const bool is_time =
         mode == flows::kHour && reads_.site().ledger.state().founding.settings->schema.is_flows();
     return reader_.factor(location_, mode,
-                          is_time ? versions::Length::kShort : versions::Length::kLong);
+                          is_time ? versions::Length::kShort : versions::Length::kLong,
+                          notation().sites());
   });
   return std::make_unique<Pages>(*this, mode, std::move(factor));
 }

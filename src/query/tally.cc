@@ -23,16 +23,17 @@ uint64_t descending(double number) {
   return number < 0 ? bits : ~bits & INT64_MAX;
 }
 
-Key lead_of(std::span<const Key> keys, const Total& total, Order order) {
-  if (order == Order::kLabels) return keys.empty() ? Key() : keys[0];
+Key lead_of(std::span<const Key> keys, const Total& total, Order order, const flows::Sites& sites) {
+  if (order == Order::kLabels) return keys.empty() ? Key() : sites.in_order(keys[0]);
   return {0, descending(order == Order::kCount ? total.count.value() : total.cells)};
 }
 
 // Sorts pieces side by side, and then merges them in pairs.
-void sort(std::vector<Entry>& entries, size_t width, Effort& effort) {
-  const auto precedes = [width](const Entry& a, const Entry& b) {
+void sort(std::vector<Entry>& entries, size_t width, const flows::Sites& sites, Effort& effort) {
+  const auto precedes = [&](const Entry& a, const Entry& b) {
     if (a.lead != b.lead) return a.lead < b.lead;
-    return std::lexicographical_compare(a.keys, a.keys + width, b.keys, b.keys + width);
+    const auto [of_a, of_b] = std::mismatch(a.keys, a.keys + width, b.keys);
+    return of_a != a.keys + width && sites.in_order(*of_a) < sites.in_order(*of_b);
   };
   const auto at = [&](size_t place) { return entries.begin() + std::min(place, entries.size()); };
   size_t piece = 8 * effort.policy().chunk_rows;
@@ -151,7 +152,7 @@ void Tally::add(const Page& page, Effort& effort) {
   });
 }
 
-Result Tally::finish(std::optional<Order> order, Effort& effort) {
+Result Tally::finish(std::optional<Order> order, Effort& effort, const flows::Sites& sites) {
   std::vector<int> used;
   for (int slot = 0; slot < by_slot_.size(); ++slot) {
     if (by_slot_[slot].rows().size() > 0 || !indexed_[slot].sums.empty()) used.push_back(slot);
@@ -170,11 +171,12 @@ Result Tally::finish(std::optional<Order> order, Effort& effort) {
     const Rows& rows = shard.groups.rows();
     for (size_t row = 0; row < rows.size(); ++row) {
       if (rows.total(row).cells == 0) continue;
-      const Key lead = lead_of(rows.keys(row), rows.total(row), order.value_or(Order::kLabels));
+      const Key lead =
+          lead_of(rows.keys(row), rows.total(row), order.value_or(Order::kLabels), sites);
       entries.push_back({lead, rows.keys(row).data(), &rows.total(row)});
     }
   }
-  if (order) sort(entries, width_, effort);
+  if (order) sort(entries, width_, sites, effort);
 
   std::vector<Bytes> chunks(divide_up(entries.size(), policy_.chunk_rows));
   effort.for_each(chunks.size(), [&](size_t i, int /*slot*/) {

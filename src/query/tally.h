@@ -3,6 +3,7 @@
 #include <deque>
 #include <mutex>
 
+#include "flows/sites.h"
 #include "query/cores.h"
 #include "query/query.h"
 #include "query/result.h"
@@ -56,7 +57,7 @@ class Tally {
   void add(const Page& page, Effort& effort);
 
   // The rows that have cells, in that order or else in any. It ends the tally.
-  Result finish(std::optional<Order> order, Effort& effort);
+  Result finish(std::optional<Order> order, Effort& effort, const flows::Sites& sites = {});
 
  private:
   struct Shard {

@@ -16,7 +16,8 @@ class FakeBatches final : public BatchService {
                     size_t /*total*/) override {}
 
   Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                      std::optional<ledger::CursorMove> /*move*/, Packed /*packed*/) override {
+                      Form /*form*/, std::optional<ledger::CursorMove> /*move*/,
+                      Packed /*packed*/) override {
     if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");
     if (producer == "unsure") throw Error(Code::kUnavailable, "there is no leader");
     const std::lock_guard lock(mutex_);

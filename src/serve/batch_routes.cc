@@ -74,8 +74,9 @@ void check_memory(const Services& services, Call& call, BytesView held, size_t t
   }
 }
 
-tensor::Entries read_entries(const Services& services, Call& call, size_t share,
-                             Budget::Lease& entry_memory) {
+std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& services, Call& call,
+                                                            size_t share,
+                                                            Budget::Lease& entry_memory) {
   const Settings settings = services.cluster.settings();
   Exchange& exchange = call.exchange();
   const std::string_view type = exchange.header("Content-Type");
@@ -92,10 +93,11 @@ tensor::Entries read_entries(const Services& services, Call& call, size_t share,
   tensor::Entries entries =
       flows::decode_batch(settings.schema.unbinned(), settings.values, type, body);
   entry_memory.settle(entries.size() * entry_bytes);
+  const auto form =
+      flows::is_binary(type, body) ? BatchService::Form::kBinary : BatchService::Form::kCsv;
   Bytes().swap(body);
   exchange.note_body_freed();
-  place_at_site(services, call, entries);
-  return entries;
+  return {std::move(entries), form};
 }
 
 // A resume that takes cursors back follows a restart, which ends the request.
@@ -112,9 +114,11 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   std::optional<ledger::CursorMove> move = move_of(call);
   insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
-  const Acknowledgement ack = services.batches.put(
-      producer, seq, read_entries(services, call, memory.capacity(), entry_memory), std::move(move),
-      [&](size_t bytes) { entry_memory.settle(bytes); });
+  auto [entries, form] = read_entries(services, call, memory.capacity(), entry_memory);
+  place_at_site(services, call, {producer, seq}, move, entries);
+  const Acknowledgement ack =
+      services.batches.put(producer, seq, std::move(entries), form, std::move(move),
+                           [&](size_t bytes) { entry_memory.settle(bytes); });
   if (ack.entries > 0) sensors.note(producer, call.text("site").value_or(""), time(nullptr));
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},

@@ -25,6 +25,7 @@ class BatchService {
  public:
   // Is told how many bytes a batch still takes, once its entries are encoded and freed.
   using Packed = absl::FunctionRef<void(size_t bytes)>;
+  using Form = ledger::SentRows::Form;
 
   virtual ~BatchService() = default;
 
@@ -39,7 +40,7 @@ class BatchService {
   // The times are as they were sent, not yet binned.
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
-                              std::optional<ledger::CursorMove> move, Packed packed) = 0;
+                              Form form, std::optional<ledger::CursorMove> move, Packed packed) = 0;
 
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;

@@ -2,7 +2,8 @@
 
 namespace tidecp::serve {
 
-void place_at_site(const Services& services, const Call& call, tensor::Entries& entries) {
+void place_at_site(const Services& services, const Call& call, const ledger::BatchId& id,
+                   const std::optional<ledger::CursorMove>& move, tensor::Entries& entries) {
   const std::optional<std::string> site = call.text("site");
   if (!site) return;
   flows::check_site_name(*site);
@@ -13,7 +14,7 @@ void place_at_site(const Services& services, const Call& call, tensor::Entries& 
   std::vector<Key>& destinations = entries.keys[flows::kDst];
   const std::optional<flows::Enrolment> wanted = flows::enrolment_for(*site, sources, destinations);
   if (!wanted) return;
-  const flows::Sites sites = services.sites.enrol(*wanted);
+  const flows::Sites sites = services.sites.enrol(*wanted, id, move);
   if (!sites.has(*site)) {
     throw Error(Code::kInvalid, "the cluster has its limit of {} sites", flows::Sites::kMostSites);
   }

@@ -6,7 +6,8 @@
 namespace tidecp::serve {
 
 // If the call has the argument `site`, makes the batch's private addresses the hosts of that site.
-// Throws kInvalid or kUnavailable.
-void place_at_site(const Services& services, const Call& call, tensor::Entries& entries);
+// Throws kInvalid, kConflict or kUnavailable.
+void place_at_site(const Services& services, const Call& call, const ledger::BatchId& id,
+                   const std::optional<ledger::CursorMove>& move, tensor::Entries& entries);
 
 }  // namespace tidecp::serve

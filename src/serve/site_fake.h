@@ -9,7 +9,8 @@ namespace tidecp::serve {
 // For tests.
 class FakeSites final : public SiteService {
  public:
-  flows::Sites enrol(const flows::Enrolment& wanted) override {
+  flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& /*id*/,
+                     std::optional<ledger::CursorMove> /*move*/) override {
     const std::lock_guard lock(mutex_);
     return sites_ = sites_.with(wanted);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/cursor.h"
 #include "flows/sites.h"
 
 namespace tidecp::serve {
@@ -10,8 +12,10 @@ class SiteService {
   virtual ~SiteService() = default;
 
   // Returns the sites, once they hold as much of `wanted` as their limits allow. Throws
-  // kUnavailable, also while a member is of a release that has no sites.
-  virtual flows::Sites enrol(const flows::Enrolment& wanted) = 0;
+  // kUnavailable, also while a member is of a release that has no sites. Numbers last for ever, so
+  // it gives none to a new batch that its cursor rules out, and throws that batch's refusal.
+  virtual flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
+                             std::optional<ledger::CursorMove> move) = 0;
 };
 
 }  // namespace tidecp::serve

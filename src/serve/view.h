@@ -77,7 +77,7 @@ struct Cells {
   std::vector<Cell> list;
 };
 
-// One mode's rows, in key order. Between calls it holds none of them, except before the first.
+// One mode's rows, in label order. Between calls it holds none of them, except before the first.
 class FactorPages {
  public:
   using Visit = absl::FunctionRef<void(Key, std::span<const float>)>;

@@ -59,9 +59,10 @@ factors::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t l
   return merged;
 }
 
-Page read_page(Asker& asker, const Location& location, uint32_t mode, std::optional<Key> after) {
+Page read_page(Asker& asker, const Location& location, uint32_t mode, std::optional<Key> after,
+               size_t rows = kRowsPerStep) {
   const auto limit =
-      static_cast<uint32_t>(std::max(kLeastRowsPerShare, kRowsPerStep / location.workers->size()));
+      static_cast<uint32_t>(std::max(kLeastRowsPerShare, rows / location.workers->size()));
   std::vector<ReadPage> requests;
   for (const NodeId owner : *location.workers) {
     requests.push_back({location.share_of(owner), mode, after, limit});
@@ -71,6 +72,12 @@ Page read_page(Asker& asker, const Location& location, uint32_t mode, std::optio
   for (const ReadPage::Reply& reply : replies) page.rows_in_all += reply.rows_in_all;
   return page;
 }
+
+constexpr Key kLastKey{UINT64_MAX, UINT64_MAX};
+
+Key key_after(Key key) { return {key.high + (key.low == UINT64_MAX ? 1 : 0), key.low + 1}; }
+Key key_before(Key key) { return {key.high - (key.low == 0 ? 1 : 0), key.low - 1}; }
+Key end_of(const factors::Table& page) { return page.keys.empty() ? kLastKey : page.keys.back(); }
 
 }  // namespace
 
@@ -104,21 +111,50 @@ Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
   return read_page(asker_, location, mode, std::nullopt);
 }
 
-PagedFactor::PagedFactor(Asker& asker, Location location, int mode, Page first)
+PagedFactor::PagedFactor(Asker& asker, Location location, int mode, flows::Sites sites, Page first)
     : asker_(asker),
       location_(std::move(location)),
       mode_(mode),
+      sites_(std::move(sites)),
       size_(first.rows_in_all),
-      first_page_(std::move(first.table)) {}
+      unread_(sites_.stretch_from({})),
+      page_(std::move(first.table)),
+      covered_{{}, end_of(page_)} {}
+
+std::pair<size_t, size_t> PagedFactor::take_rows() {
+  if (unread_.first < covered_.first || covered_.last < unread_.first) {
+    const bool is_jump = unread_.first != key_after(covered_.last);
+    page_ =
+        read_page(asker_, location_, mode_, key_before(unread_.first), is_jump ? 0 : kRowsPerStep)
+            .table;
+    covered_ = {unread_.first, end_of(page_)};
+  }
+  const size_t first = std::ranges::lower_bound(page_.keys, unread_.first) - page_.keys.begin();
+  const size_t end = std::ranges::upper_bound(page_.keys, unread_.last) - page_.keys.begin();
+  read_ += end - first;
+  if (covered_.last < unread_.last) {
+    unread_.first = key_after(covered_.last);
+  } else if (unread_.last != kLastKey) {
+    unread_ = sites_.stretch_from(key_after(sites_.in_order(unread_.last)));
+  } else if (read_ < size_) {
+    throw Error(Code::kCorrupt, "a factor ended early");
+  }
+  return {first, end};
+}
 
 factors::Table PagedFactor::next() {
-  if (read_ >= size_) return {};
-  factors::Table page = first_page_ ? *std::exchange(first_page_, std::nullopt)
-                                    : read_page(asker_, location_, mode_, after_).table;
-  if (page.keys.empty()) throw Error(Code::kCorrupt, "a factor ended early");
-  read_ += page.keys.size();
-  after_ = page.keys.back();
-  return page;
+  while (read_ < size_) {
+    const auto [first, end] = take_rows();
+    if (first == end) continue;
+    if (end - first == page_.keys.size()) return std::exchange(page_, {});
+    factors::Table rows{{page_.keys.begin() + first, page_.keys.begin() + end},
+                        tensor::Matrix(end - first, page_.values.row(0).size())};
+    for (size_t row = first; row < end; ++row) {
+      std::ranges::copy(page_.values.row(row), rows.values.row(row - first).begin());
+    }
+    return rows;
+  }
+  return {};
 }
 
 }  // namespace tidecp::versions

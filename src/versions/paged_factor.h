@@ -27,22 +27,27 @@ class FirstPages {
 };
 
 // Each step asks every share for its next rows, and hands out those up to where the shortest page
-// ends. The only state is the last key, so either holder can serve any page.
+// ends. A page needs only the key before it, so either holder can serve any. Where a site's subnets
+// are numbered out of order, the reading jumps from one to the next.
 class PagedFactor final : public Factor {
  public:
-  PagedFactor(Asker& asker, Location location, int mode, Page first);
+  PagedFactor(Asker& asker, Location location, int mode, flows::Sites sites, Page first);
 
   size_t size() const override { return size_; }
   factors::Table next() override;
 
  private:
+  std::pair<size_t, size_t> take_rows();  // The next ones, as a range of those of page_.
+
   Asker& asker_;
   const Location location_;
   const uint32_t mode_;
+  const flows::Sites sites_;
   const size_t size_;
   size_t read_ = 0;
-  std::optional<Key> after_;
-  std::optional<factors::Table> first_page_;
+  flows::KeyRange unread_;  // Of the stretch that is being read.
+  factors::Table page_;
+  flows::KeyRange covered_;  // Every row of these keys is in page_.
 };
 
 }  // namespace tidecp::versions

@@ -63,8 +63,9 @@ std::vector<Reader::Row> Reader::rows(const Location& location, int mode,
   return rows;
 }
 
-std::unique_ptr<Factor> Reader::factor(const Location& location, int mode, Length length) {
-  return std::make_unique<PagedFactor>(parts_->asker, location, mode,
+std::unique_ptr<Factor> Reader::factor(const Location& location, int mode, Length length,
+                                       flows::Sites sites) {
+  return std::make_unique<PagedFactor>(parts_->asker, location, mode, std::move(sites),
                                        parts_->first_pages.get(location, mode, length));
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "factors/rows.h"
+#include "flows/sites.h"
 #include "net/rpc.h"
 #include "versions/location.h"
 
@@ -21,7 +22,7 @@ using Top = std::vector<std::vector<factors::Strong>>;
 // Whether a factor may be expected to have at most a few hundred rows on each worker.
 enum class Length : uint8_t { kShort, kLong };
 
-// A whole factor in order of key, merged from its owners a page at a time, so that memory stays
+// A whole factor in order of label, merged from its owners a page at a time, so that memory stays
 // small however long it is. Use it under the node's lock, one task at a time. Any thread may
 // destroy it.
 class Factor {
@@ -55,7 +56,8 @@ class Reader {
   std::vector<Row> rows(const Location& location, int mode, std::span<const Key> keys);
 
   // Every owner has answered once by the time this returns.
-  std::unique_ptr<Factor> factor(const Location& location, int mode, Length length = Length::kLong);
+  std::unique_ptr<Factor> factor(const Location& location, int mode, Length length = Length::kLong,
+                                 flows::Sites sites = {});
 
   // The `k` strongest labels of each mode, at most kMaxTop, in one column or in every column.
   // Zeros are never listed. Throws kNotFound for a column that the version lacks.

@@ -17,7 +17,11 @@ struct SiteBook {
 
   flows::Sites known;
 
-  void apply(const Entry& /*entry*/, const Enrol& enrol) { known = known.with(enrol.wanted); }
+  static flows::Sites::Reserve reserve(const State& state);
+
+  void apply(const Entry& entry, const Enrol& enrol) {
+    known = known.with(enrol.wanted, reserve(entry.state));
+  }
 
   Flaw flaw(const State& /*state*/) const { return {}; }
 };
