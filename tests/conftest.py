@@ -35,6 +35,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--relay-nodes", type=int, default=0, help="the size of the long test's cluster in test_relays.py")
     parser.addoption("--backlog-entries", type=int, default=0, help="the size of each load in test_backlog.py")
     parser.addoption("--outage-entries", type=int, default=1_000_000, help="what test_outage.py sends with a node down")
+    parser.addoption("--replacement-entries", type=int, default=100_000, help="the stream of test_disk_replacement.py")
     parser.addoption("--backlog-refits", type=int, default=0, help="how many of its versions to refit, at minutes each")
 
 

@@ -37,6 +37,7 @@ def found(machines: Machines, programs: list[Path], rank: int = 4, flags: Sequen
     return nodes
 
 
+@pytest.mark.previous
 def test_a_founder_of_this_release_leaves_the_cluster_at_the_level_of_the_others(machines: Machines) -> None:
     nodes = found(machines, [TIDECP, PREVIOUS, PREVIOUS])
     machines.publish(nodes[1], "early")
@@ -69,6 +70,7 @@ def test_pins_from_before_an_upgrade_outlast_a_restart(machines: Machines) -> No
     assert [path for path in paths if machines.transport.get(first.url + path).status != 200] == []
 
 
+@pytest.mark.previous
 def test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by(machines: Machines) -> None:
     first, old, last = nodes = found(machines, [PREVIOUS] * 3)
     url = old.url + pin_a_new_version(machines, old)

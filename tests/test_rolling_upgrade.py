@@ -64,6 +64,7 @@ def old_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Clus
 
 
 @pytest.mark.parametrize("old_cluster", [3, 4, 5], indirect=True)
+@pytest.mark.previous
 def test_an_upgrade_under_load_fails_no_read(old_cluster: Cluster, start_trial: StartTrial) -> None:
     trial = start_trial(old_cluster)
     old = level(old_cluster)
@@ -75,6 +76,7 @@ def test_an_upgrade_under_load_fails_no_read(old_cluster: Cluster, start_trial: 
 
 
 @pytest.mark.parametrize("old_cluster", [3], indirect=True)
+@pytest.mark.previous
 def test_nodes_may_crash_and_go_back_before_the_last_is_upgraded(old_cluster: Cluster, start_trial: StartTrial) -> None:
     trial = start_trial(old_cluster)
     first, second, last = old_cluster.nodes

@@ -94,6 +94,25 @@ TEST_F(Sealed, TheFirstVersionAfterAFailureNeedsOnlyTheFilesThatGetLateRows) {
   cluster().start(2);
 }
 
+// Every seed must keep the promises, and in one of the first few no scan may have closed the gate.
+TEST_F(Sealed, ThatHoldsWhileScansGoOn) {
+  for (uint64_t seed = 1;; ++seed) {
+    stream(3, seed, 0);
+    ASSERT_TRUE(world().run_until([&] { return sealed_objects().size() >= 20; }, 600s, 100ms));
+    const std::array before{copies_on(0).size(), copies_on(1).size()};
+    const ledger::AttemptNumber attempt = state().work.attempt;
+    cluster().stop(2);
+    ASSERT_TRUE(
+        world().run_until([&] { return state().latest()->attempt != attempt; }, 30s, 100us));
+    const bool fetched_few =
+        copies_on(0).size() <= before[0] + 6 && copies_on(1).size() <= before[1] + 6;
+    cluster().start(2);
+    if (fetched_few) return;
+    ASSERT_LT(seed, 6);
+    trial_->conclude();
+  }
+}
+
 TEST_F(Sealed, EveryLocalCopyMayBeEmpty) {
   stream_and_rest(3);
   restart_all([](Bytes& copy) { copy.clear(); });
