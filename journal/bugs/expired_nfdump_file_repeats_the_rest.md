@@ -8,6 +8,6 @@
 
 **Fix:** [Landmarks](../landmarks.md). The new rows are sent, and none twice.
 
-**Cost:** The run fails, since the rows above the first landmark cannot be checked.
+**Cost:** The run fails, since the rows above the first landmark cannot be checked. It passes if the folder begins where an earlier run's new rows did. With a run for each new file, that is so once the folder has turned over. For any other top, a check would need a mark of every row. Each router's new rows are sent either way.
 
-**Test:** `PieceTest.ALogThatLosesItsTopGoesOnAtItsEnd` in `src/tools/ingest/pieces_test.cc`.
+**Tests:** `ALogThatLosesItsTopGoesOnAtItsEnd`, `AFolderThatExpiresAFileForEachRunPassesOnceItHasTurnedOver` and `FeedsThatLieOneBelowTheOtherEachLoseTheirTops` in `src/tools/ingest/pieces_test.cc`.

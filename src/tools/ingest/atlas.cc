@@ -46,9 +46,12 @@ std::vector<Atlas::Entry> Atlas::beginning(Records records) {
   for (const std::string& producer : producers->second) {
     const Trail& trail = trails_.at(producer);
     for (const Landmark& landmark : trail.landmarks) {
-      if (landmark.begins(records)) found.push_back({producer, landmark, trail.lead_of(landmark)});
+      if (!landmark.begins(records)) continue;
+      const uint64_t below = trail.landmarks.back().end() - landmark.records;
+      found.push_back({producer, landmark, trail.lead_of(landmark), {trail.last_seconds, below}});
     }
   }
+  std::ranges::sort(found, std::greater(), &Entry::reach);
   return found;
 }
 

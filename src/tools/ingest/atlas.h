@@ -14,7 +14,8 @@ class Atlas {
   struct Entry {
     std::string producer;
     Landmark landmark;
-    uint64_t lead = 0;  // As Trail::lead_of() gives it.
+    uint64_t lead = 0;                    // As Trail::lead_of() gives it.
+    std::pair<uint64_t, uint64_t> reach;  // About as Echo::reach() would give it there.
   };
 
   // How far some rows must be read to see whether they begin a piece.

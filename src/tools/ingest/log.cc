@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxHold = 1min;
+constexpr uint64_t kLeastSetback = 600;  // In seconds.
 
 std::string doubt_about(uint64_t first_line, uint64_t last_line) {
   return fmt::format(
@@ -62,6 +63,8 @@ void Log::take(const Record& record) {
     pass(record);
     if (state_ == State::kSending) add(record);
   }
+  if (echo_) listen(record);
+  if (record.seconds != 0) last_seconds_ = record.seconds;
   if (cursor_.place.records == cursor_.opening.size() && record.seconds != 0) {
     spans_times_ |= record.seconds != first_seconds_;
   }
@@ -73,6 +76,7 @@ void Log::pass(const Record& record) {
     const bool has_trail = state_ == State::kChecking && !other_->cursor.trail.landmarks.empty();
     trail_maker_.add(record, cursor_.place.records, cursor_.place.hash,
                      has_trail ? nullptr : &cursor_.trail);
+    is_replayed_ = replays_.add(record, cursor_.place.records);
   }
   is_piece_&& state_ == State::kChecking ? cursor_.place.add(record) : cursor_.add(record);
 }
@@ -83,12 +87,17 @@ void Log::note_new(const Record& record) {
     new_records_ = 0;
     return;
   }
+  // Another feed may begin where the time goes far back, and may be a piece.
+  if (record.seconds != 0 && record.seconds + kLeastSetback < last_seconds_ && !echo_ &&
+      !is_holding()) {
+    leave_out(0);
+    setback_ = {cursor_.place.records, last_seconds_};
+  }
   if (!hold_ && record.seconds != 0) hold_ = run_.atlas.lead_at(record.seconds);
   if (hold_ && record.seconds > hold_->last_seconds) hold_->records = 0;
   if (new_records_++ == 0) held_at_ = std::chrono::steady_clock::now();
   if (unsent_.size() == 2 * flows::kMaxBatchEntries) unsent_.pop_front();
-  unsent_.push_back({cursor_.place, record.line, static_cast<uint32_t>(batch_.entries.size()),
-                     static_cast<uint32_t>(cursor_.first_flows.size())});
+  unsent_.push_back({record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});
 }
 
 // The latest start that the history has had since the log's first batch.
@@ -153,8 +162,9 @@ void Log::accept(const Record& last) {
   } else {
     state_ = State::kSending;
     stored_records_ = sent.place.records;
+    if (echo_) take_for_piece(*echo_);
     if (!was_cut && sent.place.digest != cursor_.place.digest) changed_above_ = last.line + 1;
-    must_store_scope_ = sent.scope.path != cursor_.scope.path;
+    must_store_ = sent.scope.path != cursor_.scope.path;
     if (first_missing_ > 0) {
       listener_.fail(
           fmt::format("from line {} to line {}, its rows from before {} were sent when the history "
@@ -169,7 +179,9 @@ void Log::accept(const Record& last) {
 }
 
 void Log::add(const Record& record) {
-  if (record.flow && record.was_sent_before) {
+  const bool is_old = is_replayed_ || (is_astray_ && !echo_ && piece_of_->spans(record.seconds));
+  must_store_ |= is_old && stored_records_ > 0;
+  if (record.flow && (record.was_sent_before || is_old)) {
     ++flows_above_;
   } else if (record.flow && cursor_.place.records > doubted_until_) {
     batch_.entries.append(std::span(record.flow->cell).first(run_.plan.options.schema.modes()),
@@ -198,21 +210,129 @@ void Log::doubt(Records records) {
   listener_.fail(doubt_about(records.front().line, records.back().line));
 }
 
-Log::TakenBack Log::take_back(uint64_t count) {
-  count = std::min(count, new_records_);
-  const bool is_all = count <= unsent_.size();
-  count = std::min<uint64_t>(count, unsent_.size());
-  if (count == 0) return {0, is_all};
-  const Step step = unsent_[unsent_.size() - count];
-  cursor_.place = step.place;
-  cursor_.opening.marks.resize(std::min<uint64_t>(cursor_.opening.size(), step.place.records));
-  cursor_.first_flows.marks.resize(step.first_flows);
-  cursor_.trail.cut(step.place.records);
-  trail_maker_ = {};
-  for (std::vector<Key>& keys : batch_.entries.keys) keys.resize(step.entries);
-  batch_.entries.counts.resize(step.entries);
-  std::erase_if(batch_.stops, [&](const Batch::Stop& it) { return it.entries >= step.entries; });
-  return {step.line, is_all};
+bool Log::would_hear(const std::string& producer, const Landmark& landmark,
+                     std::pair<uint64_t, uint64_t> reach) const {
+  const auto adds_to = [&](const std::optional<Echo>& it) {
+    return !it || (it->of().slot.producer == producer ? it->place().records != landmark.records
+                                                      : it->reach() < reach);
+  };
+  return adds_to(echo_) && adds_to(next_echo_);
+}
+
+// Nothing shows whether the rows above a piece's first landmark were sent.
+void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
+  if (echo_ || state_ == State::kChecking) {
+    (echo_ ? next_echo_ : echo_) = std::move(echo);
+    return;
+  }
+  const Trail& other = echo.of().cursor.trail;
+  const auto is_unchecked = [&](const Step& it) { return other.spans(it.seconds); };
+  const uint64_t top = other.spans(setback_.seconds) ? 0 : setback_.records;
+  const uint64_t sent = cursor_.place.records - top - unsent_.size();
+  const uint64_t unchecked = std::ranges::count_if(unsent_, is_unchecked);
+  const bool is_piece = piece_of_ || sent + unchecked <= lead;
+  const uint64_t line = unsent_.empty() ? records.front().line : unsent_.front().line;
+  if (is_piece && (unchecked > 0 || may_be_chance || lead == UINT64_MAX)) {
+    listener_.fail(fmt::format(
+        "from line {} to line {} it seems a piece of a log that was sent, which has the last {} of "
+        "those rows. They are not sent again, nor is the rest of that log. If some are new, send "
+        "them under another --sensor",
+        line, records[Landmark::kRecords - 1].line, Landmark::kRecords));
+  }
+  if (other.spans(last_seconds_) && new_records_ > (is_piece ? unsent_.size() : 0) && !is_astray_) {
+    listener_.fail(fmt::format(
+        "line {} lies in a piece of a log that was sent. Rows just above it may have counted again",
+        records.front().line));
+  }
+  if (is_piece) {
+    take_for_piece(echo);
+    leave_out(unsent_.size(), lead == UINT64_MAX ? nullptr : &*piece_of_);
+  }
+  if (has_unsent()) send();
+  unsent_.clear();
+  echo_ = std::move(echo);
+}
+
+void Log::take_for_piece(const Echo& echo) {
+  const Trail& other = echo.of().cursor.trail;
+  if (!piece_of_) piece_of_ = {.first_seconds = other.first_seconds};
+  piece_of_->first_seconds = std::min(piece_of_->first_seconds, other.first_seconds);
+  piece_of_->last_seconds = std::max(piece_of_->last_seconds, other.last_seconds);
+}
+
+void Log::listen(const Record& record) {
+  using Verdict = Echo::Verdict;
+  if (next_echo_ && next_echo_->hear(record) >= Verdict::kEnded) next_echo_.reset();
+  Verdict verdict = echo_->hear(record);
+  if (verdict == Verdict::kOpen) {
+    if (unsent_.size() + run_.plan.batch_entries < flows::kMaxBatchEntries) return;
+    if (!piece_of_) verdict = Verdict::kParted;  // No more rows can wait.
+  }
+  if (next_echo_ && piece_of_) take_for_piece(*next_echo_);
+  if (verdict == Verdict::kParted) {
+    part_from_echo(record.line);
+  } else {
+    leave_out(unsent_.size());
+    if (verdict != Verdict::kEnded) return;
+    cursor_.trail.inherited = cursor_.place.records;
+    is_astray_ = false;
+  }
+  echo_.reset();
+  if (has_unsent()) send();
+  echo_ = std::exchange(next_echo_, {});
+}
+
+void Log::part_from_echo(uint64_t line) {
+  if (unsent_.empty()) return;
+  if (!piece_of_) {
+    listener_.fail(fmt::format(
+        "between line {} and line {} it parts from a piece of a log that was sent. Some of those "
+        "rows may have counted again",
+        unsent_.front().line, line));
+    return;
+  }
+  listener_.fail(
+      fmt::format("from line {} on it has a piece of a log that was sent, but parts from that "
+                  "above line {}. Of "
+                  "the rest, only rows outside that log's time are sent, so put any other new rows "
+                  "in a file of "
+                  "their own",
+                  first_line_, line + 1));
+  is_astray_ = true;
+  leave_out(unsent_.size(), &*piece_of_);
+}
+
+// Drops the flows of the last `count` unsent records, or of those that `within` spans. None of the
+// unsent records can be left out afterwards.
+void Log::leave_out(size_t count, const Trail* within) {
+  tensor::Entries& entries = batch_.entries;
+  const size_t first = unsent_.size() - std::min(count, unsent_.size());
+  size_t kept = first < unsent_.size() ? unsent_[first].entries : entries.size();
+  std::erase_if(batch_.stops, [&](const Batch::Stop& it) { return it.entries > kept; });
+  for (size_t i = first; within != nullptr && i < unsent_.size(); ++i) {
+    const size_t at = unsent_[i].entries;
+    const size_t end = i + 1 < unsent_.size() ? unsent_[i + 1].entries : entries.size();
+    if (at == end || within->spans(unsent_[i].seconds)) continue;
+    for (std::vector<Key>& keys : entries.keys) keys[kept] = keys[at];
+    entries.counts[kept++] = entries.counts[at];
+  }
+  flows_above_ += entries.size() - kept;
+  must_store_ |= kept < entries.size() && stored_records_ > 0;
+  for (std::vector<Key>& keys : entries.keys) keys.resize(kept);
+  entries.counts.resize(kept);
+  unsent_.clear();
+  new_records_ = 0;
+  hold_.reset();
+}
+
+void Log::spot_replay(Records records) {
+  const std::optional<uint64_t> above =
+      echo_ ? std::nullopt : replays_.spot(records, cursor_.trail);
+  if (!above) return;
+  listener_.note(fmt::format("around line {} it repeats some of its rows, which {}",
+                             records.front().line,
+                             *above > unsent_.size() ? "count once from there on" : "count once"));
+  leave_out(*above);
 }
 
 std::optional<Landmark> Log::break_off(const Record& next) {
@@ -240,6 +360,7 @@ bool Log::is_holding() const {
 void Log::refuse(std::string_view cause) {
   state_ = State::kRefused;
   batch_ = {};
+  echo_ = next_echo_ = std::nullopt;
   listener_.fail(cause);
 }
 
@@ -257,13 +378,13 @@ void Log::send_if_due() {
 
 void Log::send_all() {
   const bool has_moved = has_ties_ && cursor_.place.records > stored_records_;
-  if (!batch_.entries.empty() || must_store_scope_ || has_moved) send();
+  if (!batch_.entries.empty() || must_store_ || has_moved) send();
   lease_ = nullptr;
 }
 
 // A new cursor must show where its log parts from those that begin alike.
 void Log::send() {
-  if (state_ != State::kSending || may_be_copy()) return;
+  if (state_ != State::kSending || may_be_copy() || echo_) return;
   if (!batch_.stops.empty() && batch_.stops.back().entries == batch_.entries.size()) {
     batch_.stops.pop_back();
   }
@@ -280,11 +401,18 @@ void Log::send() {
   batch_.cursor = cursor_;
   stored_records_ = cursor_.place.records;
   outbox_.send(lane_, std::exchange(batch_, {}), lease_);
-  must_store_scope_ = false;
+  must_store_ = false;
   sent_at_ = std::chrono::steady_clock::now();
 }
 
 std::optional<ShortCopy> Log::short_copy() const {
+  if (echo_ && has_unsent() && !unsent_.empty()) {
+    return ShortCopy{.of = echo_->of(),
+                     .end = echo_->place(),
+                     .first_line = unsent_.front().line,
+                     .flows = batch_.entries.size(),
+                     .is_piece = true};
+  }
   const bool is_short = state_ == State::kChecking || (state_ == State::kSending && may_be_copy());
   const uint64_t flows = is_known_ ? flows_above_ : batch_.entries.size();
   if (!is_short || flows == 0) return {};

@@ -2,7 +2,9 @@
 
 #include <deque>
 
+#include "tools/ingest/echo.h"
 #include "tools/ingest/identity.h"
+#include "tools/ingest/replays.h"
 
 namespace tidecp::ingest {
 
@@ -49,17 +51,21 @@ class Log {
   // Leaves out the flows of `records`, which are the next to be taken, and fails.
   void doubt(Records records);
 
-  // The first line of the records that take_back() has dropped, or 0.
-  struct TakenBack {
-    uint64_t line = 0;
-    bool is_all = true;  // Otherwise this run has sent some of those that were asked for.
-  };
+  // Whether it has a use for the echo of that log, from a landmark that the next record begins.
+  bool would_hear(const std::string& producer, const Landmark& landmark,
+                  std::pair<uint64_t, uint64_t> reach) const;
 
-  // Drops its last `count` records, but for those that earlier runs sent. It takes no more then.
-  TakenBack take_back(uint64_t count);
+  // Leaves out `records`, which come next, as far as they prove to be that other log's. Its own
+  // cursor passes them, and the other's never moves. Up to `lead` records above may be of that log
+  // too, and with UINT64_MAX all are left out.
+  void hear(Echo echo, Records records, uint64_t lead, bool may_be_chance);
 
-  // Notes that the log has lost the records above those that it is about to take.
-  void note_trimmed() { cursor_.trail.trimmed = cursor_.place.records; }
+  // Whether it goes on from another log's middle. Then a row that cannot be checked is left out if
+  // it is of that log's time, while a log that only shares some rows sends it. Both fail.
+  bool began_as_piece() const { return piece_of_.has_value(); }
+
+  // Leaves out `records`, which are the next to be taken, as far as they repeat its own.
+  void spot_replay(Records records);
 
   // If the log is as it was sent down to a setback, and `next` is not what came there, it takes no
   // more, and returns the landmark at which it should go on further down.
@@ -110,12 +116,11 @@ class Log {
   bool is_half_line() const { return may_be_half_ && cursor_.place.records == 1 && has_new_flows_; }
 
  private:
-  // How things stood above a record.
+  // A record that is neither sent nor left out.
   struct Step {
-    Place place;
     uint64_t line = 0;
-    uint32_t entries = 0;
-    uint32_t first_flows = 0;
+    uint64_t seconds = 0;
+    uint32_t entries = 0;  // Those of the batch above it.
   };
 
   bool is_proven() const { return state_ == State::kSending; }
@@ -124,6 +129,10 @@ class Log {
   bool may_be_missing(const Record& record) const;
   void pass(const Record& record);
   void note_new(const Record& record);
+  void listen(const Record& record);
+  void part_from_echo(uint64_t line);
+  void take_for_piece(const Echo& echo);
+  void leave_out(size_t count, const Trail* within = nullptr);
   void check(const Record& record);
   void accept(const Record& last);
   void add(const Record& record);
@@ -137,7 +146,7 @@ class Log {
   const std::optional<SentLog> other_;  // The cluster's log that it is, or begins most like.
   const bool is_known_;                 // It is that log, if the rest agrees.
   const size_t shared_;                 // If not, it has so many records in common with it.
-  const bool is_piece_;                 // It begins at a landmark of that log.
+  const bool is_piece_;                 // It takes that log up where it had broken off.
   const Retained retained_;
   const std::string producer_;
   State state_;
@@ -146,7 +155,7 @@ class Log {
   const std::shared_ptr<Outbox::Lane> lane_;
   Batch batch_;
   Time sent_at_ = std::chrono::steady_clock::now();
-  bool must_store_scope_ = false;
+  bool must_store_ = false;
   bool has_ties_ = false;
 
   TrailMaker trail_maker_;
@@ -154,6 +163,19 @@ class Log {
   uint64_t new_records_ = 0;         // Below the last that an earlier run sent.
   std::optional<Atlas::Lead> hold_;  // For the first of those.
   Time held_at_;
+
+  uint64_t last_seconds_ = 0;
+  struct {
+    uint64_t records = 0;
+    uint64_t seconds = 0;
+  } setback_;  // Above the last new record at which the time went far back.
+
+  Replays replays_;
+  std::optional<Echo> echo_;       // While it is set, the batch has only records that await it.
+  std::optional<Echo> next_echo_;  // That of a log which may go on where that one does not.
+  std::optional<Trail> piece_of_;  // Only the times of the logs that it is a piece of.
+  bool is_astray_ = false;         // It is a piece, and has parted from those before their end.
+  bool is_replayed_ = false;       // The record in hand is.
 
   uint64_t flows_above_ = 0;  // Above the cluster's cursor, or sent by release 0.5.0.
   uint64_t stored_records_ = 0;

@@ -5,15 +5,13 @@
 namespace tidecp::ingest {
 namespace {
 
-// Whether the records go on from the landmark as the log does, as far as can be seen.
-bool goes_on_as(const Cursor& sent, const Landmark& from, Records records) {
-  const std::vector<Landmark>& landmarks = sent.trail.landmarks;
-  const auto next = std::ranges::upper_bound(landmarks, from.end(), {}, &Landmark::records);
-  const Place target = next == landmarks.end() ? sent.place : Place{next->records, next->hash};
-  Place place{from.records, from.hash};
+// Whether the records go on as the other log does, as far as can be seen.
+bool goes_on(Echo echo, Records records) {
   for (const Record& record : records) {
-    if (place.records + 1 == target.records) return place.reaches(target, record);
-    place.add(record);
+    const Echo::Verdict verdict = echo.hear(record);
+    if (verdict == Echo::Verdict::kParted) return false;
+    if (verdict == Echo::Verdict::kEnded) break;
+    if (verdict == Echo::Verdict::kEqual && echo.heard() > Landmark::kRecords) break;
   }
   return true;
 }
@@ -29,35 +27,39 @@ bool is_of_own_rotation(const Cursor& sent, const LogFile* file, const Run& run)
 
 }  // namespace
 
-std::optional<Atlas::Entry> find_piece(Records records, const Log& log, const LogFile* file,
-                                       Run& run) {
+bool find_piece(Records records, bool is_piece, Log& log, const LogFile* file, Run& run) {
   const Cursor& own = log.cursor();
-  const uint32_t mark = records.front().mark();
-  for (const Landmark& landmark : own.trail.landmarks) {
-    if (landmark.mark == mark && landmark.spans_times && landmark.begins(records) &&
-        own.first_flows.size() > 0) {
-      return Atlas::Entry{
-          log.producer(), landmark,
-          std::min(own.trail.lead_of(landmark), own.place.records - landmark.end())};
-    }
-  }
-  if (!records.front().may_be_landmark) return {};
-  for (Atlas::Entry& entry : run.atlas.beginning(records)) {
-    const bool may_be_chance = !entry.landmark.spans_times;
-    if (entry.producer == log.producer() || (may_be_chance && own.place.records > entry.lead)) {
+  for (const auto& [producer, landmark, lead, reach] : run.atlas.beginning(records)) {
+    const bool may_be_chance = !landmark.spans_times;
+    if (producer == log.producer() || !log.would_hear(producer, landmark, reach) ||
+        (may_be_chance && own.place.records > lead && !log.began_as_piece())) {
       continue;
     }
-    const std::optional<SentLog> sent = run.catalog.find(entry.producer);
-    if (!sent || sent->cursor.place.records < entry.landmark.end() ||
+    const std::optional<SentLog> sent = run.catalog.find(producer);
+    if (!sent || sent->cursor.place.records < landmark.end() ||
         !may_be_same(own.scope, sent->cursor.scope)) {
       continue;
     }
-    if (!may_be_chance || (goes_on_as(sent->cursor, entry.landmark, records) &&
-                           !is_of_own_rotation(sent->cursor, file, run))) {
-      return std::move(entry);
+    Echo echo(*sent, {landmark.records, landmark.hash});
+    if (!may_be_chance ||
+        (goes_on(echo, records) && !is_of_own_rotation(sent->cursor, file, run))) {
+      log.hear(std::move(echo), records, is_piece ? UINT64_MAX : lead, may_be_chance);
+      return true;
     }
   }
-  return {};
+  return false;
+}
+
+void find_sequel(Records records, Log& log, Run& run) {
+  if (!spans_times(within_log(records, Opening::kVaried))) return;
+  for (SentLog& sent : run.catalog.family(records.front().key).logs) {
+    const Cursor& cursor = sent.cursor;
+    if (sent.slot.producer != log.producer() && !cursor.trail.landmarks.empty() &&
+        cursor.opening.shared_with(records) == cursor.opening.size() &&
+        may_be_same(log.cursor().scope, cursor.scope)) {
+      return log.hear(Echo(std::move(sent), {}), records, 0, false);
+    }
+  }
 }
 
 }  // namespace tidecp::ingest

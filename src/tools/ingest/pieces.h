@@ -4,12 +4,15 @@
 
 namespace tidecp::ingest {
 
-// The landmark that `records` begin with, if they are a piece of a log that was sent, or of `log`
-// itself, which has those above them. `file` is null for a pipe.
+// Tells `log`, which has the records above these, if they lie in another log that was sent. `file`
+// is null for a pipe. With `is_piece`, the records above are known to be of such a log too. Returns
+// whether it has told.
 //
 // Flows of two different seconds do not come again by chance. Those of one second may, so they
 // count only if all that lies around them fits a piece.
-std::optional<Atlas::Entry> find_piece(Records records, const Log& log, const LogFile* file,
-                                       Run& run);
+bool find_piece(Records records, bool is_piece, Log& log, const LogFile* file, Run& run);
+
+// The same above the log's cursor, where a log may begin that was sent further, as from its tail.
+void find_sequel(Records records, Log& log, Run& run);
 
 }  // namespace tidecp::ingest

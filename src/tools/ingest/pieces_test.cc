@@ -94,6 +94,65 @@ TEST_F(PieceTest, ExportsOfOneTimeMayAllEndWithAPollersFlows) {
   EXPECT_EQ(held().size(), 9 * 150);
 }
 
+TEST_F(PieceTest, OverlappingExportsMayBeRunAgain) {
+  for (const int overlap : {8, 40}) {
+    cluster_.clear();
+    for (const bool is_rerun : {false, true}) {
+      for (int first = 0; first < 3000; first += 100) {
+        EXPECT_TRUE(send(rows(std::max(first - overlap, 0), first + 100)) || !is_rerun)
+            << messages_;
+      }
+      ASSERT_EQ(held(), ports({{0, 3000}})) << overlap;
+    }
+  }
+}
+
+TEST_F(PieceTest, ALogGoesOnBelowRowsThatItsShipperReplayed) {
+  plan_.batch_entries = 5000;
+  for (const auto [first, end] : {std::pair(800, 1000), {700, 900}, {333, 600}}) {
+    cluster_.clear();
+    for (const int size : {1500, 2000}) {
+      EXPECT_TRUE(send(rows(0, 1000) + rows(first, end) + rows(1000, size))) << messages_;
+      ASSERT_EQ(held(), ports({{0, size}})) << first;
+    }
+  }
+}
+
+TEST_F(PieceTest, TwoLogsGoOnBelowABurstThatBothHave) {
+  const std::string other = rows(kFeedRows, kFeedRows + 100) + rows(92, 100);
+  send(rows(0, 100));
+  send(other + rows(kFeedRows + 100, kFeedRows + 200));
+  EXPECT_TRUE(send(rows(0, 300))) << messages_;
+  EXPECT_TRUE(send(other + rows(kFeedRows + 100, kFeedRows + 300))) << messages_;
+  EXPECT_EQ(held(), ports({{0, 300}, {kFeedRows, kFeedRows + 300}}));
+}
+
+TEST_F(PieceTest, ALogGoesOnBelowWhatItsTailHasSent) {
+  send(rows(0, 1000));
+  send(rows(990, 4000));
+  EXPECT_TRUE(send(rows(0, 4500))) << messages_;
+  EXPECT_EQ(held(), ports({{0, 4500}}));
+}
+
+TEST_F(PieceTest, AFolderThatExpiresAFileForEachRunPassesOnceItHasTurnedOver) {
+  for (int end = 50; end <= 1500; end += 50) {
+    EXPECT_TRUE(pipe_in(rows(std::max(end - 400, 0), end)) || end < 800) << end << messages_;
+  }
+}
+
+TEST_F(PieceTest, FeedsThatLieOneBelowTheOtherEachLoseTheirTops) {
+  for (int end = 50; end <= 900; end += 50) {
+    std::string text;
+    for (const int feed : {0, kFeedRows, 2 * kFeedRows}) {
+      text += rows(feed + std::max(end - 300, 0), feed + end);
+    }
+    pipe_in(text);
+    ASSERT_EQ(held(),
+              ports({{0, end}, {kFeedRows, kFeedRows + end}, {2 * kFeedRows, 2 * kFeedRows + end}}))
+        << end << messages_;
+  }
+}
+
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {
   Cursor cursor{.extent = Extent()};
   cursor.extent->prelude.lasting.assign(48, UINT64_MAX);

@@ -147,6 +147,15 @@ TEST_F(SeriesTest, UnpairedFlowsOfReservedPortsDoNotHoldUpAFollower) {
   EXPECT_EQ(cluster_.all().size(), 22);
 }
 
+TEST_F(SeriesTest, ARunMayEndBetweenACallFromAReservedPortAndItsReply) {
+  write("a", kHeader + fmt::format("{},0,::1,::2,800,32803,TCP,APSF,9,0.0.0.0\n", kStart) +
+                 Rows{.lasts = 0, .kind = "TCP,S"}.text());
+  send();
+  append("a", fmt::format("{},0,::2,::1,32803,800,TCP,APSF,9,0.0.0.0\n", kStart + 1));
+  ASSERT_EQ(send(), 11);
+  EXPECT_EQ(cluster_.all().keys[flows::kPort].back().low, 32803);
+}
+
 TEST_F(SeriesTest, EachDeviceGoesOnFromItsOwnFiles) {
   for (int device = 1; device <= 12; ++device) {
     for (int hour = device % 3; hour < 12; ++hour) {

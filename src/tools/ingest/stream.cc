@@ -238,36 +238,26 @@ void Stream::give_up_break() {
       log_->first_line()));
 }
 
-// Nothing shows whether the rows above a piece's first landmark were sent.
 void Stream::follow_landmark(Records records, uint64_t position) {
+  const Record& record = records.front();
+  if (log_->state() == Log::State::kChecking && record.may_be_known &&
+      log_->cursor().place.records > 0) {
+    find_sequel(records, *log_, run_);
+  }
   if (log_->state() != Log::State::kSending) return;
   if (!breaks_.empty() && breaks_.back().landmark.begins(records)) {
     const Atlas::Entry entry = std::move(breaks_.back());
     breaks_.pop_back();
-    return resume(entry, false, position);
+    return resume(entry, position);
   }
   if (log_->is_inside_sent()) return;
-  const std::optional<Atlas::Entry> piece = find_piece(records, *log_, file_, run_);
-  if (!piece) return;
-  const bool was_broken_off = !std::exchange(breaks_, {}).empty();
-  const auto [line, is_all] = log_->take_back(was_broken_off ? UINT64_MAX : piece->lead);
-  const uint64_t first_line = line > 0 ? line : records.front().line;
-  if (line > 0 || !piece->landmark.spans_times) {
-    listener_.fail(fmt::format(
-        "from line {} to line {} it seems a piece of a log that was sent, which has the last {} of "
-        "those rows. They are not sent again, nor is the rest of that log. If some are new, send "
-        "them under another --sensor",
-        first_line, records[Landmark::kRecords - 1].line, Landmark::kRecords));
+  log_->spot_replay(records);
+  if (record.may_be_landmark && find_piece(records, !breaks_.empty(), *log_, file_, run_)) {
+    breaks_.clear();
   }
-  if (!is_all) {
-    listener_.fail(fmt::format(
-        "line {} lies in a piece of a log that was sent. Rows just above it may have counted again",
-        first_line));
-  }
-  resume(*piece, log_->cursor().place.records == 0 && parts_.size() == 1, position);
 }
 
-void Stream::resume(const Atlas::Entry& entry, bool is_trimmed, uint64_t position) {
+void Stream::resume(const Atlas::Entry& entry, uint64_t position) {
   if (log_->cursor().place.records > 0) {
     end_log(true);
   } else {
@@ -288,7 +278,6 @@ void Stream::resume(const Atlas::Entry& entry, bool is_trimmed, uint64_t positio
             .retained = family.retained,
             .landmark = entry.landmark},
            std::move(lease), position);
-  if (is_trimmed) log_->note_trimmed();
 }
 
 Cursor Stream::start_of_log() const {

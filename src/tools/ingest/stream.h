@@ -52,7 +52,7 @@ class Stream {
   bool must_await_rows(int& pauses) const;
   void break_off(const Record& next);
   void follow_landmark(Records records, uint64_t position);
-  void resume(const Atlas::Entry& entry, bool is_trimmed, uint64_t position);
+  void resume(const Atlas::Entry& entry, uint64_t position);
   void give_up_break();
   Cursor start_of_log() const;
   void open_log(Identity identity, Catalog::Lease lease, uint64_t position);

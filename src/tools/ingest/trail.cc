@@ -76,14 +76,11 @@ void Trail::thin() {
   const auto has_setback = [](const Landmark& it) { return it.setback > 0; };
   const size_t setbacks = std::ranges::count_if(landmarks, has_setback);
   const bool drops_setback = 2 * setbacks > landmarks.size();
-  const auto depth = [&](uint64_t records) {
-    return records >= trimmed ? std::sqrt(static_cast<double>(records - trimmed))
-                              : -std::cbrt(static_cast<double>(trimmed - records));
-  };
+  const auto depth = [](uint64_t records) { return std::sqrt(static_cast<double>(records)); };
   size_t least = landmarks.size() - 1;
   double least_cost = HUGE_VAL;
   for (size_t i = 0; i + 1 < landmarks.size(); ++i) {
-    if (has_setback(landmarks[i]) != drops_setback) continue;
+    if (has_setback(landmarks[i]) != drops_setback || landmarks[i].records == inherited) continue;
     const uint64_t above = i == 0 ? 0 : landmarks[i - 1].records;
     const double cost = drops_setback ? static_cast<double>(landmarks[i].setback)
                                       : depth(landmarks[i + 1].records) - depth(above);
@@ -102,7 +99,7 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
   }
   if (count_ < Landmark::kRecords) return;
   const uint64_t last = trail->landmarks.empty() ? 0 : trail->landmarks.back().records;
-  const uint64_t stride = (last - std::min(last, trail->trimmed)) / kGrowthParts;
+  const uint64_t stride = last / kGrowthParts;
   if (const uint64_t back = setback(); back >= least_setback_) {
     least_setback_ = std::max(least_setback_, back / kSetbackRange);
     for (Landmark& landmark : trail->landmarks) {
@@ -112,7 +109,8 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
     const auto is_as_great = [&](const Landmark& it) { return it.setback >= back; };
     const size_t as_great = std::ranges::count_if(trail->landmarks, is_as_great);
     if (2 * as_great > Trail::kMaxLandmarks) least_setback_ = back + 1;
-  } else if (of_run(0).records >= last + std::max<uint64_t>(stride, Landmark::kRecords / 2)) {
+  } else if (of_run(0).records == trail->inherited ||
+             of_run(0).records >= last + std::max<uint64_t>(stride, Landmark::kRecords / 2)) {
     mark(*trail, 0);
   }
 }

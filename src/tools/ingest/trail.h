@@ -38,9 +38,14 @@ struct Trail {
   uint64_t first_seconds = 0;       // The least and the greatest time of the records.
   uint64_t last_seconds = 0;
 
-  // The records that the log has lost at its top. It is likely to lose the next ones too, so the
-  // landmarks lie closest there.
-  uint64_t trimmed = 0;
+  // The records down to the last that another log had sent. A feed that loses its top in the steps
+  // in which it grew will one day begin there, so that place keeps a landmark.
+  uint64_t inherited = 0;
+
+  // Whether the log may have a record of this time, which is 0 for none.
+  bool spans(uint64_t seconds) const {
+    return seconds == 0 || (first_seconds <= seconds && seconds <= last_seconds);
+  }
 
   // How many of the log's records a piece can have above the landmark, if that is its first.
   uint64_t lead_of(const Landmark& landmark) const;

@@ -157,6 +157,12 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   const Way way = way_of(record, ends, is_opposite ? known : nullptr);
   if (is_opposite && record.unit != Unit::kSession) {
     if (Waiting* const reply = overturned(*known, record, ends)) return replace(*reply, flow);
+    if (Waiting* const call = waiting_of(*known); call && call->doubt == Doubt::kReserved) {
+      // Alone it would not have counted, so it does in its reply's place.
+      known->was_answered = true;
+      flow = {call->flow.cell, call->flow.count, call->flow.seconds, flow.record};
+      return replace(*call, flow);
+    }
   }
   if (way == Way::kReply) {
     if (may_be_probe) return Doubt::kVolley;
@@ -263,7 +269,7 @@ Connections::Waiting* Connections::overturned(Connection& opposite, const Sighti
     return nullptr;
   }
   if (!is_request) {
-    waiting->doubt = Doubt::kNone;
+    if (waiting->doubt != Doubt::kReserved) waiting->doubt = Doubt::kNone;
     return nullptr;
   }
   begin(record, ends).was_answered = true;
@@ -276,6 +282,7 @@ std::optional<Connections::Doubt> Connections::replace(Waiting& reply, const Flo
   if (reply.doubt == Doubt::kReserved) {
     reply.doubt = Doubt::kNone;
     reply.is_reply = true;
+    reply.volley = 0;
     return Doubt::kNone;
   }
   reply.doubt = Doubt::kNone;
