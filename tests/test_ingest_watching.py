@@ -448,3 +448,63 @@ def test_followed_links_to_two_sensors_logs_are_both_live(site: Site, tmp_path: 
             site.append(log, site.rows([9]))
             site.log(log.name, [6])
         site.await_rows(range(1, 7))
+
+
+@pytest.mark.parametrize("lost", [[], [3]], ids=["whole", "lossy"])
+@pytest.mark.parametrize("rotator", ["shell", "logrotate"])
+def test_a_write_comes_just_before_the_truncation(site: Site, rotator: str, lost: list[int]) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log, status=len(lost)), log.open("ab", buffering=0) as writer:
+        site.await_rows([1])
+        with site.between_two_looks():
+            writer.write(site.rows([2]).encode())
+            if rotator == "shell":
+                shutil.copy(log, site.folder / "flows.csv.1")
+                writer.write(site.rows(lost).encode())
+                log.write_text("")
+            else:
+                with log.open("r+b", buffering=0) as held:
+                    (site.folder / "flows.csv.1").write_bytes(held.read())
+                    writer.write(site.rows(lost).encode())
+                    held.truncate(0)
+                writer.write(site.rows([4]).encode())
+        if rotator == "shell":
+            site.await_rows([1, 2])
+            writer.write(site.rows([4]).encode())
+        site.await_rows([1, 2, 4])
+
+
+def test_writes_just_after_the_truncation_are_no_loss(site: Site) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log):
+        site.await_rows([1])
+        with site.between_two_looks(), log.open("ab", buffering=0) as writer:
+            shutil.copy(log, site.folder / "flows.csv.1")
+            os.truncate(log, 0)
+            for port in range(2, 5):
+                writer.write(site.rows([port]).encode())
+        site.await_rows(range(1, 5))
+
+
+@pytest.mark.parametrize("start", ["", HEADER], ids=["empty", "header"])
+def test_a_log_is_filled_and_copied_to_an_unrelated_name(site: Site, tmp_path: Path, start: str) -> None:
+    log = site.write("flows.csv", start)
+    with site.following(site.folder, status=1):
+        await_looks(site, range(2))
+        with site.between_two_looks():
+            site.append(log, HEADER.removeprefix(start) + site.rows([1, 2]))
+            shutil.copy(log, tmp_path / "archive")
+            log.write_text(start)
+
+
+@pytest.mark.xfail(reason="unseen_writes_are_lost: its events are those of a truncation and two writes")
+def test_unseen_writes_come_on_both_sides_of_the_truncation(site: Site) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log, status=1):
+        site.await_rows([1])
+        with site.between_two_looks():
+            shutil.copy(log, site.folder / "flows.csv.1")
+            site.append(log, site.rows([2]))
+            log.write_text("")
+            site.append(log, site.rows([3]))
+        site.await_rows([1, 3])

@@ -1,5 +1,6 @@
 """The messages of firewalls, and the times that syslog puts before them."""
 
+import os
 from datetime import datetime
 from pathlib import Path
 
@@ -7,7 +8,9 @@ import pytest
 
 from test_exporter_records import ASA, entries, iso, pf, ufw
 from test_formats import HOUR, A, B, T, save, text
-from trial import run
+from test_ledger import ask
+from test_outage import settled
+from trial import StartCluster, run, tidecp
 
 NEW_YORK = ["--time-zone", "America/New_York"]
 
@@ -189,6 +192,44 @@ def test_years_go_on_in_a_log_that_several_threads_parse(tmp_path: Path) -> None
     hours = range(-25_000, 100)
     log = save(tmp_path, text(*(probe(iso(T + 3600 * hour, "%b %e %H:%M:%S"), hour % 30_000) for hour in hours)))
     assert entries("--year", 2023, log) == sorted(cell(hour % 30_000, hour) for hour in hours)
+
+
+def write_at(path: Path, day: str, port: int, written: str | None = None) -> None:
+    path.parent.mkdir(exist_ok=True)
+    with path.open("a") as file:
+        file.write(text(probe(f"{datetime.fromisoformat(day):%b %e} 00:00:05", port)))
+    os.utime(path, (0, datetime.fromisoformat(f"{written or day}T12:00:00+00:00").timestamp()))
+
+
+@pytest.mark.parametrize(
+    ("names", "written"),
+    [("fw.log.2 fw.log.1 fw.log", "2026-06-0{}"), ("b/fw.log a/fw.log c/fw.log", None)],
+    ids=["rotated", "in folders"],
+)
+def test_the_year_goes_on_from_file_to_file(tmp_path: Path, names: str, written: str | None) -> None:
+    for port, (name, day) in enumerate(zip(names.split(), ["2025-12-31", "2026-01-01", "2026-01-02"], strict=True)):
+        write_at(tmp_path / name, day, port, written and written.format(port + 1))
+    assert entries("--year", 2025, tmp_path) == [cell(0, -24), cell(1), cell(2, 24)]
+
+
+def test_a_file_that_may_be_of_either_year_fails(tmp_path: Path) -> None:
+    write_at(tmp_path / "december", "2025-12-31", 1, "2026-06-01")
+    write_at(tmp_path / "january", "2025-01-01", 2, "2026-06-02")
+    done = run("ingest", "--dry-run", "--year", 2025, tmp_path)
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [cell(1, -24)])
+    write_at(tmp_path / "june", "2025-06-01", 3, "2026-06-03")
+    assert cell(2, -365 * 24) in entries("--year", 2025, tmp_path)
+
+
+def test_a_file_keeps_its_year_once_the_one_before_is_gone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, logs = start_cluster(1, rank=2), tmp_path / "logs"
+    write_at(logs / "fw.log.1", "2025-12-31", 0)
+    for port in 1, 2:
+        write_at(logs / "fw.log", "2026-01-01", port)
+        tidecp("ingest", "--url", cluster.urls[0], "--year", 2025, logs)
+        (logs / "fw.log.1").unlink(missing_ok=True)
+    settled(cluster)
+    assert len(ask(cluster, "POST", "/v1/query", f'{{"from": {HOUR}}}').json()["rows"]) == 2
 
 
 def test_a_gateways_rows_do_not_change_which_log_a_vpcs_are(tmp_path: Path) -> None:

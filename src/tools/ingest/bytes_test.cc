@@ -71,5 +71,16 @@ TEST_F(BytesTest, RealLogsGiveTheirKnownCounts) {
   EXPECT_EQ(messages_, "");
 }
 
+TEST_F(IngestTest, ADownloadInPartsMayTakeHours) {
+  std::ofstream writer(folder_ / "a");
+  writer << std::string(1 << 17, 'x');
+  writer.seekp(1 << 22) << "x" << std::flush;
+  const Handle file(folder_ / "a");
+  const time_t later = std::time(nullptr) + 36'000;
+  EXPECT_TRUE(file.is_being_filled(false, later));
+  writer.close();
+  EXPECT_FALSE(file.is_being_filled(false, later));
+}
+
 }  // namespace
 }  // namespace tidecp::ingest

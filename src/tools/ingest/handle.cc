@@ -20,6 +20,13 @@ constexpr time_t kRecentSeconds = 60;
 constexpr time_t kFillingSeconds = 3600;  // A hole that a power loss left is never filled.
 constexpr time_t kStartingSeconds = 10;   // Nor is one that a truncation left at the start.
 constexpr time_t kAbandonedSeconds = 24 * 3600;
+constexpr off_t kHeaderBytes = 1 << 16;
+
+time_t boot_time() {
+  timespec uptime{};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  return std::time(nullptr) - uptime.tv_sec;
+}
 
 bool is_remote(int fd) {
   struct statfs system{};
@@ -79,17 +86,18 @@ Writer Handle::writer() const {
   return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;
 }
 
-bool Handle::is_being_filled(bool from_start) const {
+// After its first hour, a hole counts only if no power loss can have left it. Nor may it lie just
+// behind a header that was put into a truncated file.
+bool Handle::is_being_filled(bool from_start, time_t now) const {
   struct statx file{};
-  if (statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_SIZE, &file) != 0 ||
-      std::time(nullptr) - file.stx_btime.tv_sec > kFillingSeconds) {
-    return false;
-  }
-  from_start &= std::time(nullptr) - file.stx_btime.tv_sec <= kStartingSeconds;
+  if (statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_SIZE, &file) != 0) return false;
+  const time_t age = now - file.stx_btime.tv_sec;
+  if (age > kFillingSeconds && file.stx_btime.tv_sec < boot_time()) return false;
+  from_start &= age <= kStartingSeconds;
   const off_t from = from_start ? 0 : std::max<off_t>(lseek(fd_, 0, SEEK_DATA), 0);
   const off_t hole = lseek(fd_, from, SEEK_HOLE);
   lseek(fd_, 0, SEEK_SET);  // Standard input shares its place with other handles.
-  return hole >= 0 && std::cmp_less(hole, file.stx_size) && writer() == Writer::kLikely;
+  return hole >= (age > kFillingSeconds ? kHeaderBytes : 0) && std::cmp_less(hole, file.stx_size) && writer() == Writer::kLikely;
 }
 
 }  // namespace tidecp::ingest

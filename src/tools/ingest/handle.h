@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <ctime>
 #include <memory>
 #include <string>
 
@@ -37,9 +38,9 @@ class Handle {
 
   Writer writer() const;
 
-  // Whether it is a new file with a hole that its writer may yet fill, as a download in parallel
+  // Whether it has a hole that its writer may yet fill, as a download in parallel
   // parts is. A hole before all of its data counts only `from_start`, in its first seconds.
-  bool is_being_filled(bool from_start) const;
+  bool is_being_filled(bool from_start, time_t now = std::time(nullptr)) const;
 
  private:
   const int fd_;

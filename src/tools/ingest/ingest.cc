@@ -7,6 +7,7 @@
 
 #include "tools/ingest/old_names.h"
 #include "tools/ingest/pipe_source.h"
+#include "tools/ingest/years.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -172,11 +173,12 @@ class Ingest {
   std::array<std::vector<Queue>, 2> into_waves(const Queue& due) {
     if (due.empty()) return {};
     for_each_index(due.size(), kLargeJobs, [&](size_t i) { due[i]->glance(); });
+    std::vector<LogFile*> log_files;
+    for (Source* const source : all_) log_files.push_back(&source->log_file());
+    carry_years(log_files, plan_, run_.catalog);
     if (all_.size() > 1 && std::ranges::any_of(due, &Source::needs_place)) {
       for_each_index(all_.size(), kLargeJobs, [&](size_t i) { all_[i]->measure(); });
     }
-    std::vector<const LogFile*> log_files;
-    for (const Source* const source : all_) log_files.push_back(&source->log_file());
     run_.neighbours.reset(log_files);
     const std::vector<bool> is_known = find_known(due);
     run_.series.arrange(log_files);

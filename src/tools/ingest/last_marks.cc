@@ -1,10 +1,13 @@
 #include "tools/ingest/last_marks.h"
 
+#include <absl/strings/ascii.h>
 #include <poll.h>
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <array>
+#include <cstring>
+#include <filesystem>
 #include <utility>
 
 #include "base/error.h"
@@ -14,6 +17,7 @@ namespace {
 
 constexpr int kWaitMs = 20;
 constexpr Duration kRest = 200us;  // So that a writer of single lines does not keep a core busy.
+constexpr size_t kHeadBytes = 1 << 10;
 
 }  // namespace
 
@@ -26,40 +30,111 @@ LastMarks::~LastMarks() {
   if (fd_ >= 0) close(fd_);
 }
 
-Mark LastMarks::exchange(const SharedHandle& handle, Mark mark) {
+// inotify merges equal events in a row. The folder's come between them, so each change is counted.
+LastMarks::Life LastMarks::exchange(const SharedHandle& handle, Mark mark) {
   const std::lock_guard lock(mutex_);
-  const std::string path = fmt::format("/proc/self/fd/{}", handle->fd());
-  const int watch = inotify_add_watch(fd_, path.c_str(), IN_MODIFY);
+  read_events();
+  const std::string link = fmt::format("/proc/self/fd/{}", handle->fd());
+  const int watch = inotify_add_watch(fd_, link.c_str(), IN_MODIFY | IN_ACCESS | IN_OPEN | IN_CLOSE);
   if (watch < 0) return {};
-  return std::exchange(files_[watch], {handle, std::move(mark)}).mark;
+  std::error_code ignored;
+  const std::filesystem::path path = std::filesystem::read_symlink(link, ignored);
+  const int folder = inotify_add_watch(fd_, path.parent_path().c_str(), IN_MODIFY | IN_CREATE);
+  stems_.emplace(Stem(folder, path.stem()), watch);
+  File& file = files_[watch];
+  Events events = file.events;
+  events.changes = 0;
+  events.held_changes = std::min(events.held_changes, 0);
+  return std::exchange(file, {handle, {std::move(mark)}, path.filename(), events}).life;
 }
 
 void LastMarks::run(const std::stop_token& stop) {
-  std::array<inotify_event, 256> events;  // Those of files have no names after them.
-  while (!stop.stop_requested()) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kRest)) {
     pollfd readable{fd_, POLLIN, 0};
     if (poll(&readable, 1, kWaitMs) <= 0) continue;
-    const ssize_t bytes = read(fd_, events.data(), sizeof events);
-    for (ssize_t i = 0; i < bytes / static_cast<ssize_t>(sizeof events[0]); ++i) {
-      advance(events[i].wd);
-    }
-    std::this_thread::sleep_for(kRest);
+    const std::lock_guard lock(mutex_);
+    read_events();
   }
 }
 
-void LastMarks::advance(int watch) try {
-  const std::lock_guard lock(mutex_);
-  const auto file = files_.find(watch);
-  if (file == files_.end()) return;
-  const SharedHandle handle = file->second.handle.lock();
+void LastMarks::read_events() {
+  int size = 0;
+  if (ioctl(fd_, FIONREAD, &size) != 0 || size == 0) return;
+  Bytes bytes(size, '\0');
+  bytes.resize(std::max<ssize_t>(read(fd_, bytes.data(), size), 0));
+  std::set<int> due;
+  inotify_event event{};
+  for (size_t at = 0; at < bytes.size(); at += sizeof event + event.len) {
+    std::memcpy(&event, &bytes[at], sizeof event);
+    if ((event.mask & IN_Q_OVERFLOW) != 0) {
+      for (auto& [watch, file] : files_) file.events = {};
+    } else if (event.len > 0) {
+      note_sibling(event.wd, &bytes[at + sizeof event]);
+    } else if (const auto file = files_.find(event.wd); file != files_.end()) {
+      file->second.events.add(event.mask);
+      if ((event.mask & (IN_MODIFY | IN_CLOSE | IN_IGNORED)) != 0) due.insert(event.wd);
+    }
+  }
+  for (const int watch : due) look(watch);
+}
+
+void LastMarks::note_sibling(int folder, std::string_view name) {
+  for (size_t size = 1; size <= name.size(); ++size) {
+    if (size < name.size() && absl::ascii_isalpha(name[size])) continue;
+    const Stem stem(folder, name.substr(0, size));
+    for (auto it = stems_.lower_bound({stem, 0}); it != stems_.end() && it->first == stem; ++it) {
+      if (File& file = files_.at(it->second); file.name != name) file.events.add_copy();
+    }
+  }
+}
+
+void LastMarks::Events::add(uint32_t mask) {
+  if ((mask & IN_MODIFY) != 0) {
+    news.was_refilled |= was_copied && news.has_changed;
+    news.has_changed = true;
+    changes = std::exchange(was_copied, false) ? 1 : std::min(changes + 1, 2);
+    if (held_changes >= 0) held_changes = std::min(held_changes + 1, 2);
+  } else if ((mask & IN_ACCESS) != 0) {
+    was_copied = was_read = true;
+  } else {
+    news.was_overrun |= (mask & IN_CLOSE_WRITE) != 0 && held_changes > 1;
+    held_changes = -1;
+    was_read = false;
+    is_open = (mask & IN_OPEN) != 0;
+  }
+}
+
+// A program that copies a file has just read it, unlike the file's writer.
+void LastMarks::Events::add_copy() {
+  held_changes = is_open && was_read ? 0 : -1;
+  was_copied = news.has_copy = true;
+}
+
+// One of the changes since the copy was the truncation. It was the last if the file is empty, or
+// if the copy's maker then closed the file, as logrotate does.
+void LastMarks::look(int watch) try {
+  File& file = files_.at(watch);
+  const SharedHandle handle = file.handle.lock();
   if (!handle) {
     inotify_rm_watch(fd_, watch);
-    files_.erase(file);
+    files_.erase(watch);
+    std::erase_if(stems_, [&](const auto& it) { return it.second == watch; });
     return;
   }
+  const auto news = std::exchange(file.events.news, {});
+  if (file.is_over || !(news.has_changed || news.was_overrun)) return;
+  Life& life = file.life;
   Mark mark = handle->mark(handle->status().st_size);
-  if (!file->second.mark.tail.empty() && handle->holds(file->second.mark)) {
-    file->second.mark = std::move(mark);
+  Bytes head = life.head.size() < kHeadBytes ? handle->read(0, kHeadBytes) : life.head;
+  if (!handle->holds(life.mark)) {
+    file.is_over = handle->status().st_size > 0;
+    life.has_unseen_write |= news.was_overrun || (!file.is_over && file.events.changes > 1);
+  } else if (mark.end <= life.mark.end) {
+    life.has_unseen_write |= news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
+  } else {
+    life.mark = std::move(mark);
+    life.head = head.substr(0, life.mark.end);
+    file.events.held_changes = std::min(file.events.held_changes, 0);
   }
 } catch (const Error&) {
   return;  // The file's reader meets the same fault, and reports it.

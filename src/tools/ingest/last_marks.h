@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "tools/ingest/handle.h"
@@ -10,28 +11,64 @@ namespace tidecp::ingest {
 
 // Notes how far files get before they are truncated, by looking at each write. A rotation by copy
 // and truncate drops what is written between its two steps, and looks once a second would seldom
-// see that. Without inotify it notes nothing. Thread-safe.
+// see that. A write that is gone before even this can look still shows in the order of the file's
+// events. Without inotify it notes nothing. Thread-safe.
 class LastMarks {
  public:
+  // A file's text, up to its first truncation.
+  struct Life {
+    Mark mark;
+    Bytes head;                     // Its first bytes, if it has grown.
+    bool has_unseen_write = false;  // That was truncated, and no copy beside the file has it.
+  };
+
   LastMarks();
   ~LastMarks();
 
-  // Follows the file on from `mark`, for as long as the caller keeps its handle. Returns how far
-  // the text of the call before has got, which is where it ended if it has been truncated since.
-  Mark exchange(const SharedHandle& handle, Mark mark);
+  // Follows the file on from `mark`, for as long as the caller keeps its handle. Returns what has
+  // become of the text of the call before.
+  Life exchange(const SharedHandle& handle, Mark mark);
 
  private:
+  // What a file's events show. A change is a write or a truncation, which inotify reports alike.
+  struct Events {
+    int changes = 0;          // In a row, with no read or copy among them.
+    int held_changes = -1;    // Since a copy, if its maker may still have the file open.
+    bool was_copied = false;  // Or read, since the last change.
+    bool is_open = false;     // Its last event of the two kinds was an open, and not a close.
+    bool was_read = false;    // Since then.
+
+    // These are of the events since the last look.
+    struct {
+      bool has_changed = false;
+      bool has_copy = false;
+      bool was_refilled = false;  // It was changed, read and changed again.
+      bool was_overrun = false;   // The maker of a copy closed it after more than one change.
+    } news;
+
+    void add(uint32_t mask);
+    void add_copy();
+  };
+
+  using Stem = std::pair<int, std::string>;  // A folder's watch, and a name without its ending.
+
   struct File {
     std::weak_ptr<const Handle> handle;
-    Mark mark;
+    Life life;
+    std::string name;
+    Events events;
+    bool is_over = false;  // It was seen with the text of its next life.
   };
 
   void run(const std::stop_token& stop);
-  void advance(int watch);
+  void read_events();
+  void note_sibling(int folder, std::string_view name);
+  void look(int watch);
 
   const int fd_;
   std::mutex mutex_;
   std::map<int, File> files_;
+  std::set<std::pair<Stem, int>> stems_;  // With the file's watch.
   std::jthread thread_;
 };
 

@@ -19,6 +19,19 @@ std::string_view sample_of(std::string_view block) {
   return block.substr(block.find_last_of("\r\n", block.size() - kSampleBytes) + 1);
 }
 
+// Until `read` returns false.
+void for_each_block(const LogFile& file, absl::FunctionRef<bool(std::string_view)> read) try {
+  Input input(file.file.open());
+  file.bound(input);
+  Lines lines(input);
+  for (std::string_view block; !(block = lines.next()).empty();) {
+    if (!read(block)) return;
+  }
+  read(lines.rest());
+} catch (const Error&) {
+  return;  // Its own reader reports the fault.
+}
+
 uint64_t hash_of_path(const fs::path& path, uint64_t part) {
   std::error_code ignored;
   const fs::path folder = fs::weakly_canonical(fs::absolute(path, ignored).parent_path(), ignored);
@@ -46,24 +59,30 @@ void LogFile::glance(const parsers::Options& options) {
 
 void LogFile::measure(const parsers::Options& options) {
   parsers::Reader reader(options, setup().reader);
-  const auto read = [&](std::string_view block) {
+  for_each_block(*this, [&](std::string_view block) {
     const bool is_first = reader.connections().span().is_empty();
     parsers::Output unused;
     reader.read(is_first ? block : sample_of(block), unused);
     if (is_first) header = reader.header();
-  };
-  try {
-    Input input(file.open());
-    bound(input);
-    Lines lines(input);
-    for (std::string_view block; !(block = lines.next()).empty();) {
-      read(block);
-      if (reader.tally().entries > 0 && !reader.past()) return;
-    }
-    read(lines.rest());
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its own reader reports the fault.
-  }
+    return reader.tally().entries == 0 || reader.past();
+  });
   span = reader.connections().span();
+}
+
+void LogFile::measure_dates(const parsers::Options& options) {
+  parsers::Reader reader(options, setup().reader);
+  dates.first_seconds = 0;
+  for_each_block(*this, [&](std::string_view block) {
+    parsers::Output output;
+    reader.read(dates.first_seconds == 0 ? block : sample_of(block), output);
+    const auto timed = std::ranges::find_if(output.records, &parsers::Record::seconds);
+    if (dates.first_seconds == 0 && timed != output.records.end()) {
+      dates.first_seconds = timed->seconds;
+    }
+    return dates.first_seconds == 0 || reader.format().date();
+  });
+  dates.last = reader.format().date();
+  dates.measured_at = file.stamp;
 }
 
 void LogFile::bound(Input& input) const {
@@ -75,7 +94,8 @@ void LogFile::bound(Input& input) const {
 Scanner::Setup LogFile::setup() const {
   return {.reader = {.name = file.path,
                      .header = edges.lead.header,
-                     .complain = [](uint64_t /*line*/, std::string_view /*fault*/) {}},
+                     .complain = [](uint64_t /*line*/, std::string_view /*fault*/) {},
+ .date = dates.before},
           .skips_line = edges.lead.skips_line};
 }
 

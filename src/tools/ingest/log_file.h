@@ -26,6 +26,17 @@ struct LogFile {
   std::string header;  // That of its first records.
   void measure(const parsers::Options& options);
 
+  // For syslog whose dates name no year.
+  struct Dates {
+    std::optional<parsers::LogDate> before;  // What they go on from.
+    std::optional<parsers::LogDate> last;    // This and the next are as of measure_dates().
+    uint64_t first_seconds = 0;
+    bool is_settled = false;  // `before` will not change, or the log has no such dates.
+    bool is_in_doubt = false;
+    std::optional<Stamp> measured_at;
+  } dates;
+  void measure_dates(const parsers::Options& options);
+
   // Makes `input`, which reads this file, end where the file did.
   void bound(Input& input) const;
 

@@ -10,7 +10,7 @@ void Source::found(Watched file, Edges edges) {
     feed_.emplace(run_, &log_file_, [this] { return Input(this->file().open()); }, file.path);
     log_file_ = {};
     parts_.clear();
-    is_lead_fixed_ = false;
+    is_lead_fixed_ = has_date_ = false;
     glanced_at_ = measured_at_ = closed_at_ = caught_up_at_ = std::nullopt;
   }
   if (run_.plan.by_name && file.path != log_file_.file.path) rewind();
@@ -80,6 +80,8 @@ bool Source::is_due() const {
 
 bool Source::visit(bool is_last, const std::atomic<bool>& stop) {
   if (skip()) return false;
+  // A reader that began before the first row lacks the date.
+  if (log_file_.dates.before && !std::exchange(has_date_, true)) feed_->rewind();
   was_complete_ = is_last || is_complete();
   closed_at_.reset();
   using End = Scanner::End;
@@ -124,6 +126,11 @@ bool Source::skip() {
     feed_->hand_over();
   } else if (unpacked(file().path).ends_with(".tns") && options.schema.is_flows()) {
     feed_->fail("a .tns file needs a cluster that was started with --modes");
+  } else if (log_file_.dates.is_in_doubt) {
+    feed_->fail(fmt::format(
+        "its dates may be of the year after {0}, since another file has the end of {0}. Send it "
+        "by itself, with its own --year",
+        options.year));
   } else {
     return false;
   }

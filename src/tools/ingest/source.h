@@ -35,6 +35,7 @@ class Source {
   void conclude();
 
   const LogFile& log_file() const { return log_file_; }
+  LogFile& log_file() { return log_file_; }
   const Watched& file() const { return log_file_.file; }
   Feed& feed() { return *feed_; }
   const std::vector<Stream::Part>& parts() const { return parts_; }
@@ -55,6 +56,7 @@ class Source {
   std::optional<Feed> feed_;
   std::vector<Stream::Part> parts_;
   bool is_lead_fixed_ = false;
+  bool has_date_ = false;
   bool was_complete_ = false;  // At the last visit.
   std::optional<Stamp> glanced_at_;
   std::optional<Stamp> measured_at_;

@@ -8,6 +8,7 @@
 
 #include "tools/parsers/detect.h"
 #include "tools/parsers/flow.h"
+#include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -249,9 +250,22 @@ void Watcher::check_link(const Found& link) {
   }
 }
 
-// A log with no rows may get some, be copied and be truncated between two looks, and show nothing
-// of that. A copy that is named as rotated is sent. One with any other ending may as well have been
-// made from rows that the log still has.
+// A log with no rows may get some, be copied and be truncated between two looks. Returns whether
+// those rows were seen, and then gives `log` their head.
+bool Watcher::find_unseen_life(Item& log, const Watched& next, const LastMarks::Life& last) {
+  if (has_rows(last.head) && last.head.find('\0') == Bytes::npos && !log.handle->holds(last.mark)) {
+    log.head = parsers::without_mark(last.head);
+    return true;
+  }
+  if (last.has_unseen_write) {
+    fail(log.path, "it was filled and truncated, and has no copy beside it, so rows may be missing");
+  }
+  check_for_unseen_life(log, next);
+  return false;
+}
+
+// A copy that is named as rotated is sent. One with any other ending may as well have been made
+// from rows that the log still has.
 void Watcher::check_for_unseen_life(const Item& log, const Watched& next) {
   const std::string own = log.target.empty() ? plain_path(log.path) : log.target;
   for (const std::string& path : paths_beside(own)) {
@@ -319,7 +333,7 @@ bool Watcher::refresh(Item& item) try {
   next.stamp = Stamp::of(handle->status());
   if (is_being_filled(item, *handle)) return false;
   next.mark = handle->mark(next.stamp.bytes);
-  const bool was_truncated = !handle->holds(item.mark);
+  bool was_truncated = !handle->holds(item.mark);
   if (was_truncated && !plan_.follow) return false;  // Its reader finds that out.
   const bool is_plain = item.text_bytes == item.stamp.bytes;
   next.text_bytes = next.stamp.bytes;
@@ -327,16 +341,15 @@ bool Watcher::refresh(Item& item) try {
   if (!handle->holds(next.mark)) return true;
 
   const bool had_no_rows = item.changed_at != Time() && !has_rows(item.head);
+  LastMarks::Life last;
+  if (last_marks_ && item.handle && item.is_live) last = last_marks_->exchange(handle, next.mark);
   if (plan_.follow && item.is_live && item.is_wanted && had_no_rows && next.stamp != item.stamp) {
-    check_for_unseen_life(item, next);
+    was_truncated |= find_unseen_life(item, next, last);
   }
   const bool is_news = was_truncated || (item.head.empty() && !next.head.empty());
-  if (last_marks_ && item.handle && item.is_live) {
-    Mark last = last_marks_->exchange(handle, next.mark);
-    if (was_truncated && is_plain && last.end > item.mark.end) {
-      item.text_bytes = last.end;
-      item.mark = std::move(last);
-    }
+  if (was_truncated && is_plain && last.mark.end > item.mark.end) {
+    item.text_bytes = last.mark.end;
+    item.mark = std::move(last.mark);
   }
   // A file that is not kept open may be deleted, and a new file may get its inode.
   const bool is_other_file = !item.released_path.empty() && item.released_path != item.path;
@@ -347,7 +360,7 @@ bool Watcher::refresh(Item& item) try {
         !is_other_file && (item.is_live || item.caught_up_at != item.stamp);
     if (item.is_wanted && may_have_had_more && !item.head.empty() &&
         !parsers::is_named_as_other_zeek_log(item.path)) {
-      truncated_.push_back({static_cast<const Watched&>(item), now()});
+      truncated_.push_back({static_cast<const Watched&>(item), now(), last.has_unseen_write});
     }
     ++next.life;
     item.is_old = false;
@@ -380,7 +393,7 @@ bool Watcher::is_being_filled(Item& item, const Handle& handle) {
 }
 
 // A copy may have any name that begins like the log's, or like that of the file that it links to.
-bool Watcher::has_copy(const Watched& life) {
+const Watcher::Item* Watcher::find_copy(const Watched& life) {
   const fs::path target = life.target.empty() ? life.log : life.target;
   const auto is_like_named = [&](const std::string& path) {
     const std::string name = fs::path(path).filename();
@@ -396,12 +409,12 @@ bool Watcher::has_copy(const Watched& life) {
       refresh(note(*file));
     }
   }
-  bool found = false;
+  const Item* found = nullptr;
   for (auto& [id, item] : items_) {
     if (!(item.log == life.log || is_like_named(item.path)) || !is_copy(item, life)) continue;
     // A header alone does not tell a copy from another log.
     if (item.log != life.log && (item.is_old || std::ranges::count(life.head, '\n') < 2)) continue;
-    found = true;
+    if (found == nullptr || item.text_bytes > found->text_bytes) found = &item;
     if (item.is_old) continue;
     item.is_adopted |= item.log != life.log;
     item.is_live &= item.id == life.id;
@@ -414,10 +427,15 @@ bool Watcher::has_copy(const Watched& life) {
 void Watcher::settle_truncations(bool is_last) {
   std::erase_if(truncated_, [&](Truncated& truncated) {
     Watched& life = truncated.life;
-    if (has_copy(life)) return true;
+    const Item* const copy = find_copy(life);
+    if (copy != nullptr && (!truncated.has_unseen_write || copy->id == life.id)) return true;
     if (!is_last && now() < truncated.at + 2 * plan_.poll) return false;
     fail(life.path,
          "it was truncated, and no copy beside it has all that it held, so rows may be missing");
+    if (copy != nullptr) {
+      if (copy->text_bytes == copy->stamp.bytes) life.mark = copy->mark;
+      life.text_bytes = copy->text_bytes + 1;  // So its last line is not joined to the next file's.
+    }
     life.is_lost = true;
     life.is_live = life.is_wanted = false;
     life.handle = nullptr;

@@ -56,6 +56,7 @@ class Watcher {
   struct Truncated {
     Watched life;
     Time at;
+    bool has_unseen_write = false;  // So it held more than any copy.
   };
 
   void look(bool is_last);
@@ -64,12 +65,13 @@ class Watcher {
   void note_siblings_of_targets(const std::vector<Found>& listed);
   void join_dated_targets(const std::vector<Found>& listed);
   void check_link(const Found& link);
+  bool find_unseen_life(Item& log, const Watched& next, const LastMarks::Life& last);
   void check_for_unseen_life(const Item& log, const Watched& next);
   void open_pipes(const std::vector<Found>& listed);
   Item& note(const Found& file);
   bool refresh(Item& item);
   bool is_being_filled(Item& item, const Handle& handle);
-  bool has_copy(const Watched& life);
+  const Item* find_copy(const Watched& life);
   void settle_truncations(bool is_last);
   void want_new_siblings();
   void let_go();

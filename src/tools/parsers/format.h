@@ -77,6 +77,13 @@ struct Row {
   }
 };
 
+// How far the dates of a log have got, where they name no year.
+struct LogDate {
+  uint32_t year = 0;
+  int month = 0;
+  bool is_new_year = false;  // January 1.
+};
+
 // Reads one log's lines, in order. Borrows its Options.
 class Format {
  public:
@@ -91,6 +98,9 @@ class Format {
   // After a log's first entry, two formats with equal states read any line alike.
   virtual uint64_t state() const { return 0; }
 
+  // That of the last such line.
+  virtual std::optional<LogDate> date() const { return {}; }
+
   // Why the lines so far cannot begin a log, or empty.
   virtual std::string doubt() const { return {}; }
 };
@@ -101,8 +111,8 @@ std::unique_ptr<Format> make_table_format(const Options& options);
 // JSON objects, each on one line or between lines that hold only its braces.
 std::unique_ptr<Format> make_json_format(const Options& options);
 
-// The messages of firewalls, with or without the header of syslog.
-std::unique_ptr<Format> make_message_format(const Options& options);
+// The messages of firewalls, with or without the header of syslog. Their years go on from `date`.
+std::unique_ptr<Format> make_message_format(const Options& options, std::optional<LogDate> date = {});
 
 // Azure's flow logs, which pack their records into strings.
 std::unique_ptr<Format> make_azure_format(const Options& options);

@@ -15,10 +15,12 @@ constexpr size_t kMaxShapes = 1 << 12;
 
 class MessageFormat final : public Format {
  public:
-  explicit MessageFormat(const Options& options)
+  MessageFormat(const Options& options, std::optional<LogDate> date)
       : options_(options),
         json_(make_json_format(options)),
-        clock_(options.year, options.times.zone()) {}
+        clock_(options.year, options.times.zone()) {
+    if (date) clock_.go_on_from(*date);
+  }
 
   Row parse(std::string_view line) override {
     line = trimmed(line);
@@ -39,12 +41,13 @@ class MessageFormat final : public Format {
   }
 
   std::unique_ptr<Format> clone() const override {
-    auto other = std::make_unique<MessageFormat>(options_);
+    auto other = std::make_unique<MessageFormat>(options_, std::nullopt);
     other->clock_ = clock_;
     return other;
   }
 
   uint64_t state() const override { return clock_.state(); }
+  std::optional<LogDate> date() const override { return clock_.date(); }
 
  private:
   Row parse_message() {
@@ -82,8 +85,8 @@ class MessageFormat final : public Format {
 
 }  // namespace
 
-std::unique_ptr<Format> make_message_format(const Options& options) {
-  return std::make_unique<MessageFormat>(options);
+std::unique_ptr<Format> make_message_format(const Options& options, std::optional<LogDate> date) {
+  return std::make_unique<MessageFormat>(options, date);
 }
 
 }  // namespace tidecp::parsers

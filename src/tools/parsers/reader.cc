@@ -20,6 +20,7 @@ constexpr size_t kMaxUnclosedBytes = 64 << 10;
 
 Reader::Reader(const Options& options, Setup setup)
     : options_(options),
+      date_before_(setup.date),
       header_(std::move(setup.header)),
       format_(format_for({}, header_, options)),
       connections_(
@@ -146,7 +147,7 @@ void Reader::choose_format(std::string_view line) {
 // For a line above any header. Only a good message settles the format, since a table's title may
 // look like a broken one, and other programs' messages may come before a firewall's.
 void Reader::try_as_message(std::string_view line, Row& row) {
-  std::unique_ptr<Format> messages = make_message_format(options_);
+  std::unique_ptr<Format> messages = make_message_format(options_, date_before_);
   Row message = messages->parse(line);
   if (message.is_torn || message.kind == Kind::kNothing) return;
   row = std::move(message);

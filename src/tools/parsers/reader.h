@@ -36,6 +36,8 @@ class Reader {
 
     // As for Connections, with the log's header. It may be empty.
     std::function<std::optional<Prelude>(const Span& start, std::string_view header)> recall;
+
+    std::optional<LogDate> date;  // Where the log before this one ended.
   };
 
   Reader(const Options& options, Setup setup);
@@ -95,6 +97,7 @@ class Reader {
   [[noreturn]] void refuse() const;
 
   const Options& options_;
+  const std::optional<LogDate> date_before_;
   std::string header_;
   std::unique_ptr<Format> format_;
   Tally tally_;

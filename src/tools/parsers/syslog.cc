@@ -97,6 +97,16 @@ SyslogClock::SyslogClock(std::string_view year, absl::TimeZone zone)
       first_year_(flows::parse_number<uint32_t>(year).value_or(0)),
       year_(first_year_) {}
 
+void SyslogClock::go_on_from(LogDate date) {
+  year_ = date.year;
+  month_ = date.month;
+  is_new_year_ = date.is_new_year;
+}
+
+std::optional<LogDate> SyslogClock::date() const {
+  return has_turned_ ? std::optional<LogDate>({year_, month_, is_new_year_}) : std::nullopt;
+}
+
 std::optional<SyslogClock::Spelling> SyslogClock::spell(std::string_view time) {
   const int month = month_of(time);
   const size_t end = std::min(time.find_first_of(" \t", time.find(':')), time.size());
@@ -147,6 +157,7 @@ const char* SyslogClock::turn_to(int month, int day) {
     return nullptr;
   }
   if (first_year_ == 0) return "has no year; give --year, or have syslog write RFC 5424";
+  has_turned_ = true;
   const bool is_new_year = month == 1 && day == 1;
   const bool is_eve = month == 12 && day == 31;
   // A clock that has not been set shows one of these days, by its zone.

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "tools/parsers/format.h"
+
 namespace tidecp::parsers {
 
 // A line of syslog, or of a program that puts a time before each line. It borrows the line.
@@ -31,10 +33,16 @@ class SyslogClock {
   // Gives nothing for a time that needs no other spelling.
   std::optional<Spelling> spell(std::string_view time);
 
+  // For a log that follows another.
+  void go_on_from(LogDate date);
+
+  // Nothing until a time has needed its year.
+  std::optional<LogDate> date() const;
+
   // Two clocks with equal states spell any time alike.
   uint64_t state() const {
     const uint64_t before = uint64_t{year_before_} * 16 + month_before_;
-    return before << 32 | ((uint64_t{year_} * 16 + month_) * 2 + is_new_year_);
+    return before << 32 | uint64_t{has_turned_} << 31 | ((uint64_t{year_} * 16 + month_) * 2 + is_new_year_);
   }
 
  private:
@@ -48,6 +56,7 @@ class SyslogClock {
   uint32_t year_;
   int month_ = 0;
   bool is_new_year_ = false;
+  bool has_turned_ = false;  // There has been such a date.
 
   // Of the last date in another month.
   uint32_t year_before_ = 0;
