@@ -59,11 +59,11 @@ Atlas::Lead Atlas::lead_at(uint64_t seconds) {
   const std::lock_guard lock(mutex_);
   Lead lead;
   for (const auto& [producer, trail] : trails_) {
-    if (seconds < trail.first_seconds || seconds > trail.last_seconds) continue;
+    if (!trail.spans(seconds)) continue;
     if (trail.landmarks.back().records > lead.records) {
       lead.records = std::max(lead.records, trail.longest_lead());
     }
-    lead.last_seconds = std::max(lead.last_seconds, trail.last_seconds);
+    lead.last_seconds = std::max(lead.last_seconds, trail.usual_last());
   }
   return lead;
 }

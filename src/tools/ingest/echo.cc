@@ -9,7 +9,7 @@ Echo::Verdict Echo::hear(const Record& record) {
   place_.add(record);
   if (!is_equal) {
     const bool may_be_in_it =
-        place_.records < target_.records && of_.cursor.trail.spans(record.seconds);
+        place_.records < target_.records && record.seconds <= of_.cursor.trail.last_seconds;
     return may_be_in_it ? Verdict::kOpen : Verdict::kParted;
   }
   if (place_.records == of_.cursor.place.records) return Verdict::kEnded;

@@ -97,7 +97,8 @@ bool Handle::is_being_filled(bool from_start, time_t now) const {
   const off_t from = from_start ? 0 : std::max<off_t>(lseek(fd_, 0, SEEK_DATA), 0);
   const off_t hole = lseek(fd_, from, SEEK_HOLE);
   lseek(fd_, 0, SEEK_SET);  // Standard input shares its place with other handles.
-  return hole >= (age > kFillingSeconds ? kHeaderBytes : 0) && std::cmp_less(hole, file.stx_size) && writer() == Writer::kLikely;
+  return hole >= (age > kFillingSeconds ? kHeaderBytes : 0) && std::cmp_less(hole, file.stx_size) &&
+         writer() == Writer::kLikely;
 }
 
 }  // namespace tidecp::ingest

@@ -35,7 +35,8 @@ LastMarks::Life LastMarks::exchange(const SharedHandle& handle, Mark mark) {
   const std::lock_guard lock(mutex_);
   read_events();
   const std::string link = fmt::format("/proc/self/fd/{}", handle->fd());
-  const int watch = inotify_add_watch(fd_, link.c_str(), IN_MODIFY | IN_ACCESS | IN_OPEN | IN_CLOSE);
+  const int watch =
+      inotify_add_watch(fd_, link.c_str(), IN_MODIFY | IN_ACCESS | IN_OPEN | IN_CLOSE);
   if (watch < 0) return {};
   std::error_code ignored;
   const std::filesystem::path path = std::filesystem::read_symlink(link, ignored);
@@ -130,7 +131,8 @@ void LastMarks::look(int watch) try {
     file.is_over = handle->status().st_size > 0;
     life.has_unseen_write |= news.was_overrun || (!file.is_over && file.events.changes > 1);
   } else if (mark.end <= life.mark.end) {
-    life.has_unseen_write |= news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
+    life.has_unseen_write |=
+        news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
   } else {
     life.mark = std::move(mark);
     life.head = head.substr(0, life.mark.end);

@@ -258,6 +258,7 @@ void Log::take_for_piece(const Echo& echo) {
   if (!piece_of_) piece_of_ = {.first_seconds = other.first_seconds};
   piece_of_->first_seconds = std::min(piece_of_->first_seconds, other.first_seconds);
   piece_of_->last_seconds = std::max(piece_of_->last_seconds, other.last_seconds);
+  piece_of_->steady_seconds = std::max(piece_of_->steady_seconds, other.steady_seconds);
 }
 
 void Log::listen(const Record& record) {

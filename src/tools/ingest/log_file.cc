@@ -95,7 +95,7 @@ Scanner::Setup LogFile::setup() const {
   return {.reader = {.name = file.path,
                      .header = edges.lead.header,
                      .complain = [](uint64_t /*line*/, std::string_view /*fault*/) {},
- .date = dates.before},
+                     .date = dates.before},
           .skips_line = edges.lead.skips_line};
 }
 

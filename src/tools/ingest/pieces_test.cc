@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "tools/ingest/cursor.h"
+#include "tools/ingest/atlas.h"
 #include "tools/ingest/testing.h"
 
 namespace tidecp::ingest {
@@ -151,6 +151,17 @@ TEST_F(PieceTest, FeedsThatLieOneBelowTheOtherEachLoseTheirTops) {
               ports({{0, end}, {kFeedRows, kFeedRows + end}, {2 * kFeedRows, 2 * kFeedRows + end}}))
         << end << messages_;
   }
+}
+
+TEST_F(PieceTest, AStrayTimeHoldsUpNoLaterRows) {
+  ASSERT_TRUE(send(rows(0, 500) + "::1,::2,1900000000,9999,1\n" + rows(500, 1000)));
+  Catalog catalog(cluster_, plan_.sensor);
+  Atlas atlas(catalog);
+  Record record("", false);
+  record.seconds = 1'700'100'000;
+  atlas.flag({&record, 1});
+  EXPECT_GT(atlas.lead_at(1'700'050'000).records, 0);
+  EXPECT_EQ(atlas.lead_at(record.seconds).records, 0);
 }
 
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {

@@ -98,6 +98,7 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
     trail->last_seconds = std::max(trail->last_seconds, record.seconds);
   }
   if (count_ < Landmark::kRecords) return;
+  trail->steady_seconds = std::max(trail->steady_seconds, steady_seconds());
   const uint64_t last = trail->landmarks.empty() ? 0 : trail->landmarks.back().records;
   const uint64_t stride = last / kGrowthParts;
   if (const uint64_t back = setback(); back >= least_setback_) {
@@ -113,6 +114,13 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
              of_run(0).records >= last + std::max<uint64_t>(stride, Landmark::kRecords / 2)) {
     mark(*trail, 0);
   }
+}
+
+// The least time of the run, or 0 if it has none.
+uint64_t TrailMaker::steady_seconds() const {
+  uint64_t least = UINT64_MAX;
+  for (size_t i = 0; i < Landmark::kRecords; ++i) least = std::min(least, of_run(i).seconds - 1);
+  return least + 1;
 }
 
 // One long flow has an early time too, so all of the run must lie before the record above it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -37,14 +38,18 @@ struct Trail {
   std::vector<Landmark> landmarks;  // From the top down.
   uint64_t first_seconds = 0;       // The least and the greatest time of the records.
   uint64_t last_seconds = 0;
+  uint64_t steady_seconds = 0;  // The greatest that a whole run of records has reached.
 
   // The records down to the last that another log had sent. A feed that loses its top in the steps
   // in which it grew will one day begin there, so that place keeps a landmark.
   uint64_t inherited = 0;
 
-  // Whether the log may have a record of this time, which is 0 for none.
+  // The greatest time but for strays, as from a wrong clock.
+  uint64_t usual_last() const { return std::min(last_seconds, steady_seconds + 60); }
+
+  // Whether a record of this time, which is 0 for none, may well lie above one of the landmarks.
   bool spans(uint64_t seconds) const {
-    return seconds == 0 || (first_seconds <= seconds && seconds <= last_seconds);
+    return seconds == 0 || (first_seconds <= seconds && seconds <= usual_last());
   }
 
   // How many of the log's records a piece can have above the landmark, if that is its first.
@@ -78,6 +83,7 @@ class TrailMaker {
   const Seen& of_run(size_t i) const {
     return seen_[(count_ - Landmark::kRecords + i) % seen_.size()];
   }
+  uint64_t steady_seconds() const;
   uint64_t setback() const;
   void mark(Trail& trail, uint64_t setback) const;
 

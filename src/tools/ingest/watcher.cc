@@ -258,7 +258,8 @@ bool Watcher::find_unseen_life(Item& log, const Watched& next, const LastMarks::
     return true;
   }
   if (last.has_unseen_write) {
-    fail(log.path, "it was filled and truncated, and has no copy beside it, so rows may be missing");
+    fail(log.path,
+         "it was filled and truncated, and has no copy beside it, so rows may be missing");
   }
   check_for_unseen_life(log, next);
   return false;

@@ -17,7 +17,9 @@ constexpr uint64_t kMostOfAYear = uint64_t{300} * 86400;
 
 Month month_of(absl::Time time) { return absl::ToCivilMonth(time, absl::UTCTimeZone()); }
 Month month_of(uint64_t seconds) { return month_of(absl::FromUnixSeconds(seconds)); }
-Month last_month(const LogFile& file) { return Month(file.dates.last->year, file.dates.last->month); }
+Month last_month(const LogFile& file) {
+  return Month(file.dates.last->year, file.dates.last->month);
+}
 
 // A zone or a nightly rotation may put the last write a day off.
 bool was_written_in(const LogFile& file, Month month) {
@@ -73,7 +75,8 @@ void carry_years(std::vector<LogFile*> files, const Plan& plan, Catalog& catalog
         it->dates.is_settled |= it->dates.first_seconds != 0 && !it->dates.last;
       }
     }
-    std::erase_if(files, [](LogFile* it) { return it->dates.first_seconds == 0 || !it->dates.last; });
+    std::erase_if(files,
+                  [](LogFile* it) { return it->dates.first_seconds == 0 || !it->dates.last; });
   };
   std::erase_if(files, [](const LogFile* it) { return it->first_records.empty(); });
   measure(false);
@@ -89,9 +92,11 @@ void carry_years(std::vector<LogFile*> files, const Plan& plan, Catalog& catalog
       const std::optional<uint64_t> sent = start_as_sent(*file, plan, catalog);
       if (!sent) unsent.push_back(file);
       if (sent > dates.first_seconds + kMostOfAYear) {
-        const absl::CivilDay day = absl::ToCivilDay(absl::FromUnixSeconds(*sent), plan.options.times.zone());
+        const absl::CivilDay day =
+            absl::ToCivilDay(absl::FromUnixSeconds(*sent), plan.options.times.zone());
         dates.before = {static_cast<uint32_t>(day.year()), day.month(), absl::GetYearDay(day) == 1};
-      } else if (const LogFile* const before = file_before(*file, earlier); before != nullptr && sent.value_or(0) == 0) {
+      } else if (const LogFile* const before = file_before(*file, earlier);
+                 before != nullptr && sent.value_or(0) == 0) {
         dates.before = before->dates.last;
       }
       if (dates.before) {
@@ -104,7 +109,8 @@ void carry_years(std::vector<LogFile*> files, const Plan& plan, Catalog& catalog
   if (!skip_summer(earlier, *year)) return;
   for (LogFile* const file : unsent) {
     const Month first = month_of(file->dates.first_seconds);
-    file->dates.is_in_doubt = file->dates.first_seconds != 0 && first < Month(*year, 5) && first + 12 <= month_of(absl::Now());
+    file->dates.is_in_doubt = file->dates.first_seconds != 0 && first < Month(*year, 5) &&
+                              first + 12 <= month_of(absl::Now());
   }
 }
 

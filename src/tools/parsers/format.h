@@ -112,7 +112,8 @@ std::unique_ptr<Format> make_table_format(const Options& options);
 std::unique_ptr<Format> make_json_format(const Options& options);
 
 // The messages of firewalls, with or without the header of syslog. Their years go on from `date`.
-std::unique_ptr<Format> make_message_format(const Options& options, std::optional<LogDate> date = {});
+std::unique_ptr<Format> make_message_format(const Options& options,
+                                            std::optional<LogDate> date = {});
 
 // Azure's flow logs, which pack their records into strings.
 std::unique_ptr<Format> make_azure_format(const Options& options);

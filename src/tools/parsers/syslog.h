@@ -42,7 +42,8 @@ class SyslogClock {
   // Two clocks with equal states spell any time alike.
   uint64_t state() const {
     const uint64_t before = uint64_t{year_before_} * 16 + month_before_;
-    return before << 32 | uint64_t{has_turned_} << 31 | ((uint64_t{year_} * 16 + month_) * 2 + is_new_year_);
+    return before << 32 | uint64_t{has_turned_} << 31 |
+           ((uint64_t{year_} * 16 + month_) * 2 + is_new_year_);
   }
 
  private:
