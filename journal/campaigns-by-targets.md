@@ -7,7 +7,7 @@ One option was to split only the lists of findings. But the component's labels w
 There are now three steps.
 
 1. A nonnegative fit over finding, destination and port proposes groups.
-2. Each group is split until any two findings have targets with a cosine of 0.3. Findings that are left over are grouped in the same way. The bar is below the 0.5 of scanners that each take a random half of a network, so that chance does not part those.
+2. Each group is split until any two findings have targets with a cosine of 0.5. Findings that are left over are grouped in the same way. A bar of 0.3 kept scanners of random halves of a network together, but [broke the promise](bugs/campaign_joins_scans_with_minority_overlap.md).
 3. Each of the largest campaigns becomes a component whose entries are the norms of its own cells. Only the times are solved for.
 
 The last step gives up some fit, since least squares would do better by dropping labels. The reported fit is still that of the model in the reply, which a test rebuilds. The time of the new steps was not measured.

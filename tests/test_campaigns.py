@@ -1,5 +1,6 @@
 """A campaign holds its findings' cells alone, joins only findings that share targets, and names what it lacks."""
 
+import random
 from collections.abc import Iterable
 from itertools import combinations
 
@@ -58,6 +59,25 @@ def test_a_wide_scan_does_not_join_two_that_share_nothing(feed: Feed) -> None:
     assert len(model["components"]) == 32
     for it in model["components"]:
         assert all(set(findings[a]["dst"]) & set(findings[b]["dst"]) for a, b in combinations(it["findings"], 2))
+
+
+@pytest.mark.parametrize(("shared", "sizes"), [(42, [1, 1]), (49, [1, 1]), (52, [2])])
+def test_a_campaign_has_most_targets_in_common(shared: int, sizes: list[int], feed: Feed) -> None:
+    rows = sweep("10.9.0.1", "10.2.0", range(100), 22) + sweep(
+        "10.9.0.2", "10.2.0", range(100 - shared, 200 - shared), 22
+    )
+    assert [len(it["findings"]) for it in campaigns(feed, rows)[1]["components"]] == sizes
+
+
+def test_a_worm_at_the_limit_of_findings_is_one_campaign(feed: Feed) -> None:
+    draw = random.Random(1)
+    feed.send(
+        row
+        for i in range(9900)
+        for row in sweep(f"10.9.{i >> 8}.{i & 255}", "10.3.0", draw.sample(range(140), 100), 22)
+    )
+    model = feed.client.decompose(findings=True, min_version=feed.surveyed()["version"])
+    assert [len(it["findings"]) for it in model["components"]] == [9900]
 
 
 def test_a_distributed_scan_is_one_campaign(feed: Feed) -> None:

@@ -10,7 +10,7 @@ import pytest
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR
-from test_events import Feed, port_scan
+from test_events import Feed, Row, port_scan
 from test_ledger import ask, latest, put
 from test_tokens import Secured
 from trial import ROOT, StartCluster, tidecp
@@ -126,3 +126,40 @@ def test_a_verdict_does_not_cross_to_another_finding_of_its_host(start_cluster: 
     feed.client.triage(first, owner="cy")
     expected = [("false", "cy"), ("confirmed", "bo"), ("false", "ann"), ("new", "ann")]
     assert [triage_of(it) for it in (first, other, again, wider)] == expected
+
+
+def office(hours: range) -> list[Row]:
+    return [(f"10.7.{hour}.{i}", f"10.8.{hour}.{i}", 443, hour, 1) for hour in hours for i in range(100)]
+
+
+def audited(start_cluster: StartCluster, *flags: object) -> tuple[Feed, int]:
+    feed = Feed(start_cluster(1, *flags, rank=2))
+    feed.send(office(range(8)) + port_scan("198.51.100.1", "10.0.0.1", 100, 6))
+    audit = feed.surveyed()["findings"][0]["id"]
+    feed.client.triage(audit, status="false", owner="ann")
+    return feed, audit
+
+
+@pytest.mark.parametrize(("victim", "status"), [("10.0.0.1", "false"), ("10.0.0.2", "new")])
+def test_false_does_not_cover_another_attack_under_the_same_id(
+    victim: str, status: str, start_cluster: StartCluster
+) -> None:
+    feed, audit = audited(start_cluster, "--retain-hours", 24)
+    entry = {"host": "198.51.100.1", "peer": "10.0.0.1"}
+    assert ask(feed.cluster, "POST", "/v1/known-good", json.dumps({"add": entry})).status == 200
+    eventually("its end", lambda: not feed.surveyed()["findings"])
+    if victim == "10.0.0.1":
+        assert ask(feed.cluster, "POST", "/v1/known-good", json.dumps({"remove": entry})).status == 200
+    feed.send(port_scan("198.51.100.1", victim, 100, 9))
+    (found,) = eventually("its return", lambda: feed.surveyed()["findings"])
+    assert (found["id"], found["status"], found["owner"]) == (audit, status, "ann")
+
+
+@pytest.mark.parametrize(("victim", "triage"), [("10.0.0.1", ("false", "ann")), ("10.0.0.2", ("new", None))])
+def test_a_finding_that_is_born_beside_expiring_cells_is_judged_by_its_own(
+    victim: str, triage: tuple[str, str | None], start_cluster: StartCluster
+) -> None:
+    feed, audit = audited(start_cluster, "--retain-hours", 8)
+    feed.send(office(range(8, 24)) + port_scan("198.51.100.1", victim, 100, 22))
+    found = eventually("the attack", lambda: [it for it in feed.surveyed()["findings"] if it["id"] != audit])[0]
+    assert (found["status"], found["owner"]) == triage

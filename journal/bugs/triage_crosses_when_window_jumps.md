@@ -1,9 +1,8 @@
 # triage_crosses_when_window_jumps
 
-Open. Found by a model testing the fixes of the findings. A host's attack on other hosts and another port gets a new id, but with the status, owner and notes of its expired scan.
+Found by a model testing the fixes to findings. A host's attack on other targets got a new id, but the status, owner and notes of its expired scan, if it came in the batch that moved the window.
 
-- Promise: FI10 (BUGS.md, triage_crosses_findings; findings.md: only activity that comes back to some of its targets begins with a copy).
-- Trigger: the attack comes in the batch that moves the window past the old scan, as in a backlog. In the control the window moves first.
-- Cause: src/cluster/ledger/triage_book.cc, first_case: it judges the finding at its birth, when it still holds the old scan's unexpired cells (see start_of in compare.cc), so the two always meet. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/triage_crosses_when_window_jumps.py`, which is expected to fail.
+- **Cause.** At its birth the finding still held the old scan's cells, so the two always had targets in common.
+- **Fix.** Such a finding gets the copy only if it is no other attack, by the rule of [the last bug](false_verdict_covers_next_attack.md).
+- **Cost.** A return with a further victim or port, in that one batch, begins with no owner and no notes.
+- **Test.** `test_a_finding_that_is_born_beside_expiring_cells_is_judged_by_its_own` in `tests/test_triage.py`.

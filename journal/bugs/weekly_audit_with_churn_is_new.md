@@ -1,9 +1,7 @@
 # weekly_audit_with_churn_is_new
 
-Open. Found by a model testing the fixes of the findings. A weekly audit of the same eight networks on the same port scores as a new attack, if a few percent of its hosts differ from last week's.
+Found by a model testing the fixes to findings. A weekly audit of eight networks scored as a new attack if 5% of its hosts differed. 0.6.0 did not have this bug.
 
-- Promise: FI4 (activity in the history a week ago gets `seen_before` and a lower score).
-- Trigger: each pass has 95% of the 2,000 addresses, as with hosts that are off or lost records. In the control both have all.
-- Cause: src/findings/inquiry.cc, is_nearly_all: 64 unseen hosts make a scan new at any size, also when they are strewn over networks that it swept before. 0.6.0: does not have it, so this is a regression.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/weekly_audit_with_churn_is_new.py`, which is expected to fail.
+- **Cause.** The fix of [new victims](new_victims_of_routine_scanner_score_low.md) made any 64 unseen hosts a new scan, however thinly they were strewn.
+- **Fix.** Unseen labels do not count in a block of which over three quarters are known.
+- **Test.** `Precedent.MayLackAFewHostsOfEachNetwork`, which also demands that the other half of a network is new.

@@ -1,8 +1,11 @@
 #include "decompose/campaigns.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <bit>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "findings/key_set.h"
@@ -11,11 +14,11 @@
 namespace tidecp::decompose {
 namespace {
 
-// Two findings whose targets have a cosine of c gain 1 - c from a second component. So they share
-// one from a cosine of about 0.4. Scans of random halves of a network are at the edge of that.
+// Two findings whose targets have a cosine of c gain 1 - c from a second component. So one proposes
+// both from a cosine of about 0.4.
 constexpr double kLeastGain = 0.6;    // Of one finding's energy.
 constexpr double kLeastShare = 0.2;   // Of a finding's energy, for a component to propose it.
-constexpr double kLeastCosine = 0.3;  // Between the targets of any two findings of a campaign.
+constexpr double kLeastCosine = 0.5;  // Between the targets of any two findings of a campaign.
 constexpr int kTimeSolves = 4;
 
 // The tensor of finding, destination and port, in which each finding has an energy of 1. It has no
@@ -69,14 +72,27 @@ class Splitter {
  public:
   explicit Splitter(const Members& members) {
     absl::flat_hash_map<std::pair<Key, Key>, uint32_t> numbers;
+    std::vector<std::vector<uint32_t>> lists;
+    std::vector<uint32_t> users;  // By number.
     for (const std::vector<uint32_t>& fibres : members.fibres_by_finding) {
-      Targets own;
+      std::vector<uint32_t>& own = lists.emplace_back();
       for (const uint32_t fibre : fibres) {
         const auto& [source, host, port] = members.fibres[fibre].labels;
         own.push_back(numbers.try_emplace({host, port}, numbers.size()).first->second);
       }
       findings::make_distinct(own);
-      targets_.push_back(&*distinct_.insert(std::move(own)).first);
+      users.resize(numbers.size());
+      for (const uint32_t number : own) ++users[number];
+    }
+    std::vector<uint32_t> by_use(users.size());
+    std::iota(by_use.begin(), by_use.end(), 0);
+    std::ranges::stable_sort(by_use, std::greater(), [&](uint32_t it) { return users[it]; });
+    std::vector<uint32_t> places(users.size());
+    for (uint32_t place = 0; place < places.size(); ++place) places[by_use[place]] = place;
+    for (const std::vector<uint32_t>& own : lists) {
+      std::map<uint32_t, uint64_t> words;
+      for (const uint32_t it : own) words[places[it] / 64] |= uint64_t{1} << places[it] % 64;
+      targets_.push_back(&*distinct_.insert({own.size(), {words.begin(), words.end()}}).first);
     }
   }
 
@@ -85,7 +101,7 @@ class Splitter {
                               query::Effort& effort) const {
     constexpr size_t kFindingsOfStep = 64;
     std::vector<Campaign> groups;
-    std::vector<std::set<const Targets*>> targets(most);
+    std::vector<absl::flat_hash_set<const Targets*>> targets(most);
     const auto place = [&](uint32_t finding) {
       const Targets* own = targets_[finding];
       const size_t group =
@@ -95,7 +111,7 @@ class Splitter {
                                      others, [&](const Targets* it) { return overlap(*own, *it); });
                                }) -
           targets.begin();
-      if (own->empty() || group == most) return;
+      if (own->count == 0 || group == most) return;
       if (group == groups.size()) groups.emplace_back();
       groups[group].push_back(finding);
       targets[group].insert(own);
@@ -108,14 +124,21 @@ class Splitter {
   }
 
  private:
-  using Targets = std::vector<uint32_t>;  // Ascending.
+  // A bit for each. The most shared come first, so that a few words settle most comparisons.
+  struct Targets {
+    size_t count = 0;
+    std::vector<std::pair<uint32_t, uint64_t>> words;  // Those that are not zero, by their places.
+
+    auto operator<=>(const Targets&) const = default;
+  };
 
   static bool overlap(const Targets& a, const Targets& b) {
-    double lacking = kLeastCosine * std::sqrt(1.0 * a.size() * b.size());
-    if (lacking > std::min(a.size(), b.size())) return false;
-    for (size_t i = 0, j = 0; lacking > 0 && i < a.size() && j < b.size();) {
-      if (a[i] == b[j]) --lacking;
-      ++(a[i] <= b[j] ? i : j);
+    double lacking = kLeastCosine * std::sqrt(1.0 * a.count * b.count);
+    if (lacking > std::min(a.count, b.count)) return false;
+    for (auto i = a.words.begin(), j = b.words.begin();
+         lacking > 0 && i != a.words.end() && j != b.words.end();) {
+      if (i->first == j->first) lacking -= std::popcount(i->second & j->second);
+      ++(i->first <= j->first ? i : j);
     }
     return lacking <= 0;
   }

@@ -17,9 +17,23 @@ using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
 constexpr auto kLabelsOfPivot =
     static_cast<size_t>(kPolicy.share_of_pass * kPolicy.ports_of_quiet_source);
 
-// Whether the known labels are most of all, and the others too few to be a scan.
-bool is_nearly_all(uint64_t known, uint64_t all) {
-  return known >= kPolicy.share_of_pass * all && known + kPolicy.labels_of_precedent > all;
+size_t count_in_block(const Networks& labels, Key first) {
+  const KeyRange block{first, {first.high, first.low + kNetworkHosts - 1}};
+  return kNetworkHosts - keys_of(labels.left_of({&block, 1}), kNetworkHosts).size();
+}
+
+// Whether the known labels are most of all, and the others too few to be a scan. Those in a block
+// that is mostly known do not count towards one: hosts are off now and then, and records get lost.
+bool is_nearly_all(const absl::flat_hash_set<Key>& known, const Networks& labels, uint64_t all) {
+  if (known.size() < kPolicy.share_of_pass * all) return false;
+  absl::flat_hash_map<Key, size_t> by_block;
+  for (const Key label : known) ++by_block[network_of(label)];
+  uint64_t familiar = 0;
+  for (const auto& [block, count] : by_block) {
+    const size_t tried = count_in_block(labels, block);
+    familiar += count > kPolicy.share_of_pass * tried ? tried : count;
+  }
+  return familiar + kPolicy.labels_of_precedent > all;
 }
 
 // Whether old calls have a caller's level, and at least half of its frequency.
@@ -87,16 +101,15 @@ bool Inquiry::has_targets() const {
                                     : std::pair(finding_.ports, finding_.destinations);
   const uint64_t scanned = std::ranges::count_if(
       first_labels_by_pivot_, [](const auto& it) { return it.second.size() == kLabelsOfPivot; });
-  return scanned >= pivots && is_nearly_all(labels_.size(), labels);
+  return scanned >= pivots &&
+         is_nearly_all(labels_, scans_ports(finding_) ? ports_ : hosts_, labels);
 }
 
 // A network that was swept on one port is a new target on another.
 bool Inquiry::has_networks() const {
   return std::ranges::all_of(hosts_by_port_and_network_, [&](const auto& it) {
-    const Key network = it.first.second;
-    const KeyRange block{network, {network.high, network.low + kNetworkHosts - 1}};
-    const size_t spared = keys_of(hosts_.left_of({&block, 1}), kNetworkHosts).size();
-    return it.second.count() >= kLabelsOfPivot || kNetworkHosts - spared < kPolicy.hosts_in_network;
+    return it.second.count() >= kLabelsOfPivot ||
+           count_in_block(hosts_, it.first.second) < kPolicy.hosts_in_network;
   });
 }
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/refusals.h"
-#include "cluster/ledger/releases.h"
 #include "cluster/ledger/safety.h"
 
 FILE_RUNS_LOCKED
@@ -114,30 +113,8 @@ std::optional<Version> Keeper::next_task() {
   return served_waiters_ ? latest : repair;
 }
 
-// Workers of 0.5.0 do not count the fragments of standbys, and so leave some repairs to one of
-// those.
-std::optional<Version> Keeper::next_repair_as_standby() const {
-  const std::vector<NodeId> standbys = ledger::standbys(state_).list();
-  if (standbys.empty() || standbys.back() != site_.rpc.self() ||
-      !ledger::is_older(state_, state_.work.workers->back(), standbys.back())) {
-    return {};
-  }
-  const fragments::NodeSet workers(*state_.work.workers);
-  const auto needs_standbys = [&](const ledger::Bundle& bundle) {
-    return bundle.receipt.holders.count_in(workers) < bundle.receipt.k;
-  };
-  for (const auto& [version, bundles] : state_.kept.versions) {
-    if (!put_off_.contains(version) && std::ranges::any_of(bundles, needs_standbys) &&
-        ledger::Safety(state_).must_rewrite(bundles)) {
-      return version;
-    }
-  }
-  return {};
-}
-
 std::optional<Version> Keeper::next_repair() const {
-  if (state_.work.workers->empty()) return {};
-  if (state_.work.heirs()->back() != site_.rpc.self()) return next_repair_as_standby();
+  if (state_.work.workers->empty() || state_.work.heirs()->back() != site_.rpc.self()) return {};
   const ledger::Safety safety(state_);
   for (const auto& [version, retained] : state_.versions.retained | std::views::reverse) {
     const auto kept = state_.kept.versions.find(version);

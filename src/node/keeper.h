@@ -33,7 +33,6 @@ class Keeper {
   std::optional<Version> kept_from(Version least) const;
   std::optional<Version> next_task();
   std::optional<Version> next_repair() const;
-  std::optional<Version> next_repair_as_standby() const;
   void write_forever();
   void insist_on_room(Version version) const;
   void write_or_discard(Version version);

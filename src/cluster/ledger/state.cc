@@ -42,8 +42,11 @@ void State::apply(uint64_t index, const Record& record) {
 
 void State::on(const Entry& entry, const PackedSurvey& survey) {
   const uint64_t first_id = std::max(findings.book->next_id(), versions.least);
+  const Shared<findings::Book> before = findings.book;
   findings.apply(entry, survey);
-  if (roster.protocol() >= kLevel7) triage.hand_on(*findings.book, first_id);
+  if (roster.protocol() < kLevel7 || survey.attempt != work.attempt) return;
+  triage.reopen(*before, survey.update);
+  triage.hand_on(*findings.book, first_id);
 }
 
 void State::set_members(const std::vector<consensus::Member>& members) {

@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/state.h"
 #include "findings/reach.h"
+#include "findings/routine.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -26,6 +27,17 @@ bool has_nothing_new(const Finding& before, const Finding& now) {
          });
 }
 
+bool is_another_attack(const Finding& before, const Finding& now) {
+  return now.kind != findings::Kind::kBeacon && !has_nothing_new(before, now) &&
+         !keeps_to_targets(before, now);
+}
+
+// A finding that still holds the other's cells meets it whatever it does besides.
+bool is_return(const Finding& before, const Finding& now) {
+  const bool holds_its_cells = now.first_seen <= before.hours.back();
+  return meet(before, now) && !(holds_its_cells && is_another_attack(before, now));
+}
+
 Case reopened(Case it) {
   if (it.status == findings::Status::kFalse) it.status = findings::Status::kNew;
   return it;
@@ -40,7 +52,7 @@ Case first_case(const Triage& triage, std::span<const Packed* const> findings) {
     is_remembered |= last == case_key(*it) || last == now.subject();
     const Case& old = triage.of(case_key(*it));
     if (old.changed == 0) continue;
-    if (const Finding before = it->unpack(); meet(before, now))
+    if (const Finding before = it->unpack(); is_return(before, now))
       return has_nothing_new(before, now) ? old : reopened(old);
   }
   // Nothing tells whether it is the return of a finding that has been forgotten.
@@ -63,6 +75,21 @@ void TriageBook::apply(const Entry& entry, const Judge& judge) {
     next.record(judge.subject, judge.decision, {});
   }
   cases = Shared(std::move(next));
+}
+
+void TriageBook::reopen(const findings::Book& book, const findings::Update& update) {
+  std::optional<Triage> next;
+  for (const auto& [finding, growth] : update.put) {
+    const findings::Revision* ended = book.history().find(finding.id);
+    const Case& old = cases->of(case_key(finding));
+    if (ended == nullptr || ended->is_current() || old.status != findings::Status::kFalse ||
+        !is_another_attack(ended->finding.unpack(), finding.unpack())) {
+      continue;
+    }
+    if (!next) next = *cases;
+    next->put(case_key(finding), reopened(old), SIZE_MAX);
+  }
+  if (next) cases = Shared(*std::move(next));
 }
 
 void TriageBook::hand_on(const findings::Book& book, uint64_t first_id) {

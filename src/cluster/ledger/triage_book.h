@@ -21,6 +21,10 @@ struct TriageBook {
 
   void apply(const Entry& entry, const Judge& judge);
 
+  // Takes `false` from each ended finding that this update of the book brings back with other
+  // targets.
+  void reopen(const findings::Book& book, const findings::Update& update);
+
   // Gives each finding from that id on a copy of the case of the one whose return it is.
   void hand_on(const findings::Book& book, uint64_t first_id);
 
