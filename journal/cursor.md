@@ -25,8 +25,8 @@ A write names the cursor that it replaces. [The manual](../docs/ingest.md#runnin
 **Why one compare-and-set is enough.** No cursor of a family is the start of another, since a new one is stored only once it has parted from all the rest, and logs only grow.
 So two runs that meet the same new log both find that no cursor fits, both ask for the next free number, and one gets 409 and reads again. The first batch must therefore reach past the parting,
 which is why no batch is split inside an opening. A restore breaks the argument, since it frees lower numbers. That was first thought too rare to matter, and the seeded histories
-then stored a log twice in one folder of 500. So a write for a number above 0 names the epoch of its look-up, and gets 409 in any other. What remains is a sibling that retention deletes
-between the look-ups of two runs that race for one new log, whose first row has then expired too.
+then stored a log twice in one folder of 500. So a write for a number above 0 names the epoch of its look-up, and gets 409 in any other. A sibling that retention deletes
+between the look-ups of two runs breaks it too, so such a number is [claimed first](bugs/racing_runs_store_a_log_twice.md).
 
 **Short logs** are the part that still weighs evidence, in `joins.cc`. A full opening, or flows of two seconds, is a join. A whole log of under 8 rows of one second is a join if a given file or an old cursor
 ends just above it, if a known log follows, or if it has several rows and ends the file. It is chance within one rotation, and among lines that repeat. Otherwise its rows are left out, the file fails, and the cursor remembers that.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "tools/ingest/claims.h"
+
 namespace tidecp::ingest {
 namespace {
 
@@ -89,13 +91,20 @@ Family Catalog::family(uint64_t key) {
   Slots found = destination_.cursors(prefix);
   Family family{.retained = found.retained};
   uint64_t free = 0;
+  std::vector<uint64_t> siblings;
   for (Slot& slot : found.slots) {
     free = std::max<uint64_t>(free, std::strtoull(&slot.producer[prefix.size()], nullptr, 10) + 1);
+    if (is_vacant(slot)) continue;
+    siblings.push_back(sibling_of(slot));
     Cursor cursor = Cursor::decode(slot.cursor);
     family.logs.push_back({std::move(slot), std::move(cursor)});
   }
-  family.free = {fmt::format("{}{}", prefix, free), "", found.first_seq,
-                 free > 0 ? found.epoch : ""};
+  std::ranges::sort(siblings);
+  family.free = {fmt::format("{}{}", prefix, siblings.empty() ? 0 : free), "", found.first_seq};
+  if (free > 0) {
+    family.free.epoch = found.epoch;
+    family.free.siblings = std::move(siblings);
+  }
   return family;
 }
 
@@ -186,7 +195,9 @@ void Catalog::list(std::span<const uint64_t> hours) {
     ties_[cursor.opening.marks.front()] =
         cursor.extent ? Tie{cursor.extent->follows, !cursor.extent->has_midway} : Tie();
   }
-  for (const uint64_t hour : hours) hours_[hour] = {found.serial, asked_at};
+  // A claim becomes a log under the serial that it has.
+  const uint64_t serial = std::ranges::any_of(found.slots, is_claim) ? since : found.serial;
+  for (const uint64_t hour : hours) hours_[hour] = {serial, asked_at};
 }
 
 }  // namespace tidecp::ingest

@@ -20,8 +20,8 @@ struct SentLog {
 
 // The logs whose first records have one key. They are the producers SENSOR:KEY:0, SENSOR:KEY:1 and
 // so on. None is the start of another, and since logs only grow, none becomes so. Two runs that
-// meet the same new log therefore ask for the same free number, and the cluster gives it to one. A
-// restore frees lower numbers, so that request holds only in its epoch.
+// meet the same new log agree on its number as claims.h says. A restore frees lower numbers, so a
+// claim holds only in its epoch.
 struct Family {
   std::vector<SentLog> logs;
   Slot free;

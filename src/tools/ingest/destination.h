@@ -17,6 +17,9 @@ struct Slot {
   std::string cursor;  // Empty if it has none yet.
   uint64_t next_seq = 0;
   std::string epoch;  // If it is not empty, the slot is taken only in that epoch.
+
+  // If it is set, the slot must be claimed, and these are the logs of its family, in order.
+  std::optional<std::vector<uint64_t>> siblings;
 };
 
 // How many of a batch's entries lie outside each.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "flows/batch.h"
+#include "tools/ingest/claims.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -58,6 +59,7 @@ void Outbox::send(const std::shared_ptr<Lane>& lane, Batch batch, Catalog::Lease
       --traffic_.flights;
       traffic_.turns.release();
     };
+    if (lane.slot.siblings) lane.slot = claim(traffic_.destination, lane.slot, lane.time.value());
     put(lane, batch);
   };
   lane->flight = std::async(std::launch::async, std::move(fly));
