@@ -25,6 +25,14 @@ Twelve scripts showed it. In eleven a long connection counted again and again, w
 | Kafka's readers | Keep two that take turns, each with a prelude. One. | One. Two give equal flows after any restart, but only because a running consumer forgets as much as a restarted one. On a busy partition it would guess about every long connection, all the time. |
 | The memory's size | 450,000 open connections and the rule above. More. | 2,250,000, taken only when that many are open. UDP shows nothing by itself, so to forget such a flow while it is due fails the log. |
 
+## The shelf
+
+Two kinds of record cannot show that another log has counted their connection: the next of a flow with no flags, and the beginning of a session that was counted at its end. So a log names those connections in pages (`ingest/shelf`), which are cursors with no rows. A restore takes them back with the rows, and the cluster needs no new format.
+
+Pages belong to a sensor's day, and not to a log. A page for each log would add up to 565 cursors every five minutes, while a day's pages are rewritten in place. They are written after the rows, so a crash between the two leaves them to the rerun. Keys have 48 bits, since the cursor's 28 would take one new flow in 8,000 for one of 32,768 old ones.
+
+To count a backfill's sessions only at their ends would need no pages, but loses every session of a rule that logs only beginnings.
+
 ## Formats
 
 A log's cursor gained a last field, which 0.6.0 does not read, so its number stays 1. A cursor without it is taken to reach any log under the same header that begins within 26 hours.
@@ -56,6 +64,6 @@ Not measured: the files of many named routers are parsed one after another, comp
 
 ## What is left
 
-- With the rows before out of sight, flagless flows beyond the 48 longest count again, and so does a keep-alive with no reply. Their records equal those of new flows, so only a stored table could tell.
+- With the rows before out of sight, a keep-alive with no reply counts again. So do flagless flows beyond the 48 longest after a follower of files or of a topic, since those write no pages for them.
 - A connection that was open at a feed's start, and idle until a later log that is sent alone, is left out.
 - Routers' files are read one after another, and not merged by time. So copies count if a file has over two million flows.

@@ -18,9 +18,8 @@ constexpr uint64_t kHoursBack[] = {2, kDayHours, 32 * 24};
 // Whether the log ends about where one begins that has this first record.
 bool leads_up_to(const Extent& log, const parsers::Sighting& record) {
   const int64_t first = std::max(log.first, record.end);
-  // A packet filter does not report on its open connections.
-  const bool may_be_silent =
-      record.unit == parsers::Unit::kPacket && log.prelude.has_begins == true;
+  // A firewall that logs beginnings need not report on its open connections.
+  const bool may_be_silent = log.prelude.has_begins == true;
   const int64_t pause = may_be_silent ? parsers::kMaxSilence : parsers::kMaxReportGap;
   return log.first <= record.end + kMaxDisorder && record.start <= log.last_end + pause &&
          !are_concurrent({log.first, log.last}, {first, first + parsers::kMaxSilence});

@@ -151,6 +151,7 @@ class Ingest {
   void pass(const Queue& due, bool is_last, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
     run_.forerunners.forget();
+    run_.shelf.forget();
     for (const std::vector<Queue>& wave : into_waves(due)) visit(wave, is_last, stop);
     std::vector<PipeSource*> pipes;
     for (PipeSource& pipe : pipes_) {

@@ -4,6 +4,7 @@
 #include "tools/ingest/outbox.h"
 #include "tools/ingest/report.h"
 #include "tools/ingest/series.h"
+#include "tools/ingest/shelf.h"
 
 namespace tidecp::ingest {
 
@@ -16,6 +17,7 @@ struct Run {
         atlas(catalog),
         neighbours(plan.options),
         forerunners(catalog, neighbours, plan),
+        shelf(destination, plan),
         series(plan, neighbours, forerunners),
         traffic(destination, plan.jobs) {}
 
@@ -25,6 +27,7 @@ struct Run {
   Atlas atlas;
   Neighbours neighbours;
   Forerunners forerunners;
+  Shelf shelf;
   Series series;
   Traffic traffic;
 };

@@ -33,6 +33,8 @@ class Series {
   // Files that are read in this order never wait for a later one. It is 0 for those of no series.
   size_t rank(const LogFile& file) const;
 
+  bool has_next(const LogFile& file) const { return rank(file) > 0 && members_.at(&file).has_next; }
+
   // The next file of the series will wait for this one, until leave() or abandon().
   void announce(const LogFile& file);
   void await_turn(const LogFile& file);

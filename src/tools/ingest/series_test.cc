@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "flows/timestamp.h"
 #include "tools/ingest/cursor.h"
 #include "tools/ingest/testing.h"
 
@@ -315,13 +316,67 @@ TEST_F(SeriesTest, AFollowerCountsOnceWhatTwoRoutersAppendInEitherOrder) {
   }
 }
 
-// Known issue: a cursor has room for only some flows that have no flags.
-TEST_F(SeriesTest, DISABLED_ManyLastingUdpFlowsCountOnceFileByFile) {
+TEST_F(SeriesTest, ManyLastingUdpFlowsCountOnceFileByFile) {
   for (const int start : {0, 300}) {
     add("a", {.start = start, .kind = "UDP,", .count = 100});
     EXPECT_EQ(send(), 100);
   }
 }
+
+TEST_F(SeriesTest, LastingFlowsKeepTheirPagesAcrossFilesAndMidnight) {
+  int count = 1000;
+  for (int start = -1500; start < 1500; start += 300) {
+    add("a", {.start = start, .kind = "UDP,", .count = ++count});
+    EXPECT_EQ(send(), count);
+    EXPECT_EQ(send(), count);
+  }
+  EXPECT_LE(cluster_.cursors("log/", {}).slots.size(), 40);
+  add("a", {.start = 1900, .kind = "UDP,", .count = count});
+  EXPECT_EQ(send(), 2 * count);
+}
+
+TEST_F(SeriesTest, ALogFailsIfTheOneBeforeLeftTooManyFlowsOpen) {
+  for (const int start : {0, 300}) {
+    write("a", kHeader);
+    for (const int host : {1, 2})
+      append("a", Rows{start, 299, "UDP,", host, "0.0.0.0", 17'000}.text());
+    EXPECT_EQ(run(cluster_).failed_files, start > 0) << messages_;
+  }
+}
+
+// Session i begins in hour i, and ends in the next.
+class SessionTest : public SeriesTest, public testing::WithParamInterface<std::string> {
+ protected:
+  static std::string event(int session, bool is_end) {
+    const int64_t time = kStart + 3600 * session + (is_end ? 3600 : 600);
+    if (GetParam() == "nsel") {
+      return fmt::format(R"({{"first":{},"proto":6,"src4_addr":"10.0.0.1","dst4_addr":"10.0.0.2",)"
+                         R"("src_port":50000,"dst_port":{},"connect_id":"{}","event":"{}"}})"
+                         "\n",
+                         time, 100 + session, 100 + session, is_end ? "DELETE" : "CREATE");
+    }
+    return fmt::format(
+        "<14>1 {} fw RT_FLOW - RT_FLOW_SESSION_{} [junos@2636 source-address=\"10.0.0.1\" "
+        "source-port=\"50000\" destination-address=\"10.0.0.2\" destination-port=\"{}\" "
+        "protocol-id=\"6\" session-id-32=\"{}\"{}]\n",
+        flows::format_timestamp(time), is_end ? "CLOSE" : "CREATE", 100 + session, 100 + session,
+        is_end ? " elapsed-time=\"3000\"" : "");
+  }
+};
+
+TEST_P(SessionTest, CountsOnceInAnyOrderOfItsFiles) {
+  std::array hours{1, 2, 3};
+  do {
+    cluster_.clear();
+    for (const int hour : hours) {
+      write("a", event(hour - 1, true) + event(hour, false) + (hour == 3 ? event(3, true) : ""));
+      send();
+    }
+    EXPECT_EQ(cluster_.all().size(), 4) << testing::PrintToString(hours);
+  } while (std::ranges::next_permutation(hours).found);
+}
+
+INSTANTIATE_TEST_SUITE_P(Firewalls, SessionTest, testing::Values("srx", "nsel"));
 
 TEST(CursorTest, TheLargestFitsTheCluster) {
   const auto marks = [](size_t size) { return Opening{std::vector(size, UINT32_MAX)}; };

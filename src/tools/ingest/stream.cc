@@ -27,6 +27,7 @@ uint64_t flows_in(Records records) {
 Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory) {
   setup.reader.past = memory.past;
   setup.reader.recall = std::bind_front(&Forerunners::prelude_of, &run.forerunners);
+  setup.reader.look_up = std::bind_front(&Shelf::look_up, &run.shelf);
   setup.keeps_rows = !run.catalog.old_producers().empty();
   return setup;
 }
@@ -56,10 +57,12 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
   int pauses = 0;
   try {
     for (bool has_more = true; has_more;) {
+      const bool had_ended = scanner_.has_ended();
       has_more = scanner_.read(end);
       // The next file of a series need not wait for this one's look-ups.
       while (has_more && is_small && scanner_.window().size() < kSmallBytes / 16)
         has_more = scanner_.read(end);
+      if (!had_ended) take_stock();
       if (scanner_.has_ended()) leave_memory();
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
       if (log_) tell_extent();
@@ -81,6 +84,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
   if (!scanner_.has_ended()) leave_memory();
   flush();
   if (file_ != nullptr) tell_stored_starts();
+  shelve();
 }
 
 bool Stream::must_await_rows(int& pauses) const {
@@ -89,11 +93,27 @@ bool Stream::must_await_rows(int& pauses) const {
   return log_ && log_->is_holding() && log_->has_unsent() && ++pauses <= kMaxPauses;
 }
 
+// A follower of files has the earlier ones at hand.
+void Stream::take_stock() {
+  extent_ = Extent::of(scanner_.reader());
+  const bool is_last = file_ == nullptr || (!run_.plan.follow && !run_.series.has_next(*file_));
+  if (scanner_.has_ended() && is_last && scanner_.reader().past()) {
+    lasting_ = scanner_.reader().past()->other_lasting();
+  }
+}
+
+void Stream::shelve() {
+  using Kind = parsers::Counted::Kind;
+  parsers::Reader& reader = scanner_.reader();
+  if (has_refused_ || is_refused() || run_.plan.options.all_records) return;
+  run_.shelf.store(Kind::kEnded, reader.connections().take_ended(), reader.header());
+  run_.shelf.store(Kind::kLasting, std::exchange(lasting_, {}), reader.header());
+}
+
 void Stream::tell_extent() {
   const parsers::Tally& tally = scanner_.reader().tally();
-  const Extent extent = Extent::of(scanner_.reader());
-  log_->reach(extent,
-              tally.repeats + tally.midway > 0 || (extent.follows != 0 && tally.replies > 0));
+  log_->reach(extent_,
+              tally.repeats + tally.midway > 0 || (extent_.follows != 0 && tally.replies > 0));
 }
 
 void Stream::resume_memory() {
@@ -351,6 +371,7 @@ void Stream::end_log(bool is_at_header) {
     short_copies_.push_back(std::move(*copy));
   }
   sent_before_ += log_->sent_before();
+  has_refused_ |= is_refused();
   joins_.add(*log_, is_at_header);
   log_.reset();
 }

@@ -58,6 +58,8 @@ class Stream {
   void open_log(Identity identity, Catalog::Lease lease, uint64_t position);
   bool begin_log(Records records, bool is_all, uint64_t position);
   void end_log(bool is_at_header);
+  void take_stock();
+  void shelve();
   void tell_extent();
   void resume_memory();
   void leave_memory();
@@ -79,6 +81,9 @@ class Stream {
   Joins joins_;
   Outbox outbox_;
 
+  Extent extent_;  // This and the next are taken before a later file gets the memory.
+  std::vector<parsers::Counted> lasting_;
+
   std::optional<Log> log_;
   std::optional<ShortCopy> open_copy_;  // While the first records of a log do not yet tell which.
   std::vector<Atlas::Entry> breaks_;  // Where logs that have broken off go on, the last one first.
@@ -86,7 +91,8 @@ class Stream {
   size_t marked_ = 0;                 // Of the window, by `old_logs_`.
   uint64_t doubted_until_ = 0;
   uint64_t sent_before_ = 0;
-  bool has_read_ = false;    // The last read gave lines, so another will follow at once.
+  bool has_read_ = false;  // The last read gave lines, so another will follow at once.
+  bool has_refused_ = false;
   bool was_misled_ = false;  // It has a log that had gone into its memory.
   std::vector<Part> parts_;
   std::vector<ShortCopy> short_copies_;

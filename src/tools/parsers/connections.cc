@@ -39,6 +39,17 @@ bool shows_start(const Sighting& record) {
          (record.flags == 0 ? !seems_cut(record) && !record.was_cut : (record.flags & kSyn) != 0);
 }
 
+uint64_t session_of(const Sighting& event, uint64_t ends) { return hash(Key{ends, event.id}); }
+
+// With neither an id nor a duration, nothing tells its beginning from another between its ports.
+std::optional<Counted> ended_by(const Sighting& event, uint64_t ends) {
+  const bool tells_start = event.end > event.start;
+  if (event.id == 0 && !tells_start) return {};
+  const int64_t before = event.id == 0 || tells_start ? kMaxSkew : kMaxSilence - kMaxCutGap;
+  return Counted{Counted::key_of(session_of(event, ends)), false, event.start - before,
+                 event.start + kMaxSkew};
+}
+
 void turn_round(Sighting& record, Flow& flow) {
   std::swap(flow.cell[flows::kSrc], flow.cell[flows::kDst]);
   record.src_port = std::exchange(flow.cell[flows::kPort].low, record.src_port);
@@ -78,6 +89,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   std::optional<Doubt> doubt = Doubt::kNone;
   if (row.zeek == Row::Zeek::kBare && entries_ < kZeekSampleRows) doubt = Doubt::kBare;
   uint64_t volley = 0;
+  std::optional<Counted> ended;
   if (row.sighting) {
     const Ends ends(*row.sighting, flow);
     const bool is_first = span_.is_empty();
@@ -87,6 +99,10 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     tally_.sampled += row.sighting->is_sampled;
     volley = volley_of(*row.sighting, ends, flow);
     doubt = judge(*row.sighting, ends, flow, volley != 0);
+    if (doubt && row.sighting->phase > Phase::kBegin &&
+        past_->may_begin_before_feed(*row.sighting)) {
+      ended = ended_by(*row.sighting, ends.key);
+    }
     if (doubt && starts_ && row.sighting->names_observer) {
       if (starts_->size() == kMaxStarts) starts_->pop_front();
       starts_->push_back(
@@ -96,6 +112,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   if (doubt == Doubt::kNone && queue_.empty()) {
     ++tally_.entries;
     out.push_back(flow);
+    if (ended) append(ended_, *ended);
     return;
   }
   if (doubt) {
@@ -105,7 +122,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     const int64_t patience = is_bare ? kMaxSkew : kMaxCutGap;
     queue_.push_back({flow, *doubt, row.sighting ? Ends(*row.sighting, flow).key : 0,
                       past_ ? past_->rows() : 0, entries_, past_ ? past_->now() + patience : 0,
-                      volley});
+                      volley, ended});
   }
   release(/*hurry=*/false, out);
 }
@@ -128,6 +145,38 @@ void Connections::begin_log() {
   follows_ = past_->begin_log(span_.name());
 }
 
+const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int64_t start) {
+  if (keeps_repeats_) return nullptr;
+  bool may_lack_it = false;
+  for (const int64_t day : {start / Counted::kDay, start / Counted::kDay + 1}) {
+    const auto [place, is_new] = counted_.try_emplace({kind, day});
+    if (is_new) place->second = look_up_(kind, day);
+    if (!place->second || place->second->empty()) continue;
+    const std::vector<Counted>& list = *place->second;
+    for (const Counted& it :
+         std::ranges::equal_range(list, Counted::key_of(hash), {}, &Counted::key)) {
+      if (it.covers(start)) return &it;
+    }
+    for (auto it = list.begin(); it != list.end() && it->key == Counted::kAny; ++it) {
+      may_lack_it |= it->covers(start);
+    }
+  }
+  may_have_recounted_ |= may_lack_it;
+  return nullptr;
+}
+
+Connection* Connections::find_or_recall(const Sighting& record, const Ends& ends) {
+  Connection* const known = past_->find_or_recall(ends.key, record);
+  if (known != nullptr || record.flags != 0 || record.phase != Phase::kNone || record.has_count ||
+      !past_->may_lack_record(record)) {
+    return known;
+  }
+  const Counted* const flow = find_counted(Counted::Kind::kLasting, ends.key, record.start);
+  if (flow == nullptr) return nullptr;
+  return &past_->recall({ends.key, flow->client_is_first, flow->until, flow->until - flow->from},
+                        record);
+}
+
 // Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
 std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends, Flow& flow,
                                                      bool may_be_probe) {
@@ -137,7 +186,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     return {};
   }
   if (record.src_port == 0 && record.id == 0 && record.phase == Phase::kNone) return Doubt::kNone;
-  Connection* known = past_->find_or_recall(ends.key, record);
+  Connection* known = find_or_recall(record, ends);
   const bool is_start = record.phase == Phase::kBegin || (record.flags & kSyn) != 0;
   if (known != nullptr && known->was_assumed && is_start) known = nullptr;
   if (record.is_undirected && (known != nullptr && continues(*known, record)
@@ -209,7 +258,10 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
-  const bool is_copy = is_late_copy(known, record, ends);
+  const bool is_copy =
+      is_late_copy(known, record, ends) ||
+      (record.phase == Phase::kBegin &&
+       find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) != nullptr);
   Connection& connection = begin(record, ends);
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
@@ -419,6 +471,7 @@ void Connections::release(bool hurry, std::vector<Flow>& out) {
     }
     ++tally_.entries;
     out.push_back(waiting.flow);
+    if (waiting.ended) append(ended_, *waiting.ended);
   }
 }
 

@@ -32,10 +32,15 @@ class Connections {
   // Says what was counted just before a log that begins so, if anything.
   using Recall = std::function<std::optional<Prelude>(const Span& start)>;
 
+  // Gives those whose `until` lies in a day since 1970, or null.
+  using LookUp = std::function<CountedList(Counted::Kind kind, int64_t day)>;
+
   // `past` may be null. If it has no rows, `recall` is asked at the first record.
-  Connections(std::shared_ptr<Past> past, Recall recall, bool keeps_repeats, Tally& tally)
+  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, bool keeps_repeats,
+              Tally& tally)
       : past_(std::move(past)),
         recall_(std::move(recall)),
+        look_up_(std::move(look_up)),
         keeps_repeats_(keeps_repeats),
         tally_(tally) {}
 
@@ -68,6 +73,12 @@ class Connections {
     return starts_ ? std::exchange(*starts_, {}) : std::deque<Start>();
   }
 
+  // The connections of Counted::Kind::kEnded since the last call.
+  std::vector<Counted> take_ended() { return std::exchange(ended_, {}); }
+
+  // Whether a record may be of a connection that another log counted, and had no room to name.
+  bool may_have_recounted() const { return may_have_recounted_; }
+
   const Span& span() const { return span_; }
 
   // The name of the log whose past it has, or 0.
@@ -92,11 +103,12 @@ class Connections {
   struct Waiting {
     Flow flow;
     Doubt doubt = Doubt::kNone;
-    uint64_t ends = 0;       // Its key in the past, if it is doubted.
-    uint64_t row = 0;        // As the past numbers it, if it has a record.
-    uint64_t position = 0;   // Among this log's entries.
-    int64_t until = 0;       // By the past's clock, for the doubts that end with time.
-    uint64_t volley = 0;     // As Volleys::add() gave it.
+    uint64_t ends = 0;      // Its key in the past, if it is doubted.
+    uint64_t row = 0;       // As the past numbers it, if it has a record.
+    uint64_t position = 0;  // Among this log's entries.
+    int64_t until = 0;      // By the past's clock, for the doubts that end with time.
+    uint64_t volley = 0;    // As Volleys::add() gave it.
+    std::optional<Counted> ended;
     bool is_midway = false;  // It has turned out to be a further record.
     bool is_reply = false;   // Or a reply.
   };
@@ -115,6 +127,8 @@ class Connections {
   void note_reply(const Sighting& record, Ends ends, Connection* request);
   Waiting* waiting_of(const Connection& connection);
   Connection& begin(const Sighting& record, const Ends& ends);
+  const Counted* find_counted(Counted::Kind kind, uint64_t hash, int64_t start);
+  Connection* find_or_recall(const Sighting& record, const Ends& ends);
   uint64_t volley_of(const Sighting& record, const Ends& ends, const Flow& flow);
   bool is_probe(const Waiting& waiting);
   bool has_opposite(const Waiting& waiting) const;
@@ -123,14 +137,18 @@ class Connections {
 
   std::shared_ptr<Past> past_;
   const Recall recall_;
+  const LookUp look_up_;
   const bool keeps_repeats_;
   Tally& tally_;
   std::deque<Waiting> queue_;
   std::optional<std::deque<Start>> starts_;
+  absl::flat_hash_map<std::pair<Counted::Kind, int64_t>, CountedList> counted_;
+  std::vector<Counted> ended_;
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;
   uint64_t last_seconds_ = 0;
+  bool may_have_recounted_ = false;
   bool gave_reply_ = false;
   bool has_assumed_ = false;  // From a reply.
 };

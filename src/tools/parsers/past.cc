@@ -58,7 +58,7 @@ void Past::next_row(const Sighting& record) {
 bool Past::began_before_feed(const Sighting& end) const { return end.start < feed_.since; }
 
 bool Past::has_only_ends() const {
-  return !has_begins() && (lone_ends_ > 0 || rows_ > kRowsWithoutBegins);
+  return !has_begins() && (lone_ends_ + early_ends_ > 0 || rows_ > kRowsWithoutBegins);
 }
 
 bool Past::may_lack_begin(const Sighting& end) const {
@@ -69,13 +69,47 @@ bool Past::may_lack_begin(const Sighting& end) const {
          (tells_start(end) ? end.start <= lacks_until_ + kMaxSkew : may_lack_record(end));
 }
 
-void Past::count_lone_end(const Sighting& end) { lone_ends_ += !began_before_feed(end); }
+// NSEL may give only the time of each event.
+void Past::count_lone_end(const Sighting& end) {
+  const bool may_be_early =
+      end.unit == Unit::kFlow && !tells_start(end) && end.start <= feed_.since + kMaxSilence;
+  (may_be_early ? early_ends_ : lone_ends_) += !began_before_feed(end);
+}
 
-void Past::note(uint64_t ends, const Connection& connection, const Sighting& record) {
+bool Past::may_begin_before_feed(const Sighting& event) const {
+  const bool may_be_long = !tells_start(event) && (begins_ > 0 || rows_ <= kRowsWithoutBegins);
+  return event.start <= feed_.since + (may_be_long ? kMaxSilence : kMaxSkew);
+}
+
+// A record that is far shorter than the longest has ended by itself.
+std::vector<Counted> Past::other_lasting() const {
+  if (longest_cut_ == 0) return {};
+  Lasting packed;
+  packed.recall(lasting_.pack(now_));
+  std::vector<Counted> all;
+  for (const auto& [ends, it] : connections_) {
+    const int64_t due = it.end() + it.cut_gap * kSecond;
+    const int64_t lasted = it.end() - it.start;
+    if (it.cut_gap > 0 && is_cut_blindly(it) && due + cut_interval() >= now_ &&
+        (2 * lasted >= std::min(longest_cut_, 60 * kSecond) ||
+         it.cut_gap * kSecond == kMaxCutGap) &&
+        !packed.find(ends, it.end())) {
+      all.push_back({Counted::key_of(ends), it.client_is_first, it.start + 2 * kSecond, due});
+    }
+  }
+  std::ranges::sort(all, {},
+                    [](const Counted& it) { return std::pair(it.from - it.until, it.key); });
+  std::vector<Counted> longest;
+  for (const Counted& flow : all) append(longest, flow);
+  return longest;
+}
+
+void Past::note(uint64_t ends, Connection& connection, const Sighting& record) {
   if (!is_cut_blindly(connection)) return;
   const int64_t lasted = connection.end() - connection.start;
   longest_cut_ = std::clamp(lasted, longest_cut_, kMaxReportGap);
   const int64_t due = connection.end() + max_cut_gap(record, lasted);
+  connection.cut_gap = (due - connection.end()) / kSecond;
   lasting_.add({ends, connection.client_is_first, due, due - connection.earliest() - 2 * kSecond},
                cut_interval() + kMaxCutGap);
 }
@@ -112,15 +146,18 @@ Connection* Past::find_or_recall(uint64_t ends, const Sighting& record) {
   Connection* const known = find(ends);
   const auto flow =
       known == nullptr && record.flags == 0 ? lasting_.find(ends, record.start) : std::nullopt;
-  if (!flow) return known;
-  return &put(ends,
-              {.start = record.start - kSecond,
-               .observer = record.observer,
-               .was_cut = true,
-               .client_is_first = flow->client_is_first,
-               .was_answered = true,
-               .age = static_cast<uint32_t>((flow->age - (flow->due - record.start)) / kSecond),
-               .row = rows_});
+  return flow ? &recall(*flow, record) : known;
+}
+
+Connection& Past::recall(const Lasting::Flow& flow, const Sighting& record) {
+  return put(flow.ends,
+             {.start = record.start - kSecond,
+              .observer = record.observer,
+              .was_cut = true,
+              .client_is_first = flow.client_is_first,
+              .was_answered = true,
+              .age = static_cast<uint32_t>((flow.age - (flow.due - record.start)) / kSecond),
+              .row = rows_});
 }
 
 Connection& Past::put(uint64_t ends, const Connection& connection) {

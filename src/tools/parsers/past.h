@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "tools/parsers/counted.h"
 #include "tools/parsers/lasting.h"
 #include "tools/parsers/volleys.h"
 
@@ -29,6 +30,7 @@ struct Connection {
   bool was_assumed : 1 = false;   // It was taken for counted, although its start was not seen.
   bool was_built : 1 = false;     // An event began it, and gave it an id.
   bool was_reported_again : 1 = false;  // Its last two records have the same start.
+  uint8_t cut_gap = 0;     // The seconds that it may pause, if it was cut and has no flags.
   uint16_t unended = 0;    // Begun and not ended. With no source port, there may be many.
   uint32_t age = 0;        // The seconds from the start of its earliest record to `start`.
   uint64_t row : 48 = 0;   // The number of its last record, or while in doubt, of its first.
@@ -88,6 +90,7 @@ class Past {
   // Valid until the next put().
   Connection* find(uint64_t ends);
   Connection* find_or_recall(uint64_t ends, const Sighting& record);
+  Connection& recall(const Lasting::Flow& flow, const Sighting& record);
   Connection& put(uint64_t ends, const Connection& connection);
   void forget(uint64_t ends) { connections_.erase(ends); }
 
@@ -116,8 +119,13 @@ class Past {
   // The same, for the event that began the connection which this one ends.
   bool may_lack_begin(const Sighting& end) const;
 
+  // Whether that event may lie in a log from before the feed's start.
+  bool may_begin_before_feed(const Sighting& event) const;
+
   // A firewall may log the beginnings under some of its rules only.
-  bool has_begins() const { return begins_ > kBeginsPerLoneEnd * lone_ends_; }
+  bool has_begins() const {
+    return begins_ > kBeginsPerLoneEnd * lone_ends_ && 2 * begins_ > early_ends_;
+  }
   void count_lone_end(const Sighting& end);
 
   // Whether an ASA's rows have yet to show if it logs the beginnings. Its next connection will.
@@ -130,7 +138,10 @@ class Past {
   int64_t cut_interval() const { return longest_cut_ == 0 ? 0 : longest_cut_ + kMaxCutGap; }
 
   // To be called for each record that has become a connection's last.
-  void note(uint64_t ends, const Connection& connection, const Sighting& record);
+  void note(uint64_t ends, Connection& connection, const Sighting& record);
+
+  // The flows with no flags that are due for another record, and that prelude() has no room for.
+  std::vector<Counted> other_lasting() const;
 
   // An unknown exporter logs replies if most flows from a service's port have an opposite. A few
   // pairs show nothing, since a log of whole connections has some too.
@@ -163,6 +174,7 @@ class Past {
   int64_t lacks_until_ = 0;        // whose last records had ended by this time.
   uint64_t begins_ = 0;
   uint64_t lone_ends_ = 0;
+  uint64_t early_ends_ = 0;  // Other lone ends, which may well have begun before the feed.
   int64_t longest_cut_ = 0;
   bool has_undirected_ = false;
   bool has_overflowed_ = false;

@@ -28,6 +28,9 @@ Reader::Reader(const Options& options, Setup setup)
           [this, recall = std::move(setup.recall)](const Span& start) {
             return recall ? recall(start, header_) : std::nullopt;
           },
+          [this, look_up = std::move(setup.look_up)](Counted::Kind kind, int64_t day) {
+            return look_up ? look_up(kind, day, header_) : nullptr;
+          },
           options.all_records, tally_),
       complaints_(std::move(setup.complain)),
       bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
@@ -203,6 +206,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     row.sighting->text = checksum(text.substr(0, text.find_last_not_of(",] \r") + 1));
   }
   const bool gave_reply = connections_.gave_reply();
+  const bool may_have_recounted = connections_.may_have_recounted();
   const bool had_overflowed = past() && past()->has_overflowed();
   connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);
   if (!had_overflowed && past() && past()->has_overflowed() && !options_.all_records &&
@@ -210,6 +214,12 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     faults_.emplace_back(
         "over two million lasting flows with no TCP flags are open at once, so some may count "
         "again; export the flags, or send each router's flows by themselves");
+  }
+  if (connections_.may_have_recounted() && !may_have_recounted) {
+    faults_.push_back(fmt::format(
+        "from line {} on some connections may count again, since a log that was sent by itself "
+        "shares over {} with it; give such logs together, as a folder",
+        lines_, Counted::kMaxInLog));
   }
   if (connections_.gave_reply() && !gave_reply) {
     faults_.push_back(fmt::format(

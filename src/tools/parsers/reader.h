@@ -34,8 +34,9 @@ class Reader {
     Complaints::Listener complain;
     std::shared_ptr<Past> past;  // That of the log before this one, or null.
 
-    // As for Connections, with the log's header. It may be empty.
+    // As for Connections, with the log's header. They may be empty.
     std::function<std::optional<Prelude>(const Span& start, std::string_view header)> recall;
+    std::function<CountedList(Counted::Kind kind, int64_t day, std::string_view header)> look_up;
 
     std::optional<LogDate> date;  // Where the log before this one ended.
   };
