@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxHold = 1min;
 constexpr uint64_t kLeastSetback = 600;  // In seconds.
+constexpr size_t kMaxSetbacks = 64;
 
 std::string doubt_about(uint64_t first_line, uint64_t last_line) {
   return fmt::format(
@@ -86,12 +87,6 @@ void Log::note_new(const Record& record) {
     unsent_.clear();
     new_records_ = 0;
     return;
-  }
-  // Another feed may begin where the time goes far back, and may be a piece.
-  if (record.seconds != 0 && record.seconds + kLeastSetback < last_seconds_ && !echo_ &&
-      !is_holding()) {
-    leave_out(0);
-    setback_ = {cursor_.place.records, last_seconds_};
   }
   if (!hold_ && record.seconds != 0) hold_ = run_.atlas.lead_at(record.seconds);
   if (hold_ && record.seconds > hold_->last_seconds) hold_->records = 0;
@@ -324,6 +319,18 @@ void Log::leave_out(size_t count, const Trail* within) {
   unsent_.clear();
   new_records_ = 0;
   hold_.reset();
+}
+
+// Another feed may begin where the time goes far back, and may be a piece. A log in no order at all
+// has too many such places to look each up.
+void Log::spot_setback(Records records) {
+  const auto is_early = [&](const Record& it) { return it.seconds + kLeastSetback < last_seconds_; };
+  if (!is_early(records.front()) || records.front().seconds == 0 || setback_.count == kMaxSetbacks ||
+      !std::ranges::all_of(within_log(records, Landmark::kRecords), is_early) || echo_ || is_holding()) {
+    return;
+  }
+  leave_out(0);
+  setback_ = {cursor_.place.records, last_seconds_, setback_.count + 1};
 }
 
 void Log::spot_replay(Records records) {

@@ -66,6 +66,7 @@ class Log {
 
   // Leaves out `records`, which are the next to be taken, as far as they repeat its own.
   void spot_replay(Records records);
+  void spot_setback(Records records);
 
   // If the log is as it was sent down to a setback, and `next` is not what came there, it takes no
   // more, and returns the landmark at which it should go on further down.
@@ -168,6 +169,7 @@ class Log {
   struct {
     uint64_t records = 0;
     uint64_t seconds = 0;
+    size_t count = 0;
   } setback_;  // Above the last new record at which the time went far back.
 
   Replays replays_;

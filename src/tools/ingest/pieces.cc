@@ -16,10 +16,10 @@ bool goes_on(Echo echo, Records records) {
   return true;
 }
 
-// A log's rotated files have no rows in common.
+// A log's rotated files have no rows in common. One that was replaced under its name may.
 bool is_of_own_rotation(const Cursor& sent, const LogFile* file, const Run& run) {
   const auto is_rotated = [&](const LogFile* it) {
-    return it != file && it->file.log == file->file.log;
+    return it->file.path != file->file.path && it->file.log == file->file.log;
   };
   return file != nullptr &&
          std::ranges::any_of(run.neighbours.beginning_with(sent.opening.marks.front()), is_rotated);

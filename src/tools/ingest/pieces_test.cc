@@ -164,6 +164,27 @@ TEST_F(PieceTest, AStrayTimeHoldsUpNoLaterRows) {
   EXPECT_EQ(atlas.lead_at(record.seconds).records, 0);
 }
 
+TEST_F(PieceTest, AStrayTimeDoesNotHideWhereTheNextFeedBegins) {
+  for (const int size : {100, 150}) {
+    EXPECT_TRUE(pipe_in(rows(0, 50) + "::1,::2,1900000000,9999,1\n" + rows(50, size) +
+                        rows(kFeedRows, kFeedRows + size))) << messages_;
+  }
+  EXPECT_EQ(held().size(), 301);
+}
+
+TEST_F(PieceTest, AFollowedLogOfOneSecondIsReplacedByItsTail) {
+  write("log.csv", kHeader + rows(0, 1000, kFeedRows));
+  plan_.follow = true;
+  plan_.poll = 1ms;
+  const std::jthread follower([&] { run(cluster_); });
+  await(1000);
+  write(".tail", kHeader + rows(500, 1001, kFeedRows));
+  rename(folder_ / ".tail", folder_ / "log.csv");
+  await(1001);
+  stop_ = true;
+  EXPECT_EQ(held(), ports({{0, 1001}}));
+}
+
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {
   Cursor cursor{.extent = Extent()};
   cursor.extent->prelude.lasting.assign(48, UINT64_MAX);

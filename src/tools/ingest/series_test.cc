@@ -330,7 +330,7 @@ TEST_F(SeriesTest, LastingFlowsKeepTheirPagesAcrossFilesAndMidnight) {
     EXPECT_EQ(send(), count);
     EXPECT_EQ(send(), count);
   }
-  EXPECT_LE(cluster_.cursors("log/", {}).slots.size(), 40);
+  EXPECT_LE(cluster_.cursors("log~", {}).slots.size(), 40);
   add("a", {.start = 1900, .kind = "UDP,", .count = count});
   EXPECT_EQ(send(), 2 * count);
 }
@@ -342,6 +342,18 @@ TEST_F(SeriesTest, ALogFailsIfTheOneBeforeLeftTooManyFlowsOpen) {
       append("a", Rows{start, 299, "UDP,", host, "0.0.0.0", 17'000}.text());
     EXPECT_EQ(run(cluster_).failed_files, start > 0) << messages_;
   }
+}
+
+TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
+  const auto teardown = [](int port, int minute, int minutes) {
+    return fmt::format("Jan 01 2026 00:{:02}:00: %ASA-6-302014: Teardown TCP connection {} for out:10.0.0.2/443 to in:10.0.0.1/{} duration 0:{:02}:00 bytes 9\n",
+                       minute, port, port, minutes);
+  };
+  write("a", teardown(40000, 1, 0) + teardown(40001, 2, 0) + teardown(40002, 3, 0) +
+                 "Jan 01 2026 00:04:00: %ASA-6-106100: access-list a permitted tcp in/10.0.0.1(40003) -> out/10.0.0.2(443) hit-cnt 1 first hit [0x0, 0x0]\n");
+  EXPECT_EQ(send(), 4);
+  write("a", teardown(40004, 6, 2) + teardown(40003, 7, 3));
+  EXPECT_EQ(send(), 5);
 }
 
 // Session i begins in hour i, and ends in the next.

@@ -60,7 +60,7 @@ std::vector<Counted> decode(const std::string& cursor, int64_t day) {
 
 std::string Shelf::prefix_of(Counted::Kind kind, int64_t day, std::string_view header) const {
   const uint64_t feed = checksum(plan_.site, reading_of(plan_.flags, header));
-  return fmt::format("{}/{:014x}/", plan_.sensor,
+  return fmt::format("{}~{:014x}~", plan_.sensor,
                      hash(Key{feed, static_cast<uint64_t>(day)}, static_cast<uint64_t>(kind)) >> 8);
 }
 

@@ -272,6 +272,7 @@ void Stream::follow_landmark(Records records, uint64_t position) {
   }
   if (log_->is_inside_sent()) return;
   log_->spot_replay(records);
+  log_->spot_setback(records);
   if (record.may_be_landmark && find_piece(records, !breaks_.empty(), *log_, file_, run_)) {
     breaks_.clear();
   }

@@ -123,14 +123,22 @@ uint64_t TrailMaker::steady_seconds() const {
   return least + 1;
 }
 
-// One long flow has an early time too, so all of the run must lie before the record above it.
+// One long flow has an early time too, so all of the run must lie before the record above it. And
+// that one may be a stray, so it is taken for no later than the latest of those above it.
 uint64_t TrailMaker::setback() const {
-  const uint64_t above = seen_[(count_ - Landmark::kRecords - 1) % seen_.size()].seconds;
+  const auto seconds_above = [&](size_t by) {
+    return seen_[(count_ - Landmark::kRecords - by) % seen_.size()].seconds;
+  };
+  uint64_t above = seconds_above(1);
   uint64_t latest = 0;
   for (size_t i = 0; i < Landmark::kRecords && latest < above; ++i) {
     latest = std::max(latest, of_run(i).seconds);
   }
-  return latest == 0 || latest >= above ? 0 : above - latest;
+  if (latest == 0 || latest >= above) return 0;
+  uint64_t others = 0;
+  for (size_t by = 2; by <= Landmark::kRecords; ++by) others = std::max(others, seconds_above(by));
+  above = std::clamp(others, latest + 1, above);
+  return above - latest;
 }
 
 void TrailMaker::mark(Trail& trail, uint64_t setback) const {

@@ -165,6 +165,15 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
   return nullptr;
 }
 
+// Whether a log that was sent by itself has counted another event of the record's session.
+bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends, const Connection* known) {
+  if (record.phase == Phase::kBegin) {
+    return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) != nullptr;
+  }
+  return record.phase == Phase::kEnd && known == nullptr && past_->may_lack_record(record) &&
+         find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;
+}
+
 Connection* Connections::find_or_recall(const Sighting& record, const Ends& ends) {
   Connection* const known = past_->find_or_recall(ends.key, record);
   if (known != nullptr || record.flags != 0 || record.phase != Phase::kNone || record.has_count ||
@@ -258,10 +267,8 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
-  const bool is_copy =
-      is_late_copy(known, record, ends) ||
-      (record.phase == Phase::kBegin &&
-       find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) != nullptr);
+  const bool is_counted = is_counted_elsewhere(record, ends, known);
+  const bool is_copy = is_late_copy(known, record, ends) || is_counted;
   Connection& connection = begin(record, ends);
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;

@@ -128,6 +128,7 @@ class Connections {
   Waiting* waiting_of(const Connection& connection);
   Connection& begin(const Sighting& record, const Ends& ends);
   const Counted* find_counted(Counted::Kind kind, uint64_t hash, int64_t start);
+  bool is_counted_elsewhere(const Sighting& record, const Ends& ends, const Connection* known);
   Connection* find_or_recall(const Sighting& record, const Ends& ends);
   uint64_t volley_of(const Sighting& record, const Ends& ends, const Flow& flow);
   bool is_probe(const Waiting& waiting);

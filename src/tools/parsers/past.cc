@@ -83,7 +83,8 @@ bool Past::may_begin_before_feed(const Sighting& event) const {
 
 // A record that is far shorter than the longest has ended by itself.
 std::vector<Counted> Past::other_lasting() const {
-  if (longest_cut_ == 0) return {};
+  const bool has_some_begins = begins_ > 0 && !has_begins();
+  if (longest_cut_ == 0 && !has_some_begins) return {};
   Lasting packed;
   packed.recall(lasting_.pack(now_));
   std::vector<Counted> all;
@@ -95,6 +96,8 @@ std::vector<Counted> Past::other_lasting() const {
          it.cut_gap * kSecond == kMaxCutGap) &&
         !packed.find(ends, it.end())) {
       all.push_back({Counted::key_of(ends), it.client_is_first, it.start + 2 * kSecond, due});
+    } else if (has_some_begins && it.phase == Phase::kBegin && it.start + kMaxSilence > now_) {
+      all.push_back({Counted::key_of(~ends), false, it.start - kMaxSkew, std::max(now_, it.start + 2 * kSecond)});
     }
   }
   std::ranges::sort(all, {},

@@ -140,7 +140,7 @@ class Past {
   // To be called for each record that has become a connection's last.
   void note(uint64_t ends, Connection& connection, const Sighting& record);
 
-  // The flows with no flags that are due for another record, and that prelude() has no room for.
+  // The connections that are due for another record, which prelude() would not show to be that.
   std::vector<Counted> other_lasting() const;
 
   // An unknown exporter logs replies if most flows from a service's port have an opposite. A few
