@@ -8,6 +8,8 @@
 
 **Fix:** The events are counted too. inotify merges equal ones in a row, but not if the folder is watched as well. It reports a write and a truncation alike. So two changes after the copy show a loss only if the truncation is known to be the later: the file is empty, or the copy's maker closes it next, as logrotate does. The follower then fails, and joins no line across the gap.
 
+**What failed:** the first version judged by events that were older than its look at the file. A second rotation in between made a sound one seem lossy, which the seeded rotations showed on a busy machine. A loss now counts only once the next events show no further copy.
+
 **What cannot be told:** a script truncates the file, and the writer has written both before and after that when the follower gets to look. Those are also the events of a truncation and two writes. To fail there would fail every sound rotation under a paused follower.
 
 ## A copy under an unrelated name

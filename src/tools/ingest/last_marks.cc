@@ -9,6 +9,7 @@
 #include <cstring>
 #include <filesystem>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 
@@ -33,7 +34,7 @@ LastMarks::~LastMarks() {
 // inotify merges equal events in a row. The folder's come between them, so each change is counted.
 LastMarks::Life LastMarks::exchange(const SharedHandle& handle, Mark mark) {
   const std::lock_guard lock(mutex_);
-  read_events();
+  catch_up();
   const std::string link = fmt::format("/proc/self/fd/{}", handle->fd());
   const int watch =
       inotify_add_watch(fd_, link.c_str(), IN_MODIFY | IN_ACCESS | IN_OPEN | IN_CLOSE);
@@ -54,13 +55,29 @@ void LastMarks::run(const std::stop_token& stop) {
     pollfd readable{fd_, POLLIN, 0};
     if (poll(&readable, 1, kWaitMs) <= 0) continue;
     const std::lock_guard lock(mutex_);
-    read_events();
+    catch_up();
   }
 }
 
-void LastMarks::read_events() {
+// A file may have been copied and truncated once more, between its events and the look at it.
+void LastMarks::catch_up() {
+  std::vector<int> suspects;
+  do {
+    const std::set<int> due = read_events();
+    for (const int watch : std::exchange(suspects, {})) {
+      File& file = files_.at(watch);
+      file.life.has_unseen_write |= !file.events.news.has_copy;
+    }
+    for (const int watch : due) {
+      if (look(watch)) suspects.push_back(watch);
+    }
+  } while (!suspects.empty());
+}
+
+// Returns the files that are to be looked at.
+std::set<int> LastMarks::read_events() {
   int size = 0;
-  if (ioctl(fd_, FIONREAD, &size) != 0 || size == 0) return;
+  if (ioctl(fd_, FIONREAD, &size) != 0 || size == 0) return {};
   Bytes bytes(size, '\0');
   bytes.resize(std::max<ssize_t>(read(fd_, bytes.data(), size), 0));
   std::set<int> due;
@@ -76,7 +93,7 @@ void LastMarks::read_events() {
       if ((event.mask & (IN_MODIFY | IN_CLOSE | IN_IGNORED)) != 0) due.insert(event.wd);
     }
   }
-  for (const int watch : due) look(watch);
+  return due;
 }
 
 void LastMarks::note_sibling(int folder, std::string_view name) {
@@ -108,38 +125,41 @@ void LastMarks::Events::add(uint32_t mask) {
 // A program that copies a file has just read it, unlike the file's writer.
 void LastMarks::Events::add_copy() {
   held_changes = is_open && was_read ? 0 : -1;
-  was_copied = news.has_copy = true;
+  was_copied = has_had_copy = news.has_copy = true;
 }
 
 // One of the changes since the copy was the truncation. It was the last if the file is empty, or
-// if the copy's maker then closed the file, as logrotate does.
-void LastMarks::look(int watch) try {
+// if the copy's maker then closed the file, as logrotate does. Returns whether a write seems lost.
+bool LastMarks::look(int watch) try {
   File& file = files_.at(watch);
   const SharedHandle handle = file.handle.lock();
   if (!handle) {
     inotify_rm_watch(fd_, watch);
     files_.erase(watch);
     std::erase_if(stems_, [&](const auto& it) { return it.second == watch; });
-    return;
+    return false;
   }
   const auto news = std::exchange(file.events.news, {});
-  if (file.is_over || !(news.has_changed || news.was_overrun)) return;
+  if (file.is_over || !(news.has_changed || news.was_overrun)) return false;
   Life& life = file.life;
   Mark mark = handle->mark(handle->status().st_size);
   Bytes head = life.head.size() < kHeadBytes ? handle->read(0, kHeadBytes) : life.head;
   if (!handle->holds(life.mark)) {
     file.is_over = handle->status().st_size > 0;
-    life.has_unseen_write |= news.was_overrun || (!file.is_over && file.events.changes > 1);
-  } else if (mark.end <= life.mark.end) {
-    life.has_unseen_write |=
-        news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
-  } else {
-    life.mark = std::move(mark);
-    life.head = head.substr(0, life.mark.end);
-    file.events.held_changes = std::min(file.events.held_changes, 0);
+    const Events& events = file.events;
+    return news.was_overrun ||
+           (!file.is_over && events.has_had_copy && !events.was_copied && events.changes > 1);
   }
+  if (mark.end <= life.mark.end) {
+    return news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
+  }
+  if (life.mark.end == 0 && !handle->holds(mark)) return false;
+  life.mark = std::move(mark);
+  life.head = head.substr(0, life.mark.end);
+  file.events.held_changes = std::min(file.events.held_changes, 0);
+  return false;
 } catch (const Error&) {
-  return;  // The file's reader meets the same fault, and reports it.
+  return false;  // The file's reader meets the same fault, and reports it.
 }
 
 }  // namespace tidecp::ingest

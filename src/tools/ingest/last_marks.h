@@ -38,6 +38,8 @@ class LastMarks {
     bool is_open = false;     // Its last event of the two kinds was an open, and not a close.
     bool was_read = false;    // Since then.
 
+    bool has_had_copy = false;
+
     // These are of the events since the last look.
     struct {
       bool has_changed = false;
@@ -61,9 +63,10 @@ class LastMarks {
   };
 
   void run(const std::stop_token& stop);
-  void read_events();
+  void catch_up();
+  std::set<int> read_events();
   void note_sibling(int folder, std::string_view name);
-  void look(int watch);
+  bool look(int watch);
 
   const int fd_;
   std::mutex mutex_;

@@ -324,9 +324,13 @@ void Log::leave_out(size_t count, const Trail* within) {
 // Another feed may begin where the time goes far back, and may be a piece. A log in no order at all
 // has too many such places to look each up.
 void Log::spot_setback(Records records) {
-  const auto is_early = [&](const Record& it) { return it.seconds + kLeastSetback < last_seconds_; };
-  if (!is_early(records.front()) || records.front().seconds == 0 || setback_.count == kMaxSetbacks ||
-      !std::ranges::all_of(within_log(records, Landmark::kRecords), is_early) || echo_ || is_holding()) {
+  const auto is_early = [&](const Record& it) {
+    return it.seconds + kLeastSetback < last_seconds_;
+  };
+  if (!is_early(records.front()) || records.front().seconds == 0 ||
+      setback_.count == kMaxSetbacks ||
+      !std::ranges::all_of(within_log(records, Landmark::kRecords), is_early) || echo_ ||
+      is_holding()) {
     return;
   }
   leave_out(0);

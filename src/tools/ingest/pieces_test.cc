@@ -167,7 +167,8 @@ TEST_F(PieceTest, AStrayTimeHoldsUpNoLaterRows) {
 TEST_F(PieceTest, AStrayTimeDoesNotHideWhereTheNextFeedBegins) {
   for (const int size : {100, 150}) {
     EXPECT_TRUE(pipe_in(rows(0, 50) + "::1,::2,1900000000,9999,1\n" + rows(50, size) +
-                        rows(kFeedRows, kFeedRows + size))) << messages_;
+                        rows(kFeedRows, kFeedRows + size)))
+        << messages_;
   }
   EXPECT_EQ(held().size(), 301);
 }

@@ -346,11 +346,14 @@ TEST_F(SeriesTest, ALogFailsIfTheOneBeforeLeftTooManyFlowsOpen) {
 
 TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
   const auto teardown = [](int port, int minute, int minutes) {
-    return fmt::format("Jan 01 2026 00:{:02}:00: %ASA-6-302014: Teardown TCP connection {} for out:10.0.0.2/443 to in:10.0.0.1/{} duration 0:{:02}:00 bytes 9\n",
-                       minute, port, port, minutes);
+    return fmt::format(
+        "Jan 01 2026 00:{:02}:00: %ASA-6-302014: Teardown TCP connection {} for out:10.0.0.2/443 "
+        "to in:10.0.0.1/{} duration 0:{:02}:00 bytes 9\n",
+        minute, port, port, minutes);
   };
   write("a", teardown(40000, 1, 0) + teardown(40001, 2, 0) + teardown(40002, 3, 0) +
-                 "Jan 01 2026 00:04:00: %ASA-6-106100: access-list a permitted tcp in/10.0.0.1(40003) -> out/10.0.0.2(443) hit-cnt 1 first hit [0x0, 0x0]\n");
+                 "Jan 01 2026 00:04:00: %ASA-6-106100: access-list a permitted tcp "
+                 "in/10.0.0.1(40003) -> out/10.0.0.2(443) hit-cnt 1 first hit [0x0, 0x0]\n");
   EXPECT_EQ(send(), 4);
   write("a", teardown(40004, 6, 2) + teardown(40003, 7, 3));
   EXPECT_EQ(send(), 5);

@@ -166,9 +166,11 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
 }
 
 // Whether a log that was sent by itself has counted another event of the record's session.
-bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends, const Connection* known) {
+bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
+                                       const Connection* known) {
   if (record.phase == Phase::kBegin) {
-    return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) != nullptr;
+    return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
+           nullptr;
   }
   return record.phase == Phase::kEnd && known == nullptr && past_->may_lack_record(record) &&
          find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;

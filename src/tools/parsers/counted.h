@@ -12,7 +12,8 @@ namespace tidecp::parsers {
 // without that one. The bytes of such a record would not show it.
 struct Counted {
   enum class Kind : uint8_t {
-    kLasting,  // It may go on in a later log, and has no flags, or is of a firewall that logs only some beginnings.
+    kLasting,  // It may go on in a later log, and has no flags, or is of a firewall that logs only
+               // some beginnings.
     kEnded,    // A firewall's later event was counted, and an earlier log may have the first.
   };
 

@@ -97,7 +97,8 @@ std::vector<Counted> Past::other_lasting() const {
         !packed.find(ends, it.end())) {
       all.push_back({Counted::key_of(ends), it.client_is_first, it.start + 2 * kSecond, due});
     } else if (has_some_begins && it.phase == Phase::kBegin && it.start + kMaxSilence > now_) {
-      all.push_back({Counted::key_of(~ends), false, it.start - kMaxSkew, std::max(now_, it.start + 2 * kSecond)});
+      all.push_back({Counted::key_of(~ends), false, it.start - kMaxSkew,
+                     std::max(now_, it.start + 2 * kSecond)});
     }
   }
   std::ranges::sort(all, {},
