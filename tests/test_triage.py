@@ -151,7 +151,7 @@ def test_false_does_not_cover_another_attack_under_the_same_id(
     if victim == "10.0.0.1":
         assert ask(feed.cluster, "POST", "/v1/known-good", json.dumps({"remove": entry})).status == 200
     feed.send(port_scan("198.51.100.1", victim, 100, 9))
-    (found,) = eventually("its return", lambda: feed.surveyed()["findings"])
+    (found,) = eventually("its return", lambda: listed(feed.cluster, "host=198.51.100.1"))
     assert (found["id"], found["status"], found["owner"]) == (audit, status, "ann")
 
 

@@ -5,6 +5,7 @@
 
 #include <boost/json.hpp>
 
+#include "access/spare_log.h"
 #include "env/sim/world.h"
 
 namespace tidecp::access {
@@ -75,6 +76,30 @@ TEST_F(AuditLogTest, AFloodPushesOutOnlyItsOwnLines) {
   EXPECT_EQ(targets({.who = "ann"}), anns);
   EXPECT_LT(env_->disk().used_bytes(), kMostBytes + 200);
   world_.call(0, [&] { EXPECT_LT(env_->disk().list().size(), 40); });
+}
+
+TEST_F(AuditLogTest, GoesOnThroughEachTimeThatTheDiskIsFull) {
+  world_.call(0, [&] {
+    Disk& disk = env_->disk();
+    SpareLog spare(*env_, 0, 64'000);
+    spare.set_room_aside();
+    for (const std::string who : {"ann", "bo", "cy"}) {
+      disk.open("other")->reserve(disk.free_bytes());
+      const auto flood = [&] {
+        for (int i = 0; i < 100; ++i) log_->append({"di", "GET", "flood"}, false);
+      };
+      ASSERT_THROW(flood(), Error);
+      for (int i = 0; i < 2000; ++i) spare.append(*log_, {i == 0 ? who : "di", "GET", "/"}, false);
+      disk.remove("other");
+      disk.sync_names();
+      spare.append(*log_, {who, "GET", "/"}, false);
+      Lines lines;
+      log_->select({.who = who, .limit = 9}, lines);
+      EXPECT_EQ(lines.size(), 1);
+      spare.select({.who = who, .limit = 9}, lines);
+      EXPECT_EQ(lines.size(), 2);
+    }
+  });
 }
 
 TEST_F(AuditLogTest, BlanksHideNoBody) {

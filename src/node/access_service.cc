@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kMostQueriesBytes = uint64_t{512} << 20;
 constexpr uint64_t kQueriesOneIn = 16;  // Of the disk's limit.
 constexpr uint64_t kChangesOneIn = 8;   // Of the queries' bytes.
+constexpr uint64_t kSpareOneIn = 128;   // The same.
 constexpr Duration kSpreadPatience = 2s;
 constexpr Duration kAuditPatience = 15s;
 constexpr size_t kAuditedAtOnce = 16;  // Each of these nodes may send a whole page.
@@ -40,7 +41,8 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
       ledger_(ledger),
       readiness_(readiness),
       changes_(env_, rpc.self(), "changes", queries_bytes(disk_limit) / kChangesOneIn),
-      queries_(env_, rpc.self(), "queries", queries_bytes(disk_limit)) {
+      queries_(env_, rpc.self(), "queries", queries_bytes(disk_limit)),
+      spare_(env_, rpc.self(), queries_bytes(disk_limit) / kSpareOneIn) {
   // The limit may be lower than when the logs were written.
   env_.spawn([this]() LOCKED {
     try {
@@ -58,6 +60,7 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
       [this](NodeId, const SelectAudit& request) {
         access::Lines lines;
         for (access::AuditLog* log : {&changes_, &queries_}) log->select(request.selection, lines);
+        spare_.select(request.selection, lines);
         return lines;
       },
       /*tasks=*/1);
@@ -95,10 +98,19 @@ AccessService::ChangedTokens AccessService::change_tokens(const ledger::Record& 
   });
 }
 
+void AccessService::set_room_aside() {
+  try {
+    env_.locked([&]() LOCKED { spare_.set_room_aside(); });
+  } catch (const Error& error) {
+    spdlog::error("could not set room aside for the audit log: {}", error.what());
+  }
+}
+
 void AccessService::log(Series series, const access::Request& request) {
   const bool is_change = series == Series::kChanges;
   try {
-    env_.locked([&]() LOCKED { (is_change ? changes_ : queries_).append(request, is_change); });
+    env_.locked([&]()
+                    LOCKED { spare_.append(is_change ? changes_ : queries_, request, is_change); });
   } catch (const Error& error) {
     spdlog::error("the audit log lacks {} {:.1000} by {}: {}", request.method, request.target,
                   request.who, error.what());

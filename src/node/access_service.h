@@ -1,5 +1,6 @@
 #pragma once
 
+#include "access/spare_log.h"
 #include "node/readiness.h"
 #include "serve/access_service.h"
 
@@ -11,6 +12,9 @@ class AccessService final : public serve::AccessService {
  public:
   // `disk_limit` is that of the node's folder in bytes, or 0 for none.
   AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& readiness, uint64_t disk_limit);
+
+  // For the audit log, should the disk fill. Call it before serving.
+  void set_room_aside();
 
   KnownTokens known_tokens() override;
   Shared<access::Tokens> tokens() override;
@@ -25,6 +29,7 @@ class AccessService final : public serve::AccessService {
   Readiness& readiness_ GUARDED;
   access::AuditLog changes_ GUARDED;
   access::AuditLog queries_ GUARDED;
+  access::SpareLog spare_ GUARDED;
 };
 
 }  // namespace tidecp::node

@@ -28,6 +28,7 @@ class Node {
  public:
   Node(Env& env, Options options);
 
+  AccessService& access() { return access_; }
   serve::Services services() {
     return {batches_, versions_, findings_, queries_, cluster_, sites_, access_, backups_};
   }

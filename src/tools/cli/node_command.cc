@@ -251,6 +251,7 @@ void await_sigterm() {
     if (!flags.join.empty()) confirm_cluster(join, seat, node->ledger().consensus(), env);
     auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
     policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
+    node->access().set_room_aside();
     serve::Server server(node->services(),
                          {flags.host, flags.port, credentials, forgo_allocator_cache, policy});
     server.start();
