@@ -57,7 +57,7 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
     });
   });
   rpc.serve<SelectAudit>(
-      [this](NodeId, const SelectAudit& request) {
+      [this](NodeId, const SelectAudit& request) LOCKED {
         access::Lines lines;
         for (access::AuditLog* log : {&changes_, &queries_}) log->select(request.selection, lines);
         spare_.select(request.selection, lines);

@@ -194,6 +194,11 @@ void await_sigterm() {
   }
 }
 
+std::string advertised_name(const Flags& flags, const boost::asio::ip::address& bound) {
+  if (!flags.advertise.empty()) return flags.advertise;
+  return bound.is_unspecified() ? boost::asio::ip::host_name() : flags.host;
+}
+
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   set_thread_count(flags.node.threads());
@@ -206,9 +211,7 @@ void await_sigterm() {
                 flags.host);
   }
 
-  std::string name = flags.advertise;
-  if (name.empty())
-    name = bound.front().is_unspecified() ? boost::asio::ip::host_name() : flags.host;
+  const std::string name = advertised_name(flags, bound.front());
   const uint16_t peer_port = flags.peer_port != 0 ? flags.peer_port : flags.port + 1;
   const std::string address = endpoint(name, peer_port);
 
