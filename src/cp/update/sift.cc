@@ -43,7 +43,6 @@ class Part {
   }
 
   std::vector<Sifted::Cell> cells;
-  std::array<Indexes, kMaxModes> listed;  // Labels that need a row, of cells that add nothing.
   absl::flat_hash_map<Index, size_t> bins;
   std::array<size_t, kMaxModes> by_mode{};
 
@@ -95,10 +94,12 @@ class Part {
                  [&](Index bin, size_t pieces) { bins[bin] += pieces; });
     const Flags unsettled = unsettled_modes(block);
     const Flags audible = modes_with(kAudible);
+    const Flags unjudged = modes_with(kUnjudged & ~(kRestless | kAudible));
     double ahead = ahead_;
     for (size_t i = 0; i < block.size; ++i) {
       if (unsettled[i] != 0) {
-        keep(block, i, block.value[i], unsettled[i], audible[i]);
+        // A round may have given a silent label a row since, from which a new host needs its own.
+        keep(block, i, block.value[i], unsettled[i], unjudged[i] != 0 ? all_modes_ : audible[i]);
         continue;
       }
       const double size = (double{block.value[i]} * block.value[i] + mean_) / 2;
@@ -117,10 +118,6 @@ class Part {
       Sifted::Cell& cell =
           cells.emplace_back(Sifted::Cell{{}, static_cast<float>(value), unsettled});
       for (int mode = 0; mode <= time_; ++mode) cell.index[mode] = block.index[mode][i];
-      return;
-    }
-    for (int mode = 0; mode < time_; ++mode) {
-      if (verdicts_[mode][i] == kUnjudged) listed[mode].push_back(block.index[mode][i]);
     }
   }
 
@@ -132,11 +129,10 @@ class Part {
   std::array<Flags, kMaxModes> verdicts_{};
 };
 
-// Numbers the labels that the parts use in one mode from zero, and returns them.
-tensor::Labels narrow(std::span<Part> parts, int mode, const tensor::Labels& labels) {
-  Indexes used;
+// Numbers the labels that the parts use in one mode from zero, with those `used` already, and
+// returns them.
+tensor::Labels narrow(std::span<Part> parts, int mode, const tensor::Labels& labels, Indexes used) {
   for (const Part& part : parts) {
-    used.insert(used.end(), part.listed[mode].begin(), part.listed[mode].end());
     for (const Sifted::Cell& cell : part.cells) used.push_back(cell.index[mode]);
   }
   std::optional<tensor::Subset> marked;
@@ -175,14 +171,15 @@ Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, dou
   });
 
   std::map<Key, double> bins;
-  for (Part& part : parts) {
+  Indexes named_bins;
+  for (const Part& part : parts) {
     for (const auto [bin, count] : part.bins) {
       bins[changes.labels(modes - 1)[bin]] += count;
-      part.listed[modes - 1].push_back(bin);
+      named_bins.push_back(bin);
     }
   }
   tensor::parallel_if_large(pieces, modes, [&](size_t mode, int /*slot*/) {
-    sifted.labels[mode] = narrow(parts, static_cast<int>(mode), changes.labels()[mode]);
+    sifted.labels[mode] = narrow(parts, static_cast<int>(mode), changes.labels()[mode], mode + 1 == modes ? named_bins : Indexes());
   });
   sifted.batch = Batch::of(changes, bins);
   size_t kept = 0;

@@ -16,7 +16,7 @@ struct Sifted {
     uint32_t unsettled;  // A bit for each such mode.
   };
 
-  // Those of the cells, and the changes' other labels that may lack a row.
+  // Those of the cells, and the changes' other time bins.
   std::vector<tensor::Labels> labels;
   std::vector<Cell> cells;
   Batch batch;  // This member's part, of all the changes.

@@ -470,6 +470,29 @@ TEST_P(WaitingTest, TheLabelsOfANewComponentCountInTheNextRound) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-3);
 }
 
+TEST_P(WaitingTest, NewClientsOfAServerThatWasSilentAtTheLastFlushGetRows) {
+  constexpr uint64_t kQuiet = 77'777;
+  // Twenty clients call a server in every closed hour.
+  const auto calls = [](uint64_t first_client, uint64_t server, double count) {
+    tensor::Entries entries(4);
+    for (uint64_t i = 0; i < 20 * kHours; ++i)
+      entries.append({key(first_client + i % 20), key(server), key(7777), key(i / 20)}, count);
+    return entries;
+  };
+  tensor::Entries small_service(4);
+  for (uint64_t i = 1; i <= 9; ++i) small_service.append(calls(10'000, kQuiet + i, 3));
+  Replay replay = grown(GetParam(), {}, small_service);
+  replay.round(calls(10'000, kQuiet, 0x1p-20));
+  settle(replay);
+  send_parts(replay, 1);
+  replay.round(calls(10'000, kQuiet, 3));
+  ASSERT_NEAR(predicted(replay, {key(10'000), key(kQuiet), key(7777), key(3)}), 3, 0.3);
+
+  replay.round(calls(20'000, kQuiet, 3));
+  for (uint64_t client = 20'000; client < 20'020; ++client)
+    ASSERT_NEAR(predicted(replay, {key(client), key(kQuiet), key(7777), key(3)}), 0.3, 0.06);
+}
+
 TEST_P(WaitingTest, ABatchOfMostlyNewHostsStartsNoWait) {
   Replay replay = grown(GetParam());
   replay.round(noise(100, 3, 1'000'000, 99));
