@@ -10,6 +10,7 @@ which neither the refits nor the version are taken to explain anything. The firs
 import argparse
 import functools
 import io
+import itertools
 import math
 import statistics
 import sys
@@ -92,6 +93,45 @@ def tied_scene(seed: int) -> Scene:
     return Scene(rank, "log1p", 1, ["--rank", rank, "--threads", 1], events)
 
 
+def crossing_scene(seed: int) -> Scene:
+    """A large service and many small ones. Then many weaker scans, each group a random web, and sweeps as decoys."""
+    rng = np.random.default_rng(seed)
+    rank, hours, large = (int(rng.choice(it)) for it in ([16, 32], [4, 6], [10, 60, 150]))
+    unused = itertools.count(50_000)
+
+    def usual(hour: int) -> Indices:
+        clients = [1000 * n + np.arange(3 if n else large) for n in range(rank)]
+        return np.hstack([block(them, them[:2], 443, hour, 1) for them in clients])
+
+    def scan(cell: list[int], mode: int, strength: float) -> Indices:
+        fiber = np.fromiter(unused, int, round(6 * hours * strength * rng.uniform(0.9, 1.1) * math.log(2, 3) ** 2))
+        return block(*(fiber if at == mode else np.array(label) for at, label in enumerate(cell)), newest, 2)
+
+    def web(crossings: int, strength: float) -> Iterator[Indices]:
+        cell = [next(unused) for _ in range(3)]
+        modes = [0, 1, 2]
+        for _ in range(crossings):
+            yield from (scan(cell, mode, strength) for mode in modes if mode == modes[0] or rng.random() < 0.9)
+            cell[moved := rng.integers(3)] = next(unused)
+            modes = [mode for mode in range(3) if mode != moved]
+
+    events, newest = [np.hstack([usual(hour) for hour in range(hours)])], hours - 1
+    while len(events) < EVENTS:
+        if rng.random() < 0.25:
+            events.append(usual(newest := newest + 1))
+            continue
+        crossings, strength = rng.choice([1, 1, 2, 3, 4]), rng.uniform(0.6, 1) * (newest + 1) / hours
+        scans = [it for _ in range(rng.integers(1, 2 + rank // 3 // crossings)) for it in web(crossings, strength)]
+        scans += [scan([next(unused), 0, next(unused)], 1, strength) for _ in range(rng.choice([0, 0, 20]))]
+        parts = np.array_split(rng.permutation(len(scans)), min(rng.choice([1, 1, 3]), len(scans)))
+        events += [np.hstack([scans[n] for n in part]) for part in parts]
+    return Scene(rank, "log1p", 1, ["--rank", rank, "--threads", 1], events)
+
+
+def scene_of(seed: int) -> Scene:
+    return (tied_scene if seed % 3 == 0 else crossing_scene if seed % 6 == 5 else mixed_scene)(seed)
+
+
 def tensor_of(flows: Indices, values: str) -> Tensor:
     cells, of_flow = np.unique(flows[:4], axis=1, return_inverse=True)
     sums = np.bincount(of_flow, flows[4])
@@ -160,7 +200,7 @@ def best_refit(x: Tensor, kind: str, rank: int) -> float:
 
 
 def play(kind: str, seed: int) -> Iterator[Result]:
-    scene, rng = (tied_scene if seed % 3 == 0 else mixed_scene)(seed), np.random.default_rng([seed, 1])
+    scene, rng = scene_of(seed), np.random.default_rng([seed, 1])
     load, cells = scene.events[0], rng.choice([1.1e6, 1.1e6, 2.1e6])
     times = math.ceil(math.sqrt(cells / len(tensor_of(load, scene.values).values)))
     count = int(cells * rng.choice([0, 0.05, 0.2]))

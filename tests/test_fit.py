@@ -148,7 +148,6 @@ def test_a_tensor_of_rank_one_is_fitted_at_any_scale(start_cluster: StartCluster
     assert min(verified[f"{kind}_fit"] for kind in ("reported", "exact", "continued", "random", "seeded")) > 0.99
 
 
-@pytest.mark.xfail(reason="the search may miss what a lucky nonnegative refit finds", strict=False)
 def test_a_large_nonnegative_scene_of_near_ties(pytestconfig: pytest.Config) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")

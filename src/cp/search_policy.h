@@ -44,6 +44,9 @@ struct EffortPolicy {
   // this share of that.
   double fortune = 8;
   double fortune_kept = 0.95;
+  // A refit from nothing that gains nothing earns the next so many times as slowly, down to this.
+  double back_off = 8;
+  double least_fortune = 1.0 / 32;
 
   // A tensor is so tiny that a few cells move its optimum if any refresh may spend this many
   // sweeps. If it fits poorly, each such growth allows another idle escape.
@@ -96,6 +99,7 @@ struct EffortPolicy {
   int most_second_chances = 3;  // For contests that were won by far less than was promised.
   int most_fine_contests = 24;
   int most_idle_fine_contests = 3;
+  int most_folding_contests = 8;
   int most_faint_contests = 8;
   int most_split_contests = 12;
   int most_idle_splits = 3;
@@ -142,6 +146,9 @@ struct AuditPolicy {
   double most_suspected = 0.6;
   // Both are this much higher while sweeps gain little, since such a debt is mostly caution.
   double more_if_calm = 0.15;
+
+  // An audit takes an inventory if its finds could gain this much by sharing components.
+  double worth_an_inventory = 0.4;
 
   // A miniature's finds are off by a few of its sources, which is about this share of the energy.
   // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.

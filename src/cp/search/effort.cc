@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "cp/gate.h"
+#include "cp/search/fold.h"
+#include "cp/search/inventory.h"
 #include "cp/search/prune.h"
 #include "cp/search/tangle.h"
 #include "cp/search/verify.h"
@@ -13,7 +15,7 @@ namespace tidecp::cp {
 namespace {
 
 // The moves that have a budget.
-enum Move : uint8_t { kUnfolding, kCrossing, kEscape, kShake, kRestart, kMoves };
+enum Move : uint8_t { kUnfolding, kCrossing, kEscape, kShake, kRestart, kRebuilding, kMoves };
 
 // How long one move is repeated.
 struct Series {
@@ -39,10 +41,11 @@ class Chooser {
 
   double run() {
     double gain = hold_contests();
-    gain += hold_fine_contests();
+    gain += hold_fine_contests(gain);
     const bool roomy = search_.has_room();
     if (roomy) {
       unfold();
+      gain += hold_folding_contests();
       gain += cross(gain);
       gain += split();
     }
@@ -103,10 +106,14 @@ class Chooser {
     return als_.settings().search->is_decisive(energy, search_.allowance(), als_.mean_energy());
   }
 
+  double best_left_out() const { return std::max(last_find(), search_.best_find_below(weakest())); }
+
   bool omits_decisive_pattern() const {
-    const double left_out = std::max(last_find(), search_.best_find_below(weakest()));
-    return is_decisive(fit() < kPromisedRatio ? left_out : 0);
+    return is_decisive(fit() < kPromisedRatio ? best_left_out() : 0);
   }
+
+  // Whether the changes may have brought a pattern that no earlier refit has met.
+  bool is_upset(double gained) const { return is_decisive(std::max(gained, effort_.sudden)); }
 
   double repeat(Series series, Play play) {
     series = agree(series);
@@ -174,17 +181,27 @@ class Chooser {
     return total;
   }
 
-  double hold_fine_contests() {
+  double hold_fine_contests(double gained) {
     const bool due = may_hide_patterns() || (is_very_poor() && has_changed());
-    // Patterns that gain only together must all be among the finds of one contest.
     const int most_idle =
-        has_changed() && omits_decisive_pattern() ? policy_.most_idle_fine_contests : due;
+        is_upset(gained) && omits_decisive_pattern() ? policy_.most_idle_fine_contests : due;
     return repeat({most_idle, policy_.most_fine_contests, policy_.some_gain}, [&](int, bool) {
       const double least = policy_.some_gain * search_.allowance();
       const double gain = search_.fine_contest(least);
       // The usual seeds fall on other shapes, but on too few at once for hold_contests() to go on.
       return exceeds(gain, policy_.some_gain) ? gain : gain + search_.hopeful_contest(least);
     });
+  }
+
+  // Finds are a sample, so there may be as many like the best as could share all components.
+  double hold_folding_contests() {
+    const PerMode& grams = search_.incumbent().grams;
+    const std::vector finds((grams.size() - 1) * grams[0].cols(), best_left_out());
+    const bool due = has_changed() && fit() < kPromisedRatio &&
+                     most_gain_by_sharing(search_.standing(), finds) >
+                         policy_.promising * search_.allowance();
+    return repeat({due, policy_.most_folding_contests},
+                  [&](int, bool) { return search_.folding_contest(); });
   }
 
   // It gains no fit, so a try that has made the model more readable is paid back.
@@ -245,21 +262,47 @@ class Chooser {
     });
   }
 
+  // Whether components that cancel hold less than as many finds would. Each is too dear to give up
+  // while the others stay, so no contest replaces them. That takes at least two finds.
+  bool is_outgrown() const {
+    const std::vector<double> price = prices(search_.incumbent().grams);
+    const std::vector<double>& finds = search_.rivals();
+    const double most = weakest();
+    double lead = 0;
+    for (size_t i = 1; i < std::min(price.size(), finds.size()); ++i)
+      lead += std::max(std::min(finds[i], most) - price[i], 0.0);
+    return lead > policy_.promising * search_.allowance();
+  }
+
+  // A change of one allowance earns a refit from nothing, but less after each that was in vain.
+  // Returns whether one is due.
+  bool earn_rebuilding() {
+    MoveBudget& budget = budgets_[kRebuilding];
+    if (fit() > 0) budget.tries += budget.fortune * unsearched() / search_.allowance();
+    return budget.tries >= 1;
+  }
+
+  double rebuild() {
+    const double gain = search_.restart(std::nullopt, policy_.long_run);
+    MoveBudget& budget = budgets_[kRebuilding];
+    const double slower = std::max(budget.fortune / policy_.back_off, policy_.least_fortune);
+    budget = {.fortune = exceeds(gain, policy_.promising) ? 1 : slower};
+    return gain;
+  }
+
   // The moves above improve on the incumbent, and each knows only some kinds of trap. These are the
   // refits of the promise themselves, which owe it nothing. Escapes from free work do the same.
   double restart(double gained) {
-    if (agree(free_tries(policy_.escape) >= policy_.restart.most_plays ||
-              !omits_decisive_pattern())) {
-      return 0;
-    }
-    // The changes may have brought a pattern that no earlier refit has met.
-    const bool upset = agree(is_decisive(std::max(gained, effort_.sudden)));
-    const bool changed = upset || agree(has_changed());
-    const double rebuilt = changed ? search_.restart(std::nullopt, policy_.long_run) : 0;
+    if (agree(free_tries(policy_.escape) >= policy_.restart.most_plays)) return 0;
+    const bool outgrown = agree(has_changed() && is_outgrown());
+    if (agree(!omits_decisive_pattern())) return outgrown ? rebuild() : 0;
+    const bool upset = agree(is_upset(gained));
+    const bool due = agree(earn_rebuilding() || upset || outgrown);
+    const double rebuilt = due ? rebuild() : 0;
     // Where random starts have lately won, optima are many and each change shifts them.
     const bool lucky =
         std::max(budgets_[kRestart].fortune, budgets_[kCrossing].fortune) > policy_.fortune / 2;
-    const int granted = policy_.restart.most_saved * (upset + (changed && lucky));
+    const int granted = policy_.restart.most_saved * (upset + (due && lucky));
     const uint64_t first = upset ? 0 : mix(effort_.seed);
     return rebuilt + spend(kRestart, policy_.restart, granted, [&](int number, bool) {
              return search_.restart(signs_of(first + number, als_.settings()), policy_.long_run);

@@ -1,6 +1,7 @@
 #include "cp/search/effort.h"
 
 #include "cp/fixtures_test.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -34,6 +35,38 @@ TEST(Effort, TheWidestMovesMustFitTheMemoryHoweverManyTheCells) {
   const double unlimited = sweeps_with(Settings().search_bytes, 101);
   EXPECT_EQ(sweeps_with(1e6, 101), unlimited);
   EXPECT_LT(sweeps_with(1e3, 101), unlimited);
+}
+
+// The sweeps of twenty searches, each after 2% of growth, of twelve like services at rank 8.
+int sweeps_of_a_steady_stream(const SearchPolicy& policy) {
+  tensor::CellStore store(4, tensor::Values::kBinary);
+  for (uint64_t hour = 0; hour < 8; ++hour) {
+    for (uint64_t service = 0; service < 12; ++service) store.apply(block(service, hour));
+  }
+  int sweeps = 0;
+  study::run_team(1, [&](Team& team) {
+    const partition::Placement placement;
+    Als als({team, placement, {.rank = 8, .search = &policy}}, store.cells());
+    Factors model = als.zeros(8);
+    std::vector<MoveBudget> budgets;
+    const auto search_after = [&](double growth, uint64_t seed) {
+      Search search(als, std::move(model), seed);
+      improve(als, search, {.growth = growth, .seed = seed}, budgets);
+      model = std::move(search.incumbent());
+    };
+    search_after(1, 0);
+    const int of_the_load = als.sweeps();
+    for (uint64_t seed = 1; seed <= 20; ++seed) search_after(0.02, seed);
+    sweeps = als.sweeps() - of_the_load;
+  });
+  return sweeps;
+}
+
+TEST(Effort, RefitsThatGainNothingBackOff) {
+  SearchPolicy policy;
+  policy.effort.restart.tries_for_growth = 0;
+  EXPECT_LT(sweeps_of_a_steady_stream(policy),
+            1.5 * sweeps_of_a_steady_stream({.least_decisive_cells = HUGE_VAL}));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/key.h"
+#include "cp/search/groups.h"
 #include "cp/search/prune.h"
 #include "cp/search/tangle.h"
 
@@ -21,63 +22,43 @@ constexpr double kLeastLeadOfRivals = 1;
 
 constexpr double kCancelling = -0.25;  // The congruence of two components.
 
-constexpr double kAlike = 0.75;  // A squared cosine.
+constexpr size_t kStarts = 3;  // For each column of a fit beyond its first.
+constexpr size_t kMostStarts = 64;  // Of all groups in one go, for each column that one may get.
 
-constexpr int kStarts = 3;
-constexpr int kMostTriples = 32;  // That are fitted in one go.
-constexpr int kSweeps = 150;      // They read no cells.
+constexpr int kSweeps = 150;  // They read no cells.
 
-using Triple = std::array<Eigen::Index, 3>;  // Components or finds.
+// No further start is tried once a fit lacks only this share of the group's weakest term.
+constexpr double kCloseFit = 0.15;
 
-// Whether the third lies in the span of the others in all modes but one, and in that of neither
-// alone. What one alone can take in, a sweep gives it.
-bool crosses(const PerMode& cosines, Triple triple) {
-  const auto [r, s, find] = triple;
-  int outside = 0;
-  int unlike_r = 0;
-  int unlike_s = 0;
-  int apart = 0;
-  for (const Small& cosine : cosines) {
-    const double a = cosine(r, find);
-    const double b = cosine(s, find);
-    const double c = cosine(r, s);
-    const double spanned = (a * a + b * b - 2 * a * b * c) / std::max(1 - c * c, 1e-6);
-    outside += std::max({spanned, a * a, b * b}) < kAlike ? 1 : 0;
-    if (outside > 1) return false;
-    unlike_r += a * a < kAlike ? 1 : 0;
-    unlike_s += b * b < kAlike ? 1 : 0;
-    apart += c * c < kAlike ? 1 : 0;
-  }
-  return unlike_r > 1 && unlike_s > 1 && apart <= 2;
-}
-
-struct Pair {
-  PerMode mix;  // Of the triple's columns.
+struct Fitted {
+  PerMode mix;  // Of the group's columns.
   double misfit = std::numeric_limits<double>::infinity();
 };
 
-// ALS of rank 2 with the triple as the tensor, from a random start, which is far from the saddle.
-Pair pair_for(const PerMode& triple, uint64_t seed) {
-  Pair pair;
+// ALS with a group as the tensor, from a random start, which is far from the saddle. A single
+// column starts as an even blend, which keeps a nonnegative group so.
+Fitted fitted(const PerMode& group, size_t columns, uint64_t seed) {
+  Fitted fit;
   PerMode shared;
   PerMode grams;
-  for (const Small& gram : triple) {
-    Small& start = pair.mix.emplace_back(3, 2);
+  for (const Small& gram : group) {
+    Small& start = fit.mix.emplace_back(gram.rows(), columns);
     for (double& entry : start.reshaped()) entry = (mix(++seed) >> 11) * 0x1p-52 - 1;
+    if (columns == 1) start.setOnes();
     start = inverse_norms(gram).asDiagonal() * start;
     shared.emplace_back(gram * start);
     grams.emplace_back(start.transpose() * shared.back());
   }
-  for (size_t step = 0; step < kSweeps * triple.size(); ++step) {
-    const int mode = step % triple.size();
-    pair.mix[mode] = hadamard(shared, mode) * ridge_inverse(hadamard(grams, mode), kRidge);
-    shared[mode] = triple[mode] * pair.mix[mode];
-    grams[mode] = pair.mix[mode].transpose() * shared[mode];
+  for (size_t step = 0; step < kSweeps * group.size(); ++step) {
+    const int mode = step % group.size();
+    fit.mix[mode] = hadamard(shared, mode) * ridge_inverse(hadamard(grams, mode), kRidge);
+    shared[mode] = group[mode] * fit.mix[mode];
+    grams[mode] = fit.mix[mode].transpose() * shared[mode];
   }
   const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
-  for (size_t mode = 0; mode < triple.size(); ++mode) pair.mix[mode] *= scales[mode].asDiagonal();
-  pair.misfit = hadamard(triple).sum() - 2 * hadamard(shared).sum() + hadamard(grams).sum();
-  return pair;
+  for (size_t mode = 0; mode < group.size(); ++mode) fit.mix[mode] *= scales[mode].asDiagonal();
+  fit.misfit = hadamard(group).sum() - 2 * hadamard(shared).sum() + hadamard(grams).sum();
+  return fit;
 }
 
 // A sample's noise can make cosines that no vectors have, and ALS would then diverge.
@@ -88,42 +69,14 @@ Small nearest_gram(const Small& gram) {
   return root * eigen.eigenvalues().cwiseMax(0).asDiagonal() * root.transpose();
 }
 
-Pair best_pair(const PerMode& wide, Triple triple) {
-  PerMode grams;
-  for (const Small& gram : wide) grams.push_back(nearest_gram(gram(triple, triple)));
-  Pair best;
-  for (uint64_t start = 0; start < kStarts; ++start) {
-    if (Pair pair = pair_for(grams, mix(start)); pair.misfit < best.misfit) best = std::move(pair);
-  }
-  return best;
-}
-
-PerMode cosines_of(const PerMode& grams) {
-  PerMode cosines;
-  for (const Small& gram : grams) {
-    const Eigen::VectorXd scale = inverse_norms(gram);
-    cosines.emplace_back(scale.asDiagonal() * gram * scale.asDiagonal());
-  }
-  return cosines;
-}
-
-std::optional<Triple> crossing(const PerMode& cosines, std::span<const Eigen::Index> components,
-                               Eigen::Index find) {
-  for (const Eigen::Index r : components) {
-    for (const Eigen::Index s : components) {
-      if (r < s && crosses(cosines, {r, s, find})) return Triple{r, s, find};
-    }
-  }
-  return std::nullopt;
-}
-
-// Shares out a model's columns among *terms*, which are its components and then the finds. Three
-// terms that cross may share two columns, and any other needs one.
+// Shares out a model's columns among terms, which are its components and then the finds. A group
+// that crosses may share some, and any other term needs one.
 class Folder {
  public:
   // With `only_weak`, no term is folded for the sake of one that could have a column of its own.
-  Folder(const PerMode& grams, const Scouts& scouts, bool only_weak)
+  Folder(const PerMode& grams, const Scouts& scouts, Widths widths, bool only_weak)
       : rank_(grams[0].cols()),
+        widths_(widths),
         only_weak_(only_weak),
         wide_(widened(grams, scouts, scouts.finds.size())),
         worth_(loss_of_each(grams)),
@@ -139,23 +92,18 @@ class Folder {
 
   // Makes each fold that leads by more than `least`.
   Folded run(double least) && {
-    const PerMode cosines = cosines_of(wide_);
-    // Finds come first, since a fold that takes one in displaces nothing.
-    Terms thirds = single_;
-    std::ranges::rotate(thirds, thirds.begin() + rank_);
-    if (only_weak_) thirds.resize(thirds.size() - rank_);
-    for (const Eigen::Index third : thirds) {
-      if (fitted_ == kMostTriples || columns() < 2) break;
-      if (std::ranges::find(single_, third) == single_.end()) continue;
-      if (const auto triple = crossing(cosines, single_, third)) try_fold(*triple, least);
+    const auto is_single = [&](auto term) { return std::ranges::binary_search(single_, term); };
+    for (const Group& group :
+         crossing_groups(cosines_of(wide_), worth_, single_, rank_, widths_.most)) {
+      if (starts_ >= kMostStarts * widths_.most) break;
+      if (only_weak_ && group.terms.back() < rank_) continue;
+      if (std::ranges::all_of(group.terms, is_single)) try_fold(group, least);
     }
     return result();
   }
 
  private:
-  using Terms = std::vector<Eigen::Index>;
-
-  size_t columns() const { return rank_ - paired_.size(); }  // Those left for single terms.
+  size_t columns() const { return rank_ - holders_.size(); }  // Those left for single terms.
 
   Terms best(Terms terms, size_t count) const {
     std::ranges::stable_sort(terms, std::greater(), [&](auto term) { return worth_[term]; });
@@ -163,27 +111,46 @@ class Folder {
     return terms;
   }
 
-  double worth(std::span<const Eigen::Index> terms) const {
-    double sum = 0;
-    for (const Eigen::Index term : terms) sum += worth_[term];
-    return sum;
+  double worth(const Terms& terms) const { return worth_of(terms, worth_); }
+
+  Fitted best_fit(const Terms& terms, size_t width) {
+    PerMode grams;
+    for (const Small& gram : wide_) grams.push_back(nearest_gram(gram(terms, terms)));
+    const double enough = kCloseFit * as_vector(worth_)(terms).minCoeff();
+    Fitted closest;
+    const size_t starts = std::max(kStarts * (width - 1), 1UL);
+    for (size_t start = 0; start < starts && closest.misfit > enough; ++start) {
+      ++starts_;
+      Fitted fit = fitted(grams, width, mix(start));
+      if (fit.misfit < closest.misfit) closest = std::move(fit);
+    }
+    return closest;
   }
 
-  void try_fold(Triple triple, double least) {
-    Terms rest = single_;
-    for (const Eigen::Index term : triple) std::erase(rest, term);
-    const double at_stake =
-        worth(triple) + worth(best(rest, columns() - 2)) - worth(best(single_, columns()));
-    if (at_stake <= least) return;
-    ++fitted_;
-    const Pair pair = best_pair(wide_, triple);
-    if (at_stake - pair.misfit <= least) return;
-    const std::array both{triple[0], triple[1]};
-    for (size_t mode = 0; mode < mix_.size(); ++mode) mix_[mode](triple, both) = pair.mix[mode];
-    paired_.insert(paired_.end(), both.begin(), both.end());
+  // Gives the group the number of columns with which it leads by most, if that is over `least`.
+  void try_fold(const Group& group, double least) {
+    const Terms& terms = group.terms;
+    Terms rest;
+    std::ranges::set_difference(single_, terms, std::back_inserter(rest));
+    const double unfolded = worth(best(single_, columns()));
+    const size_t widest = std::min({terms.size() - 1, widths_.most, columns()});
+    Fitted chosen;
+    double lead = least;
+    for (size_t width = widths_.least; width <= widest; width = std::max(width + 1, group.columns)) {
+      const double at_stake = worth(terms) + worth(best(rest, columns() - width)) - unfolded;
+      if (at_stake <= lead) break;
+      Fitted fit = best_fit(terms, width);
+      if (at_stake - fit.misfit <= lead) continue;
+      lead = at_stake - fit.misfit;
+      chosen = std::move(fit);
+    }
+    if (chosen.mix.empty()) return;
+    const Terms holders(terms.begin(), terms.begin() + chosen.mix[0].cols());
+    for (size_t mode = 0; mode < mix_.size(); ++mode) mix_[mode](terms, holders) = chosen.mix[mode];
+    holders_.insert(holders_.end(), holders.begin(), holders.end());
     single_ = std::move(rest);
-    held_ += worth(triple) - pair.misfit;
-    lead_ += at_stake - pair.misfit;
+    held_ += worth(terms) - chosen.misfit;
+    lead_ += lead;
   }
 
   // A single find gets only a column that the folds have freed. The others await a contest.
@@ -194,7 +161,7 @@ class Folder {
                       std::back_inserter(kept));
     const double before = std::reduce(worth_.begin(), worth_.begin() + rank_);
     Folded folded{.gain = held_ + worth(kept) - before, .lead = lead_};
-    kept.insert(kept.end(), paired_.begin(), paired_.end());
+    kept.insert(kept.end(), holders_.begin(), holders_.end());
     std::ranges::sort(kept);
     for (const Small& mix : mix_) {
       folded.mix.emplace_back(Small::Zero(mix.rows(), rank_)).leftCols(kept.size()) =
@@ -204,13 +171,14 @@ class Folder {
   }
 
   const Eigen::Index rank_;
+  const Widths widths_;
   const bool only_weak_;
   const PerMode wide_;
   std::vector<double> worth_;  // Of each term.
   Terms single_;               // Ascending.
-  Terms paired_;               // The terms whose columns of `mix_` hold the folds.
+  Terms holders_;               // The terms whose columns of `mix_` hold the folds.
   PerMode mix_;
-  int fitted_ = 0;
+  size_t starts_ = 0;
   double held_ = 0;  // By the folds.
   double lead_ = 0;
 };
@@ -243,15 +211,15 @@ PerMode widened(const PerMode& grams, const Scouts& scouts, size_t count) {
   return wide;
 }
 
-std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance) {
+std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance, Widths widths) {
   if (scouts.finds.empty() || !(allowance > 0)) return std::nullopt;
   const double least = kLeastLeadOfOne * allowance;
-  Folded folded = Folder(grams, scouts, /*only_weak=*/false).run(least);
+  Folded folded = Folder(grams, scouts, widths, /*only_weak=*/false).run(least);
   // Most components of a crowded model cancel in any case.
   if (folded.lead > (is_crowded(grams) ? kLeastLead : kLeastLeadOfRivals) * allowance)
     return folded;
   if (folded.lead <= kLeastLead * allowance) return std::nullopt;
-  folded = Folder(grams, scouts, /*only_weak=*/true).run(least);
+  folded = Folder(grams, scouts, widths, /*only_weak=*/true).run(least);
   if (folded.lead > kLeastLead * allowance) return folded;
   return std::nullopt;
 }
@@ -259,13 +227,10 @@ std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double al
 double forgone(const PerMode& grams, double rival, double allowance) {
   const double lead = std::min(rival, kLeastLeadOfRivals * allowance) - kLeastLead * allowance;
   if (!(lead > 0) || is_crowded(grams)) return 0;
-  const PerMode cosines = cosines_of(grams);
-  std::vector<Eigen::Index> components(grams[0].cols());
+  Terms components(grams[0].cols());
   std::iota(components.begin(), components.end(), 0);
-  const auto is_crossing = [&](Eigen::Index third) {
-    return crossing(cosines, components, third).has_value();
-  };
-  return std::ranges::any_of(components, is_crossing) ? lead : 0;
+  const std::vector<double> worth(components.size());
+  return crossing_groups(cosines_of(grams), worth, components, components.size(), 2).empty() ? 0 : lead;
 }
 
 std::vector<double> prices(const PerMode& grams) {
@@ -273,9 +238,16 @@ std::vector<double> prices(const PerMode& grams) {
   const Small congruence = hadamard(cosines_of(grams));
   std::vector<double> all = loss_of_each(grams);
   for (Eigen::Index r = 0; r < overlap.cols(); ++r) {
-    Eigen::Index s = 0;
-    if (congruence.col(r).minCoeff(&s) < kCancelling)
-      all[r] = std::min(all[r], overlap(std::array{r, s}, std::array{r, s}).sum() / 2);
+    // The family grows by the component that is most opposed to one of its members.
+    Terms family{r};
+    for (Eigen::VectorXd opposed = congruence.col(r);;) {
+      opposed(family).setZero();
+      Eigen::Index s = 0;
+      if (!(opposed.minCoeff(&s) < kCancelling) || family.size() == kLargestFold) break;
+      family.push_back(s);
+      opposed = opposed.cwiseMin(congruence.col(s));
+      all[r] = std::min(all[r], overlap(family, family).sum() / family.size());
+    }
   }
   std::ranges::sort(all);
   return all;
@@ -292,16 +264,6 @@ std::vector<size_t> spent_pairs(const PerMode& grams, double allowance) {
       spent.push_back(r);
   }
   return spent;
-}
-
-std::vector<double> energies_with_fold(const PerMode& grams, const Scouts& scouts,
-                                       double allowance) {
-  std::vector<double> energies = scouts.energies();
-  if (const std::optional<Folded> folded = fold(grams, scouts, allowance)) {
-    energies.push_back(losses(grams).front() + folded->gain);
-    std::ranges::sort(energies, std::greater());
-  }
-  return energies;
 }
 
 }  // namespace tidecp::cp

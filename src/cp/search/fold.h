@@ -22,25 +22,34 @@ struct Folded {
   double lead = 0;  // The part of that which those finds could not gain in a usual contest.
 };
 
-// Folds any three patterns that cross into two components, whether they are finds or components
-// now, and gives up the weakest others for that. The mix is of all finds. There is none unless the
-// lead is a good part of the gate's `allowance`, or all of it if all three could have their own.
-std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance);
+inline constexpr size_t kLargestFold = 8;  // In components. A larger group is folded in parts.
+
+// How many components one group may get.
+struct Widths {
+  size_t least = 2;
+  size_t most = 2;
+
+  // Those of a nonnegative model cannot cancel. But one that blends three like patterns that cross
+  // holds a third more than any of them, and a scout that starts in one of them stays there.
+  static Widths up_to(size_t most, Settings settings) { return {1, settings.nonnegative() ? 1 : most}; }
+};
+
+// Folds each group that crosses, as in groups.h, into fewer components, whether its
+// patterns are finds or components now, and gives up the weakest others for that. The mix is of all
+// finds. There is none unless the lead is a good part of the gate's `allowance`, or all of it if
+// all those patterns could have their own.
+std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance,
+                           Widths widths);
 
 // Where three components cross, a refit could fold them and have room for the strongest `rival`.
 // This is what it would gain beyond the gate's margin.
 double forgone(const PerMode& grams, double rival, double allowance);
 
 // What a pattern must have to take the place of each component, least first. That is its loss, or
-// half of the energy of a pair that cancels, since two patterns could replace both.
+// its share of the energy of some that cancel, since as many patterns could replace them all.
 std::vector<double> prices(const PerMode& grams);
 
 // The components that cancel in pairs for no gain, as when the third pattern has expired.
 std::vector<size_t> spent_pairs(const PerMode& grams, double allowance);
-
-// The finds' energies, strongest first. A fold is among them as a find that would gain as much in
-// the place of the weakest component.
-std::vector<double> energies_with_fold(const PerMode& grams, const Scouts& scouts,
-                                       double allowance);
 
 }  // namespace tidecp::cp

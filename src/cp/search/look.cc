@@ -103,7 +103,7 @@ void scout_open_bins(Context context, const Miniature& miniature, const Model& m
                      OpenBins open, Watch& watch) {
   const Miniature newest = miniature.from(context, open.first);
   Scouting scouting(newest, model, mix(seed));
-  const std::vector<double> found = gauge(context, model.summary, watch, scouting.scouts);
+  const std::vector<double> found = gauge(context, model.summary, watch, {newest.layout(), scouting.explained, newest.weights(), seed}, scouting.scouts);
   if (found.empty()) return;
   open.rival = std::max(open.rival, found[0]);
   watch.open = open;
@@ -120,7 +120,7 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
   auto [explained, seeds, scouts] = Scouting(miniature, model, seed);
-  watch.rivals = gauge(context, summary, watch, scouts);
+  watch.rivals = gauge(context, summary, watch, {layout, explained, weights, seed}, scouts);
   watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights);
   best = watch.rivals.empty() ? 0 : watch.rivals[0];
   if (!context.team.agree(fit(summary) < context.settings.search->very_poor_fit)) {

@@ -104,10 +104,10 @@ std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
 }
 
 Suspects suspects_of(Context context, const Summary& summary, const Watch& watch,
-                     const Layout& layout, const Weights& weights, Scouts& scouts) {
+                     const Residual& residual, Scouts& scouts) {
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  return {gauge(context, summary, watch, scouts),
-          find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights)};
+  return {gauge(context, summary, watch, residual, scouts),
+          find_holes(residual.layout, scouts, losses(grams).front(), mean_energy(summary), residual.weights)};
 }
 
 // Scouts all changes that the watch holds, of which `recent` may be the newest.
@@ -135,7 +135,7 @@ Suspects scout_changes(Context context, const Model& frozen, const tensor::Cells
   Scouts scouts =
       send_scouts(factors::Kind::kSigned, layout, explained, seeds, quick_passes(layout.modes()),
                   mean_energy(summary), weights, party.broad);
-  return suspects_of(context, summary, watch, layout, weights, scouts);
+  return suspects_of(context, summary, watch, {layout, explained, weights, seed}, scouts);
 }
 
 // A sudden event is much of the newest changes, so half of the cells for seeds are of those.
@@ -163,7 +163,7 @@ void scout_open_bins(Context context, const Model& frozen, OpenMiniature& open, 
                                                        settings.search->audit.open_sample, seed);
   auto [explained, seeds, scouts] = Scouting(miniature, frozen, sample, count, seed, open.leads);
   OpenBins& bins = watch.open.value();
-  bins.finds = suspects_of(context, frozen.summary, watch, layout, miniature.weights(), scouts);
+  bins.finds = suspects_of(context, frozen.summary, watch, {layout, explained, miniature.weights(), seed}, scouts);
   bins.rival = at_place(bins.finds.energies, 0);
   // A pattern that has been seen once is seen by every later probe.
   const size_t most_leads = scout_count(settings.rank, values) / 4;
@@ -267,13 +267,25 @@ Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
 }
 
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
-                          Scouts& scouts) {
-  if (context.settings.nonnegative()) {
-    discount_negative(context.team, scouts, watch.futile.finds);
-    return scouts.energies();
-  }
-  return energies_with_fold(unflattened(summary.grams, summary.ids.size()), scouts,
-                            allowance(summary));
+                          const Residual& residual, Scouts& scouts) {
+  const Settings& settings = context.settings;
+  if (settings.nonnegative()) discount_negative(context.team, scouts, watch.futile.finds);
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  std::vector<double> energies = scouts.energies();
+  const Standing model{settings, grams, summary.energy, mean_energy(summary)};
+  // A decisive pattern calls for a full refresh in any case.
+  const bool takes_inventory =
+      !settings.search->is_decisive(at_place(energies, 0), allowance(summary), model.mean_energy) &&
+      most_gain_by_sharing(model, energies) > settings.search->audit.worth_an_inventory * allowance(summary);
+  const auto add_fold = [&](const Scouts& some, Widths widths) {
+    if (const auto folded = fold(grams, some, allowance(summary), widths))
+      energies.push_back(losses(grams).front() + folded->gain);
+  };
+  add_fold(scouts, Widths::up_to(2, settings));
+  if (context.team.agree(takes_inventory))
+    add_fold(scout_crossings(model, residual), Widths::up_to(kLargestFold, settings));
+  std::ranges::sort(energies, std::greater());
+  return energies;
 }
 
 Scouting::Scouting(const Miniature& miniature, const Model& model, const tensor::Cells& sample,

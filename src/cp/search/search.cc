@@ -146,13 +146,28 @@ double Search::hopeful_contest(double least) {
 }
 
 // The gate goes by what the usual scouts saw, since those look for every kind of pattern.
-double Search::fine_contest(double least) {
+double Search::with_seeding(Seeding seeding, absl::FunctionRef<double()> contest) {
   const auto seen = std::tuple(rivals_, holes_, tried_);
-  fine_ = true;
-  const double gain = hopeful_contest(least);
-  fine_ = false;
+  seeding_ = seeding;
+  const double gain = contest();
+  seeding_ = Seeding::kUsual;
   std::tie(rivals_, holes_, tried_) = seen;
   return gain;
+}
+
+double Search::fine_contest(double least) {
+  return with_seeding(Seeding::kFine, [&] { return hopeful_contest(least); });
+}
+
+double Search::folding_contest() {
+  return with_seeding(Seeding::kInventory, [&] {
+    folding_ = true;
+    negative_lead_ = 0;
+    const double gain = judge_quickly(quick_challenger(0, 0, /*most_joining=*/0));
+    if (std::exchange(folding_, false) && als_.layout().team().is_root())
+      spdlog::debug("an inventory's folds gained {:.2f} of the allowance", gain / allowance());
+    return gain;
+  });
 }
 
 double Search::judge_quickly(std::optional<Factors> challenger) {
@@ -208,7 +223,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
     holes_ = find_holes(scouted(), scouts, weakest.front(), als_.mean_energy(), weights());
   if (std::exchange(folding_, false)) {
     Team& team = als_.layout().team();
-    const auto folded = team.is_root() ? fold(grams, scouts, allowance()) : std::nullopt;
+    const Widths widths = seeding_ == Seeding::kInventory ? Widths::up_to(kLargestFold, als_.settings()) : Widths();
+    const auto folded = team.is_root() ? fold(grams, scouts, allowance(), widths) : std::nullopt;
     folding_ = team.agree(folded.has_value());
     if (folding_) {
       const PerMode wide = widened(grams, scouts, scouts.finds.size());
@@ -517,6 +533,10 @@ bool Search::has_room(double times) const {
   return als_.layout().team().agree(rows < std::max(few, many));
 }
 
+Standing Search::standing() const {
+  return {als_.settings(), incumbent_.grams, als_.energy(), als_.mean_energy()};
+}
+
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
 // The owners' rows of the incumbent, for the labels that scouts see.
@@ -559,9 +579,13 @@ Scouts Search::scout_miniature(PerMode& grams) {
 }
 
 Scouts Search::scout(const Shards& explained, int passes) {
+  if (seeding_ == Seeding::kInventory) {
+    return scout_crossings(standing(),
+                           {scouted(), explained, weights(), ++seed_});
+  }
   const Party party(search_scouts(incumbent_.width(), sample_.values()));
   const std::vector<Seed> seeds =
-      fine_ ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
+      seeding_ == Seeding::kFine ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
             : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouts_kind_, scouted(), explained, seeds, passes, als_.mean_energy(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/search/holes.h"
+#include "cp/search/inventory.h"
 #include "cp/solve/als.h"
 
 namespace tidecp::cp {
@@ -49,6 +50,9 @@ class Search {
 
   // The same with the seeds of draw_fine_seeds(), for many light patterns in much noise.
   double fine_contest(double least);
+
+  // A contest for the groups that cross in an inventory. It follows another.
+  double folding_contest();
 
   // A contest for components whose members drift: each becomes two, one before a time and one from
   // it on. Only those that promise clearly more than the weakest component holds are tried.
@@ -101,6 +105,7 @@ class Search {
   bool has_room(double times = 1) const;  // For moves that take `times` the memory of an escape.
 
   double allowance() const;  // The gate's, for the incumbent.
+  Standing standing() const;
 
   // The energies of what the last scouts found, strongest first.
   const std::vector<double>& rivals() const { return rivals_; }
@@ -116,6 +121,9 @@ class Search {
   const std::vector<Holes>& holes() const { return holes_; }
 
  private:
+  enum class Seeding : uint8_t { kUsual, kFine, kInventory };
+
+  double with_seeding(Seeding seeding, absl::FunctionRef<double()> contest);
   Scouts scout(const Shards& explained, int passes);
   Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
@@ -160,7 +168,7 @@ class Search {
   std::vector<double> all_finds_;  // Their energies. An escape's are not among them.
   std::vector<Holes> holes_;
   bool regrowing_ = false;
-  bool fine_ = false;  // During such a contest.
+  Seeding seeding_ = Seeding::kUsual;
   // Whether the next quick challenger may be a fold, as in fold.h, and then whether it is one.
   bool folding_ = false;
   bool fold_lost_ = false;  // Then this search tries no other.

@@ -456,10 +456,35 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
 
 std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
                                   const Shards& explained, size_t count, uint64_t seed) {
+  return draw_on_fibers(layout, long_fibers(layout, sample, explained, seed), explained, count, seed);
+}
+
+tensor::Cells long_fibers(const Layout& layout, const tensor::Cells& sample,
+                          const Shards& explained, uint64_t seed) {
+  return on_long_fibers(layout, explained, missed_cells(sample, layout.for_cells(explained, sample)),
+                        mix(mix(seed) + layout.team().seat()));
+}
+
+tensor::Cells uncovered(const Layout& layout, const tensor::Cells& some, const Shards& rows) {
+  constexpr double kLeastShare = 0.05;  // Of a cell's value. A thin pattern has little more.
+  std::vector<std::vector<uint64_t>> by_slot(thread_count());
+  tensor::predict(some, layout.for_cells(rows, some), [&](const auto& block, auto held, int slot) {
+    for (size_t i = 0; i < block.size; ++i) {
+      if (std::abs(held[i]) > kLeastShare * std::abs(block.value[i]))
+        by_slot[slot].push_back(located(block, i, some.modes()).hash);
+    }
+  });
+  absl::flat_hash_set<uint64_t> covered;
+  for (const auto& part : by_slot) covered.insert(part.begin(), part.end());
+  return some.filter([&](const tensor::Block& block, size_t i) {
+    return !covered.contains(located(block, i, some.modes()).hash);
+  });
+}
+
+std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sifted,
+                                 const Shards& explained, size_t count, uint64_t seed) {
   const int modes = layout.modes();
   seed = mix(mix(seed) + layout.team().seat());
-  const tensor::Cells sifted = on_long_fibers(
-      layout, explained, missed_cells(sample, layout.for_cells(explained, sample)), seed);
   const std::vector<Missed> cells = missed_cells(sifted, layout.for_cells(explained, sifted));
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);

@@ -28,6 +28,15 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
 std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
                                   const Shards& explained, size_t count, uint64_t seed);
 
+// Its two steps: this member's cells on those fibers, which is local, and the draw among them.
+tensor::Cells long_fibers(const Layout& layout, const tensor::Cells& sample,
+                          const Shards& explained, uint64_t seed);
+std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sifted,
+                                 const Shards& explained, size_t count, uint64_t seed);
+
+// Those of `some` of the layout's cells at which the shared `rows` have next to nothing. Local.
+tensor::Cells uncovered(const Layout& layout, const tensor::Cells& some, const Shards& rows);
+
 // Draws one of the labels of `mode` at which `explained` misses most, the same on every member.
 // Collective.
 Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed);

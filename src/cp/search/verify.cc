@@ -34,6 +34,7 @@ Factors built(Als& als, int contests, uint64_t seed, absl::FunctionRef<void()> a
     } else {
       search.regrowing_contest(kSettlingSweeps);
     }
+    search.folding_contest();
   }
   return als.factors(whole(als.layout(), search.incumbent().rows));
 }

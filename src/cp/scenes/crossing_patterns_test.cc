@@ -1,0 +1,111 @@
+// Patterns that are each too weak for a component, and far too weak to break the promise alone, but
+// which cross so that fewer components hold them all.
+
+#include "cp/fixtures_test.h"
+
+namespace tidecp::cp {
+namespace {
+
+constexpr int kRank = 24;
+constexpr uint64_t kHours = 10;
+constexpr uint64_t kLargeCells = 30'000;  // Of the one large service.
+constexpr uint64_t kSmallCells = 400;     // Of each of the others.
+
+struct Scene {
+  const char* name;
+  uint64_t victims;  // Of each attacker. It scans their ports, and each is flooded on one port.
+  bool sweeps;       // Whether it also sweeps that port.
+  bool calls;        // Whether it has called the first victim on that port in each earlier hour.
+  uint64_t cells;    // The energy of each such pattern.
+  uint64_t decoys = 0;  // Sweeps that cross nothing, and are stronger.
+
+  uint64_t patterns() const { return 2 * victims + sweeps + calls; }
+  uint64_t columns() const { return victims + 1; }
+  uint64_t attackers() const { return (kRank - 1) / columns(); }
+};
+
+std::ostream& operator<<(std::ostream& out, const Scene& scene) { return out << scene.name; }
+
+tensor::Entries usual_traffic() {
+  tensor::Entries flows(4);
+  for (uint64_t hour = 0; hour < kHours; ++hour) flows.append(noise(10'000, hour, 2000, hour));
+  for (uint64_t service = 1; service <= kRank; ++service) {
+    for (uint64_t i = 0; i < (service == 1 ? kLargeCells : kSmallCells); ++i) {
+      const uint64_t base = 10'000 * service;
+      flows.append(
+          {key(base + i / kHours / 5), key(base + i / kHours % 5), key(443), key(i % kHours)}, 1);
+    }
+  }
+  return flows;
+}
+
+tensor::Entries attacks(const Scene& scene) {
+  tensor::Entries flows(4);
+  uint64_t unused = 1'000'000;
+  const auto scan = [&](std::array<uint64_t, 3> labels, int mode, uint64_t cells) {
+    for (uint64_t i = 0; i < cells; ++i) {
+      labels[mode] = ++unused;
+      flows.append({key(labels[0]), key(labels[1]), key(labels[2]), key(kHours - 1)}, 1);
+    }
+  };
+  for (uint64_t i = 0; i < scene.attackers(); ++i) {
+    std::array crossing{++unused, ++unused, ++unused};
+    if (scene.sweeps) scan(crossing, 1, scene.cells);
+    for (uint64_t hour = 0; scene.calls && hour + 1 < kHours; ++hour) {
+      flows.append({key(crossing[0]), key(crossing[1]), key(crossing[2]), key(hour)},
+                   std::sqrt(scene.cells / (kHours - 1.0)));
+    }
+    for (uint64_t victim = 0; victim < scene.victims; ++victim) {
+      scan(crossing, 0, scene.cells);
+      scan(crossing, 2, scene.cells);
+      crossing[1] = ++unused;
+    }
+  }
+  for (uint64_t i = 0; i < scene.decoys; ++i) scan({++unused, 0, ++unused}, 1, kSmallCells - 10);
+  return flows;
+}
+
+// The fit of the first model that covers the attacks, over that of one that holds this energy.
+double share_of_planted_fit(const Scene& scene, double planted) {
+  Replay replay({.settings = {.rank = kRank, .effort = 0},
+                 .values = tensor::Values::kLog1p,
+                 .members = 1 + scene.victims % 3});
+  for (tensor::Entries flows : {usual_traffic(), attacks(scene)}) {
+    for (auto& value : flows.counts) value = std::expm1(value);
+    replay.ingest(flows);
+  }
+  const double all = replay.summary().energy;
+  return replay.exact_fit() / fit(all - planted, all);
+}
+
+class CrossingPatternsTest : public testing::TestWithParam<Scene> {};
+INSTANTIATE_TEST_SUITE_P(Shapes, CrossingPatternsTest,
+                         testing::Values(Scene{"FourInTwo", 1, true, true, 260},
+                                         Scene{"FourInThree", 2, false, false, 380},
+                                         Scene{"FiveInThree", 2, true, false, 310},
+                                         Scene{"EightInFour", 3, true, true, 260},
+                                         Scene{"NineInFive", 4, true, false, 290},
+                                         Scene{"AmongDecoys", 1, true, false, 350, 100}),
+                         testing::PrintToStringParamName());
+
+TEST_P(CrossingPatternsTest, TheFirstVersionThatCoversThemKeepsThePromise) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  const Scene& scene = GetParam();
+  const double planted = kLargeCells + scene.attackers() * scene.patterns() * scene.cells +
+                         (kRank - 1) % scene.columns() * kSmallCells;
+  EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio);
+}
+
+// One component holds four ninths of three such scans, with no need to cancel.
+TEST(CrossingPatterns, ShareOneComponentIfThatHoldsMoreThanAService) {
+  if (tested_kind() == factors::Kind::kSigned) GTEST_SKIP() << "two components hold far more";
+  for (const uint64_t cells : {kSmallCells - 10, kSmallCells + 20}) {
+    const Scene scene{"", 1, true, false, cells};
+    const double planted = kLargeCells + scene.attackers() * cells * 4.0 / 3 +
+                           (kRank - 1 - scene.attackers()) * kSmallCells;
+    EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio) << cells;
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::cp

@@ -1,0 +1,180 @@
+#include "cp/search/inventory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "cp/search/fold.h"
+#include "cp/search/groups.h"
+#include "cp/search/negative.h"
+#include "cp/search/prune.h"
+#include "cp/search_policy.h"
+#include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
+
+namespace tidecp::cp {
+namespace {
+
+constexpr size_t kSeedsOfAKind = 16;  // In one party.
+constexpr int kMostParties = 32;
+constexpr size_t kMostChosen = 64;
+constexpr double kSampleCells = 50'000;  // On each member.
+constexpr double kFewCells = 16;  // A pattern with no more in the sample may go unseen.
+
+constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
+
+// A column's *sketch* is its product with so many vectors of random signs. Sketches have about the
+// cosines that their columns have, so no rows need be kept.
+constexpr int kSketchSize = 64;
+
+// Components that cancel hold fewer patterns each than there are modes but one.
+double least_useful(const Standing& model) {
+  return std::max(losses(model.grams).front() / (model.grams.size() - 1),
+                  model.settings.search->least_decisive_cells * model.mean_energy);
+}
+
+// Methods are collective.
+class Inventory {
+ public:
+  Inventory(const Standing& model, const Residual& residual)
+      : model_(model),
+        residual_(residual),
+        seed_(mix(residual.seed)),
+        sample_(seed_sample(layout_, kSampleCells, seed_)),
+        sketches_(sketched(residual.explained, 0.5)),
+        worth_(loss_of_each(model.grams)) {
+    for (Small& sketch : sketches_) sketch.conservativeResize(Eigen::NoChange, rank_);
+    if (layout_.team().agree(least_ * kSampleCells < kFewCells * model.energy))
+      fibers_ = long_fibers(layout_, sample_, residual.explained, seed_);
+  }
+
+  // Sends a party to cells that no earlier one has covered. Returns whether it added a pattern.
+  bool extend() {
+    const Shards& explained = residual_.explained;
+    std::vector<Seed> seeds = draw_seeds(layout_, sample_, explained, kSeedsOfAKind, ++seed_);
+    std::ranges::copy(draw_on_fibers(layout_, fibers_.value_or(sample_), explained, kSeedsOfAKind, ++seed_),
+                      std::back_inserter(seeds));
+    const Scouts scouts = send(seeds);
+    if (scouts.finds.empty()) return false;
+    const size_t before = seeds_.size();
+    const PerMode sketches = sketched(scouts.rows, -0.5);
+    for (const Scouts::Find& find : scouts.finds) {
+      if (find.energy > least_) add(sketches, find, seeds[find.column]);
+    }
+    if (!layout_.team().agree(seeds_.size() > before)) return false;
+    sample_ = uncovered(layout_, sample_, scouts.rows);
+    if (fibers_) fibers_ = uncovered(layout_, *fibers_, scouts.rows);
+    return true;
+  }
+
+  // Scouts do not see one another, so each finds again what it found before.
+  Scouts scout_groups() const {
+    Team& team = layout_.team();
+    Scouts scouts = send(team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>()));
+    if (model_.settings.nonnegative()) discount_negative(team, scouts, /*futile=*/HUGE_VAL);
+    return scouts;
+  }
+
+ private:
+  Scouts send(std::span<const Seed> seeds) const {
+    if (seeds.size() > kMostChosen) throw Error(Code::kCorrupt, "there are too many seeds");
+    return send_scouts(factors::Kind::kSigned, layout_, residual_.explained, seeds,
+                       quick_passes(layout_.modes()), model_.mean_energy, residual_.weights);
+  }
+
+  // Of the rows times this power of their labels' weights.
+  PerMode sketched(const Shards& rows, float power) const {
+    PerMode sketches(layout_.modes());
+    std::vector<Small*> sums;
+    for (int mode = 0; mode < layout_.modes(); ++mode) {
+      const std::span<const Key> keys = layout_.keys(mode);
+      tensor::Matrix signs(keys.size(), kSketchSize);
+      for_each_row(keys.size(), [&](size_t i) {
+        const Weights& weights = residual_.weights;
+        const float size = weights.empty() ? 1 : std::pow(weights[mode][i], power);
+        const uint64_t bits = mix(hash(keys[i], mode));
+        for (int k = 0; k < kSketchSize; ++k) signs(i, k) = (bits >> k & 1) != 0 ? size : -size;
+      });
+      sketches[mode] = tensor::cross(signs, rows.own[mode]);
+      sums.push_back(&sketches[mode]);
+    }
+    sum_over(layout_.team(), sums);
+    return sketches;
+  }
+
+  void add(const PerMode& sketches, Scouts::Find find, const Seed& seed) {
+    Eigen::ArrayXd cosines = Eigen::ArrayXd::Ones(seeds_.size());
+    for (size_t mode = 0; mode < sketches.size(); ++mode) {
+      cosines *= (sketches_[mode].rightCols(seeds_.size()).transpose() *
+                  sketches[mode].col(find.column).normalized())
+                     .array();
+    }
+    if ((cosines.abs() > kSameCosine).any()) return;
+    for (size_t mode = 0; mode < sketches.size(); ++mode) {
+      sketches_[mode].conservativeResize(Eigen::NoChange, worth_.size() + 1);
+      sketches_[mode].rightCols(1) = sketches[mode].col(find.column).normalized();
+    }
+    worth_.push_back(find.energy);
+    seeds_.push_back(seed);
+  }
+
+  std::vector<Seed> seeds_of_groups() const {
+    PerMode grams;
+    for (const Small& sketch : sketches_) grams.emplace_back(sketch.transpose() * sketch);
+    Terms all(worth_.size());
+    std::iota(all.begin(), all.end(), 0);
+    const double weakest = *std::min_element(worth_.begin(), worth_.begin() + rank_);
+    // A stronger term has a component in any case.
+    std::vector<double> worth = worth_;
+    for (double& energy : worth) energy = std::min(energy, weakest);
+    std::vector<Seed> chosen;
+    const auto choose = [&](Eigen::Index term) {
+      if (term >= rank_ && std::ranges::count(chosen, seeds_[term - rank_]) == 0)
+        chosen.push_back(seeds_[term - rank_]);
+    };
+    size_t freed = 0;
+    for (const auto& [terms, columns] :
+         crossing_groups(cosines_of(grams), worth, all, rank_, Widths::up_to(kLargestFold, model_.settings).most)) {
+      if (worth_of(terms, worth) <= columns * weakest) break;
+      if (chosen.size() + terms.size() > kMostChosen) continue;
+      std::ranges::for_each(terms, choose);
+      freed += std::lower_bound(terms.begin() + 1, terms.end(), rank_) - (terms.begin() + 1);
+    }
+    // All components of a group but one may make room for finds that need not cross anything.
+    std::ranges::stable_sort(all, std::greater(), [&](auto term) { return worth_[term]; });
+    const size_t most = std::min(chosen.size() + freed, kMostChosen);
+    for (size_t i = 0; i < all.size() && chosen.size() < most; ++i) choose(all[i]);
+    spdlog::debug("an inventory has {} patterns, and {} may join", seeds_.size(), chosen.size());
+    return chosen;
+  }
+
+  const Standing model_;
+  const Residual residual_;
+  const Layout& layout_ = residual_.layout;
+  const Eigen::Index rank_ = model_.grams[0].cols();
+  const double least_ = least_useful(model_);  // The energy of a find that is listed.
+  uint64_t seed_;
+  tensor::Cells sample_;  // The cells for the usual seeds that no scout has covered.
+  std::optional<tensor::Cells> fibers_;  // The same for the fine ones, if the sample will not do.
+  PerMode sketches_;      // A column for each term. Those of finds have unit norms.
+  std::vector<double> worth_;  // Of each term.
+  std::vector<Seed> seeds_;    // Of each find.
+};
+
+}  // namespace
+
+double most_gain_by_sharing(const Standing& model, std::span<const double> energies) {
+  const double least = least_useful(model);
+  double gain = 0;
+  for (const double energy : energies) gain += std::max(energy - least, 0.0);
+  return gain;
+}
+
+Scouts scout_crossings(const Standing& model, const Residual& residual) {
+  Inventory inventory(model, residual);
+  for (int sent = 0; sent < kMostParties && inventory.extend();) ++sent;
+  return inventory.scout_groups();
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,33 @@
+#pragma once
+
+// An *inventory* lists the patterns that a model leaves out, to find the groups that cross. One
+// party of scouts sees only a sample of those patterns, and so seldom all of any one group.
+
+#include "cp/search/scouts.h"
+
+namespace tidecp::cp {
+
+// The cells in which to look for what a model leaves out. It borrows what it refers to.
+struct Residual {
+  const Layout& layout;
+  const Shards& explained;  // As for send_scouts(), and shared. The model is its first columns.
+  const Weights& weights;
+  uint64_t seed;
+};
+
+// A model's figures beside those of its tensor. It borrows the Gram matrices.
+struct Standing {
+  Settings settings;
+  const PerMode& grams;
+  double energy;
+  double mean_energy;  // Of a cell.
+};
+
+// The most that finds with these energies could gain by sharing the places of weak components.
+double most_gain_by_sharing(const Standing& model, std::span<const double> energies);
+
+// Takes an inventory, and returns scouts of the patterns in its best groups. There are none unless
+// some group may be worth its components. Collective.
+Scouts scout_crossings(const Standing& model, const Residual& residual);
+
+}  // namespace tidecp::cp
