@@ -13,10 +13,10 @@ constexpr uint64_t kSmallCells = 400;     // Of each of the others.
 
 struct Scene {
   const char* name;
-  uint64_t victims;  // Of each attacker. It scans their ports, and each is flooded on one port.
-  bool sweeps;       // Whether it also sweeps that port.
-  bool calls;        // Whether it has called the first victim on that port in each earlier hour.
-  uint64_t cells;    // The energy of each such pattern.
+  uint64_t victims;     // Of each attacker. It scans their ports, and each is flooded on one port.
+  bool sweeps;          // Whether it also sweeps that port.
+  bool calls;           // Whether it has called the first victim on that port in each earlier hour.
+  uint64_t cells;       // The energy of each such pattern.
   uint64_t decoys = 0;  // Sweeps that cross nothing, and are stronger.
 
   uint64_t patterns() const { return 2 * victims + sweeps + calls; }

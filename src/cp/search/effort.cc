@@ -197,9 +197,9 @@ class Chooser {
   double hold_folding_contests() {
     const PerMode& grams = search_.incumbent().grams;
     const std::vector finds((grams.size() - 1) * grams[0].cols(), best_left_out());
-    const bool due = has_changed() && fit() < kPromisedRatio &&
-                     most_gain_by_sharing(search_.standing(), finds) >
-                         policy_.promising * search_.allowance();
+    const bool due =
+        has_changed() && fit() < kPromisedRatio &&
+        most_gain_by_sharing(search_.standing(), finds) > policy_.promising * search_.allowance();
     return repeat({due, policy_.most_folding_contests},
                   [&](int, bool) { return search_.folding_contest(); });
   }

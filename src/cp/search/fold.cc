@@ -22,7 +22,7 @@ constexpr double kLeastLeadOfRivals = 1;
 
 constexpr double kCancelling = -0.25;  // The congruence of two components.
 
-constexpr size_t kStarts = 3;  // For each column of a fit beyond its first.
+constexpr size_t kStarts = 3;       // For each column of a fit beyond its first.
 constexpr size_t kMostStarts = 64;  // Of all groups in one go, for each column that one may get.
 
 constexpr int kSweeps = 150;  // They read no cells.
@@ -136,7 +136,8 @@ class Folder {
     const size_t widest = std::min({terms.size() - 1, widths_.most, columns()});
     Fitted chosen;
     double lead = least;
-    for (size_t width = widths_.least; width <= widest; width = std::max(width + 1, group.columns)) {
+    for (size_t width = widths_.least; width <= widest;
+         width = std::max(width + 1, group.columns)) {
       const double at_stake = worth(terms) + worth(best(rest, columns() - width)) - unfolded;
       if (at_stake <= lead) break;
       Fitted fit = best_fit(terms, width);
@@ -176,7 +177,7 @@ class Folder {
   const PerMode wide_;
   std::vector<double> worth_;  // Of each term.
   Terms single_;               // Ascending.
-  Terms holders_;               // The terms whose columns of `mix_` hold the folds.
+  Terms holders_;              // The terms whose columns of `mix_` hold the folds.
   PerMode mix_;
   size_t starts_ = 0;
   double held_ = 0;  // By the folds.
@@ -211,13 +212,14 @@ PerMode widened(const PerMode& grams, const Scouts& scouts, size_t count) {
   return wide;
 }
 
-std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance, Widths widths) {
+std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance,
+                           Widths widths) {
   if (scouts.finds.empty() || !(allowance > 0)) return std::nullopt;
   const double least = kLeastLeadOfOne * allowance;
   Folded folded = Folder(grams, scouts, widths, /*only_weak=*/false).run(least);
-  // Most components of a crowded model cancel in any case.
-  if (folded.lead > (is_crowded(grams) ? kLeastLead : kLeastLeadOfRivals) * allowance)
-    return folded;
+  // Nothing cancels in a blend, and most components of a crowded model do in any case.
+  const bool is_harmless = widths.most == 1 || is_crowded(grams);
+  if (folded.lead > (is_harmless ? kLeastLead : kLeastLeadOfRivals) * allowance) return folded;
   if (folded.lead <= kLeastLead * allowance) return std::nullopt;
   folded = Folder(grams, scouts, widths, /*only_weak=*/true).run(least);
   if (folded.lead > kLeastLead * allowance) return folded;
@@ -230,7 +232,8 @@ double forgone(const PerMode& grams, double rival, double allowance) {
   Terms components(grams[0].cols());
   std::iota(components.begin(), components.end(), 0);
   const std::vector<double> worth(components.size());
-  return crossing_groups(cosines_of(grams), worth, components, components.size(), 2).empty() ? 0 : lead;
+  return crossing_groups(cosines_of(grams), worth, components, components.size(), 2).empty() ? 0
+                                                                                             : lead;
 }
 
 std::vector<double> prices(const PerMode& grams) {

@@ -31,13 +31,15 @@ struct Widths {
 
   // Those of a nonnegative model cannot cancel. But one that blends three like patterns that cross
   // holds a third more than any of them, and a scout that starts in one of them stays there.
-  static Widths up_to(size_t most, Settings settings) { return {1, settings.nonnegative() ? 1 : most}; }
+  static Widths up_to(size_t most, Settings settings) {
+    return {1, settings.nonnegative() ? 1 : most};
+  }
 };
 
 // Folds each group that crosses, as in groups.h, into fewer components, whether its
 // patterns are finds or components now, and gives up the weakest others for that. The mix is of all
 // finds. There is none unless the lead is a good part of the gate's `allowance`, or all of it if
-// all those patterns could have their own.
+// components would cancel for patterns that could have their own.
 std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double allowance,
                            Widths widths);
 

@@ -143,7 +143,8 @@ std::vector<Group> crossing_groups(const PerMode& cosines, std::span<const doubl
       const Modes modes = unlike(second, first);
       if (second == first || std::popcount(modes) > 2) continue;
       if (tried[modes] && !(first < second && second < rank)) continue;
-      Grower(cosines, unlike, among).run(first, second, tried[modes] ? 2 : std::max(most_columns, 2UL), found);
+      Grower(cosines, unlike, among)
+          .run(first, second, tried[modes] ? 2 : std::max(most_columns, 2UL), found);
       tried.set(modes);
     }
   }

@@ -20,7 +20,7 @@ constexpr size_t kSeedsOfAKind = 16;  // In one party.
 constexpr int kMostParties = 32;
 constexpr size_t kMostChosen = 64;
 constexpr double kSampleCells = 50'000;  // On each member.
-constexpr double kFewCells = 16;  // A pattern with no more in the sample may go unseen.
+constexpr double kFewCells = 16;         // A pattern with no more in the sample may go unseen.
 
 constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 
@@ -53,8 +53,9 @@ class Inventory {
   bool extend() {
     const Shards& explained = residual_.explained;
     std::vector<Seed> seeds = draw_seeds(layout_, sample_, explained, kSeedsOfAKind, ++seed_);
-    std::ranges::copy(draw_on_fibers(layout_, fibers_.value_or(sample_), explained, kSeedsOfAKind, ++seed_),
-                      std::back_inserter(seeds));
+    std::ranges::copy(
+        draw_on_fibers(layout_, fibers_.value_or(sample_), explained, kSeedsOfAKind, ++seed_),
+        std::back_inserter(seeds));
     const Scouts scouts = send(seeds);
     if (scouts.finds.empty()) return false;
     const size_t before = seeds_.size();
@@ -135,7 +136,8 @@ class Inventory {
     };
     size_t freed = 0;
     for (const auto& [terms, columns] :
-         crossing_groups(cosines_of(grams), worth, all, rank_, Widths::up_to(kLargestFold, model_.settings).most)) {
+         crossing_groups(cosines_of(grams), worth, all, rank_,
+                         Widths::up_to(kLargestFold, model_.settings).most)) {
       if (worth_of(terms, worth) <= columns * weakest) break;
       if (chosen.size() + terms.size() > kMostChosen) continue;
       std::ranges::for_each(terms, choose);
@@ -155,11 +157,11 @@ class Inventory {
   const Eigen::Index rank_ = model_.grams[0].cols();
   const double least_ = least_useful(model_);  // The energy of a find that is listed.
   uint64_t seed_;
-  tensor::Cells sample_;  // The cells for the usual seeds that no scout has covered.
+  tensor::Cells sample_;                 // The cells for the usual seeds that no scout has covered.
   std::optional<tensor::Cells> fibers_;  // The same for the fine ones, if the sample will not do.
-  PerMode sketches_;      // A column for each term. Those of finds have unit norms.
-  std::vector<double> worth_;  // Of each term.
-  std::vector<Seed> seeds_;    // Of each find.
+  PerMode sketches_;                     // A column for each term. Those of finds have unit norms.
+  std::vector<double> worth_;            // Of each term.
+  std::vector<Seed> seeds_;              // Of each find.
 };
 
 }  // namespace

@@ -103,7 +103,9 @@ void scout_open_bins(Context context, const Miniature& miniature, const Model& m
                      OpenBins open, Watch& watch) {
   const Miniature newest = miniature.from(context, open.first);
   Scouting scouting(newest, model, mix(seed));
-  const std::vector<double> found = gauge(context, model.summary, watch, {newest.layout(), scouting.explained, newest.weights(), seed}, scouting.scouts);
+  const std::vector<double> found =
+      gauge(context, model.summary, watch,
+            {newest.layout(), scouting.explained, newest.weights(), seed}, scouting.scouts);
   if (found.empty()) return;
   open.rival = std::max(open.rival, found[0]);
   watch.open = open;

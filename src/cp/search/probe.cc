@@ -107,7 +107,8 @@ Suspects suspects_of(Context context, const Summary& summary, const Watch& watch
                      const Residual& residual, Scouts& scouts) {
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   return {gauge(context, summary, watch, residual, scouts),
-          find_holes(residual.layout, scouts, losses(grams).front(), mean_energy(summary), residual.weights)};
+          find_holes(residual.layout, scouts, losses(grams).front(), mean_energy(summary),
+                     residual.weights)};
 }
 
 // Scouts all changes that the watch holds, of which `recent` may be the newest.
@@ -163,7 +164,8 @@ void scout_open_bins(Context context, const Model& frozen, OpenMiniature& open, 
                                                        settings.search->audit.open_sample, seed);
   auto [explained, seeds, scouts] = Scouting(miniature, frozen, sample, count, seed, open.leads);
   OpenBins& bins = watch.open.value();
-  bins.finds = suspects_of(context, frozen.summary, watch, {layout, explained, miniature.weights(), seed}, scouts);
+  bins.finds = suspects_of(context, frozen.summary, watch,
+                           {layout, explained, miniature.weights(), seed}, scouts);
   bins.rival = at_place(bins.finds.energies, 0);
   // A pattern that has been seen once is seen by every later probe.
   const size_t most_leads = scout_count(settings.rank, values) / 4;
@@ -276,7 +278,8 @@ std::vector<double> gauge(Context context, const Summary& summary, const Watch& 
   // A decisive pattern calls for a full refresh in any case.
   const bool takes_inventory =
       !settings.search->is_decisive(at_place(energies, 0), allowance(summary), model.mean_energy) &&
-      most_gain_by_sharing(model, energies) > settings.search->audit.worth_an_inventory * allowance(summary);
+      most_gain_by_sharing(model, energies) >
+          settings.search->audit.worth_an_inventory * allowance(summary);
   const auto add_fold = [&](const Scouts& some, Widths widths) {
     if (const auto folded = fold(grams, some, allowance(summary), widths))
       energies.push_back(losses(grams).front() + folded->gain);

@@ -6,9 +6,9 @@
 
 #include <vector>
 
-#include "cp/search/inventory.h"
 #include "cp/model.h"
 #include "cp/search/holes.h"
+#include "cp/search/inventory.h"
 #include "cp/watch.h"
 #include "tensor/cells.h"
 
@@ -34,9 +34,9 @@ double best_unsearched(const Watch& watch);
 Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
                  const Suspects& suspects, double debt);
 
-// The energies of the finds as a model of this kind could use them, strongest first. A fold is among
-// them as a find that would gain as much in the place of the weakest component. The scouts were
-// sent into `residual`. Collective.
+// The energies of the finds as a model of this kind could use them, strongest first. A fold is
+// among them as a find that would gain as much in the place of the weakest component. The scouts
+// were sent into `residual`. Collective.
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
                           const Residual& residual, Scouts& scouts);
 

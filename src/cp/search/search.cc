@@ -223,7 +223,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
     holes_ = find_holes(scouted(), scouts, weakest.front(), als_.mean_energy(), weights());
   if (std::exchange(folding_, false)) {
     Team& team = als_.layout().team();
-    const Widths widths = seeding_ == Seeding::kInventory ? Widths::up_to(kLargestFold, als_.settings()) : Widths();
+    const Widths widths =
+        seeding_ == Seeding::kInventory ? Widths::up_to(kLargestFold, als_.settings()) : Widths();
     const auto folded = team.is_root() ? fold(grams, scouts, allowance(), widths) : std::nullopt;
     folding_ = team.agree(folded.has_value());
     if (folding_) {
@@ -580,13 +581,13 @@ Scouts Search::scout_miniature(PerMode& grams) {
 
 Scouts Search::scout(const Shards& explained, int passes) {
   if (seeding_ == Seeding::kInventory) {
-    return scout_crossings(standing(),
-                           {scouted(), explained, weights(), ++seed_});
+    return scout_crossings(standing(), {scouted(), explained, weights(), ++seed_});
   }
   const Party party(search_scouts(incumbent_.width(), sample_.values()));
   const std::vector<Seed> seeds =
-      seeding_ == Seeding::kFine ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
-            : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
+      seeding_ == Seeding::kFine
+          ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
+          : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouts_kind_, scouted(), explained, seeds, passes, als_.mean_energy(),
                               weights(), party.broad);

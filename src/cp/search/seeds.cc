@@ -456,12 +456,14 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
 
 std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
                                   const Shards& explained, size_t count, uint64_t seed) {
-  return draw_on_fibers(layout, long_fibers(layout, sample, explained, seed), explained, count, seed);
+  return draw_on_fibers(layout, long_fibers(layout, sample, explained, seed), explained, count,
+                        seed);
 }
 
 tensor::Cells long_fibers(const Layout& layout, const tensor::Cells& sample,
                           const Shards& explained, uint64_t seed) {
-  return on_long_fibers(layout, explained, missed_cells(sample, layout.for_cells(explained, sample)),
+  return on_long_fibers(layout, explained,
+                        missed_cells(sample, layout.for_cells(explained, sample)),
                         mix(mix(seed) + layout.team().seat()));
 }
 

@@ -179,7 +179,8 @@ Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, dou
     }
   }
   tensor::parallel_if_large(pieces, modes, [&](size_t mode, int /*slot*/) {
-    sifted.labels[mode] = narrow(parts, static_cast<int>(mode), changes.labels()[mode], mode + 1 == modes ? named_bins : Indexes());
+    sifted.labels[mode] = narrow(parts, static_cast<int>(mode), changes.labels()[mode],
+                                 mode + 1 == modes ? named_bins : Indexes());
   });
   sifted.batch = Batch::of(changes, bins);
   size_t kept = 0;
