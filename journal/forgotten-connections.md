@@ -65,5 +65,5 @@ Not measured: the files of many named routers are parsed one after another, comp
 ## What is left
 
 - With the rows before out of sight, a keep-alive with no reply counts again. So do flagless flows beyond the 48 longest after a follower of files or of a topic, since those write no pages for them.
-- A connection that was open at a feed's start, and idle until a later log that is sent alone, is left out.
-- Routers' files are read one after another, and not merged by time. So copies count if a file has over two million flows.
+- A connection that was open at a feed's start, and idle until a later log that is sent alone, is left out. The shelf could tell only if it held every open connection for a day, which was not built (`DISABLED_AConnectionThatIsIdleAtTheFeedsStartCounts`).
+- Routers' files are read one after another, and not merged by time. So copies count if a file has over two million flows. A merge was not built (`DISABLED_ACopyOfAForgottenFlowCountsOnce`).

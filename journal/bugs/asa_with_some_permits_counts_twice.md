@@ -6,6 +6,6 @@
 
 **Cause:** Lone ends were left out only where nearly all beginnings are logged.
 
-**Fix:** Such a firewall's open sessions go on [the shelf](../forgotten-connections.md#the-shelf). They stay until a log of over half an hour later is sent, since a rule that logs no ends would fill it for ever. A session that outlasts that still counts twice.
+**Fix:** Such a firewall's open sessions go on [the shelf](../forgotten-connections.md#the-shelf). They stay until a log of over half an hour later is sent, since a rule that logs no ends would fill it for ever. A session that outlasts that still counts twice (`DISABLED_ASessionOutlastsALogOfAFirewallWithFewBeginnings`).
 
 **Test:** `AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile` in `src/tools/ingest/series_test.cc`.

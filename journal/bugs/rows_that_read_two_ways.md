@@ -28,3 +28,6 @@ To comment a row out is an edit by hand, and `# ` with a blank is [never sent](h
 **Reproduced** by a model writing tests of the open bugs. `ingest` stored each as a call: a row behind `#ops`, a Zeek record with only `ts`, `uid` and `id.*`, and a lone UDP reply between high ports. The first case contradicts one in `tests/test_exporters.py`, so both cannot pass.
 
 **Test,** expected to fail: `test_only_calls_are_stored` in `tests/known_issues/test_ambiguous_rows.py`.
+
+**A fix for the reply was built, and undone.** The unanswered calls of a log's last 256 rows went on [the shelf](../forgotten-connections.md#the-shelf), for the next log to look up. 25 existing tests of `ingest` then failed, among them `ThePartsOfAJoinGiveTheEntriesThatTheyGaveAlone`, and so did the new test of two logs sent in turn. Neither was traced, so the idea is not disproved.
+A reply whose request is in no log equals an unanswered call, so nothing can mend that case. The bare Zeek record equals a trimmed `conn` row, and only a stored table of every `uid` could tie it to the other log's.

@@ -186,6 +186,13 @@ TEST_F(PieceTest, AFollowedLogOfOneSecondIsReplacedByItsTail) {
   EXPECT_EQ(held(), ports({{0, 1001}}));
 }
 
+// Known issue: a border needs a landmark of eight rows.
+TEST_F(PieceTest, DISABLED_AFeedMayHaveFewRowsAtFirst) {
+  for (const int size : {3, 50}) {
+    EXPECT_TRUE(pipe_in(rows(0, 100 + size) + rows(kFeedRows, kFeedRows + size))) << messages_;
+  }
+}
+
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {
   Cursor cursor{.extent = Extent()};
   cursor.extent->prelude.lasting.assign(48, UINT64_MAX);

@@ -359,6 +359,28 @@ TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
   EXPECT_EQ(send(), 5);
 }
 
+// Known issue: its record equals that of a connection which the first log has counted.
+TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleAtTheFeedsStartCounts) {
+  add("a", {.kind = "TCP,APSF"});
+  send();
+  add("a", {.start = 300, .host = 2});
+  EXPECT_EQ(send(), 20);
+}
+
+// Known issue: routers' files are read one after another, and not merged by time.
+TEST(RoutersTest, DISABLED_ACopyOfAForgottenFlowCountsOnce) {
+  const parsers::Options options;
+  const auto past = std::make_shared<parsers::Past>(400);
+  past->keep_ended();
+  parsers::Output output;
+  for (const char* const router : {"::1", "::2"}) {
+    parsers::Reader reader(options, {.past = past});
+    reader.read(kHeader + Rows{0, 0, "TCP,APSF", 1, router, 1000}.text(), output);
+    reader.finish(output);
+  }
+  EXPECT_EQ(output.flows.size(), 1000);
+}
+
 // Session i begins in hour i, and ends in the next.
 class SessionTest : public SeriesTest, public testing::WithParamInterface<std::string> {
  protected:
@@ -389,6 +411,32 @@ TEST_P(SessionTest, CountsOnceInAnyOrderOfItsFiles) {
     }
     EXPECT_EQ(cluster_.all().size(), 4) << testing::PrintToString(hours);
   } while (std::ranges::next_permutation(hours).found);
+}
+
+TEST_P(SessionTest, CountsOnceIfTheNewestFileHasOnlyEnds) {
+  for (const bool is_end : {true, false}) {
+    write("a", event(1, is_end));
+    EXPECT_EQ(send(), 1);
+  }
+}
+
+// Known issue: the open sessions of a firewall that logs few beginnings are kept for one log only.
+TEST_F(SeriesTest, DISABLED_ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
+  const auto event = [](int minute, int port, int minutes) {
+    return fmt::format(
+        "<14>1 {} fw RT_FLOW - RT_FLOW_SESSION_{} [junos@2636 source-address=\"10.0.0.1\" "
+        "source-port=\"50000\" destination-address=\"10.0.0.2\" destination-port=\"{}\" "
+        "protocol-id=\"6\" elapsed-time=\"{}\"]\n",
+        flows::format_timestamp(kStart + 60 * minute), minutes > 0 ? "CLOSE" : "CREATE", port,
+        60 * minutes);
+  };
+  for (const int hour : {0, 1, 2}) {
+    write("a", hour == 2 ? event(120, 1000, 61) : "");
+    for (int minute = 60 * hour + 2; minute < 60 * hour + 59; ++minute)
+      append("a", event(minute, minute, 1));
+    append("a", event(60 * hour + 59, 1000 + hour, 0));
+    EXPECT_EQ(send(), 58 * (hour + 1));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Firewalls, SessionTest, testing::Values("srx", "nsel"));
