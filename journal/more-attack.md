@@ -8,7 +8,7 @@ The rules of 0.6.0 were ratios over the whole window. A scan that ran again, too
 
 | Option | Outcome |
 |---|---|
-| Let a listed scan end only by expiry, known-good or lack of room | Not built. In its first minutes any pool of clients looks divided, and with the default retention that alarm would stay for good. The counts would go stale, and the list would depend on when surveys ran |
+| Let a listed scan end only by expiry, known-good or lack of room | Not built at first, but [later](held-scans.md). In its first minutes any pool of clients looks divided, and with the default retention that alarm would stay for good. The counts would go stale, and the list would depend on when surveys ran |
 | Drop the tests of freshness, overlap and busy hosts | Not built. They are all that tells a scan from a mail server or from the clients of a pool |
 | **Keep the list a function of the cells, and make each test blind to further scanning** | Kept. Each rule has a file in `bugs/` |
 
@@ -28,7 +28,9 @@ One run each. `hunt` and the captures are from `bench/hunt_accuracy.py`, with ev
 
 Both list 190 of 192 attacks, and 64 of 64. The new host scan is the daily crawler, which is not in the top ten. The two new distributed scans are of the other two hosts, and have the labelled scanner among their sources.
 
-## What still hides a scan
+## What still hid a scan
+
+[Held scans](held-scans.md) deals with these.
 
 - An even scan of scattered hosts on over 21 ports, which has a gateway's cells.
 - Many scanners that try about seven ports or counts on the same scattered hosts.

@@ -1,6 +1,7 @@
 """The rules of journal/scored-findings.md, by brute force, for a cluster that retains all bins.
 
-No destination of a scattered scan may be busy.
+No destination of a scattered scan may be busy. These are the rules by which a finding opens: a cluster also keeps the
+scans that met them earlier.
 """
 
 import math
@@ -70,6 +71,17 @@ def count_bits(level: float, variance: float) -> float:
     return ratio_bits(max(variance, 0.25) / (level + (level / 4) ** 2))
 
 
+def is_no_client(bins: dict[int, int], near: int, is_unbroken: bool) -> bool:
+    """Whether so many bins near the median are more than a light client has by chance."""
+    level = median(bins)
+    plain = [it for it in bins.values() if it <= level + 4 * level**0.5]
+    if level > 8 or near >= 0.95 * len(plain) or (level >= 4 and pvariance(plain) <= 0.45 * fmean(plain)):
+        return True
+    least, mean = 0.75 * level - (level >= 4 or is_unbroken), level + 0.5
+    chance = sum(math.exp(-mean) * mean**it / math.factorial(it) for it in range(1, math.ceil(least)))
+    return all(bins[it] >= least for it in sorted(bins)[1:-1]) and (1 - chance) ** near <= 2**-10
+
+
 def evidence_of_one_pace(bins: dict[int, int]) -> float | None:
     if len(bins) < 3:
         return None
@@ -81,8 +93,7 @@ def evidence_of_one_pace(bins: dict[int, int]) -> float | None:
     near, bits = pace(bins, is_unbroken)
     if not near or not (sum(bins.values()) >= 24 or is_unbroken or gap_bits >= 5):
         return None
-    is_lasting = near >= 48 and (median(bins) > 8 or near >= 0.95 * len(bins))
-    return max(bits + gap_bits, SURE_BITS if is_lasting else 0)
+    return max(bits + gap_bits, SURE_BITS if near >= 48 and is_no_client(bins, near, is_unbroken) else 0)
 
 
 def stretches(bins: dict[int, int], tolerance: float) -> list[dict[int, int]]:
@@ -102,15 +113,20 @@ def stretches(bins: dict[int, int], tolerance: float) -> list[dict[int, int]]:
 
 
 def evidence_of_stretches(bins: dict[int, int], tolerance: float) -> float | None:
-    even, strays = [], 0
+    even, strays, rough, is_proven = [], 0, 0, False
     for part in stretches(bins, tolerance):
         bar = 0 if len(part) >= 48 else (len(part) - 1) * min(1.5, 0.75 * count_bits(median(part), 0))
         if (bits := evidence_of_one_pace(part)) is not None and bits >= bar:
             even.append(bits)
-        elif max(bins) not in part:
-            strays += len(part)
-    total = sum(even[:1]) + sum(max(bits - 5, 0) for bits in even[1:]) - 2 * strays
-    return total if total >= 8 and strays <= len(bins) / 4 else None
+            is_proven |= sum(part.values()) >= 24 or len(part) >= 12
+            continue
+        is_over, (near, slight) = max(bins) not in part, pace(part)
+        strays += len(part) * is_over
+        rough += len(part) * (is_over if len(part) < 3 else not near or slight < bar)
+    total = sum(even[:1]) + sum(max(bits - 5, 0) for bits in even[1:])
+    if total - 2 * strays >= 8 and strays <= len(bins) / 4:
+        return total - 2 * strays
+    return total - 2 * rough if is_proven and total - 2 * rough >= 3 and rough <= len(bins) / 4 else None
 
 
 def evidence(bins: dict[int, int]) -> float | None:
@@ -124,12 +140,31 @@ def is_probe(bins: dict[int, int], port: int) -> bool:
     return sum(bins.values()) <= 8 * len(bins) and not is_poll
 
 
+def is_polled(bins: dict[int, int], port: int) -> bool:
+    polls = [bins[later] for earlier, later in pairwise(sorted(bins)) if later - earlier <= 4 * 3600]
+    return len(polls) >= 2 if port in MONITORING else len(polls) >= 11 and fmean(polls) >= 1.5
+
+
+def peak(values: Iterable[int]) -> int:
+    return max(Counter(values).values(), default=0)
+
+
+def is_even(cells: Cells, fibres: list[Fibre]) -> bool:
+    return peak(cells[it][min(cells[it])] for it in fibres) >= 0.9 * len(fibres)
+
+
+def are_retries(cells: Cells, fibres: list[Fibre]) -> bool:
+    tries = [sorted(cells[it]) for it in fibres if len(cells[it]) > 1]
+    delays = [it[1] - it[0] for it in tries if len({later - earlier for earlier, later in pairwise(it)}) == 1]
+    return is_even(cells, fibres) and (peak(map(len, tries)) >= 0.75 * len(fibres) or peak(delays) >= 0.9 * len(tries))
+
+
 def fresh_share(cells: Cells, fibres: list[Fibre]) -> float:
     return sum(len(cells[it]) == 1 for it in fibres) / len(fibres)
 
 
 def is_scanlike(cells: Cells, fibres: list[Fibre], share: float = 0.8) -> bool:
-    """Whether a source tries these once, or else in passes."""
+    """Whether a source tries these once, in passes, or with retries."""
     fresh = Counter(min(cells[it]) for it in fibres)
     passes = {
         hour
@@ -137,7 +172,7 @@ def is_scanlike(cells: Cells, fibres: list[Fibre], share: float = 0.8) -> bool:
         if fresh[hour] >= share * tried or tried >= 0.75 * sum(fresh[it] for it in fresh if it <= hour)
     }
     revisited = [min(cells[it]) in passes for it in fibres if len(cells[it]) > 1]
-    return fresh_share(cells, fibres) >= share or fmean(revisited) >= 0.75
+    return fresh_share(cells, fibres) >= share or fmean(revisited) >= 0.75 or are_retries(cells, fibres)
 
 
 def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
@@ -157,22 +192,28 @@ def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
 def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[int]:
     """Together they are most of what the source does beside its port scan."""
     victims = {it[1] for it in port_scan(cells, own)}
-    most = 0.75 * sum(it[1] not in victims for it in own)
-    hosts = Counter[int]()
+    fibres = sum(it[1] not in victims for it in own)
+    most = 0.75 * fibres
+    groups: dict[object, dict[int, int]] = defaultdict(dict)
     for fan in grouped(sorted(probes, key=lambda it: it[2]), lambda it: it[2]):
+        flows = figures(cells, fan).flows / sum(len(cells[it]) for it in fan)
+        is_slow = max(Counter(min(cells[it]) for it in fan).values()) < 16
+        if len(fan) < max(len(victims) + 8, most if is_slow and flows > 1.25 and not is_even(cells, fan) else 0):
+            continue
         if (port := fan[0][2]) in WEB:
-            counts = is_scanlike(cells, fan, 0.9) and figures(cells, fan).flows <= 2 * sum(len(cells[it]) for it in fan)
+            counts = is_scanlike(cells, fan, 0.9) and flows <= 2
         else:
             counts = is_scanlike(cells, fan) and port not in EVERYDAY
-        is_slow = max(Counter(min(cells[it]) for it in fan).values()) < 16
-        is_trickle = is_slow and figures(cells, fan).flows > 1.25 * sum(len(cells[it]) for it in fan)
-        if counts and len(fan) >= max(len(victims) + 8, most if is_trickle else 0):
-            hosts[port] = len(fan)
-    widest = dict(hosts.most_common(16))
-    if sum(it - len(victims) for it in widest.values()) < most:
+        if counts:
+            groups[frozenset(it[1] for it in fan) if is_even(cells, fan) else port][port] = len(fan)
+        elif len(fan) >= 64 and is_even(cells, fan) and is_scanlike(cells, fan):
+            fibres -= len(fan) - len(victims)
+    widest = sorted(groups.values(), key=lambda it: len(it) * len(victims) - sum(it.values()))[:16]
+    hosts = {port: count for group in widest for port, count in group.items()}
+    if sum(it - len(victims) for it in hosts.values()) < 0.75 * fibres:
         return set()
     on_web = sum(it[2] in WEB for it in probes)
-    return {port for port, count in widest.items() if (on_web >= 1024 if port in WEB else count >= 64)}
+    return {port for port, count in hosts.items() if (on_web >= 1024 if port in WEB else count >= 64)}
 
 
 def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
@@ -191,12 +232,12 @@ def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
 
 def is_share(cells: Cells, part: list[Fibre]) -> bool:
     is_poll = figures(cells, part).flows >= 4 * sum(len(cells[it]) for it in part)
-    return fresh_share(cells, part) >= 0.8 or (is_scanlike(cells, part) and not is_poll)
+    return fresh_share(cells, part) >= 0.8 or ((is_scanlike(cells, part) or is_even(cells, part)) and not is_poll)
 
 
 def shares(cells: Cells, own: list[Fibre]) -> dict[tuple[int, ...], list[Fibre]]:
     """By target: a host, or a network with its size and a port."""
-    probes = [it for it in own if is_probe(cells[it], it[2])]
+    probes = [it for it in own if is_probe(cells[it], it[2]) and not is_polled(cells[it], it[2])]
     found: dict[tuple[int, ...], list[Fibre]] = {
         (fan[0][1],): fan
         for fan in grouped(probes, lambda it: it[1])
@@ -237,16 +278,34 @@ def is_distributed(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre
     return may_overlap or is_divided(cells, target, parts)
 
 
+def is_redrawn(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre]]) -> bool:
+    """Whether the sources divided most targets at first, and then tried each other's."""
+    mode = 2 if len(target) == 1 else 1
+    labels = {it[mode] for part in parts for it in part}
+    if sum(it < 32768 or mode == 1 for it in labels) < 128 or sum(map(len, parts)) < 2 * len(labels):
+        return False
+    for now in {min(cells[it]) for part in parts for it in part}:
+        tried = [[it[mode] for it in part if min(cells[it]) <= now] for part in parts]
+        sizes, reached = list(map(len, tried)), len(set[int]().union(*tried))
+        if reached >= max(0.75 * len(labels), 2 * max(sizes)) and sum(sizes) <= 1.4 * reached:
+            return True
+    return False
+
+
 def distributed_scan(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre]]) -> list[Fibre]:
     """Sources that are scanners by themselves may be left out, and so may those that repeat their shares."""
-    crews = []
+    crews, redrawn = [], []
     for doublings in range(10):
         smaller = [it for it in parts if len(it) < (20 if len(target) == 1 else 64) << doublings]
+        if len(smaller) >= 8 and is_redrawn(cells, target, smaller):
+            redrawn.append(smaller)
+        smaller = [it for it in smaller if is_scanlike(cells, it)]
         repeated = [it for it in smaller if fresh_share(cells, it) < 0.8]
         crews.append([it for it in smaller if it not in repeated])
         if is_divided(cells, target, repeated) or is_distributed(cells, target, repeated):
             crews.append(smaller)
     scans = [it for it in crews if len(it) >= 8 and is_distributed(cells, target, it)]
+    scans += [it for it in redrawn if not (scans and all(is_scanlike(cells, part) for part in it))]
     return [it for part in max(scans, key=len, default=[]) for it in part]
 
 
@@ -278,16 +337,22 @@ def steadiest_part(cells: Cells, group: list[Fibre]) -> list[Fibre]:
     return best
 
 
+def may_be_moving(bins: dict[int, int]) -> bool:
+    return len(bins) >= 4 or sum(bins.values()) >= 8
+
+
 def moving(cells: Cells, lonely: list[Fibre]) -> list[Fibre]:
     """Of one source's fibres on one port, to destinations that have at most four."""
     flows = {it: sum(cells[it].values()) for it in lonely}
-    group = [it for it in lonely if len(cells[it]) >= 4 or flows[it] >= 8]
+    group = [it for it in lonely if may_be_moving(cells[it])]
     group = [it for it in group if not 8 <= len(cells[it]) <= (evidence(cells[it]) or 0)]
     candidates = sorted(group, key=lambda it: (-flows[it], it))[:24]
     group = steadiest_part(cells, candidates)
     bar = 8 + math.log2(math.comb(len(candidates), len(group)))
     bins = summed(cells, group)
     if not 2 <= len(group) <= 12 or len(bins) < 6 or (evidence(bins) or 0) < bar:
+        return []
+    if all(0.75 * len(bins) <= len(cells[it]) <= (evidence(cells[it]) or 0) for it in group):
         return []
     return sorted(group) if 2 * len(bins) > (max(bins) - min(bins)) / 3600 + 1 or len(bins) >= 2 * len(group) else []
 
@@ -331,7 +396,9 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
             by_target[target].append(part)
 
     scanned = set[Fibre]().union(*found.values())
-    steady = callers(cells, fibres, lambda it: it[0] in small and not is_good(it[1]))
+    ports = Counter(it[:2] for it in fibres)
+    addresses = Counter(it[0] for it in fibres if ports[it[:2]] <= 4 and may_be_moving(cells[it]))
+    steady = callers(cells, fibres, lambda it: addresses[it[0]] <= 8192 and not is_good(it[1]))
     steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
     for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):
         for it in fan if fan[0][2] in (53, 123) and len(fan) >= 16 else []:

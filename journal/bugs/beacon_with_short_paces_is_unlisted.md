@@ -1,9 +1,10 @@
-# beacon_with_short_paces_is_unlisted
+# A light beacon ended when it changed its pace
 
-Open. Found by a model testing the fixes of the findings. A listed beacon ends while it still calls in every hour, once it goes from one call an hour to four.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** Twelve hours of one call were listed, and ended after five more of four.
+- **Cause:** A timer of several paces needed eight bits, while one pace was listed with five.
+- **Fix:** Once one stretch has 24 flows or twelve bins, three bits will do, and even stretches that are too slight to be timers do not count against it.
+- **Cost:** A caller that was exact for three bins stays listed for longer. Paces of under three bins are still strays.
+- **Test:** `Escalation.ALightBeaconStaysThroughShortPaces`.
 
-- Promise: FI3 (findings.md: a beacon may change its pace; BUGS.md, beacon_that_changes_pace_is_unlisted).
-- Trigger: 12 hours at one call, then five at four. The control keeps its pace.
-- Cause: src/findings/pace.cc, timer_of_stretches: it wants changing_bits (8) after a fee of 5, while one light pace is listed with fewer. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/beacon_with_short_paces_is_unlisted.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

@@ -1,9 +1,11 @@
-# light_beacon_to_popular_host_is_lost
+# A user's visits hid a light beacon
 
-Open. Found by a model testing the fixes of the findings. A beacon that has called a popular server 4 to 8 times in each of 96 hours is often not listed, if its host's user also visits that server twice a day.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** Beacons of 4 to 8 calls an hour to popular servers went unlisted after 96 hours, if 8 bins had 20 more flows. 0.6.0 listed 18 of 20.
+- **Cause:** To keep light clients out, 95% of all bins had to be near the median.
+- **Fix:** Bins that no light client could reach do not count against that share. A variance far below a client's, or a count that never falls short, will also do. It lists 18 of 20 again.
+- **Cost:** A few more light clients pass by chance.
+- **Test:** `Lookalikes.AUsersVisitsDoNotHideALightBeaconToAPopularServer`.
+- **What failed:** Without the test of variance it listed 16 of 20.
 
-- Promise: FI3 (a popular destination takes 48 bins if counts vary).
-- Trigger: 8 of the 96 bins have 20 more flows. The control has no visits.
-- Cause: src/findings/pace.cc, is_lasting: since a5bdf112 a caller with up to 8 flows a bin must be steady in 95% of its bins, from 75%. The manual does not say so. 0.6.0: does not have it, so this is a regression.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/light_beacon_to_popular_host_is_lost.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

@@ -1,9 +1,10 @@
-# moving_beacon_ends_while_it_calls
+# A moving beacon fell apart
 
-Open. Found by a model testing the fixes of the findings. A beacon that takes four addresses in turn ends as `no_longer_matches` after 32 hours of the same calls, and four untriaged findings open in its place.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** A beacon with four addresses ended after 32 hours, and four untriaged findings took its place.
+- **Cause:** An address with eight even bins counted as a beacon of its own.
+- **Fix:** The addresses of a listed moving beacon stay its candidates. Timers that run side by side are no longer joined in their sixth and seventh bins, since they would now stay so.
+- **Cost:** Each full survey reads the sources of the listed moving beacons. If all of those 32 hours come in one batch, there are four findings.
+- **Test:** `Held.AMovingBeaconStaysOneFindingAsItsAddressesBecomeTimers` and `Held.TwoBeaconsOfOneHostStayApart`.
 
-- Promise: FI3, FI4, FI10 (a beacon may move among 12 destinations; findings keep their ids and triage).
-- Trigger: it goes on from 24 to 36 hours. In the control it goes on to 27.
-- Cause: src/findings/moving.cc: an address with bins_of_own_timer (8) bins counts as a timer of its own, which is another subject. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/moving_beacon_ends_while_it_calls.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

@@ -1,9 +1,10 @@
-# overlapping_passes_unlist_scan
+# Retries hid a scan
 
-Open. Found by a model testing the fixes of the findings. A scattered scan leaves the list when it goes on, and now retries each host an hour later.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** A scan of 100 new hosts an hour ended when it tried each again an hour later.
+- **Cause:** No bin was a pass, since each was half fresh and had few of all hosts.
+- **Fix:** Even probes also count if they are tried again alike: equally often, or after the same delay. A listed scan is also held.
+- **Cost:** Three small histograms for each port that is counted.
+- **Test:** `Escalation.AScatteredScanIsListedAtAnyPaceOnAnyPortsAndInAnyCompany` and `Held.AScanStaysWhateverTrafficFollows`.
 
-- Promise: FI2 (findings.md: a scan stays listed when it tries its targets again; BUGS.md, scan_that_returns_is_unlisted).
-- Trigger: 100 new hosts an hour, and the last hour's again. The control has no retries.
-- Cause: src/findings/passes.cc, is_scanlike: a bin is of a pass only if 80% of it is fresh, or it has 75% of all hosts so far. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/overlapping_passes_unlist_scan.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

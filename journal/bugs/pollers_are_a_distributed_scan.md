@@ -1,9 +1,10 @@
-# pollers_are_a_distributed_scan
+# Pollers were a distributed scan
 
-Open. Found by a model testing the fixes of the findings. Ten SNMP pollers, each of which polls its own 20 devices twice an hour all day, are listed as a distributed scan, above a real scan.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** Ten SNMP pollers, each with its own 20 devices, were listed above a real scan. 0.6.0 did not list them.
+- **Cause:** Calls in every bin had come to count as passes, and only four flows a bin excused them.
+- **Fix:** A polled fibre is no part of a share. It has three bins close together on a monitoring port, and elsewhere twelve with 1.5 flows each.
+- **Cost:** A distributed scan with those very cells passes for pollers. Pollers with one flow an hour on another port are still listed.
+- **Test:** `Lookalikes.PollersOfTheirOwnDevicesAreNoDistributedScan` and `Held.AMonitorsFirstRoundDoesNotStay`.
 
-- Promise: FI1, FI3 (polling 8 hosts on a monitoring port is no finding).
-- Trigger: the pollers' subnets lie in one /16. In the control they poll four times an hour.
-- Cause: src/findings/distributed.cc, share_among: since 79debd57 calls in every bin count as passes, and only polls_in_bin (4) flows a bin excuse them, however long and on whatever port. 0.6.0: does not have it, so this is a regression.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/pollers_are_a_distributed_scan.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

@@ -1,9 +1,10 @@
-# reshuffled_distributed_scan_is_unlisted
+# A distributed scan ended when it drew its shares anew
 
-Open. Found by a model testing the fixes of the findings. A distributed scan ends once it has run a few times, if its sources draw their shares anew for each pass.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** Ten sources shared out 200 hosts differently in each of eight passes, and the finding ended.
+- **Cause:** Over the window each source had most of the targets, at odd times, as a pool's client has.
+- **Fix:** Such sources are a scan if they covered three quarters of the targets with at most 1.4 tries each, where chance takes 1.85. A listed scan is also held.
+- **Cost:** Workers keep the irregular shares too, if their counts are even.
+- **Test:** `Escalation.ADistributedScanIsListedThoughItsSharesAreDrawnAnew` and `Held.AScanStaysWhateverTrafficFollows`.
 
-- Promise: FI1, FI4 (findings.md: a scan stays listed when it tries its targets again).
-- Trigger: ten sources, 200 hosts, eight passes. In the control each keeps its share.
-- Cause: src/findings/passes.cc, is_scanlike, and probes.cc, is_scan: shares and most_of_one are still taken over the whole window. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/reshuffled_distributed_scan_is_unlisted.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

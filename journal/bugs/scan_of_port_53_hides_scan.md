@@ -1,9 +1,10 @@
-# scan_of_port_53_hides_scan
+# A scan of port 53 hid that of another port
 
-Open. Found by a model testing the fixes of the findings. A scattered scan of port 22 leaves the list when its source also scans those hosts on port 53.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** A scattered scan of port 22 ended when its source tried the same hosts on 53.
+- **Cause:** Probes on 53 and 123 are never a scattered scan, so they counted against the other ports' share.
+- **Fix:** Even probes on an everyday port count for neither side. That also covers web probes with three flows each. A listed scan is also held.
+- **Cost:** A resolver that spans tiles is now counted in each full survey that it changes in.
+- **Test:** `Escalation.AScatteredScanIsListedAtAnyPaceOnAnyPortsAndInAnyCompany` and `Held.AScanStaysWhateverTrafficFollows`.
 
-- Promise: FI2 (BUGS.md 3.2: more attack never unlists an attack).
-- Trigger: the second port is 53. In the control it is 23.
-- Cause: src/findings/scans.cc, scattered_ports: one-off probes of 53 and 123 count against the other ports' share. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/scan_of_port_53_hides_scan.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

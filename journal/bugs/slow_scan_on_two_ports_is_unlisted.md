@@ -1,9 +1,10 @@
-# slow_scan_on_two_ports_is_unlisted
+# A second port hid a slow scan
 
-Open. Found by a model testing the fixes of the findings. A slow scattered scan leaves the list when it adds a second port.
+- **Found by:** A model testing the fixes of the findings.
+- **How it showed:** A scan of ten hosts an hour, with two flows each, ended when it took a second port.
+- **Cause:** A slow port with several flows a host passed for a client's, and counted only by itself.
+- **Fix:** That holds only if the counts vary from host to host. A listed scan is also held.
+- **Cost:** A slow scan of several ports with random counts still passes for a client.
+- **Test:** `Escalation.AScatteredScanIsListedAtAnyPaceOnAnyPortsAndInAnyCompany` and `Held.AScanStaysWhateverTrafficFollows`.
 
-- Promise: FI2 (findings.md: on up to 16 ports; BUGS.md, scattered_scan_on_two_ports_is_missed).
-- Trigger: it tries 10 hosts an hour, twice each. In the control it tries each once.
-- Cause: src/findings/scans.cc, is_trickle (266d872e): such a port counts only if it alone is 75% of the source. 0.6.0: has it too.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/hunting/slow_scan_on_two_ports_is_unlisted.py`, which is expected to fail.
+[Held scans](../held-scans.md) has the design, and the counts of false alarms.

@@ -3,7 +3,9 @@
 - **Found by:** A model comparing the list with `tests/finding_rules.py`.
 - **How it showed:** The list differs from the rules for spread sources, for sources with over 8,192 fibres, for a moving beacon among many erratic fibres, and when memory is short.
 - **Cause:** Moving beacons and shares need all of a source's fibres in one place, so they have a bound. The search for a steady subset is greedy.
-- **Fix:** **None yet, and none was tried.** A large source could send only the fibres that may be a beacon's addresses, and shares could be nominated and measured as scans are.
-- **Test:** `Escalation.DISABLED_AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts`.
+- **Fix, in part:** A large source keeps the fibres that may be a beacon's addresses, up to 8,192 of those. A listed scan or moving beacon is [counted again](../held-scans.md) whatever the size of its sources.
+- **Cost:** A large source that spans workers sends those fibres to the root.
+- **Still open, and not tried:** A large source opens no distributed scan. Its shares would have to be nominated and measured as scans are. The search for a steady subset is still greedy, and clues are still dropped when memory is short.
+- **Test:** `Escalation.AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts`. `Escalation.DISABLED_ADistributedScanIsListedThoughItsSourcesAreLarge` shows what is open.
 
 [More attack](../more-attack.md) has the design, and the counts of false alarms.

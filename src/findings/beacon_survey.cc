@@ -24,6 +24,11 @@ void add_moving(ByHost<Tracks> candidates, const Lonely& lonely, const Terms& te
   for (const Beacon& it : beacons)
     places.emplace(std::pair(it.destination, it.port), places.size());
   for (auto& [source, tracks] : candidates.values) {
+    // The tracks of a listed one may have come twice.
+    const auto endpoint = [](const Track& it) { return Endpoint{it.destination, it.port}; };
+    std::ranges::sort(tracks.all, {},
+                      [&](const Track& it) { return std::pair(endpoint(it), !it.is_listed); });
+    tracks.all.erase(std::ranges::unique(tracks.all, {}, endpoint).begin(), tracks.all.end());
     std::erase_if(tracks.all, [&](const Track& it) {
       return !lonely.contains({it.destination, circle_of(source, it.destination)}) ||
              terms.known_good.excuses_call(source, it.destination, it.port);

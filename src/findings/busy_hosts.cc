@@ -15,9 +15,43 @@ using flows::kDst;
 using flows::kPort;
 using flows::kSrc;
 
-void mark(uint16_t& marks, uint16_t bits) {
-  const std::atomic_ref callers(marks);
-  if ((callers.load(std::memory_order_relaxed) & bits) != bits) callers |= bits;
+using Marks = BusyHosts::Marks;
+
+constexpr uint16_t kTopRank = 4095;
+
+// Marks keep the counts of the port with the highest rank. Clients are likeliest on everyday ones.
+uint16_t rank_of(Key port) {
+  const auto& usual = kPolicy.everyday_ports;
+  const auto place = static_cast<size_t>(usual.end() - std::ranges::find(usual, port.low));
+  return place > 0 ? kTopRank - place : mix(port.low) % (kTopRank - usual.size());
+}
+
+Marks marks_of(uint64_t caller, Key port, double flows) {
+  const auto bit = [](uint64_t number) { return static_cast<uint8_t>(1 << number % 8); };
+  if (flows > kPolicy.most_flows_per_cell) return {bit(caller), bit(caller), kTopRank, 0b1111};
+  const auto count = static_cast<uint64_t>(flows);
+  return {bit(caller), bit(mix(port.low) + count), rank_of(port), bit(count % 4)};
+}
+
+void mark(Marks& marks, Marks more) {
+  const std::atomic_ref shared(marks);
+  for (Marks before = shared.load(std::memory_order_relaxed);;) {
+    Marks sum = more.rank > before.rank ? more : before;
+    if (more.rank == before.rank) sum.counts |= more.counts;
+    sum.callers = before.callers | more.callers;
+    sum.looks = before.looks | more.looks;
+    if (sum == before || shared.compare_exchange_weak(before, sum, std::memory_order_relaxed))
+      return;
+  }
+}
+
+bool is_busy(Marks marks) {
+  const int counts = std::popcount<unsigned>(marks.counts);
+  const bool is_everyday =
+      marks.rank + kPolicy.everyday_ports.size() >= kTopRank && marks.rank < kTopRank;
+  return std::popcount(marks.callers) >= kPolicy.callers_of_busy_host &&
+         ((std::popcount(marks.looks) >= kPolicy.callers_of_busy_host && counts > 1) ||
+          (is_everyday && counts > 2));
 }
 
 }  // namespace
@@ -44,11 +78,7 @@ void BusyHosts::count(const tensor::Run& run, std::span<const tensor::Labels> la
         of_caller = hash(caller);
       }
       if (is_good || flows <= 0) continue;
-      const uint64_t look =
-          flows > kPolicy.most_flows_per_cell
-              ? of_caller
-              : mix(labels[kPort][cell[kPort]].low) + static_cast<uint64_t>(flows);
-      const uint16_t bits = 1 << of_caller % 8 | 256 << look % 8;
+      const Marks bits = marks_of(of_caller, labels[kPort][cell[kPort]], flows);
       const tensor::Index host = cell[kDst];
       const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
       mark(callers_[shared_ + host], bits);
@@ -66,7 +96,7 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
   sources_.update(labels[kSrc]);
   const size_t shared =
       sources_.has_any()
-          ? std::bit_floor(std::min(stored, terms.bytes_of_one_use() / 2) + (1 << 17))
+          ? std::bit_floor(std::min(stored, terms.bytes_of_one_use() / sizeof(Marks)) + (1 << 17))
           : 0;
   counted_ += changes.pieces();
   const std::map<Key, int64_t> bins = store.nonzeros_by_time();
@@ -96,9 +126,11 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
 }
 
 bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
-  const uint16_t marks = callers_[shared_ + destination] & callers_[spot_of(destination, circle)];
-  return std::min(std::popcount(marks % 256U), std::popcount(marks / 256U)) >=
-         kPolicy.callers_of_busy_host;
+  Marks marks = callers_[shared_ + destination];
+  const Marks of_circle = callers_[spot_of(destination, circle)];
+  marks.callers &= of_circle.callers;
+  marks.looks &= of_circle.looks;
+  return is_busy(marks) && is_busy(of_circle);
 }
 
 }  // namespace tidecp::findings

@@ -37,13 +37,13 @@ std::vector<Key> Census::sources_to_recount(const tensor::Cells& changes) const 
   return sources;
 }
 
-// Returns those that then need no recount. A large source has no clues to renew.
+// Returns those that then need no recount.
 std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tensor::Cells& changes) {
   std::map<Key, std::vector<Endpoint>> changed;
   const tensor::Entries entries = changes.entries();
   for (size_t i = 0; i < entries.size(); ++i) {
     const auto it = tracks_.values.find(entries.keys[kSrc][i]);
-    if (it != tracks_.values.end() && it->second.is_large)
+    if (it != tracks_.values.end() && it->second.size != Tracks::Size::kSmall)
       changed[it->first].push_back({entries.keys[kDst][i], entries.keys[flows::kPort][i]});
   }
   std::set<Key> amended;
@@ -56,9 +56,26 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
     make_distinct(hosts);
     callers_.forget(source, hosts);
     std::vector by_slot(thread_count(), CallerCounter::Intake(callers_, reader, true));
-    reader.read_destinations(hosts, source,
-                             [&](int slot, const Fibre& it) { by_slot[slot].add(it); });
+    std::vector<Tracks> renewed(thread_count());
+    reader.read_destinations(hosts, source, [&](int slot, const Fibre& it) {
+      by_slot[slot].add(it);
+      renewed[slot].all.push_back(track_of(it, reader.labels, busy_));
+    });
     for (CallerCounter::Intake& it : by_slot) it.finish();
+    Tracks& tracks = tracks_.values.at(source);
+    std::erase_if(tracks.all, [&](const Track& it) {
+      return std::ranges::binary_search(hosts, it.destination);
+    });
+    std::map<Key, uint64_t> ports;
+    for (const Tracks& some : renewed) {
+      for (const Track& it : some.all) ++ports[it.destination];
+    }
+    for (Tracks& some : renewed) {
+      std::erase_if(some.all, [&](const Track& it) {
+        return ports[it.destination] > kPolicy.most_fibres_of_address;
+      });
+      tracks.add(some);
+    }
   }
   return amended;
 }
@@ -124,7 +141,7 @@ void Census::count(const FibreReader& reader, size_t tile, const tensor::LabelSe
       const Key key = reader.labels[kSrc][*source];
       if (const double share = share_of(key, piece.range); share < 1) {
         finds.tracks.values[key].add(finder.take_tracks(share));
-      } else if (Clues own = finder.take_clues();
+      } else if (Clues own = finder.take_clues(key);
                  !own.empty() && own.bytes() <= finds.room_for_clues) {
         finds.room_for_clues -= own.bytes();
         finds.clues[key] = std::move(own);

@@ -23,6 +23,7 @@ class Census {
   void adopt(BusyHosts busy) { adopted_ = std::move(busy); }
 
   CallerCounter& callers() { return callers_; }
+  const BusyHosts& busy() const { return busy_; }
 
   // These are collective, and only the root's results mean anything.
   Scans scans(Team& team, const FibreReader& reader);

@@ -1,5 +1,7 @@
 #include "findings/clues.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <bit>
 
 #include "findings/moving.h"
@@ -21,9 +23,22 @@ size_t Clues::bytes() const {
 }
 
 void Tracks::add(const Tracks& other) {
-  std::ranges::copy(other.all, std::back_inserter(all));
-  is_large |= other.is_large || all.size() > kPolicy.fibres_of_small_source;
-  if (is_large) all = std::vector<Track>();
+  size = std::max(size, other.size);
+  if (size != Size::kVast) std::ranges::copy(other.all, std::back_inserter(all));
+  if (size == Size::kSmall && all.size() <= kPolicy.fibres_of_small_source) return;
+  std::erase_if(all, std::not_fn(may_be_address));
+  size = std::max(size, all.size() > kPolicy.fibres_of_small_source ? Size::kVast : Size::kLarge);
+  if (size == Size::kVast) all.clear();
+  all.shrink_to_fit();
+}
+
+Track track_of(const Fibre& fibre, std::span<const tensor::Labels> labels, const BusyHosts& busy) {
+  const Key host = labels[kDst][fibre.dst];
+  const Beats beats = beats_of(fibre, labels[flows::kHour]);
+  return {host,
+          labels[kPort][fibre.port],
+          busy.contains(fibre.dst, circle_of(labels[kSrc][fibre.src], host)),
+          {beats.begin(), beats.end()}};
 }
 
 Clues clues_of(Key source, const Tracks& tracks, const Terms& terms) {
@@ -36,13 +51,29 @@ Clues clues_of(Key source, const Tracks& tracks, const Terms& terms) {
   }
   const std::vector<Track>& all = has_scopes ? doubtful : tracks.all;
   return {moving_candidates(source, all, terms.bin_seconds),
-          shares_of(source, all, terms.retained_bins)};
+          tracks.size == Tracks::Size::kSmall ? shares_of(source, all, terms) : Shares()};
 }
 
 void ClueFinder::add(const Fibre& fibre) {
-  if (fibres_.size() > kPolicy.fibres_of_small_source) return;
+  if (kept_.size == Tracks::Size::kVast) return;
   fibres_.push_back(fibre);
   cells_.insert(cells_.end(), fibre.cells.begin(), fibre.cells.end());
+  if (fibres_.size() > kPolicy.fibres_of_small_source) keep_addresses();
+}
+
+// An address has only a few fibres, so the victim of a port scan is none.
+void ClueFinder::keep_addresses() {
+  link_cells();
+  absl::flat_hash_set<tensor::Index> victims;
+  for (size_t i = kPolicy.most_fibres_of_address; i < fibres_.size(); ++i) {
+    if (fibres_[i].dst == fibres_[i - kPolicy.most_fibres_of_address].dst)
+      victims.insert(fibres_[i].dst);
+  }
+  Tracks more =
+      tracks([&](const Fibre& it) { return is_address(it) && !victims.contains(it.dst); });
+  more.size = Tracks::Size::kLarge;
+  kept_.add(more);
+  clear();
 }
 
 // The cells have moved since their fibres were added.
@@ -112,23 +143,17 @@ bool ClueFinder::may_share_a_network() {
 Tracks ClueFinder::tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const {
   Tracks tracks;
   for (const Fibre& fibre : fibres_) {
-    if (!is_wanted(fibre)) continue;
-    const Key host = labels_[kDst][fibre.dst];
-    const Beats beats = beats_of(fibre, labels_[flows::kHour]);
-    tracks.all.push_back({host,
-                          labels_[kPort][fibre.port],
-                          busy_.contains(fibre.dst, circle_of(labels_[kSrc][fibre.src], host)),
-                          {beats.begin(), beats.end()}});
+    if (is_wanted(fibre)) tracks.all.push_back(track_of(fibre, labels_, busy_));
   }
   return tracks;
 }
 
-Clues ClueFinder::take_clues() {
+Clues ClueFinder::take_clues(Key source) {
+  if (kept_.size != Tracks::Size::kSmall) return clues_of(source, take_tracks(1), terms_);
   Clues clues;
-  if (fibres_.size() > 1 && fibres_.size() <= kPolicy.fibres_of_small_source) {
+  if (fibres_.size() > 1) {
     link_cells();
     for (const Fibre& fibre : fibres_) hosts_.push_back(labels_[kDst][fibre.dst]);
-    const Key source = labels_[kSrc][fibres_.front().src];
     const bool may_share = may_share_a_host() || may_share_a_network() || may_span_sites() ||
                            terms_.known_good.has_scopes(source);
     if (may_share || may_move()) {
@@ -145,9 +170,13 @@ Clues ClueFinder::take_clues() {
 Tracks ClueFinder::take_tracks(double share) {
   const double most = std::min<double>(kPolicy.fibres_of_small_source,
                                        2 * share * kPolicy.fibres_of_small_source + 64);
+  if (kept_.size != Tracks::Size::kSmall || fibres_.size() > most) {
+    keep_addresses();
+    if (kept_.all.size() > most) kept_.add({.size = Tracks::Size::kVast});
+    return std::exchange(kept_, {});
+  }
   link_cells();
-  Tracks taken = fibres_.size() > most ? Tracks{.is_large = true}
-                                       : tracks([](const Fibre& /*fibre*/) { return true; });
+  Tracks taken = tracks([](const Fibre& /*fibre*/) { return true; });
   clear();
   return taken;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a small source shows of attacks that cannot be judged from its own cells: moving beacons
+// What a source shows of attacks that cannot be judged from its own cells: moving beacons
 // depend on who else calls their addresses, and distributed scans on other sources.
 
 #include "findings/busy_hosts.h"
@@ -19,11 +19,16 @@ struct Clues {
 
 // The fibres of a source that lie in some of its tiles. Those of different tiles add up.
 struct Tracks {
+  // A large source keeps only those that may be part of a moving beacon, and a vast one none.
+  enum class Size : uint8_t { kSmall, kLarge, kVast };
+
   std::vector<Track> all;
-  bool is_large = false;  // The source has too many to give clues, and so none is kept.
+  Size size = Size::kSmall;
 
   void add(const Tracks& other);
 };
+
+Track track_of(const Fibre& fibre, std::span<const tensor::Labels> labels, const BusyHosts& busy);
 
 Clues clues_of(Key source, const Tracks& tracks, const Terms& terms);
 
@@ -38,7 +43,7 @@ class ClueFinder {
 
   // Each of these ends a source. The first is for one that lies wholly in the tile, and costs
   // little if it has no clues. The second is for one of whose positions the tile has this share.
-  Clues take_clues();
+  Clues take_clues(Key source);
   Tracks take_tracks(double share);
 
  private:
@@ -49,13 +54,15 @@ class ClueFinder {
   Tracks tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const;
   bool is_address(const Fibre& fibre) const;
   void link_cells();
+  void keep_addresses();
   void clear();
 
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
   const Terms& terms_;
 
-  std::vector<Fibre> fibres_;  // At most one more than a small source has.
+  Tracks kept_;                // Of a source that is not small.
+  std::vector<Fibre> fibres_;  // The others. At most one more than a small source has.
   std::vector<Fibre::Cell> cells_;
   std::vector<Key> hosts_;         // The destinations of those fibres.
   std::vector<uint16_t> by_port_;  // Counters that are all zero between calls.

@@ -73,6 +73,7 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   }
   next.id = before.id;
   next.born = before.born;
+  next.standing.is_provisional &= before.standing.is_provisional;
   if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good.hosts()))
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
   if (!is_full) next.components = before.components;

@@ -25,6 +25,10 @@ void Targets::Sweep::add_site(Key source, uint64_t site) {
   is_anywhere |= site_of(source) == site;
 }
 
+bool Targets::Sweep::has_site(uint64_t site) const {
+  return site == 0 ? is_anywhere : networks.contains(whole_site(site));
+}
+
 bool Targets::has_fibre_to(Key host, double flows) const {
   const auto found = destinations.find(host);
   return found != destinations.end() && flows <= found->second;
@@ -34,9 +38,7 @@ bool Targets::has_probe(Key host, Key port) const {
   const auto found = ports.find(port);
   if (found == ports.end()) return false;
   const Sweep& sweep = found->second;
-  const uint64_t site = site_of(host);
-  return (site == 0 ? sweep.is_anywhere : sweep.networks.contains(whole_site(site))) ||
-         sweep.networks.contains(network_of(host));
+  return sweep.has_site(site_of(host)) || sweep.networks.contains(network_of(host));
 }
 
 void Targets::add(const Targets& other) {
@@ -60,6 +62,7 @@ void Fan::add(const Fan& other) {
     own.passes.add(spread.passes);
     own.busy += spread.busy;
     own.flows += spread.flows;
+    own.least_hash = std::min(own.least_hash, spread.least_hash);
   }
 }
 

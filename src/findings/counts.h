@@ -24,6 +24,7 @@ struct Targets {
 
     // Takes in all hosts that the source reaches at a site, or with 0 at none.
     void add_site(Key source, uint64_t site);
+    bool has_site(uint64_t site) const;
   };
 
   static constexpr double kAnyFlows = std::numeric_limits<double>::infinity();
@@ -47,6 +48,7 @@ struct Fan {
     uint64_t busy = 0;  // Those that many others call.
     double flows = 0;
     Passes passes;
+    uint64_t least_hash = UINT64_MAX;  // Of the hosts. Nearly the same ones are likely to share it.
   };
 
   uint64_t width = 0;  // Distinct labels.

@@ -1,5 +1,6 @@
 #include "findings/deep_survey.h"
 
+#include "findings/held.h"
 #include "findings/sweeps.h"
 
 namespace tidecp::findings {
@@ -53,12 +54,15 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
   DeltaTeam for_scans(team, messages_[0]);
   DeltaTeam for_shares(team, messages_[1]);
   DeltaTeam for_beacons(team, messages_[2]);
+  DeltaTeam for_held(team, messages_[3]);
   Scans scans = census_.scans(for_scans, reader);
   scans.add(census_.distributed_scans(for_shares, terms));
+  ByHost<Tracks> moving = census_.moving(kPolicy.most_tracks_of_all / team.size());
+  moving.add(held_addresses(for_held, reader, census_.busy(), book));
+  hold_scans(for_held, {reader, census_.busy()}, book, {}, scans);
   BeaconSurvey::Result judged =
       beacons_.judge(for_beacons, reader, census_.callers(),
-                     {census_.callers().suspects(), listed_hosts(book, true),
-                      census_.moving(kPolicy.most_tracks_of_all / team.size())});
+                     {census_.callers().suspects(), listed_hosts(book, true), std::move(moving)});
   scans.add({.crowded_out = std::move(judged.crowded_out)});
 
   Surveyed surveyed{.findings = std::move(scans.found),

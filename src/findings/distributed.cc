@@ -18,23 +18,18 @@ using Group = std::vector<const Track*>;
 std::optional<Share> share_among(Key source, const Group& probes, double least,
                                  Key Track::* label) {
   if (probes.size() < least) return std::nullopt;
-  Share share{source, probes.size()};
   Passes passes;
+  double flows = 0;
   for (const Track* track : probes) {
     passes.add_target(track->beats);
-    share.flows += track->flows();
+    flows += track->flows();
   }
-  share.is_repeated = !passes.is_single(kPolicy.scattered_fresh_share);
-  if (!passes.is_scanlike(kPolicy.scattered_fresh_share) ||
-      (share.is_repeated && share.flows >= kPolicy.polls_in_bin * passes.total().tried)) {
+  if (passes.is_single(kPolicy.scattered_fresh_share)) return Share::of(source, probes, label);
+  const bool has_passes = passes.is_scanlike(kPolicy.scattered_fresh_share);
+  if (!(has_passes || passes.is_even()) || flows >= kPolicy.polls_in_bin * passes.total().tried)
     return std::nullopt;
-  }
-  std::map<uint64_t, std::vector<Key>> fresh;
-  for (const Track* track : probes) fresh[track->beats.front().bin].push_back(track->*label);
-  for (const uint64_t bin : std::views::keys(passes.by_bin)) {
-    std::ranges::sort(fresh[bin]);
-    share.bins.emplace_back(bin, KeySet::of(fresh[bin]));
-  }
+  Share share = Share::of(source, probes, label);
+  share.habit = has_passes ? Share::Habit::kRepeated : Share::Habit::kIrregular;
   return share;
 }
 
@@ -55,9 +50,11 @@ std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_o
   return groups;
 }
 
-Group probes_among(Group tracks, uint64_t retained_bins) {
-  std::erase_if(tracks,
-                [&](const Track* it) { return !is_probe(it->beats, it->port, retained_bins); });
+Group probes_among(Group tracks, const Terms& terms) {
+  std::erase_if(tracks, [&](const Track* it) {
+    return !is_probe(it->beats, it->port, terms.retained_bins) ||
+           is_polled(it->beats, it->port, terms.retained_bins, terms.bin_seconds);
+  });
   return tracks;
 }
 
@@ -78,18 +75,18 @@ void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares
   }
 }
 
-void add_site(Key source, const Group& tracks, uint64_t retained_bins, Shares& shares) {
+void add_site(Key source, const Group& tracks, const Terms& terms, Shares& shares) {
   const double of_victim = kPolicy.victim_share * tracks.size();
   const double least = std::max<double>(kPolicy.ports_of_share, of_victim);
   for (const auto& [host, all] : large_groups(tracks, least, &Track::destination)) {
-    const Group own = probes_among(all, retained_bins);
+    const Group own = probes_among(all, terms);
     if (std::optional<Share> share = share_among(source, own, least, &Track::port))
       shares[{Kind::kDistributedScan, host}] = *std::move(share);
   }
   const uint64_t hosts =
       std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
   for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
-    add_networks(source, probes_among(all, retained_bins), all.size(), shares);
+    add_networks(source, probes_among(all, terms), all.size(), shares);
 }
 
 // The sources that have a share in a target.
@@ -130,6 +127,13 @@ std::vector<Subject> choose(const Sums<Subject, Crew>& crews, std::vector<Subjec
   return chosen;
 }
 
+// The first clients of a pool also seem to divide it, though some of them already meet.
+bool may_be_clients(const Subject& target, const Probes& probes) {
+  return probes.fibres > kPolicy.overlap_of_plain_scan * probes.labels.size() &&
+         (kPolicy.is_everyday(target.port) ||
+          probes.flows > kPolicy.flows_of_trickle * probes.fibres);
+}
+
 Finding describe(const Subject& target, const Probes& probes) {
   const std::vector<Key> fixed{target.is_network() ? Key{0, target.port.low} : target.host};
   const std::vector<Key>& hosts = target.is_network() ? probes.labels : fixed;
@@ -146,6 +150,7 @@ Finding describe(const Subject& target, const Probes& probes) {
                   .detail = {.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)},
                   .target = target,
                   .scanners = KeySet::of(probes.sources)};
+  finding.standing.is_provisional = may_be_clients(target, probes);
   if (!probes.shares.empty()) finding.parts = wire::encode(probes.shares);
   const auto bins = std::views::keys(probes.fibres_by_bin);
   set_hours(finding, {bins.begin(), bins.end()});
@@ -160,11 +165,39 @@ Finding describe(const Subject& target, const Probes& probes) {
 
 }  // namespace
 
-Shares shares_of(Key source, std::span<const Track> tracks, uint64_t retained_bins) {
+Share Share::of(Key source, std::span<const Track* const> probes, Key Track::* label) {
+  Share share{source, probes.size()};
+  std::map<uint64_t, std::vector<Key>> fresh;
+  for (const Track* track : probes) {
+    share.flows += track->flows();
+    for (const Beat& beat : track->beats) fresh.try_emplace(beat.bin);
+    fresh[track->beats.front().bin].push_back(track->*label);
+  }
+  for (auto& [bin, labels] : fresh) {
+    std::ranges::sort(labels);
+    share.bins.emplace_back(bin, KeySet::of(labels));
+  }
+  return share;
+}
+
+void Share::add(const Share& other) {
+  source = other.source;
+  fibres += other.fibres;
+  flows += other.flows;
+  std::map<uint64_t, KeySet> both(bins.begin(), bins.end());
+  for (const auto& [bin, labels] : other.bins) {
+    std::vector<KeyRange> ranges = both[bin].ranges();
+    std::ranges::copy(labels.ranges(), std::back_inserter(ranges));
+    both[bin] = KeySet::of(Networks::of(std::move(ranges)).ranges(), SIZE_MAX);
+  }
+  bins.assign(both.begin(), both.end());
+}
+
+Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms) {
   std::map<uint64_t, Group> by_site;
   for (const Track& track : tracks) by_site[site_of(source, track.destination)].push_back(&track);
   Shares shares;
-  for (const Group& own : std::views::values(by_site)) add_site(source, own, retained_bins, shares);
+  for (const Group& own : std::views::values(by_site)) add_site(source, own, terms, shares);
   return shares;
 }
 
@@ -188,11 +221,23 @@ Scans distributed_scans(Team& team, std::span<const Shares* const> shares) {
   return scans;
 }
 
+std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares) {
+  const Probes probes = Probes::of(shares);
+  if (probes.sources.size() < kPolicy.distributed_sources || !is_wide(target, probes))
+    return std::nullopt;
+  return describe(target, probes);
+}
+
 std::optional<Finding> scan_without(const Finding& scan, const Networks& sources) {
   const auto shares = wire::decode<std::vector<Share>>(scan.parts);
   std::vector<const Share*> others;
   for (const Share& it : shares) {
     if (!sources.contains(it.source)) others.push_back(&it);
+  }
+  if (scan.standing.matched_bin) {
+    std::optional<Finding> rest = scan_if_wide(scan.target, others);
+    if (rest) rest->standing = scan.standing;
+    return rest;
   }
   const std::optional<Probes> rest = Squads::of(scan.target, others).scan_of(scan.target);
   return rest ? std::optional(describe(scan.target, *rest)) : std::nullopt;

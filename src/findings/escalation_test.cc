@@ -27,11 +27,17 @@ struct Scatter {
   uint32_t hosts = 1100;
   uint64_t port = 445;
   uint64_t hours = 1;
+  double flows = 1;
+  uint64_t retry_hours = 0;  // It tries each host again after so long, or with 0 never.
+  uint32_t first_source = 0;
 
   void add_to(Traffic& traffic, uint64_t first) const {
     for (uint32_t i = 0; i < sources * hosts; ++i) {
-      traffic.add({kAttacker.high, kAttacker.low + i / hosts}, ipv4(mix(list << 16 | i % hosts)),
-                  port, first + mix(first << 16 | i) % hours);
+      const Key source{kAttacker.high, kAttacker.low + first_source + i / hosts};
+      const Key host = ipv4(mix(list << 16 | i % hosts));
+      const uint64_t hour = first + mix(first << 16 | i) % hours;
+      traffic.add(source, host, port, hour, flows);
+      if (retry_hours > 0) traffic.add(source, host, port, hour + retry_hours, flows);
     }
   }
 };
@@ -76,6 +82,53 @@ TEST(Escalation, AScatteredScanStaysWhateverScansFollow) {
       next.add_to(traffic, hour);
       ASSERT_TRUE(lists(traffic, Kind::kHostScan, kAttacker))
           << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+// Each survey begins anew, so the rules alone must list it.
+TEST(Escalation, AScatteredScanIsListedAtAnyPaceOnAnyPortsAndInAnyCompany) {
+  constexpr std::array<uint64_t, 8> kPorts{21, 23, 53, 80, 123, 443, 3389, 8080};
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const Scatter first{.hosts = 240,
+                        .hours = std::array{1U, 6U, 40U}[random() % 3],
+                        .flows = 1.0 + random() % 3,
+                        .retry_hours = random() % 3};
+    Traffic traffic;
+    first.add_to(traffic, 0);
+    for (uint32_t step = 1; step <= 4; ++step) {
+      const bool are_others = random() % 2 == 0;
+      for (uint32_t i = 1, count = 1 + random() % 10; i <= count; ++i) {
+        Scatter next = first;
+        next.port = random() % 2 == 0 ? kPorts[random() % kPorts.size()] : 1000 + random() % 9000;
+        next.first_source = are_others ? 16 * step + i : 0;
+        if (are_others && !kPolicy.is_everyday({0, next.port})) next.flows = 1.0 + next.port % 3;
+        next.add_to(traffic, 50UL * (16 * step + i));
+      }
+      ASSERT_TRUE(lists(traffic, Kind::kHostScan, kAttacker))
+          << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+TEST(Escalation, ADistributedScanIsListedThoughItsSharesAreDrawnAnew) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    std::mt19937_64 random(seed);
+    const bool are_hosts = seed % 2 == 0;
+    const uint64_t sources = 10 + random() % 6;
+    const uint64_t hours = 1 + seed % 3;
+    std::vector<uint32_t> targets(200 + random() % 400);
+    std::iota(targets.begin(), targets.end(), 1);
+    Traffic traffic;
+    for (uint64_t pass = 0; pass < 16; ++pass) {
+      std::ranges::shuffle(targets, random);
+      for (uint32_t i = 0; i < targets.size(); ++i) {
+        traffic.add(ipv4(1 + i % sources), are_hosts ? ipv4(0x0a000000 + targets[i]) : kVictim,
+                    are_hosts ? 22 : targets[i], hours * pass + hours * i / targets.size());
+      }
+      ASSERT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)))
+          << "seed " << seed << ", pass " << pass;
     }
   }
 }
@@ -165,18 +218,26 @@ TEST(Hiding, AScanThatLosesSomeSourcesEndsAsKnownGood) {
             Cause::kKnownGood);
 }
 
-// A known issue: see journal/bugs/small_scans_go_unlisted.md.
-TEST(Escalation, DISABLED_AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
+TEST(Escalation, AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
   Traffic traffic;
   for (uint32_t hour = 0; hour < 24; ++hour)
     traffic.add(kAttacker, ipv4(mix(hour / 2)), 443, hour, 12);
   ASSERT_TRUE(lists(traffic, Kind::kBeacon, kAttacker));
-  traffic.add_port_scan(kVictim, 1, 10'000, 23);
-  EXPECT_TRUE(lists(traffic, Kind::kBeacon, kAttacker));
+  for (uint64_t hour = 23; hour > 18; --hour) {
+    traffic.add_port_scan(kVictim, 1, 10'000, hour);
+    EXPECT_TRUE(lists(traffic, Kind::kBeacon, kAttacker)) << hour;
+  }
 }
 
-// A known issue: see journal/bugs/scattered_scan_on_two_ports_is_missed.md.
-TEST(Escalation, DISABLED_AScatteredScanStaysWhenItTakesDozensOfPorts) {
+// A known issue: see journal/bugs/small_scans_go_unlisted.md.
+TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesAreLarge) {
+  Traffic traffic;
+  divide(traffic, true, 1, 0);
+  for (uint32_t i = 0; i < 16 * 9000; ++i) traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 443, 0, 3);
+  EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
+}
+
+TEST(Escalation, AScatteredScanStaysWhenItTakesDozensOfPorts) {
   Traffic traffic;
   for (uint64_t port = 1; port <= 24; ++port) Scatter{.port = port}.add_to(traffic, port);
   EXPECT_TRUE(lists(traffic, Kind::kHostScan, kAttacker));
@@ -209,6 +270,21 @@ TEST(Escalation, ABeaconStaysThroughEveryChangeOfItsPace) {
       }
     }
     EXPECT_TRUE(was_listed) << seed;
+  }
+}
+
+TEST(Escalation, ALightBeaconStaysThroughShortPaces) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    Traffic traffic;
+    for (uint64_t pace = 0, hour = 0; pace < 4; ++pace) {
+      const double flows = std::array{1, 4, 12}[(seed + pace * (1 + seed % 2)) % 3];
+      for (const uint64_t end = pace == 0 ? 12 : hour + 3 + random() % 4; hour < end; ++hour) {
+        traffic.add(kVictim, kAttacker, 443, hour, flows);
+        ASSERT_TRUE(hour < 11 || lists(traffic, Kind::kBeacon, kVictim))
+            << "seed " << seed << ", hour " << hour;
+      }
+    }
   }
 }
 

@@ -91,6 +91,15 @@ struct Detail {
   bool operator==(const Detail&) const = default;
 };
 
+// What keeps a scan listed once it no longer meets its rule. See held.h.
+struct Standing {
+  bool is_provisional =
+      false;  // Whenever it met the rule, it might have been the start of ordinary use.
+  std::optional<uint64_t> matched_bin;  // If it is held: its newest bin when it last met the rule.
+
+  bool operator==(const Standing&) const = default;
+};
+
 // A scan or a beacon, and what was counted to find it. It is stored and sent as a Packed.
 struct Finding {
   uint64_t id = 0;   // Zero until the book has listed it.
@@ -123,6 +132,8 @@ struct Finding {
   // What each source of a distributed scan did, or each address of a moving beacon got. It is empty
   // if there was no room, and in the findings of 0.6.0, which does not read it.
   Bytes parts;
+
+  Standing standing;  // Nor does it read this.
 
   Subject subject() const {
     if (kind == Kind::kDistributedScan) return target;

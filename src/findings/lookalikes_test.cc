@@ -61,6 +61,33 @@ TEST(Lookalikes, LightClientsOfAServiceKeepNoPaceByChance) {
   EXPECT_LE(callers, 5);
 }
 
+TEST(Lookalikes, AUsersVisitsDoNotHideALightBeaconToAPopularServer) {
+  for (const double visit : {5, 20}) {
+    std::mt19937_64 random(1);
+    Traffic traffic;
+    for (uint32_t server = kBlock; server < kBlock + 40; ++server) {
+      for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(i)), ipv4(server), 443, i % 96, 9);
+      for (uint64_t hour = 0; hour < 96; ++hour)
+        traffic.add(ipv4(~server), ipv4(server), 443, hour,
+                    4 + random() % 5 + (hour % 12 == 5 ? visit : 0));
+    }
+    EXPECT_GE(traffic.survey().size(), visit > 5 ? 36 : 32) << visit;
+  }
+}
+
+TEST(Lookalikes, PollersOfTheirOwnDevicesAreNoDistributedScan) {
+  for (const auto [port, hours, flows] :
+       {std::array<uint32_t, 3>{161, 24, 2}, {161, 4, 1}, {502, 24, 2}, {443, 24, 3}}) {
+    Traffic traffic;
+    for (uint32_t i = 0; i < 200 * hours; ++i) {
+      const uint32_t poller = i % 200 / 20;
+      if (mix(i) % 30 != 0)
+        traffic.add(ipv4(poller), ipv4(kBlock + 256 * poller + i % 20), port, i / 200, flows);
+    }
+    EXPECT_EQ(std::ranges::count(kinds_of(traffic.survey()), Kind::kDistributedScan), 0) << port;
+  }
+}
+
 TEST(Lookalikes, AKnownGoodScannerMakesNoHostBusy) {
   Traffic traffic;
   for (uint32_t i = 0; i < 200; ++i) {

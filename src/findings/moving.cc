@@ -11,12 +11,19 @@ namespace {
 
 using Group = std::vector<const Track*>;
 
+// Other callers will rule some candidates out, so a worker sends more than the root considers.
+constexpr size_t kMostSent = 2 * kPolicy.most_candidate_addresses;
+
+bool is_plain_timer(const Track& track, uint64_t bin_seconds) {
+  const std::optional<Timer> own = timer_of(track.beats, bin_seconds);
+  return own && own->bits >= static_cast<double>(track.beats.size());
+}
+
 // A fibre that is plainly a timer by itself is a beacon of its own.
 bool is_candidate(const Track& track, uint64_t bin_seconds) {
-  if (track.is_busy || !may_be_moving(track.beats.size(), track.flows())) return false;
-  if (track.beats.size() < kPolicy.bins_of_own_timer) return true;
-  const std::optional<Timer> own = timer_of(track.beats, bin_seconds);
-  return !own || own->bits < static_cast<double>(track.beats.size());
+  return may_be_address(track) &&
+         (track.is_listed || track.beats.size() < kPolicy.bins_of_own_timer ||
+          !is_plain_timer(track, bin_seconds));
 }
 
 // The candidates with the most flows on each port, at each site.
@@ -140,6 +147,12 @@ std::optional<MovingTimer> timer_among(const Group& group, uint64_t bin_seconds)
   // A few large transfers at odd times are no timer, however alike they are.
   const uint64_t span = (sum.back().bin - sum.front().bin) / bin_seconds + 1;
   if (2 * sum.size() <= span && sum.size() < 2 * group.size()) return std::nullopt;
+  // Young timers that run side by side must not be joined, since they would stay so.
+  const auto stands_alone = [&](const Track* it) {
+    return !it->is_listed && it->beats.size() >= kPolicy.steady_share * sum.size() &&
+           is_plain_timer(*it, bin_seconds);
+  };
+  if (std::ranges::all_of(group, stands_alone)) return std::nullopt;
   MovingTimer moving{{}, group.front()->port, *timer};
   for (const Track* track : group)
     moving.addresses.push_back(
@@ -152,12 +165,19 @@ std::optional<MovingTimer> timer_among(const Group& group, uint64_t bin_seconds)
 
 }  // namespace
 
-// Other callers will rule some of them out, so there may be more than a timer can have.
+std::vector<Track> likeliest_addresses(Key source, std::span<const Track> tracks,
+                                       uint64_t bin_seconds) {
+  std::vector<Track> likeliest;
+  for (const Group& group : groups_of(source, tracks, bin_seconds, kMostSent)) {
+    for (const Track* track : group) likeliest.push_back(*track);
+  }
+  return likeliest;
+}
+
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds) {
   std::vector<Track> candidates;
-  for (const Group& group :
-       groups_of(source, tracks, bin_seconds, 2 * kPolicy.most_candidate_addresses)) {
+  for (const Group& group : groups_of(source, tracks, bin_seconds, kMostSent)) {
     const auto [part, bits] = steadiest_part(group, bin_seconds);
     if (bits < kPolicy.moving_bits / 2 && !timer_among(part, bin_seconds)) continue;
     for (const Track* track : group) candidates.push_back(*track);

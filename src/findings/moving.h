@@ -19,7 +19,15 @@ constexpr bool may_be_moving(size_t bins, double flows) {
   return bins >= kPolicy.bins_of_address || flows >= kPolicy.flows_of_address;
 }
 
-// The tracks that are worth judging once it is known who else calls their destinations.
+inline bool may_be_address(const Track& track) {
+  return !track.is_busy && may_be_moving(track.beats.size(), track.flows());
+}
+
+// The tracks that could be part of one, a bounded number on each port.
+std::vector<Track> likeliest_addresses(Key source, std::span<const Track> tracks,
+                                       uint64_t bin_seconds);
+
+// Those of them that are worth judging once it is known who else calls their destinations.
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds);
 

@@ -60,12 +60,16 @@ double median_of(std::span<const Beat> beats) {
   return median;
 }
 
+double tolerance_of(double level, bool is_unbroken) {
+  return kPolicy.steady_tolerance * level + (level >= 4 || is_unbroken ? 1 : 0);
+}
+
 // Nothing if the counts keep no pace, with however few flows.
 std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
   Caller caller{.first_bin = beats.front().bin, .last_bin = beats.back().bin};
   for (const Beat& beat : beats) caller.flows += beat.flows;
   const double level = median_of(beats);
-  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 || is_unbroken ? 1 : 0);
+  const double tolerance = tolerance_of(level, is_unbroken);
   // The last bin may still be filling.
   const size_t judged = beats.size() - (beats.back().flows < level - tolerance ? 1 : 0);
   double distance = 0;
@@ -91,11 +95,43 @@ std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
   return Timer{caller, std::max(bits, 0.0)};
 }
 
-// A light client's few flows are near their median in most bins by chance.
-bool is_lasting(const Caller& caller, size_t bins) {
-  return caller.steady_bins >= kPolicy.lasting_bins &&
-         (caller.level > kPolicy.flows_of_light_caller ||
-          caller.steady_bins >= kPolicy.light_steady_share * bins);
+// How likely a client with about this level is to have some flows in a bin, but fewer than these.
+double chance_below(double flows, double level) {
+  const double mean = level + 0.5;
+  double chance = 0;
+  double of_count = std::exp(-mean);
+  for (int count = 1; count < flows; ++count) {
+    of_count *= mean / count;
+    chance += of_count;
+  }
+  return chance;
+}
+
+// A light client's few flows are near their median in most bins by chance. But they stray a little
+// to both sides, while other calls of a timer's host only add to its counts.
+bool is_lasting(const Caller& caller, std::span<const Beat> beats, bool is_unbroken) {
+  if (caller.steady_bins < kPolicy.lasting_bins) return false;
+  const double level = caller.level;
+  if (level > kPolicy.flows_of_light_caller) return true;
+  const double of_visit = level + kPolicy.deviations_of_visit * std::sqrt(level);
+  double bins = 0;
+  double flows = 0;
+  double squares = 0;
+  for (const Beat& beat : beats) {
+    if (beat.flows > of_visit) continue;
+    ++bins;
+    flows += beat.flows;
+    squares += beat.flows * beat.flows;
+  }
+  const double dispersion = squares / flows - flows / bins;
+  if (caller.steady_bins >= kPolicy.light_steady_share * bins ||
+      (level >= kPolicy.polls_in_bin && dispersion <= kPolicy.light_dispersion)) {
+    return true;
+  }
+  const double least = level - tolerance_of(level, is_unbroken);
+  const std::span whole = beats.subspan(1, beats.size() - 2);
+  return std::ranges::min(whole, {}, &Beat::flows).flows >= least &&
+         -std::log2(1 - chance_below(least, level)) * caller.steady_bins >= kPolicy.bits_of_floor;
 }
 
 std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin_seconds) {
@@ -108,7 +144,7 @@ std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin
     return std::nullopt;
   }
   timer->bits += gaps.bits;
-  if (is_lasting(timer->caller, beats.size()))
+  if (is_lasting(timer->caller, beats, is_unbroken))
     timer->bits = std::max(timer->bits, kPolicy.sure_bits);
   return timer;
 }
@@ -143,6 +179,10 @@ std::optional<Timer> timer_of_stretches(std::span<const Beat> beats, uint64_t bi
   if (beats.size() <= kPolicy.steady_bins) return std::nullopt;
   Timer all{{.first_bin = beats.front().bin, .last_bin = beats.back().bin}};
   size_t strays = 0;
+  // Once one stretch has proved a timer, those that are even but slight are no strays.
+  bool is_proven = false;
+  size_t rough = 0;
+  const double most_strays = (1 - kPolicy.steady_share) * beats.size();
   for (std::span rest = beats; !rest.empty();) {
     const std::span stretch = first_stretch(rest, bin_seconds, tolerance);
     rest = rest.subspan(stretch.size());
@@ -153,13 +193,27 @@ std::optional<Timer> timer_of_stretches(std::span<const Beat> beats, uint64_t bi
       all.caller.steady_bins += own->caller.steady_bins;
       all.caller.level = own->caller.level;
       all.caller.wobble = own->caller.wobble;
-    } else if (!rest.empty()) {  // The newest may be too young to judge.
-      strays += stretch.size();
-      if (strays > (1 - kPolicy.steady_share) * beats.size()) return std::nullopt;
+      is_proven |=
+          own->caller.flows >= kPolicy.steady_flows || stretch.size() >= kPolicy.unbroken_bins;
+      continue;
     }
+    // The newest may be too young to judge.
+    if (!rest.empty()) strays += stretch.size();
+    if (stretch.size() >= kPolicy.steady_bins) {
+      const std::optional<Timer> slight = pace_of(stretch, false);
+      if (!slight || !is_even(*slight)) rough += stretch.size();
+    } else if (!rest.empty()) {
+      rough += stretch.size();
+    }
+    if (std::min(strays, rough) > most_strays) return std::nullopt;
   }
+  const double if_proven = all.bits - kPolicy.bits_of_stray_bin * rough;
   all.bits -= kPolicy.bits_of_stray_bin * strays;
-  return all.bits >= kPolicy.changing_bits ? std::optional(all) : std::nullopt;
+  if (strays <= most_strays && all.bits >= kPolicy.changing_bits) return all;
+  all.bits = if_proven;
+  return is_proven && rough <= most_strays && all.bits >= kPolicy.bits_of_proven_timer
+             ? std::optional(all)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -210,6 +264,26 @@ bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins) {
   const std::optional<Timer> polls = pace_of(beats, false);
   return !polls || polls->caller.steady_bins < kPolicy.polled_bins_of(retained_bins) ||
          polls->caller.level < kPolicy.polls_in_bin;
+}
+
+bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins,
+               uint64_t bin_seconds) {
+  size_t rounds = 1;
+  double flows = 0;
+  for (size_t i = 1; i < beats.size(); ++i) {
+    if (beats[i].bin - beats[i - 1].bin > kPolicy.most_bins_between_polls * bin_seconds) continue;
+    ++rounds;
+    flows += beats[i].flows;
+  }
+  if (kPolicy.is_monitoring(port)) return rounds >= kPolicy.steady_bins;
+  return rounds >= kPolicy.polled_bins_of(retained_bins) &&
+         flows >= kPolicy.flows_of_poller * (rounds - 1);
+}
+
+bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
+                      uint64_t bin_seconds) {
+  return !is_polled(beats, port, retained_bins, bin_seconds) &&
+         (!kPolicy.is_monitoring(port) || is_probe(beats, port, retained_bins));
 }
 
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {

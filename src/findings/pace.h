@@ -48,4 +48,12 @@ inline bool is_light(const Fibre& fibre) {
 bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins);
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins);
 
+// Whether the calls go on from bin to bin as a monitor's do: for a few bins on a monitoring port,
+// and elsewhere for many, with several flows in each.
+bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins, uint64_t bin_seconds);
+
+// Whether the calls of a target that was scanned could be more of that scan, however heavy.
+bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
+                      uint64_t bin_seconds);
+
 }  // namespace tidecp::findings

@@ -117,7 +117,7 @@ void get_hours(wire::Reader& reader, Finding& finding) {
   finding.hours.erase(finding.hours.begin());
 }
 
-Bytes encode(const Finding& it) {
+Bytes encode(const Finding& it, bool with_parts = false) {
   const bool is_beacon = it.kind == Kind::kBeacon;
   const Detail& detail = it.detail;
   wire::Writer writer;
@@ -140,7 +140,9 @@ Bytes encode(const Finding& it) {
   writer.put(it.caller_scores);
   writer.put(it.weight);
   writer.put(it.seen_before);
-  return writer.take();
+  // 0.6.0 stops reading here.
+  if (it.standing != Standing() || with_parts) writer.put(it.standing);
+  return writer.take() + (with_parts ? it.parts : Bytes());
 }
 
 // Leaves the first of a list, and a few ranges that hold all of the mode's labels.
@@ -190,7 +192,7 @@ Packed Packed::of(const Finding& finding) {
                 finding.score, site_of(finding), Blob(encode(finding))};
   if (packed.summary.size() > kPolicy.most_summary_bytes)
     packed.whole = std::exchange(packed.summary, Blob(encode(summary_of(finding))));
-  if (!finding.parts.empty()) packed.whole = Blob(encode(finding) + finding.parts);
+  if (!finding.parts.empty()) packed.whole = Blob(encode(finding, true));
   return packed;
 }
 
@@ -219,6 +221,7 @@ Finding Packed::unpack() const {
   it.caller_scores = reader.get<std::vector<float>>();
   it.weight = reader.get<float>();
   it.seen_before = reader.get<std::optional<uint64_t>>();
+  if (!reader.rest().empty()) it.standing = reader.get<Standing>();
   it.parts = reader.rest();
   return it;
 }

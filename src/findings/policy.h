@@ -26,9 +26,12 @@ struct Policy {
   uint64_t hosts_in_network = 64;
   uint64_t scattered_hosts = 64;
   double scattered_source_share = 0.75;
-  size_t most_scattered_ports = 16;    // They make that share together. A gateway has many more.
+  // So many ports make that share together, where a gateway has many more. Those on which the
+  // source probes the same hosts evenly count as one.
+  size_t most_scattered_ports = 16;
   uint64_t hosts_of_further_port = 8;  // A port with fewer is not among them.
   double scattered_fresh_share = 0.8;  // See Passes.
+  double even_share = 0.9;             // Likewise.
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
   int callers_of_busy_host = 5;        // On one worker. They set bits of a byte by their hashes.
   double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
@@ -37,6 +40,8 @@ struct Policy {
   std::array<uint64_t, 8> monitoring_ports{161, 4949, 5666, 6556, 9100, 9182, 10050, 12489};
   size_t polled_bins = 12;  // A fibre there is no probe if it keeps its pace for so long
   double polls_in_bin = 4;  // with so many flows.
+  uint64_t most_bins_between_polls = 4;  // See is_polled().
+  double flows_of_poller = 1.5;
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
   // A browser also calls strangers on the web's ports, so a scan of those has higher bars.
   uint64_t web_hosts = 1024;
@@ -44,11 +49,13 @@ struct Policy {
   double web_busy_share = 0.25;
   double most_flows_per_web_cell = 2;
 
-  // A port with fewer new hosts in every bin, and more flows in a cell, counts only by itself.
+  // An uneven port with fewer new hosts in each bin, and more flows in a cell, counts only by
+  // itself.
   uint64_t hosts_of_burst = 16;
   double flows_of_trickle = 1.25;
 
-  // Only a source with at most so many fibres is tried for the next rule, and for moving beacons.
+  // Only a source with at most so many fibres is tried for the next rule. For moving beacons, only
+  // those count that may be part of one.
   size_t fibres_of_small_source = 8192;
 
   // A source's share in a distributed scan is some ports of one host, or hosts of one network.
@@ -64,10 +71,15 @@ struct Policy {
   uint64_t distributed_targets = 128;
   double overlap = 4;  // How often they may try a target on average.
   double everyday_overlap = 2;
-  uint64_t hosts_of_full_block = 240;  // No service has so many, so any overlap is allowed.
+  double overlap_of_plain_scan = 1.02;  // With no more it is never provisional.
+  uint64_t hosts_of_full_block = 240;   // No service has so many, so any overlap is allowed.
   // Or they have made a pass, with this share of the repeats that picks at random would make.
   double repeats_of_pass = 0.25;
-  double least_chance_repeats = 64;     // Fewer than these prove nothing.
+  double least_chance_repeats = 64;  // Fewer than these prove nothing.
+  // Sources that swap their shares try each target so often in the first three quarters of a pass,
+  // at most, and so often in all, at least. Picks at random would take 1.85 tries.
+  double overlap_of_pass = 1.4;
+  double overlap_of_swaps = 2;
   uint64_t most_kept_probes = 1 << 16;  // A larger scan does not know each source's share.
 
   // A steady caller.
@@ -89,13 +101,17 @@ struct Policy {
   double sure_bits = 24;             // They are enough whoever else calls the destination.
   size_t lasting_bins = 48;          // A caller that keeps its pace for so long has them.
   double flows_of_light_caller = 8;  // With no more in a bin, it must keep it
-  double light_steady_share = 0.95;  // in this share of its bins.
+  double light_steady_share = 0.95;  // in this share of its bins,
+  double light_dispersion = 0.45;    // or have a variance of this share of its mean,
+  double deviations_of_visit = 4;    // but for bins that lie so far above it.
+  double bits_of_floor = 10;         // Or it never falls short, and that is so unlikely by chance.
 
   // A caller that changes its pace is judged in stretches. They are cut both coarsely and finely.
   std::array<double, 2> tolerances_of_stretch{0.25, 0.0625};
-  double bits_of_even_bin = 1.5;  // What a stretch needs, if its level can give so much.
-  double bits_of_new_pace = 5;    // These are taken from each stretch but the first,
-  double changing_bits = 8;       // and so many must be left in all.
+  double bits_of_even_bin = 1.5;    // What a stretch needs, if its level can give so much.
+  double bits_of_new_pace = 5;      // These are taken from each stretch but the first,
+  double changing_bits = 8;         // and so many must be left in all,
+  double bits_of_proven_timer = 3;  // or so many if one stretch is heavy or long.
 
   // Each doubling of a destination's strangers beyond those that are free calls for more evidence.
   double strangers = 2;

@@ -18,8 +18,7 @@ class PortVotes {
   };
 
   void add(uint64_t site, Key port, const Fibre& fibre) {
-    const bool counts = kPolicy.scattered_hosts_on(port) != UINT64_MAX && is_light(fibre);
-    ++votes_[{site, counts ? Policy::family_of(port).low : kNoPort}];
+    ++votes_[{site, is_light(fibre) ? Policy::family_of(port).low : kNoPort}];
   }
   void add(const PortVotes& other);
   void clear() { votes_.clear(); }

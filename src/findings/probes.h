@@ -12,6 +12,7 @@ struct Probes {
   std::vector<Key> labels;                // Likewise.
   std::vector<uint64_t> first_bins;       // One for each label.
   std::map<Key, uint64_t> fibres_by_bin;  // Each bin, with the fibres that began in it.
+  std::map<Key, uint64_t> most_by_bin;    // The most of those that one source has.
   uint64_t fibres = 0;
   uint64_t most_of_one = 0;  // The fibres of the source that has most.
   double flows = 0;
@@ -21,13 +22,16 @@ struct Probes {
   void add(const Probes& other);
 };
 
+// Whether they have as many targets as a scan.
+bool is_wide(const Subject& target, const Probes& probes);
+
 // A target's sources, in groups that can be left out of its scan. So neither a lone scanner nor the
 // target's regular clients hide that. Those of workers add.
 struct Squads {
   struct Trait {
     uint64_t size =
         0;  // Zero if a share is too small to be a scan, and one more for each doubling.
-    bool is_repeated = false;
+    Share::Habit habit = Share::Habit::kSingle;
 
     friend auto operator<=>(const Trait&, const Trait&) = default;
   };

@@ -1,6 +1,7 @@
 #include "findings/quick_survey.h"
 
 #include "base/parallel.h"
+#include "findings/held.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
@@ -88,10 +89,13 @@ Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
 
   const std::vector<Key>& too_large = counted.abandoned;
   tripwire_.ignore(team.agree(too_large));
+  const bool has_counted = !turn.hosts.empty();
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
   last_counted_ = turn.hosts;
-  Surveyed quick{std::move(counted.scans.found),
-                 {.sources = std::move(turn.hosts)},
+  Scope scope{.sources = std::move(turn.hosts)};
+  if (has_counted)
+    hold_scans(team, {FibreReader(store, terms), tripwire_.busy()}, book, scope, counted.scans);
+  Surveyed quick{std::move(counted.scans.found), std::move(scope),
                  std::move(counted.scans.crowded_out)};
   if (since_deep_) since_deep_->update(quick);
   if (!deep) return quick;

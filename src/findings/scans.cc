@@ -49,21 +49,30 @@ uint64_t hosts_of_family(Key port, uint64_t site, const SourceCounts& counts) {
 }
 
 // Whether the probes on a port are unlike ordinary use, however few they are.
+bool is_scanlike(const Fan::Spread& spread) {
+  return spread.passes.is_scanlike(kPolicy.scattered_fresh_share) &&
+         spread.busy <= kPolicy.scattered_busy_share * spread.hosts;
+}
+
 bool is_scanlike(Key port, const Fan::Spread& spread) {
   if (Policy::is_web(port)) {
     return spread.passes.is_scanlike(kPolicy.web_fresh_share) &&
            spread.busy <= kPolicy.web_busy_share * spread.hosts &&
            spread.flows <= kPolicy.most_flows_per_web_cell * spread.passes.total().tried;
   }
-  return !kPolicy.is_everyday(port) && spread.passes.is_scanlike(kPolicy.scattered_fresh_share) &&
-         spread.busy <= kPolicy.scattered_busy_share * spread.hosts;
+  return !kPolicy.is_everyday(port) && is_scanlike(spread);
 }
 
 // A busy client meets a few strangers in every bin, and sends several flows to each.
 bool is_trickle(const Fan::Spread& spread) {
   const auto is_slow = [](const auto& bin) { return bin.second.fresh < kPolicy.hosts_of_burst; };
   return spread.flows > kPolicy.flows_of_trickle * spread.passes.total().tried &&
-         std::ranges::all_of(spread.passes.by_bin, is_slow);
+         !spread.passes.is_even() && std::ranges::all_of(spread.passes.by_bin, is_slow);
+}
+
+// On an everyday port such probes prove no scan, but they are no sign of ordinary use either.
+bool is_doubtful(const Fan::Spread& spread) {
+  return spread.hosts >= kPolicy.scattered_hosts && spread.passes.is_even() && is_scanlike(spread);
 }
 
 // What a source's port scan has at one site.
@@ -72,24 +81,47 @@ struct Victims {
   uint64_t fibres = 0;
 };
 
+// Ports that count as one.
+struct PortGroup {
+  uint64_t probes = 0;
+  std::vector<Key> ports;
+};
+
 // The ports on which a source scans scattered hosts of a site. Together they are most of what it
 // does there beside its port scan, whose victims may be among the hosts of every port.
 std::set<Key> scattered_ports(uint64_t site, const SourceCounts& counts, Victims victims) {
-  const uint64_t fibres = counts.fibres_by_site.at(site) - victims.fibres;
-  std::multimap<uint64_t, Key, std::greater<>> by_hosts;
+  uint64_t fibres = counts.fibres_by_site.at(site) - victims.fibres;
+  const double of_lone_port = kPolicy.scattered_source_share * fibres;
+  std::vector<PortGroup> groups;
+  std::map<uint64_t, size_t> group_of_hosts;
   for (const auto& [port, fan] : counts.by_port) {
     const auto at_site = fan.by_site.find(site);
     if (at_site == fan.by_site.end()) continue;
     const Fan::Spread& spread = at_site->second;
-    if (is_trickle(spread) && spread.hosts < kPolicy.scattered_source_share * fibres) continue;
-    if (spread.hosts >= victims.hosts + kPolicy.hosts_of_further_port && is_scanlike(port, spread))
-      by_hosts.emplace(spread.hosts - victims.hosts, port);
+    if (spread.hosts < victims.hosts + kPolicy.hosts_of_further_port ||
+        (is_trickle(spread) && spread.hosts < of_lone_port)) {
+      continue;
+    }
+    const uint64_t hosts = spread.hosts - victims.hosts;
+    if (!is_scanlike(port, spread)) {
+      if (is_doubtful(spread)) fibres -= hosts;
+      continue;
+    }
+    size_t place = groups.size();
+    if (spread.passes.is_even())
+      place = group_of_hosts.try_emplace(spread.least_hash, place).first->second;
+    if (place == groups.size()) groups.emplace_back();
+    groups[place].probes += hosts;
+    groups[place].ports.push_back(port);
   }
+  std::ranges::stable_sort(groups, std::greater(), &PortGroup::probes);
   std::set<Key> ports;
   uint64_t probes = 0;
-  for (const auto& [hosts, port] : by_hosts | std::views::take(kPolicy.most_scattered_ports)) {
-    probes += hosts;
-    if (hosts_of_family(port, site, counts) >= kPolicy.scattered_hosts_on(port)) ports.insert(port);
+  for (const PortGroup& group : groups | std::views::take(kPolicy.most_scattered_ports)) {
+    probes += group.probes;
+    std::ranges::copy_if(group.ports, std::inserter(ports, ports.end()), [&](Key port) {
+      return hosts_of_family(port, site, counts) >= kPolicy.scattered_hosts_on(port);
+    });
   }
   return probes >= kPolicy.scattered_source_share * fibres ? ports : std::set<Key>();
 }
@@ -168,6 +200,14 @@ Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   return finding;
 }
 
+// Neither a client nor a monitor begins like that.
+bool is_plain_scan(const std::pair<const Key, Fan>& on_port) {
+  const auto& [port, fan] = on_port;
+  return !kPolicy.is_monitoring(port) && std::ranges::any_of(fan.by_site, [](const auto& it) {
+    return it.second.passes.is_even();
+  });
+}
+
 Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
   const std::map<Key, Fan>& fans = tally.counts.by_port;
   Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans),
@@ -179,6 +219,7 @@ Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
     finding.detail.hosts = {KeySet::of(ranges, SIZE_MAX).packed, false};
     finding.destinations = std::max(finding.destinations, widest.width);
   }
+  finding.standing.is_provisional = std::ranges::none_of(fans, is_plain_scan);
   std::map<Key, uint64_t> by_network;
   for (const Key host : tally.hosts) ++by_network[network_of(host)];
   const std::string others = fmt::format(" It swept {} ports in all.", grouped(fans.size()));
@@ -228,6 +269,25 @@ Targets judge(Key source, const Tally& tally) {
   for (const auto& [port, fan] : counts.by_port) {
     Targets::Sweep sweep = sweep_of(source, port, fan, scattered_at);
     if (sweep.is_anywhere || !sweep.networks.empty()) targets.ports[port] = std::move(sweep);
+  }
+  return targets;
+}
+
+Targets still_wide(const Targets& listed, const Tally& tally, bool is_provisional) {
+  Targets targets;
+  for (const auto& [host, fan] : tally.counts.by_destination) {
+    if (fan.width >= kPolicy.ports_of_quiet_source)
+      targets.destinations[host] = most_flows_of_scanned_port(fan, tally.busiest.at(host));
+  }
+  for (const auto& [port, fan] : tally.counts.by_port) {
+    const Targets::Sweep& sweep = listed.ports.at(port);
+    const auto is_scattered = [&](uint64_t site) {
+      return sweep.has_site(site) && !is_provisional &&
+             hosts_of_family(port, site, tally.counts) >= kPolicy.scattered_hosts_on(port);
+    };
+    if (most_of(fan.by_network) >= kPolicy.hosts_in_network ||
+        std::ranges::any_of(std::views::keys(fan.by_site), is_scattered))
+      targets.ports[port] = sweep;
   }
   return targets;
 }

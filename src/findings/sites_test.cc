@@ -79,6 +79,22 @@ TEST(Sites, APublicHostIsBusyOnlyForTheSiteThatCallsIt) {
   EXPECT_THAT(traffic.survey(), IsEmpty());
 }
 
+// Sources that each try the same hosts with one flow have the cells of scanners.
+TEST(Sites, LightClientsMakeAHostBusyButSingleProbesDoNot) {
+  for (const uint32_t most_flows : {1, 3}) {
+    for (const char* site : {"a", "b"}) {
+      Traffic traffic;
+      for (uint32_t host = 0; host < 300; ++host) {
+        const Key server = ipv4(0x14000000 + (host << 8));
+        traffic.add(host_at("a", 1), server, 23, 0);
+        for (uint32_t client = 2; client < 22; ++client)
+          traffic.add(host_at(site, client), server, 443, 0, 1 + (client + host) % most_flows);
+      }
+      EXPECT_EQ(traffic.survey().size(), *site == 'a' && most_flows > 1 ? 0 : 1) << most_flows;
+    }
+  }
+}
+
 TEST(Sites, OnesTrafficDoesNotEndAnothersBeacon) {
   Traffic traffic;
   traffic.add_calls(host_at("a", 1), kServer, {12, 12, 12});

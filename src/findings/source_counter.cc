@@ -215,7 +215,8 @@ Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) c
   return gauge.sum(by_slot);
 }
 
-Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep) const {
+Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep,
+                           const Networks* scanned) const {
   Tally tally;
   const bool has_scopes = terms_.known_good.has_scopes(part.source);
   absl::flat_hash_set<Key> ports;
@@ -241,8 +242,11 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
       add(fan, fibre, port, ports);
       fan.reply_ports += port.low >= kPolicy.first_reply_port;
     }
-    if (targets.has_probe(host, port) &&
-        is_probe(fibre, port, labels_[kHour], terms_.retained_bins)) {
+    if (!targets.has_probe(host, port)) return true;
+    const Beats beats = beats_of(fibre, labels_[kHour]);
+    if (is_probe(beats, port, terms_.retained_bins) ||
+        (scanned != nullptr && scanned->contains(host) &&
+         may_be_rescanned(beats, port, terms_.retained_bins, terms_.bin_seconds))) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
       if (hosts.size() > kPolicy.most_scanned_hosts)
@@ -250,7 +254,8 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
       Fan::Spread& spread = fan.by_site[site];
       ++spread.hosts;
       spread.flows += fibre.flows();
-      if (keep == Keep::kNone) spread.passes.add_target(beats_of(fibre, labels_[kHour]));
+      spread.least_hash = std::min(spread.least_hash, hash(host));
+      spread.passes.add_target(beats);
       spread.busy += busy_.contains(fibre.dst, circle_of(part.source, host));
       if (targets.ports.at(port).networks.contains(network_of(host)))
         ++fan.by_network[network_of(host)];
@@ -262,11 +267,12 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
   return tally;
 }
 
-Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep) const {
-  if (part.tiles.size() == 1) return count(part.tiles.front(), part, targets, keep);
+Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep,
+                           const Networks* scanned) const {
+  if (part.tiles.size() == 1) return count(part.tiles.front(), part, targets, keep, scanned);
   std::vector<Tally> by_slot(thread_count());
   parallel_for(part.tiles.size(), [&](size_t i, int slot) {
-    by_slot[slot].add(count(part.tiles[i], part, targets, keep));
+    by_slot[slot].add(count(part.tiles[i], part, targets, keep, scanned));
   });
   Tally all;
   for (const Tally& it : by_slot) all.add(it);

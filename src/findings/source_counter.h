@@ -66,6 +66,7 @@ class SourceCounter {
       : reader_(reader), labels_(reader.labels), busy_(busy), terms_(reader.terms) {}
 
   const FibreReader& reader() const { return reader_; }
+  const BusyHosts& busy() const { return busy_; }
 
   // What has at least the part's share of the fibres that a scan needs. The shares of a source's
   // parts add up to 1 at most, so whatever it scanned is named by one of them.
@@ -75,10 +76,13 @@ class SourceCounter {
   Widths measure(const Part& part, std::span<const Aim> aims) const;
   Widths measure_few(const Part& part, std::span<const Aim> aims) const;
 
-  Tally count(const Part& part, const Targets& targets, Keep keep) const;
+  // Calls of the hosts in `scanned` count as probes even if they are heavy.
+  Tally count(const Part& part, const Targets& targets, Keep keep,
+              const Networks* scanned = nullptr) const;
 
  private:
-  Tally count(size_t tile, const Part& part, const Targets& targets, Keep keep) const;
+  Tally count(size_t tile, const Part& part, const Targets& targets, Keep keep,
+              const Networks* scanned) const;
 
   const FibreReader& reader_;
   std::span<const tensor::Labels> labels_;

@@ -10,6 +10,7 @@ struct Track {
   Key port;
   bool is_busy = false;  // Its destination is, on the worker that has the fibre.
   std::vector<Beat> beats;
+  bool is_listed = false;  // As part of a moving beacon.
 
   double flows() const {
     double sum = 0;

@@ -1,0 +1,234 @@
+// What is listed stays so, whatever traffic follows.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "findings/quick_survey.h"
+#include "findings/traffic_test.h"
+#include "tools/study/thread_team.h"
+
+namespace tidecp::findings {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kHour = 3600;
+constexpr uint32_t kNetwork = 0x0a040000;
+
+// One member's part of a cluster that surveys after each batch. All have the root's book.
+class Watch {
+ public:
+  explicit Watch(Team& team) : team_(team) {
+    const Position middle = slice_of(kAttacker).first + (1U << 31);
+    if (team.size() > 1) tiles_ = {team.is_root() ? Range{0, middle - 1} : Range{middle}};
+    store_.recut(tiles_);
+  }
+
+  void add(const Traffic& traffic) {
+    tensor::CellStore own = traffic.store();
+    own.recut(tiles_);
+    const tensor::Cells changes = store_.apply(own.cells().entries());
+    const Terms terms{now.known_good};
+    record(quickly_.survey(team_, store_, changes, book, beacon_survey(team_, store_, book, terms),
+                           terms));
+    record(deeply_.survey_all(team_, store_, book, terms, &changes));
+  }
+
+  void expire_before(uint64_t hour) {
+    now.window_start = {0, hour * kHour};
+    store_.drop_before(now.window_start);
+    add({});
+  }
+
+  // The causes for which the first finding has ended.
+  std::vector<Cause> ends() const {
+    std::vector<Cause> causes;
+    for (const Event& it : book.events().kept().all()) {
+      if (it.type == Event::Type::kEnded && it.finding.id == 1) causes.push_back(it.cause);
+    }
+    return causes;
+  }
+
+  Finding first() const { return book.history().find(1)->finding.unpack(); }
+
+  Book book;
+  Circumstances now;
+
+ private:
+  void record(Surveyed surveyed) {
+    book.apply(team_.agree(team_.is_root() ? compare(book, std::move(surveyed), now) : Update()),
+               ++version_);
+  }
+
+  Team& team_;
+  std::vector<Range> tiles_{Range()};
+  tensor::CellStore store_ = Traffic().store();
+  QuickSurveyor quickly_;
+  DeepSurveyor deeply_;
+  Version version_ = 0;
+};
+
+enum class Shape : uint8_t { kFewPorts, kBlock, kScattered, kSharedPorts, kSharedHosts };
+constexpr std::array kShapes{Shape::kFewPorts, Shape::kBlock, Shape::kScattered,
+                             Shape::kSharedPorts, Shape::kSharedHosts};
+
+Key scanner(uint64_t number) { return {kAttacker.high, kAttacker.low + number % 10}; }
+
+// Tries one of a scan's 200 targets.
+void probe(Traffic& traffic, Shape shape, uint32_t target, uint64_t source, uint64_t hour,
+           double flows, uint64_t port = 22) {
+  switch (shape) {
+    case Shape::kFewPorts:
+      return traffic.add(kAttacker, kVictim, 1 + target % 25, hour, flows);
+    case Shape::kBlock:
+      return traffic.add(kAttacker, ipv4(kNetwork + target), port, hour, flows);
+    case Shape::kScattered:
+      return traffic.add(kAttacker, ipv4(mix(target)), port, hour, flows);
+    case Shape::kSharedPorts:
+      return traffic.add(ipv4(source % 20), kVictim, target + (target < 150 ? 1 : 1000), hour,
+                         flows);
+    case Shape::kSharedHosts:
+      return traffic.add(scanner(source), ipv4(kNetwork + target), port, hour, flows);
+  }
+}
+
+Traffic pass(Shape shape, uint64_t hour, double flows = 1, uint64_t port = 22) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 200; ++i) probe(traffic, shape, i, i, hour, flows, port);
+  return traffic;
+}
+
+// Heavy calls of the scan's own targets and of many others, after which it meets no rule.
+Traffic cover(Shape shape, uint64_t hour) {
+  Traffic traffic = pass(shape, hour, 50);
+  for (uint32_t i = 0; i < 1000; ++i) traffic.add(kAttacker, ipv4(mix(~i)), 25, hour, 20);
+  return traffic;
+}
+
+Traffic anything(Shape shape, uint64_t hour, std::mt19937_64& random) {
+  Traffic traffic;
+  const uint64_t choice = random() % 4;
+  const uint64_t most_flows = std::array{1, 3, 40}[random() % 3];
+  for (uint64_t i = 100 + random() % 3000; i > 0; --i) {
+    const uint64_t bin = hour + random() % 3;
+    const double flows = 1.0 + random() % most_flows;
+    const uint32_t target = random() % 200;
+    const uint64_t other = random();
+    if (choice == 0) probe(traffic, shape, target, other, bin, flows);
+    if (choice == 1) traffic.add(kAttacker, ipv4(other), 20 + other % 40, bin, flows);
+    if (choice == 2) traffic.add(scanner(target), ipv4(other), 22, bin, flows);
+    if (choice == 3) traffic.add(ipv4(other % 40), ipv4(mix(target)), other % 9, bin, flows);
+  }
+  return traffic;
+}
+
+TEST(Held, AScanStaysWhateverTrafficFollows) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    study::run_team(1 + seed % 2, [&](Team& team) {
+      std::mt19937_64 random(seed);
+      const Shape shape = kShapes[seed % kShapes.size()];
+      Watch watch(team);
+      watch.add(pass(shape, 2));
+      ASSERT_EQ(watch.book.current_count(), 1);
+      for (uint64_t step = 0; step < 6; ++step) watch.add(anything(shape, step, random));
+      EXPECT_THAT(watch.ends(), ElementsAre()) << seed;
+    });
+  }
+}
+
+TEST(Held, AScanIsCountedOnUntilTheBinsThatMetTheRuleExpire) {
+  for (const Shape shape : kShapes) {
+    study::run_team(2, [&](Team& team) {
+      Watch watch(team);
+      watch.add(pass(shape, 0));
+      watch.add(pass(shape, 1));
+      watch.add(cover(shape, 2));
+      watch.add(cover(shape, 3));
+      EXPECT_EQ(watch.first().flows, 200 * 102);
+      watch.expire_before(1);
+      EXPECT_EQ(watch.first().flows, 200 * 101);
+      EXPECT_THAT(watch.ends(), ElementsAre());
+      watch.expire_before(2);
+      EXPECT_THAT(watch.ends(), ElementsAre(Cause::kExpired));
+    });
+  }
+}
+
+TEST(Held, AScanEndsOnceItIsKnownToBeGood) {
+  const flows::Network all = flows::parse_network("0.0.0.0/0");
+  for (const Shape shape : kShapes) {
+    for (const KeyRange ports : {KnownGood::kAny, KeyRange{{0, 1}, {0, 150}}}) {
+      SoloTeam team;
+      Watch watch(team);
+      watch.add(pass(shape, 0));
+      watch.add(cover(shape, 1));
+      watch.now.known_good = KnownGood(std::array{KnownGood::Rule{all, {}, ports}}, test_sites());
+      watch.add({});
+      EXPECT_THAT(watch.ends(), ElementsAre(Cause::kKnownGood));
+    }
+  }
+}
+
+TEST(Held, AMonitorsFirstRoundDoesNotStay) {
+  for (const Shape shape : {Shape::kBlock, Shape::kScattered, Shape::kSharedHosts}) {
+    for (const auto [port, flows] : {std::pair(161, 4), {22, 12}}) {
+      SoloTeam team;
+      Watch watch(team);
+      watch.add(pass(shape, 0, 1, port));
+      for (uint64_t hour = 1; hour <= 12; ++hour) watch.add(pass(shape, hour, flows, port));
+      EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched)) << port;
+    }
+  }
+}
+
+TEST(Held, TheFirstCallsOfClientsDoNotStay) {
+  for (const Shape shape : {Shape::kScattered, Shape::kSharedHosts}) {
+    std::mt19937_64 random(1);
+    SoloTeam team;
+    Watch watch(team);
+    for (uint64_t hour = 0; hour < 8; ++hour) {
+      Traffic traffic;
+      for (uint32_t i = 0; i < 300; ++i) {
+        const uint32_t server = random() % 200;
+        probe(traffic, shape, server, i, hour, 1 + i % 3);
+        traffic.add(ipv4(random()), ipv4(mix(server)), 22, hour, 20);
+      }
+      watch.add(traffic);
+    }
+    EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched));
+  }
+}
+
+TEST(Held, AMovingBeaconStaysOneFindingAsItsAddressesBecomeTimers) {
+  // The calls of an hour, and those after which it moves on.
+  for (const auto [calls, stay] : {std::pair(30U, 30U), {12, 24}, {12, 1}}) {
+    study::run_team(2, [&](Team& team) {
+      Watch watch(team);
+      for (uint32_t hour = 7, call = 0; hour <= 60; ++hour) {
+        Traffic traffic;
+        for (const uint32_t addresses = hour < 48 ? 4 : 5; call < calls * hour; ++call)
+          traffic.add(kAttacker, ipv4(mix(1 + call / stay % addresses)), 443, call / calls);
+        watch.add(traffic);
+        ASSERT_TRUE(hour >= 48 || watch.book.history().size() == 1) << stay << " " << hour;
+      }
+      EXPECT_THAT(watch.ends(), ElementsAre()) << stay;
+      EXPECT_EQ(watch.first().flows, 60 * calls) << stay;
+    });
+  }
+}
+
+TEST(Held, TwoBeaconsOfOneHostStayApart) {
+  SoloTeam team;
+  Watch watch(team);
+  for (uint64_t hour = 0; hour < 12; ++hour) {
+    Traffic traffic;
+    for (const uint32_t server : {1, 2})
+      traffic.add(kAttacker, ipv4(mix(server)), 443, hour, 12 * server);
+    watch.add(traffic);
+  }
+  EXPECT_EQ(watch.book.current_count(), 2);
+  EXPECT_THAT(watch.ends(), ElementsAre());
+}
+
+}  // namespace
+}  // namespace tidecp::findings
