@@ -26,16 +26,20 @@ struct Scene {
 
 std::ostream& operator<<(std::ostream& out, const Scene& scene) { return out << scene.name; }
 
+tensor::Entries calls_of(uint64_t service) {
+  tensor::Entries flows(4);
+  const uint64_t base = 10'000 * service;
+  for (uint64_t i = 0; i < (service == 1 ? kLargeCells : kSmallCells); ++i) {
+    flows.append(
+        {key(base + i / kHours / 5), key(base + i / kHours % 5), key(443), key(i % kHours)}, 1);
+  }
+  return flows;
+}
+
 tensor::Entries usual_traffic() {
   tensor::Entries flows(4);
   for (uint64_t hour = 0; hour < kHours; ++hour) flows.append(noise(10'000, hour, 2000, hour));
-  for (uint64_t service = 1; service <= kRank; ++service) {
-    for (uint64_t i = 0; i < (service == 1 ? kLargeCells : kSmallCells); ++i) {
-      const uint64_t base = 10'000 * service;
-      flows.append(
-          {key(base + i / kHours / 5), key(base + i / kHours % 5), key(443), key(i % kHours)}, 1);
-    }
-  }
+  for (uint64_t service = 1; service <= kRank; ++service) flows.append(calls_of(service));
   return flows;
 }
 
@@ -105,6 +109,28 @@ TEST(CrossingPatterns, ShareOneComponentIfThatHoldsMoreThanAService) {
                            (kRank - 1 - scene.attackers()) * kSmallCells;
     EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio) << cells;
   }
+}
+
+// What a blend leaves unexplained outweighs a service, but only with negative entries.
+TEST(CrossingPatterns, ThatHaveComponentsAreBlendedBesideOlderBlends) {
+  if (tested_kind() == factors::Kind::kSigned) GTEST_SKIP() << "two components hold far more";
+  Replay replay({.settings = {.rank = 8, .effort = 0}, .values = tensor::Values::kBinary});
+  tensor::Entries usual(4);
+  for (uint64_t service = 2; service < 10; ++service) usual.append(calls_of(service));
+  replay.ingest(usual);
+  double planted = 8 * kSmallCells;
+  uint64_t unused = 1'000'000;
+  for (const uint64_t cells : {450, 440, 430, 410}) {
+    tensor::Entries flows(4);
+    const uint64_t crossing = ++unused;
+    for (uint64_t i = 0; i < 3 * cells; ++i) {
+      const auto label = [&](uint64_t mode) { return key(mode == i % 3 ? ++unused : crossing); };
+      flows.append({label(0), label(1), label(2), key(kHours - 1)}, 1);
+    }
+    replay.ingest(flows);
+    planted += cells * 4.0 / 3 - kSmallCells;
+  }
+  EXPECT_NEAR(replay.summary().energy - residual_energy(replay.summary()), planted, 50);
 }
 
 }  // namespace

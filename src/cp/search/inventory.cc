@@ -72,16 +72,18 @@ class Inventory {
   // Scouts do not see one another, so each finds again what it found before.
   Scouts scout_groups() const {
     Team& team = layout_.team();
-    Scouts scouts = send(team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>()));
-    if (model_.settings.nonnegative()) discount_negative(team, scouts, /*futile=*/HUGE_VAL);
-    return scouts;
+    return send(team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>()));
   }
 
  private:
   Scouts send(std::span<const Seed> seeds) const {
     if (seeds.size() > kMostChosen) throw Error(Code::kCorrupt, "there are too many seeds");
-    return send_scouts(factors::Kind::kSigned, layout_, residual_.explained, seeds,
-                       quick_passes(layout_.modes()), model_.mean_energy, residual_.weights);
+    Scouts scouts =
+        send_scouts(factors::Kind::kSigned, layout_, residual_.explained, seeds,
+                    quick_passes(layout_.modes()), model_.mean_energy, residual_.weights);
+    // No fold of a nonnegative model can use what needs negative entries.
+    if (model_.settings.nonnegative()) discount_negative(layout_.team(), scouts, HUGE_VAL);
+    return scouts;
   }
 
   // Of the rows times this power of their labels' weights.
