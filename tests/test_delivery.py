@@ -189,7 +189,7 @@ class Forgetful:
                     others = [it for it in kept if it["type"] == "ended" and not proxy.ends_pass]
                     kept = [it for it in kept if it not in others and it["finding"]["src"] != ["198.51.100.9"]]
                     document |= {"forgotten": proxy.forgotten, "events": kept, "other_ends": others}
-                self.send_response(410 if 0 < after < proxy.forgotten else reply.status)
+                self.send_response(410 if "events" in document and 0 < after < proxy.forgotten else reply.status)
                 self.end_headers()
                 self.wfile.write(json.dumps(document).encode())
 
@@ -218,6 +218,25 @@ def test_a_forgotten_reopening_comes_under_an_id_of_its_own(feed: Feed, plant: P
     distinct = sorted({it["id"]: it for it in reversed(hook.events)}.values(), key=lambda it: int(it["id"]))
     types = [types_of(distinct, f"198.51.100.{it}") for it in (1, 2, 3)]
     assert types == [["opened", "ended", "opened"], ["opened"], ["opened"]]
+
+
+def test_each_finding_ends_once_although_an_end_is_forgotten(feed: Feed, plant: Plant) -> None:
+    node, hook = Forgetful(feed, plant), plant.webhook()
+    forwarder = node.forward(hook)
+    scan(feed, 1, 2, 3)
+    await_bookmark(plant, 3)
+    forwarder.stop()
+    for number in 1, 2:
+        tidecp("known-good", "--url", feed.cluster.urls[0], "--add", f"198.51.100.{number}")
+        feed.events(0, 3 + number)
+    eventually("one finding", lambda: len(feed.surveyed()["findings"]) == 1)
+    node.forgotten = 4
+    forwarder.start()
+    await_bookmark(plant, 5)
+    distinct = list({it["id"]: it for it in hook.events}.values())
+    types = [types_of(distinct, f"198.51.100.{it}") for it in (1, 2, 3)]
+    assert types == [["opened", "ended"], ["opened", "ended"], ["opened"]]
+    assert [it["id"] for it in distinct] == [1, 2, 3, 4, 5]
 
 
 def test_an_end_is_delivered_although_the_opening_that_passed_is_forgotten(feed: Feed, plant: Plant) -> None:

@@ -11,7 +11,7 @@ import pytest
 from plant import Kafka, await_cells, consumer_command
 from promises.nemesis import Cluster, eventually, kill, start
 from sensor import HEADER, Site
-from test_delivery import await_bookmark, feed, scan
+from test_delivery import await_bookmark, feed, scan, types_of
 from test_events import START, Feed
 from test_forward import Plant, await_alerts, plant
 from test_ingest_restores import back_up, restoring, teeing
@@ -252,6 +252,68 @@ def test_a_copy_leaves_the_originals_bookmark_alone(feed: Feed, start_cluster: S
     feed.events(0, 2)
     forward_a_scan(feed, 4)
     assert [it["finding"]["src"] for it in hook.events] == [[f"198.51.100.{it}"] for it in (1, 2, 3, 4)]
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["copy", "trial"])
+def test_a_copys_events_can_be_told_from_its_originals(
+    feed: Feed, start_cluster: StartCluster, plant: Plant, is_restored: bool
+) -> None:
+    hook = plant.webhook()
+    plant.forward(feed.cluster, "--webhook", hook.url)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    copy = Feed(start_cluster(1, rank=2)) if is_restored else copy_of(feed, start_cluster)
+    if is_restored:
+        transfer("backup", feed, plant.folder / "backup")
+        transfer("restore", copy, plant.folder / "backup")
+        copy.batches = feed.batches
+    new_hook = plant.webhook()
+    flags = ["--webhook", hook.url, "--webhook", new_hook.url, "--state", plant.folder / "state"]
+    plant.start("second", TIDECP, "forward", "--url", copy.cluster.urls[0], *flags)
+    scan(copy, 2)
+    name = new_hook.await_source("198.51.100.1")["cluster"]
+    assert hook.await_source("198.51.100.1")["cluster"] != name == hook.await_source("198.51.100.2")["cluster"]
+
+
+def test_a_forwarder_that_moves_with_its_cluster_keeps_the_name(
+    feed: Feed, start_cluster: StartCluster, plant: Plant
+) -> None:
+    hook = plant.webhook()
+    for number, source in enumerate([feed, moved := copy_of(feed, start_cluster), moved], 1):
+        forwarder = plant.forward(source.cluster, "--webhook", hook.url)
+        scan(source, number)
+        await_bookmark(plant, hook.await_source(f"198.51.100.{number}")["id"])
+        forwarder.stop()
+    assert {it["cluster"] for it in hook.events} == {feed.cluster.describe()["lineage"][0]}
+
+
+@pytest.mark.parametrize(("restarts", "resumes"), [(False, False), (True, False), (False, True)])
+def test_a_webhook_hears_what_a_restore_undoes(feed: Feed, plant: Plant, restarts: bool, resumes: bool) -> None:
+    hook = plant.webhook()
+    forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
+    scan(feed, 1, 2)
+    feed.surveyed()
+    transfer("backup", feed, plant.folder / "backup")
+    if resumes:
+        await_bookmark(plant, 2)
+        back_up(site := Site(feed.cluster, plant.folder / "folders"))
+        with restoring(site):
+            pass
+    tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.2")
+    eventually("an end", lambda: "ended" in types_of(hook.events, "198.51.100.2"))
+    scan(feed, 3)
+    await_bookmark(plant, hook.await_source("198.51.100.3")["id"])
+    if restarts:
+        forwarder.stop()
+    found_anew(feed.cluster)
+    transfer("restore", feed, plant.folder / "backup")
+    scan(feed, 4)
+    if restarts:
+        forwarder.start()
+    hook.await_source("198.51.100.4")
+    types = [types_of(hook.events, f"198.51.100.{it}") for it in (1, 2, 3, 4)]
+    assert types == [["opened"], ["opened", "ended", "opened"], ["opened", "ended"], ["opened"]]
+    assert len({it["id"] for it in hook.events}) == len(hook.events)
 
 
 def test_alerts_and_a_pipe_go_on_through_a_restore(feed: Feed, plant: Plant) -> None:

@@ -1,7 +1,17 @@
 # restore_leaves_finding_without_end
 
-**Still open.** A finding that a restore undoes gets no `ended` at a webhook.
+**Found by:** a model writing tests of the open bugs
 
-**Reproduced** by a model writing tests of the open bugs. A scan opened after a backup. After the restore the webhook got a later scan, but no `ended` for that one.
+**Showed:** A scan opened after a backup. After the restore, the webhook got a later scan but no `ended` for that one. Nor did it hear of an end that the cluster had forgotten, or of one that the restore had undone.
 
-**Test,** expected to fail: `test_a_finding_that_a_restore_undoes_ends_at_the_webhook` in `tests/known_issues/test_lost_alerts.py`.
+**Cause:** The forwarder passed on only events that the cluster still had.
+
+**Fix:** When the cluster lacks the last delivered event, or has forgotten the next, the forwarder compares the findings that are open at the receiver with the cluster's, and sends the difference. The list lags the events, so the kept events decide, and the list only where there are none. A finding with a later event is left to that.
+The cluster no longer has the labels of such a finding, so a file beside the bookmark keeps a short form of each open one. It is appended to, since the bookmark is rewritten after each event.
+A forgotten end takes a forgotten id. The others take ids from the middle of the restore's jump.
+
+**Cost:** A line on disk for each open finding. A comparison reads all kept events.
+
+**Tests:** `test_a_webhook_hears_what_a_restore_undoes` in `tests/test_lineage.py`, and `test_each_finding_ends_once_although_an_end_is_forgotten` in `tests/test_delivery.py`
+
+**What stays:** If the cluster was resumed after its backup, and the forwarder is stopped during the restore, nothing names the resumed cluster's bookmark. Findings that opened after the resume then get no end.

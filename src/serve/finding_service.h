@@ -9,7 +9,8 @@ class FindingService {
  public:
   struct Events {
     findings::Events events;
-    flows::Sites sites;  // All that they name.
+    flows::Sites sites;   // All that they name.
+    uint32_t branch = 0;  // It tells a copy of the cluster from the original.
   };
 
   virtual ~FindingService() = default;

@@ -1,8 +1,18 @@
 #include "cluster/ledger/lineage_book.h"
 
+#include "base/bytes.h"
 #include "cluster/ledger/producers.h"
 
 namespace tidecp::ledger {
+namespace {
+
+uint32_t next_branch(uint32_t branch, const std::vector<consensus::Member>& members) {
+  std::string text = std::to_string(branch);
+  for (const consensus::Member& member : members) text += " " + member.address;
+  return static_cast<uint32_t>(checksum(text));
+}
+
+}  // namespace
 
 // The first id stays, since alerts are known by it.
 void LineageBook::apply(const Entry& entry, const Inherit& inherit) {
@@ -11,6 +21,25 @@ void LineageBook::apply(const Entry& entry, const Inherit& inherit) {
   if (Lineage& ids = inherited.ancestors; ids.size() > kLongestLineage) {
     ids.erase(ids.begin() + 1, ids.end() - (kLongestLineage - 1));
   }
+}
+
+void LineageBook::note_change(const Roster& roster, const std::vector<consensus::Member>& next) {
+  const size_t moved = std::ranges::count_if(next, [&](const consensus::Member& member) {
+    const auto before = roster.members.find(member.id);
+    return before != roster.members.end() && !before->second.address.empty() &&
+           before->second.address != member.address;
+  });
+  if (2 * moved > roster.members.size() && roster.protocol() >= kLevel7)
+    branch = next_branch(branch, next);
+}
+
+void LineageBook::note_restore(const Roster& backup, const Roster& own) {
+  const std::vector<consensus::Member> members = own.control_members();
+  const size_t kept = std::ranges::count_if(backup.members, [&](const auto& it) {
+    return std::ranges::count(members, it.second.address, &consensus::Member::address) > 0;
+  });
+  if (2 * kept <= backup.members.size() && own.protocol() >= kLevel7)
+    branch = next_branch(branch, members);
 }
 
 void LineageBook::note_fork(const State& state) {

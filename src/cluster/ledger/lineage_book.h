@@ -2,6 +2,7 @@
 
 #include "base/lineage.h"
 #include "cluster/ledger/backup_book.h"
+#include "cluster/ledger/roster.h"
 
 namespace tidecp::ledger {
 
@@ -28,7 +29,16 @@ struct LineageBook {
   // For each resume and restore, by the number that it jumped to, the batches that it went on with.
   std::map<Version, uint64_t> forks;
 
+  // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
+  uint32_t branch = 0;
+
   void apply(const Entry& entry, const Inherit& inherit);
+
+  // For the members before and after a change of the configuration.
+  void note_change(const Roster& roster, const std::vector<consensus::Member>& next);
+
+  // For the members of a backup, and of the cluster that it is restored into.
+  void note_restore(const Roster& backup, const Roster& own);
 
   // Call it when the numbers have jumped.
   void note_fork(const State& state);

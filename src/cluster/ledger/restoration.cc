@@ -52,6 +52,7 @@ void adapt_history(HistoryBook& history) {
 // These books describe the machines, and what is on their disks.
 void keep_own_books(const State& own, State& next) {
   next.founding.settings = own.founding.settings;
+  next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
   next.lone = own.lone;
   next.work = own.work;

@@ -52,6 +52,7 @@ void State::on(const Entry& entry, const PackedSurvey& survey) {
 void State::set_members(const std::vector<consensus::Member>& members) {
   const uint32_t level = roster.protocol();
   lone.note_change(roster, members);
+  lineage.note_change(roster, members);
   for (const NodeId gone : roster.update(members)) {
     catalog.remove_holder(gone);
     kept.remove_holder(gone);

@@ -1,1 +1,1 @@
-tidecp_folder(forward USES client)
+tidecp_folder(forward USES os client)

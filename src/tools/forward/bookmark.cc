@@ -6,20 +6,24 @@
 #include <fstream>
 #include <iterator>
 #include <ranges>
+#include <sstream>
 
 #include "base/error.h"
 
 namespace tidecp::forward {
 namespace {
 
-// A file has the id of an event, the number of open findings, and their ids. Release 0.6.0 writes
-// and reads only the first.
+// A file has a line with the id of an event, one with the number of open findings and their ids,
+// and one with the cluster's name. Release 0.6.0 writes and reads only the first.
 std::optional<Progress> read(const std::filesystem::path& path) {
   std::ifstream file(path);
   Progress progress;
   if (!(file >> progress.after)) return std::nullopt;
-  if (size_t count = 0; file >> count) {
-    std::set<uint64_t> open(std::istream_iterator<uint64_t>(file), {});
+  std::string line;
+  std::getline(file.ignore(), line) >> progress.cluster;
+  std::istringstream ids(line);
+  if (size_t count = 0; ids >> count) {
+    std::set<uint64_t> open(std::istream_iterator<uint64_t>(ids), {});
     if (open.size() == count) progress.open = std::move(open);
   }
   return progress;
@@ -39,6 +43,10 @@ std::filesystem::path Bookmark::file_of(ClusterId id) const {
   return folder_ / fmt::format("{}-{}", lineage_text({id}), suffix_);
 }
 
+std::filesystem::path Bookmark::outlines_of(ClusterId id) const {
+  return file_of(id) += ".findings";
+}
+
 // A file with no progress may be from before the cluster was restored, and got its ancestors.
 std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
   std::optional<Progress> found;
@@ -47,38 +55,78 @@ std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
     if (!stored) continue;
     found = std::move(stored);
     found->is_own = id == lineage.back();
-    if (found->after > 0) break;
+    if (found->after == 0) continue;
+    if (found->cluster.empty()) found->cluster = lineage_text({lineage.front()});
+    // An ancestor whose events are still being forwarded has not moved here, and keeps its name.
+    if (!found->is_own && Outlines::is_in_use(outlines_of(id))) found->cluster.clear();
+    break;
   }
   return found;
 }
 
 void Bookmark::turn_to(const Lineage& lineage) {
-  if (kinship(lineage_, lineage) == Kinship::kDescendant && !read(file_of(lineage.back()))) {
+  outlines_.emplace(outlines_of(lineage.back()));
+  const Kinship kin = read(file_of(lineage.back())) ? Kinship::kSame : kinship(lineage_, lineage);
+  if (kin == Kinship::kDescendant) {
     progress_.is_own = false;  // It may be ahead of every file.
   } else {
-    progress_ = load(lineage).value_or(Progress{.after = std::exchange(first_, 0)});
+    Progress next = load(lineage).value_or(Progress{.after = std::exchange(first_, 0)});
+    next.was_of_fork = kin == Kinship::kForked;
+    if (next.was_of_fork) next.open = std::move(progress_.open);
+    progress_ = std::move(next);
   }
-  if (progress_.after == 0) progress_.open.emplace();
+  if (progress_.after == 0 && !progress_.open) progress_.open.emplace();
   lineage_ = lineage;
+  met_.insert(lineage.begin(), lineage.end());
   is_saved_ = true;  // It counts for this cluster only once a page has been read.
 }
 
-void Bookmark::pass(const Event& event) {
-  progress_.after = std::max(progress_.after, id_of(event));
+void Bookmark::begin(Feed::Page& page, const std::string& name) {
+  if (page.after > 0) progress_.cluster = name;
+  auto bare = std::views::filter(
+      page.events, [](const Event& it) { return !it.at("finding").as_object().contains("kind"); });
+  std::set<uint64_t> ids;
+  for (const Event& event : bare) ids.insert(finding_id(event));
+  if (ids.empty()) return;
+  Outlines::Findings found;
+  for (const ClusterId id : std::views::reverse(lineage_))
+    found.merge(Outlines::read(outlines_of(id), ids));
+  for (const ClusterId id : met_) found.merge(Outlines::read(outlines_of(id), ids));
+  for (Event& event : bare) {
+    const uint64_t id = finding_id(event);
+    event["finding"] = found.contains(id) ? std::move(found[id]) : Outlines::unknown(id);
+  }
+}
+
+void Bookmark::note(const Event& event) {
   is_saved_ = false;
   if (!progress_.open) return;
   if (is_end(event)) {
     progress_.open->erase(finding_id(event));
-  } else {
-    progress_.open->insert(finding_id(event));
+  } else if (progress_.open->insert(finding_id(event)).second) {
+    outlines_->add(event.at("finding").as_object());
   }
+}
+
+// Amends count only as a whole, so that a repeat has the same ids.
+void Bookmark::pass(const Feed::Page& page, const Event& event) {
+  if (page.is_amends) return;
+  progress_.after = std::max(progress_.after, id_of(event));
+  note(event);
 }
 
 void Bookmark::pass(const Feed::Page& page) {
   is_saved_ &= progress_.is_own && progress_.after == page.after && !page.open;
   progress_.after = page.after;
   progress_.is_own = true;
-  if (page.open) progress_.open = page.open;
+  if (page.is_amends) {
+    for (const Event& event : page.events) note(event);
+  }
+  if (page.open) {
+    progress_.open.emplace();
+    for (const Event& event : *page.open) note(event);
+  }
+  if (progress_.open) outlines_->keep_only(*progress_.open);
 }
 
 void Bookmark::insist_on_writable() const {

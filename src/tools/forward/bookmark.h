@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "tools/forward/feed.h"
+#include "tools/forward/outlines.h"
 
 namespace tidecp::forward {
 
@@ -20,8 +21,12 @@ class Bookmark {
 
   void turn_to(const Lineage& lineage);
 
-  // Call it for each event of a page that has been dealt with, and then for the page.
-  void pass(const Event& event);
+  // For a page that has been read, in which the cluster has that name. Fills in the findings of
+  // which the page has only the ids.
+  void begin(Feed::Page& page, const std::string& name);
+
+  // Call it for each event of the page that has been dealt with, and then for the page.
+  void pass(const Feed::Page& page, const Event& event);
   void pass(const Feed::Page& page);
 
   // Throws kIo if the folder cannot be made, or is not this user's to write.
@@ -32,13 +37,17 @@ class Bookmark {
 
  private:
   std::filesystem::path file_of(ClusterId id) const;
+  std::filesystem::path outlines_of(ClusterId id) const;
   std::optional<Progress> load(const Lineage& lineage) const;
+  void note(const Event& event);
 
   const std::filesystem::path folder_;
   const std::string suffix_;
   uint64_t first_;
   Lineage lineage_;
   Progress progress_;
+  std::optional<Outlines> outlines_;
+  std::set<ClusterId> met_;  // The ids of every lineage so far. Their outlines may be needed.
   bool is_saved_ = true;
 };
 

@@ -12,6 +12,9 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr std::string_view kBrief = "&top=1";
+constexpr uint64_t kHalfJump = 500'000'000;  // Ids jump by at least twice this in a restore.
+
 uint64_t number(const json::value& document, std::string_view name) {
   return document.at(name).to_number<uint64_t>();
 }
@@ -30,26 +33,96 @@ void Feed::connect() try {
   if (!cluster_ || error.code() != Code::kUnavailable) throw;
 }
 
-Feed::Page Feed::read(const Progress& progress) try {
+// Nothing if the next are forgotten.
+std::optional<json::value> Feed::events_after(uint64_t after, std::string_view arguments) try {
   const client::Response response =
-      cluster_->get(fmt::format("/v1/events?after={}{}", progress.after, selection_.filters));
-  if (Lineage now = response.lineage(); !now.empty() && now != lineage_) {
-    lineage_ = std::move(now);
-    return {};
-  }
-  json::value reply = response.json();
+      cluster_->get(fmt::format("/v1/events?after={}{}", after, arguments));
+  if (Lineage now = response.lineage(); !now.empty()) lineage_ = std::move(now);
+  return response.json();
+} catch (const Error& error) {
+  if (error.code() != Code::kGone || after == 0) throw;
+  return std::nullopt;
+}
+
+Feed::Page Feed::read(const Progress& progress) {
+  const Lineage known = lineage_;
+  std::optional<json::value> next = events_after(progress.after, selection_.filters);
+  const bool is_gone = !next;
+  json::value reply = *(is_gone ? events_after(0, "&limit=1") : std::move(next));
+  if (lineage_ != known) return {};
+  const uint64_t branch = reply.as_object().contains("branch") ? number(reply, "branch") : 0;
+  name_ = progress.cluster.empty() ? lineage_text({lineage_.front() ^ branch}) : progress.cluster;
   if (progress.is_own && progress.after > number(reply, "last")) {
     spdlog::warn(
         "the cluster lacks event {}, which was delivered, so all its events are sent again",
         progress.after);
-    return {.open = std::set<uint64_t>()};
+    return {.open = std::vector<Event>()};
   }
   const uint64_t forgotten = number(reply, "forgotten");
-  return progress.after < forgotten ? bridge(progress, forgotten)
-                                    : page_of(std::move(reply.as_object()), progress);
-} catch (const Error& error) {
-  if (error.code() != Code::kGone) throw;
-  return bridge(progress, number(cluster_->get_json("/v1/events?limit=1"), "forgotten"));
+  if (is_gone || progress.after < forgotten) return bridge(progress, forgotten);
+  if (!progress.is_own && progress.open &&
+      (progress.was_of_fork || (progress.after > 0 && !has_event(progress.after)))) {
+    if (Page page = amends(progress, number(reply, "last")); !page.events.empty()) return page;
+  }
+  return page_of(std::move(reply.as_object()), progress);
+}
+
+bool Feed::has_event(uint64_t id) {
+  const std::optional<json::value> reply = events_after(id - 1, "&limit=1");
+  return reply && std::ranges::any_of(reply->at("events").as_array(), [&](const json::value& it) {
+           return number(it, "id") == id;
+         });
+}
+
+// The list lags the events, so it counts only for findings whose events are all forgotten.
+Feed::Outcome Feed::outcome_after(uint64_t event) {
+  Outcome outcome;
+  for (const Event& it : list(kBrief).events) outcome.open.insert(finding_id(it));
+  for (uint64_t after = 0, last = 1; after < last;) {
+    const std::optional<json::value> reply = events_after(std::exchange(after, 0), kBrief);
+    if (!reply) continue;
+    for (const json::value& value : reply->at("events").as_array()) {
+      const Event& it = value.as_object();
+      if (id_of(it) > event) outcome.unsettled.insert(finding_id(it));
+      if (id_of(it) > event || is_end(it)) {
+        outcome.open.erase(finding_id(it));
+      } else {
+        outcome.open.insert(finding_id(it));
+      }
+    }
+    after = number(*reply, "after");
+    last = number(*reply, "last");
+  }
+  return outcome;
+}
+
+// They have no ids yet.
+std::vector<Event> Feed::missed_ends(const Progress& progress, const Outcome& outcome,
+                                     Version version, std::string_view cause) {
+  std::vector<Event> ends;
+  for (const uint64_t id : *progress.open) {
+    if (outcome.open.contains(id) || outcome.unsettled.contains(id)) continue;
+    ends.push_back({{"type", "ended"},
+                    {"version", version},
+                    {"cause", cause},
+                    {"finding", json::object{{"id", id}}}});
+  }
+  return ends;
+}
+
+Feed::Page Feed::amends(const Progress& progress, uint64_t last) {
+  Listing listing = list();
+  const Outcome outcome = outcome_after(progress.after);
+  Page page{.events = missed_ends(progress, outcome, listing.version, "restored"),
+            .after = std::min(progress.after, last),
+            .is_amends = true};
+  for (Event& event : listing.events) {
+    const uint64_t id = finding_id(event);
+    if (outcome.open.contains(id) && !progress.open->contains(id))
+      page.events.push_back(std::move(event));
+  }
+  for (uint64_t id = progress.after + kHalfJump; Event & event : page.events) event["id"] = id++;
+  return page;
 }
 
 Feed::Page Feed::page_of(json::object reply, const Progress& progress) {
@@ -68,47 +141,57 @@ Feed::Page Feed::page_of(json::object reply, const Progress& progress) {
     }
     std::ranges::sort(page.events, {}, id_of);
   }
-  if (!progress.open && page.is_last) page.open = listed_ids();
+  if (!progress.open && page.is_last) page.open = list_if_published();
   return page;
 }
 
 // A finding has the id of the event that first opened it, and a receiver may drop that as a repeat.
 // So one that has opened again takes the id of a forgotten event, which the receiver never got.
 Feed::Page Feed::bridge(const Progress& progress, uint64_t forgotten) {
-  Page page{.events = list().events, .after = forgotten};
+  Listing listing = list();
+  Page page{.events = std::move(listing.events), .after = forgotten};
   std::erase_if(page.events, [&](const Event& it) { return id_of(it) > forgotten; });
+  const size_t listed = page.events.size();
   uint64_t spare = forgotten;
+  const auto give_spare_id = [&](Event& event) {
+    while (std::ranges::binary_search(std::span(page.events).first(listed), spare, {}, finding_id))
+      --spare;
+    if (spare > progress.after) event["id"] = spare--;
+  };
   for (Event& event : page.events) {
     const uint64_t id = finding_id(event);
-    if (id > progress.after || (progress.open && progress.open->contains(id))) continue;
-    while (std::ranges::binary_search(page.events, spare, {}, finding_id)) --spare;
-    if (spare > progress.after) event["id"] = spare--;
+    if (id <= progress.after && !(progress.open && progress.open->contains(id)))
+      give_spare_id(event);
+  }
+  if (progress.open && !progress.open->empty()) {
+    for (Event& end :
+         missed_ends(progress, outcome_after(forgotten), listing.version, "forgotten")) {
+      give_spare_id(end);
+      if (end.contains("id")) page.events.push_back(std::move(end));
+    }
   }
   std::ranges::sort(page.events, {}, id_of);
   spdlog::warn(
       "events {} to {} are no longer kept, so the {} findings of that time that are still listed "
       "go in their place",
-      progress.after + 1, forgotten, page.events.size());
+      progress.after + 1, forgotten, listed);
   return page;
 }
 
-std::optional<std::set<uint64_t>> Feed::listed_ids() try {
-  std::set<uint64_t> ids;
-  for (const Event& event : list().events) ids.insert(finding_id(event));
-  return ids;
+std::optional<std::vector<Event>> Feed::list_if_published() try {
+  return list().events;
 } catch (const Error&) {
   return std::nullopt;  // Events must not wait for a version.
 }
 
 // A version may expire before its list has been read. The history's pages need none, since a
 // finding keeps its place there until it grows, and then moves to the end.
-Listing Feed::list() {
+Listing Feed::list(std::string_view filters) {
   const uint64_t last_event = number(cluster_->get_json("/v1/events?limit=1"), "last");
   Listing listing;
   std::map<uint64_t, json::value> findings;
   for (uint64_t after = 0;;) {
-    json::value reply =
-        cluster_->get_json(fmt::format("/v1/findings?after={}{}", after, selection_.filters));
+    json::value reply = cluster_->get_json(fmt::format("/v1/findings?after={}{}", after, filters));
     if (after == 0) listing.version = number(reply, "version");
     json::array& page = reply.at("findings").as_array();
     for (json::value& finding : page) {
@@ -139,7 +222,7 @@ std::optional<Event> Feed::wanted(Event event) const {
 }
 
 Event Feed::completed(Event event) const {
-  event["cluster"] = lineage_text({lineage_.front()});
+  event["cluster"] = name_;
   event["summary"] = summary_of(event);
   event["link"] =
       fmt::format("{}/#/findings/{}", selection_.console, number(event.at("finding"), "id"));

@@ -18,11 +18,14 @@ struct Selection {
 
 // What a receiver has been told of a cluster's events.
 struct Progress {
-  uint64_t after = 0;   // The id of the last.
-  bool is_own = false;  // Whether the cluster gave that id itself. An ancestor's may be lost.
+  uint64_t after = 0;        // The id of the last.
+  bool is_own = false;       // Whether the cluster gave that id itself. An ancestor's may be lost.
+  bool was_of_fork = false;  // Whether events of another descendant came after that.
 
   // The findings that have opened and not ended. It is unset after a start in the middle.
   std::optional<std::set<uint64_t>> open;
+
+  std::string cluster;  // The name in those events. It is empty before the first.
 };
 
 // Reads a cluster's events. Calls throw as client::Cluster does. One thread at a time.
@@ -32,7 +35,10 @@ class Feed {
     std::vector<Event> events;  // Of every type, by ascending id.
     uint64_t after = 0;         // For the next page.
     bool is_last = false;
-    std::optional<std::set<uint64_t>> open;  // After this page, if the progress did not say.
+    std::optional<std::vector<Event>> open;  // After this page, if the progress did not say.
+
+    // Its events undo those that a restore has lost. The cluster never gives their ids.
+    bool is_amends = false;
   };
 
   explicit Feed(Selection selection);
@@ -44,24 +50,42 @@ class Feed {
   // Of the cluster that answered last.
   const Lineage& lineage() const { return lineage_; }
 
-  // If the next events are forgotten, the page has the current findings in their place. It is of no
+  // Its name in the events of the last page.
+  const std::string& name() const { return name_; }
+
+  // If events were forgotten or lost, the page has their outcome in their place. Of a finding that
+  // ended so, it has only the id. It is of no
   // use if the lineage changed in the call.
   Page read(const Progress& progress);
 
   // The event as the receiver gets it, or nothing if its type is not wanted.
   std::optional<Event> wanted(Event event) const;
 
-  Listing list();
+  Listing list() { return list(selection_.filters); }
 
  private:
+  // What holds after an event, of the findings that no later event is about. No filter applies.
+  struct Outcome {
+    std::set<uint64_t> open;
+    std::set<uint64_t> unsettled;  // The others.
+  };
+
+  std::optional<boost::json::value> events_after(uint64_t after, std::string_view arguments);
+  bool has_event(uint64_t id);
+  Outcome outcome_after(uint64_t event);
+  Page amends(const Progress& progress, uint64_t last);
+  static std::vector<Event> missed_ends(const Progress& progress, const Outcome& outcome,
+                                        Version version, std::string_view cause);
+  Listing list(std::string_view filters);
   Page page_of(boost::json::object reply, const Progress& progress);
   Page bridge(const Progress& progress, uint64_t forgotten);
-  std::optional<std::set<uint64_t>> listed_ids();
+  std::optional<std::vector<Event>> list_if_published();
   Event completed(Event event) const;
 
   const Selection selection_;
   std::unique_ptr<client::Cluster> cluster_;
   Lineage lineage_;
+  std::string name_;
 };
 
 }  // namespace tidecp::forward

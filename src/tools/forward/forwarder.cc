@@ -51,6 +51,7 @@ std::optional<Feed::Page> Forwarder::read() try {
                  bookmark_.progress().after, bookmark_.folder().string());
     has_read_ = true;
   }
+  bookmark_.begin(page, feed_.name());
   return page;
 } catch (const Error& error) {
   if (!has_read_ && (error.code() == Code::kInvalid || error.code() == Code::kIo)) throw;
@@ -81,7 +82,7 @@ void Forwarder::deliver(const Feed::Page& page) {
         pause_ = 0s;
       }
       const uint64_t next = done < events.size() ? id_of(events[done]) : UINT64_MAX;
-      while (passed != page.events.end() && id_of(*passed) < next) bookmark_.pass(*passed++);
+      while (passed != page.events.end() && id_of(*passed) < next) bookmark_.pass(page, *passed++);
       if (done == events.size()) {
         bookmark_.pass(page);
         return save();

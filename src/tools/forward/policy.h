@@ -19,7 +19,8 @@ struct Policy {
   Duration alert_lifetime = 60min;
   size_t alerts_in_request = 250;
 
-  size_t syslog_labels = 10;  // Of each list. rsyslog cuts a message at 8 KiB.
+  size_t short_labels = 10;      // Of each list in a short form. rsyslog cuts a message at 8 KiB.
+  size_t spare_outlines = 1000;  // A file of outlines is not rewritten for fewer.
 
   // A balancer accepts a connection before it has a server, and closes it if it finds none. HAProxy
   // takes 3 s for that if it is refused. The trial avoids the round values of timeouts.

@@ -17,14 +17,6 @@ namespace json = boost::json;
 using boost::asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-void shorten_lists(json::object& item) {
-  for (const char* name : {"hours", "components", "cut"}) item.erase(name);
-  for (const char* mode : {"src", "dst", "port"}) {
-    json::array& labels = item.at(mode).as_array();
-    labels.resize(std::min(labels.size(), kPolicy.syslog_labels));
-  }
-}
-
 // A message of RFC 5424, from the facility local0.
 std::string line_of(Event event) {
   constexpr int kWarning = 132;

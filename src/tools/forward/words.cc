@@ -5,6 +5,8 @@
 
 #include <boost/json.hpp>
 
+#include "tools/forward/policy.h"
+
 namespace tidecp::forward {
 namespace {
 
@@ -37,6 +39,14 @@ std::string summary_of(const json::object& event) {
   if (const json::value* gained = event.if_contains("new")) line += "; new:" + all_labels(*gained);
   if (const json::value* cause = event.if_contains("cause")) line += "; cause: " + plain(*cause);
   return line;
+}
+
+void shorten_lists(json::object& item) {
+  for (const char* name : {"hours", "components", "cut"}) item.erase(name);
+  for (const char* mode : {"src", "dst", "port"}) {
+    json::array& labels = item.at(mode).as_array();
+    labels.resize(std::min(labels.size(), kPolicy.short_labels));
+  }
 }
 
 std::string time_text(std::chrono::nanoseconds ahead) {

@@ -14,6 +14,9 @@ using client::plain;
 // more".
 std::string summary_of(const boost::json::object& event);
 
+// Turns a finding, or what it has gained, into its short form.
+void shorten_lists(boost::json::object& item);
+
 // The time that is `ahead` of now, as RFC 3339 writes it.
 std::string time_text(std::chrono::nanoseconds ahead = {});
 
