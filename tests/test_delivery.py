@@ -5,8 +5,10 @@ import re
 import resource
 import socket
 import ssl
+import struct
 import subprocess
 import threading
+from contextlib import suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
@@ -121,6 +123,56 @@ def test_a_syslog_server_that_always_closes_late_gets_later_events(feed: Feed, p
     scan(feed, 2)
     with server.accept()[0] as connection, connection.makefile() as lines:
         assert "198.51.100.2" in lines.readline()
+
+
+def test_a_syslog_server_may_close_with_a_reset(feed: Feed, plant: Plant) -> None:
+    received: list[bytes] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def handle(self) -> None:
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            received.append(self.rfile.read())
+            self.connection.close()
+
+    plant.forward(feed.cluster, "--syslog", urlsplit(serve(plant, Handler)).netloc)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    assert len(received) >= 2, "the first reset might be the server's death"
+
+
+def test_a_line_that_syslog_never_confirms_holds_up_no_other(feed: Feed, plant: Plant) -> None:
+    server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    server.settimeout(120)
+    plant.forward(feed.cluster, "--syslog", f"127.0.0.1:{server.getsockname()[1]}")
+
+    def read_until_idle() -> bytes:
+        text = b""
+        with server.accept()[0] as connection, suppress(TimeoutError):
+            connection.settimeout(1.5)
+            while more := connection.recv(1 << 16):
+                text += more
+        return text
+
+    scan(feed, 1)
+    eventually("the first event", lambda: b"198.51.100.1" in read_until_idle())
+    scan(feed, 2)
+    eventually("both events", lambda: read_until_idle().count(b" opened - ") == 2)
+
+
+def test_a_200_counts_although_its_header_is_long(feed: Feed, plant: Plant) -> None:
+    seen: list[int] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            seen.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["id"])
+            self.send_response(200)
+            self.send_header("Content-Security-Policy", "a" * 20_000)
+            self.end_headers()
+
+    scan(feed, 1, 2)
+    plant.forward(feed.cluster, "--webhook", serve(plant, Handler))
+    eventually("two requests", lambda: len(seen) >= 2)
+    assert seen == [1, 2]
 
 
 def test_a_state_folder_without_room_holds_up_no_event(feed: Feed, plant: Plant) -> None:

@@ -51,6 +51,11 @@ def transfer(command: str, feed: Feed, folder: Path, *flags: str) -> None:
     tidecp(command, "--url", feed.cluster.urls[0], folder, *flags)
 
 
+def refusals(cluster: Cluster, url: str) -> int:
+    lines = cluster.transport.get(f"{url}/metrics").text.splitlines()
+    return sum(int(line.split()[-1]) for line in lines if '"421"' in line)
+
+
 def test_a_copy_does_not_replace_its_originals_backup(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
     scan(feed, 1)
     transfer("backup", feed, tmp_path / "older")
@@ -166,14 +171,10 @@ def test_a_trial_gets_no_rows_while_the_original_is_down(
     def await_rows() -> None:
         eventually("all rows", lambda: len(Client(live.url).query(src=[site.host])) == len(ports))
 
-    def refusals() -> int:
-        lines = cluster.transport.get(f"{removed.url}/metrics").text.splitlines()
-        return sum(int(line.split()[-1]) for line in lines if '"421"' in line)
-
     def has_met_the_trial() -> bool:
         add_row()
         await_rows()
-        return refusals() > 0
+        return refusals(cluster, removed.url) > 0
 
     plant.start("ingest", TIDECP, "ingest", "--url", ",".join(cluster.urls[given]), "--follow", logs)
     add_row()
@@ -187,16 +188,44 @@ def test_a_trial_gets_no_rows_while_the_original_is_down(
     restored = trial.get("/v1/producers")["producers"]
     eventually("a request to the trial", has_met_the_trial)
     kill([live], signal.SIGTERM)
-    before = refusals()
+    before = refusals(cluster, removed.url)
     add_row()
-    eventually("requests", lambda: refusals() > before + 2 or trial.get("/v1/producers")["producers"] != restored)
+    eventually(
+        "requests",
+        lambda: refusals(cluster, removed.url) > before + 2 or trial.get("/v1/producers")["producers"] != restored,
+    )
     with ThreadPoolExecutor() as pool:
-        before, sent = refusals(), pool.submit(client.send, "python", 0, ROW)
-        eventually("more requests", lambda: sent.done() or refusals() > before + 30)
+        before, sent = refusals(cluster, removed.url), pool.submit(client.send, "python", 0, ROW)
+        eventually("more requests", lambda: sent.done() or refusals(cluster, removed.url) > before + 30)
         start([live])
     assert trial.get("/v1/producers")["producers"] == restored
     assert sent.exception() is None
     await_rows()
+
+
+def test_a_copy_gets_no_rows_of_its_originals_senders(feed: Feed, start_cluster: StartCluster, plant: Plant) -> None:
+    original, copy, logs = feed.cluster, copy_of(feed, start_cluster).cluster, plant.folder / "logs"
+    site, urls = Site(original, plant.folder), original.urls + copy.urls
+    kill(copy.nodes, signal.SIGTERM)
+    logs.mkdir()
+    site.log("logs/1.csv", [1])
+    follower = plant.start("ingest", TIDECP, "ingest", "--url", ",".join(urls), "--follow", logs)
+    site.await_rows([1])
+    (client := Client(urls)).get("/v1/cluster")
+    start(copy.nodes)
+    kill(original.nodes, signal.SIGTERM)
+    site.log("logs/2.csv", [2])
+
+    def has_rows() -> bool:
+        return bool(Client(copy.urls).get("/v1/producers")["producers"])
+
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(client.send, "python", 0, ROW)
+        eventually("the follower", lambda: has_rows() or "another cluster" in follower.log.read_text())
+        eventually("both senders", lambda: sent.done() or refusals(copy, copy.urls[0]) > 30)
+        start(original.nodes)
+    assert not has_rows()
+    assert sent.exception() is None
 
 
 def test_a_python_sender_waits_for_a_restore(feed: Feed, tmp_path: Path) -> None:

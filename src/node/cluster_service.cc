@@ -58,6 +58,10 @@ Lineage ClusterService::lineage() {
   });
 }
 
+uint32_t ClusterService::branch() {
+  return locked(env_, [this]() LOCKED { return ledger_.state().lineage.branch; });
+}
+
 serve::ClusterStatus ClusterService::status() {
   return locked(env_, [this]() LOCKED {
     readiness_.await_arrival();

@@ -22,6 +22,7 @@ class ClusterService final : public serve::ClusterService {
   serve::HistoryStatus history() override;
   bool is_ready() override;
   Lineage lineage() override;
+  uint32_t branch() override;
   serve::Verification verify(uint64_t seed) override;
   serve::VerificationProgress verification_progress() override;
   void found() override;

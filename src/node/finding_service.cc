@@ -28,12 +28,12 @@ ledger::Trust trust_of(const findings::KnownGoodChange& change,
 }  // namespace
 
 FindingService::Events FindingService::events() {
-  const auto [book, sites, branch] = locked(env_, [&]() LOCKED {
+  const auto [book, sites] = locked(env_, [&]() LOCKED {
     const ledger::State& state = ledger_.state();
     readiness_.insist_on_upgrade("events");
-    return std::tuple(state.findings.book, state.sites.known, state.lineage.branch);
+    return std::pair(state.findings.book, state.sites.known);
   });
-  return {book->events(), sites, branch};
+  return {book->events(), sites};
 }
 
 findings::ByKind FindingService::news() {

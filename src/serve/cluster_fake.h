@@ -19,6 +19,7 @@ class FakeCluster final : public ClusterService {
   }
 
   Lineage lineage() override { return {1}; }
+  uint32_t branch() override { return 0; }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   VerificationProgress verification_progress() override { return {}; }

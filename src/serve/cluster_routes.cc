@@ -37,6 +37,7 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
   add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   document["ids"] = json::value_from(lineage_names(status.lineage));
   document["lineage"] = json::value_from(lineage_names(services.cluster.lineage()));
+  if (const uint32_t branch = services.cluster.branch()) document["branch"] = branch;
   if (certificate_expiry) {
     document["certificate"] = {{"expires", *certificate_expiry},
                                {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};

@@ -114,6 +114,9 @@ class ClusterService {
   // The ids that the node's cluster has had. Throws kUnavailable until it knows them.
   virtual Lineage lineage() = 0;
 
+  // It changes when the cluster goes on at other addresses, where it may be a copy.
+  virtual uint32_t branch() = 0;
+
   virtual ClusterStatus status() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;   // This node's.
   virtual HistoryStatus history() = 0;

@@ -160,7 +160,7 @@ void get_events(const Services& services, Call& call) {
   const size_t limit = limit_of(call);
   const uint64_t after = call.integer("after", 0, INT64_MAX).value_or(0);
   const auto view = latest_if_any(services, call);
-  const auto [events, sites, branch] = services.findings.events();
+  const auto [events, sites] = services.findings.events();
   const FindingWriter writer{{flows::Schema(), sites}, top};
   FindingFilter filter(call, sites, services.findings.triage());
   if (view) filter.add_components_of(view->findings());
@@ -187,7 +187,7 @@ void get_events(const Services& services, Call& call) {
                      {"after", next},
                      {"last", events.last()},
                      {"forgotten", events.forgotten()}};
-  if (branch != 0) reply["branch"] = branch;
+  if (const uint32_t branch = services.cluster.branch()) reply["branch"] = branch;
   if (other_ends.size() > 0) reply["other_ends"] = other_ends.take();
   call.exchange().set_header(kLineageHeader, lineage_text(services.cluster.lineage()));
   view ? call.reply(*view, reply) : call.reply(reply);

@@ -9,8 +9,7 @@ class FindingService {
  public:
   struct Events {
     findings::Events events;
-    flows::Sites sites;   // All that they name.
-    uint32_t branch = 0;  // It tells a copy of the cluster from the original.
+    flows::Sites sites;  // All that they name.
   };
 
   virtual ~FindingService() = default;

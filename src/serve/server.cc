@@ -127,15 +127,21 @@ class Server::Impl {
 
   // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
   // which shares no id, or the original of a copy, whose newest id the copy has left behind. A
-  // restore may be a trial, so a client must choose it, by the lineage in the reply.
+  // restore may be a trial, and a moved cluster a copy, so a client must choose either, by the
+  // lineage in the reply.
   void insist_on_cluster(Exchange& exchange) {
     const Lineage meant = parse_lineage(exchange.header(kLineageHeader));
     if (meant.empty() && exchange.header("Tidecp-Want-Cluster").empty()) return;
     const Lineage own = services_.cluster.lineage();
     exchange.set_header(kLineageHeader, lineage_text(own));
-    const Kinship kin = meant.empty() ? Kinship::kSame : kinship(meant, own);
+    const Kinship kin = kinship(meant, own);
     if (kin == Kinship::kSame) return;
-    if (kin == Kinship::kAncestor || kinship(meant, since_founding(own)) == Kinship::kForeign) {
+    const std::string branch = std::to_string(services_.cluster.branch());
+    exchange.set_header(kBranchHeader, branch);
+    if (meant.empty()) return;
+    const auto meant_branch = exchange.header(kBranchHeader);
+    if (kin == Kinship::kAncestor || (!meant_branch.empty() && meant_branch != branch) ||
+        kinship(meant, since_founding(own)) == Kinship::kForeign) {
       throw Rejection(421, "this node belongs to another cluster than the one that was meant");
     }
   }

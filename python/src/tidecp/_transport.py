@@ -48,6 +48,7 @@ class Transport:
         self._stride = next(step for step in itertools.count(int(0.382 * len(urls))) if math.gcd(step, len(urls)) == 1)
         self._current = random.randrange(len(urls))
         self._lineage = ""  # Of the cluster that answered first. Any other answers 421 from then on.
+        self._branch = ""
 
     def request(self, method: str, target: str, deadline: float | None, body: bytes | None = None) -> bytes:
         """Returns the body of a 200. `deadline` is by time.monotonic(), or None for a single attempt."""
@@ -76,10 +77,11 @@ class Transport:
                 failure = Error(None, f"{self._nodes[node].geturl()} did not answer: {error!r}")
             else:
                 if response.status == 200:
-                    self._lineage = self._lineage or response.getheader("Tidecp-Cluster", "")
+                    if not self._lineage:
+                        self._keep_to(response)
                     break
                 if response.status == 421:
-                    if self._follow_restore(meant, response.getheader("Tidecp-Cluster", "")):
+                    if self._follow_restore(meant, response):
                         continue
                     if not target.startswith("/v1/batches/"):  # A sender waits for a restore.
                         foreign.add(node)
@@ -95,13 +97,18 @@ class Transport:
             time.sleep(pause * random.uniform(1, 1.25))
         return response, reply
 
-    def _follow_restore(self, meant: str, met: str) -> bool:
+    def _keep_to(self, response: http.client.HTTPResponse) -> None:
+        self._branch = response.getheader("Tidecp-Branch", "0")
+        self._lineage = response.getheader("Tidecp-Cluster", "")
+
+    def _follow_restore(self, meant: str, refusal: http.client.HTTPResponse) -> bool:
         """Moves on to a restore of the cluster that was meant, if most URLs lead to it and none to the original."""
+        met = refusal.getheader("Tidecp-Cluster", "")
         known, ids = meant.split(","), met.split(",")
         if ids[-1] not in known and not set(known).isdisjoint(ids):
             answers = [self._identify(node) for node in range(len(self._nodes))]
             if 2 * answers.count((421, met)) > len(answers) and all(status != 200 for status, _ in answers):
-                self._lineage = met
+                self._keep_to(refusal)
         return self._lineage != meant
 
     def _identify(self, node: int) -> tuple[int | None, str]:
@@ -129,7 +136,8 @@ class Transport:
         )
         headers = self._token_header if url.scheme == "https" else {}  # Anybody on the way could read it.
         if target.startswith("/v1/"):
-            headers = headers | ({"Tidecp-Cluster": self._lineage} if self._lineage else {"Tidecp-Want-Cluster": "1"})
+            meant = {"Tidecp-Cluster": self._lineage, "Tidecp-Branch": self._branch}
+            headers = headers | (meant if self._lineage else {"Tidecp-Want-Cluster": "1"})
         with closing(connection):
             connection.connect()
             pieces = None

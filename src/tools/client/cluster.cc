@@ -136,6 +136,8 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   const Settings settings = settings_of(document);
   const std::lock_guard lock(mutex_);
   credentials_.cluster = discovered_ = lineage_in(document);
+  const json::value* branch = document.as_object().if_contains("branch");
+  credentials_.branch = branch != nullptr ? json::serialize(*branch) : "0";
   if (!credentials_.cluster.empty()) current_id_ = credentials_.cluster.back();
   if (!adopt_nodes) return settings;
 
@@ -230,7 +232,8 @@ Cluster::Census Cluster::take_census(const Lineage& restored) const {
 }
 
 // Ids cannot tell a trial from a restore after a disaster. See journal/lineage.md.
-bool Cluster::follow_restore(const std::string& url, const Lineage& met) {
+bool Cluster::follow_restore(const std::string& url, const Response& refusal) {
+  const Lineage met = refusal.lineage();
   std::unique_lock lock(mutex_);
   const Kinship kin = kinship(credentials_.cluster, met);
   if (kin != Kinship::kDescendant && kin != Kinship::kForked) return kin == Kinship::kSame;
@@ -245,13 +248,14 @@ bool Cluster::follow_restore(const std::string& url, const Lineage& met) {
   if (census.has_leader) trials_.push_back(met.back());
   if (census.has_survivor || 2 * census.given_to_restored <= given_) return false;
   credentials_.cluster = met;
+  credentials_.branch = refusal.header(kBranchHeader);
   spdlog::warn("going on with the cluster that was restored at {}, since its original is silent",
                url);
   return true;
 }
 
 void Cluster::report_failure(const std::string& url, const Response& response) {
-  if (response.status == 421 && follow_restore(url, response.lineage())) return;
+  if (response.status == 421 && follow_restore(url, response)) return;
   const std::lock_guard lock(mutex_);
   const auto node = std::ranges::find(nodes_, url, &Node::url);
   if (node == nodes_.end()) return;

@@ -89,7 +89,7 @@ class Cluster {
 
   void add(std::string_view url);
   Census take_census(const Lineage& restored) const;
-  bool follow_restore(const std::string& url, const Lineage& met);
+  bool follow_restore(const std::string& url, const Response& refusal);
 
   mutable std::mutex mutex_;
   Credentials credentials_;

@@ -28,6 +28,7 @@ using Request = http::request<http::span_body<const char>>;
 using Sink = absl::FunctionRef<void(BytesView)>;
 
 constexpr size_t kPieceBytes = 64 << 10;
+constexpr uint32_t kMostHeaderBytes = 60 << 10;  // Beast cannot hold a field of 64 KiB.
 constexpr size_t kMaxKeptBodyBytes = size_t{1} << 30;
 constexpr Duration kMaxConnectTime = 3s;
 
@@ -101,6 +102,7 @@ class Connection::Impl {
     }
     if (!credentials_.cluster.empty())
       request.set(kLineageHeader, lineage_text(credentials_.cluster));
+    if (!credentials_.branch.empty()) request.set(kBranchHeader, credentials_.branch);
     for (const auto& [name, value] : credentials_.headers) request.set(name, value);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
@@ -203,6 +205,7 @@ class Connection::Impl {
     std::optional<http::response_parser<http::buffer_body>> answer;
     do {
       answer.emplace().body_limit(std::numeric_limits<uint64_t>::max());
+      answer->header_limit(kMostHeaderBytes);
       require(await(timeout_,
                     [&](auto done) { http::async_read_header(stream, buffer_, *answer, done); }));
     } while (answer->get().result_int() / 100 == 1);
@@ -293,9 +296,11 @@ boost::json::value Response::json() const {
   return value;
 }
 
-Lineage Response::lineage() const {
-  const auto header = headers.find(absl::AsciiStrToLower(kLineageHeader));
-  return header == headers.end() ? Lineage() : parse_lineage(header->second);
+Lineage Response::lineage() const { return parse_lineage(header(kLineageHeader)); }
+
+std::string Response::header(const char* name) const {
+  const auto found = headers.find(absl::AsciiStrToLower(name));
+  return found == headers.end() ? "" : found->second;
 }
 
 void Response::require_success() const {

@@ -16,6 +16,7 @@ struct Credentials {
   std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
   Lineage cluster;      // Unless this is empty, a foreign cluster or an ancestor answers 421.
+  std::string branch;   // The same for a descendant at other addresses.
   std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 
@@ -29,6 +30,8 @@ struct Response {
 
   // That of the cluster, or none if the answer does not name it.
   Lineage lineage() const;
+
+  std::string header(const char* name) const;  // Empty if there is none.
 
   // Throws the Error that the status stands for, with the server's words, unless it is 2xx.
   void require_success() const;

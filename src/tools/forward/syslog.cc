@@ -40,8 +40,8 @@ class Syslog final : public Receiver {
     std::string lines;
     for (const Event& event : events) lines += line_of(event);
     // A relay may not tell that its server has gone, so a connection takes lines only while they
-    // come without a pause.
-    if (Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval) ||
+    // come without a pause. After a failure, new lines go along with those that are sent again.
+    if ((stream_ && Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval)) ||
         unconfirmed_.size() > kPolicy.syslog_unconfirmed_bytes) {
       confirm();
     }
@@ -92,7 +92,10 @@ class Syslog final : public Receiver {
     if (error) fail(error.message());
     stream_->expires_after(kPolicy.timeout);
     stream_->ignore(std::numeric_limits<std::streamsize>::max());
-    const bool has_closed = stream_->error() == boost::asio::error::eof;
+    // Some servers close each connection with a reset. One that dies does so only once.
+    const bool was_reset =
+        std::exchange(is_reset_, stream_->error() == boost::asio::error::connection_reset);
+    const bool has_closed = stream_->error() == boost::asio::error::eof || (was_reset && is_reset_);
     const Duration took = Clock::now() - began;
     const Duration age = began - (trial_end_ - kPolicy.syslog_trial);
     // A timeout that had closed the last connection would have closed this one by now.
@@ -120,7 +123,8 @@ class Syslog final : public Receiver {
   std::string unconfirmed_;
   Time trial_end_;
   Time written_at_;
-  Duration quiet_ = 0s;  // A pause before closing, in which a slow server can catch up.
+  bool is_reset_ = false;  // Whether the server answered our last close with a reset.
+  Duration quiet_ = 0s;    // A pause before closing, in which a slow server can catch up.
   Duration prompt_close_ = kPolicy.syslog_prompt_close;  // It allows for this server's delay.
   std::optional<Duration> late_close_;  // The age of the last connection, if it was closed late.
 };
