@@ -265,6 +265,15 @@ def test_a_row_in_every_hour_expires_nothing(start_cluster: StartCluster) -> Non
     account.check()
 
 
+def test_a_few_rows_with_a_wrong_date_expire_nothing(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster, nodes=1)
+    for hour, count in ((12, 20), (13, 60), (14, 60)):
+        latest(account.cluster, account.send(1000 + hour, count=count)["version"])
+        account.send(hour)
+        account.await_spans(hour - 9, hour - 1)
+    account.check()
+
+
 def test_a_stray_row_costs_no_hour_of_a_backlog_its_components(start_cluster: StartCluster) -> None:
     account = Account(start_cluster(1, "--retain-hours", 3, "--history-hours", 100, rank=2))
     for hour, count in ((0, 400), (1, 400), (2, 400), (20, 1)):

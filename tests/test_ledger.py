@@ -119,19 +119,16 @@ def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: S
     eventually("the surge to expire", lambda: next(replies).json().get("outside_window") == 20_000)
 
 
-def test_a_surge_does_not_expire_while_no_later_row_comes(start_cluster: StartCluster) -> None:
-    """A collector that sends in order never gets past the batch that was refused, until there is room."""
+def test_a_surge_leaves_the_window_in_time_though_no_later_row_comes(start_cluster: StartCluster) -> None:
+    """A collector that sends in order never gets past the batch that was refused."""
     cluster = start_cluster(1, "--retain-hours", 1 / 3600, "--bin-seconds", 2, "--memory-limit-mb", 200, rank=2)
     replies = surge(cluster)
     next(reply for reply in replies if "memory" in reply.text)
-    for _ in range(40):  # Ten bins go by, at least.
-        time.sleep(0.5)
-        assert not next(replies).json().get("outside_window")
-    kill(cluster.nodes)
-    cluster.nodes[0].set_flag("--memory-limit-mb", 1000)
-    start(cluster.nodes)
-    ack = eventually("room", lambda: reply.json() if (reply := next(replies)).status == 200 else None)
-    assert latest(cluster, ack["version"])["nonzeros"] == 20_000 * (ack["seq"] + 1)
+    ack = eventually("the surge to leave", lambda: it if (it := next(replies).json()).get("outside_window") else None)
+    assert (ack["outside_window"], ack["outside_history"]) == (20_000, 0)
+    assert latest(cluster, ack["version"])["nonzeros"] == 0
+    stored = ask(cluster, "POST", "/v1/query", '{"from": 0, "group_by": []}').json()
+    assert stored["rows"][0]["cells"] == 20_000 * (ack["seq"] + 1)
 
 
 def test_covers_can_be_narrowed_and_timestamps_as_seq_reach_a_limit(start_cluster: StartCluster) -> None:

@@ -180,6 +180,7 @@ void Intake::note_refused_cells(const Batch& batch) {
   const std::optional<uint64_t> end = ledger_.state().window_end();
   const bool is_full =
       lacks_room_for_a_batch() || ledger::is_for_room(ledger_.state().backlog.refusing);
+  if (is_full) refused_cells_.last_wall_seconds = rpc_.env().wall_seconds();
   if (!end || batch.time < *end || !is_full) return;
   RefusedCells its;
   rpc_.env().unlocked([&] {

@@ -91,4 +91,12 @@ ledger::Retain retention(const ledger::State& state, const Reports& reports) {
   return {bins, stored_bins > bins ? stored_bins : 0};
 }
 
+bool none_wants_window(const ledger::State& state, const Reports& reports) {
+  return std::ranges::all_of(state.roster.members, [&](const auto& member) {
+    const auto found = reports.find(member.first);
+    return found != reports.end() && found->second.boot == member.second.boot &&
+           found->second.retain_bins == 0;
+  });
+}
+
 }  // namespace tidecp::leader

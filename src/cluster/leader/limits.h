@@ -17,4 +17,7 @@ std::string refusal(const ledger::State& state, const Reports& reports);
 // member can make it keep more.
 ledger::Retain retention(const ledger::State& state, const Reports& reports);
 
+// Whether every member last asked for no retention.
+bool none_wants_window(const ledger::State& state, const Reports& reports);
+
 }  // namespace tidecp::leader

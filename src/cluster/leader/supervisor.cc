@@ -141,6 +141,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   // This comes first, so that no attempt starts under a retention that its workers do not want.
   if (auto retention = next_retention()) return retention;
   if (auto sizing = next_sizing(state_, reports_)) return sizing;
+  if (auto widening = next_widening()) return widening;
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
   return next_refusal();
@@ -348,6 +349,15 @@ std::optional<ledger::Retain> Supervisor::next_retention() const {
                  : spdlog::info("retention keeps {} bins from now on, and models {}",
                                 std::max(next.bins, next.history_bins), next.bins);
   return next;
+}
+
+// A leader tries that once, since the workers may have room for only some of the history.
+std::optional<ledger::ModelAll> Supervisor::next_widening() {
+  if (state_.retention.bins != 0) has_widened_ = false;
+  const bool is_due = state_.retention.bins == 0 && state_.history.span && state_.has_window() &&
+                      state_.roster.protocol() >= kLevel7 && none_wants_window(state_, reports_);
+  if (!is_due || std::exchange(has_widened_, true)) return std::nullopt;
+  return ledger::ModelAll();
 }
 
 std::optional<ledger::Refuse> Supervisor::next_refusal() const {

@@ -38,6 +38,7 @@ class Supervisor {
 
   std::optional<ledger::Relieve> next_relief() const;
   std::optional<ledger::Retain> next_retention() const;
+  std::optional<ledger::ModelAll> next_widening();
   std::optional<ledger::Refuse> next_refusal() const;
 
   const net::Rpc& rpc_;
@@ -59,6 +60,7 @@ class Supervisor {
   Time flowed_at_;       // When a version last appeared, or none was awaited.
   Time unhindered_at_;   // When its own links last did not hold this leader back.
   int fruitless_attempts_ = 0;
+  bool has_widened_ = false;
   bool shrinks_ = false;  // While the successor of a fruitless attempt is chosen.
 };
 

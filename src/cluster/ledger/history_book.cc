@@ -44,12 +44,17 @@ void HistoryBook::apply(const Entry& entry, const BeginFiling& begin) {
   const State& state = entry.state;
   const Catalog& catalog = state.catalog;
   const uint64_t window = committed_window(state);
-  if (!is_kept(state) || begin.attempt != state.work.attempt ||
+  // A full cluster files bins that it must still store, even if it has had no history.
+  const bool is_early = !begin.by_traffic && state.roster.protocol() >= kLevel7;
+  if (!(is_kept(state) || is_early) || begin.attempt != state.work.attempt ||
       begin.through < catalog.saved_through || begin.through > catalog.last() ||
       begin.end <= std::max(window, span ? span->end : 0)) {
     return;
   }
-  if (!span) span = {.start = window};
+  if (!span) {
+    span = {.start = window};
+    if (is_early && window != 0) span->traffic_end = window + state.window_seconds();
+  }
   span->end = std::max(span->end, window);
   if (begin.by_traffic) {
     span->traffic_end = std::max(span->traffic_end, begin.end + state.window_seconds());
@@ -101,6 +106,14 @@ void HistoryBook::apply(const Entry& entry, const FreeFolded& free) {
 
 void HistoryBook::apply(const Entry& /*entry*/, const StopWidening& stop) {
   if (widened_start == stop.start) widened_start.reset();
+}
+
+void HistoryBook::apply(const Entry& /*entry*/, const EndHistory& end) {
+  if (span) span->traffic_end = std::max(span->traffic_end, end.traffic_end);
+}
+
+void HistoryBook::apply(const Entry& entry, const ModelAll& /*all*/) {
+  if (entry.state.retention.bins == 0) widen(entry, /*even_to_all=*/true);
 }
 
 uint64_t HistoryBook::unheld_through(const State& state) const {
@@ -216,16 +229,18 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
   if (span->start == span->end && !filing && !is_wanted) span.reset();
 }
 
+// Hours that come back lose their kept components, which one forgotten flag must not bring about.
+void HistoryBook::note_longer_retention(const Entry& entry) { widen(entry, /*even_to_all=*/false); }
+
 // What was filed ahead of the window lacks the times that the shorter history would have dropped.
-void HistoryBook::note_longer_retention(const Entry& entry) {
+void HistoryBook::widen(const Entry& entry, bool even_to_all) {
   if (!span) return;
   const State& state = entry.state;
   cut_to(entry, span->start, std::clamp(committed_window(state), span->start, span->end));
 
   widened_start.reset();
   const uint64_t seconds = state.window_seconds();
-  // Hours that come back lose their kept components, which one forgotten flag must not bring about.
-  if (seconds == 0 || !state.has_window()) return;
+  if ((seconds == 0 && !even_to_all) || !state.has_window()) return;
   const uint64_t first = first_that_fits(state, start_of(seconds));
   if (first < state.latest()->figures.window_start->low) widened_start = first;
 }

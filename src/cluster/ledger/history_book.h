@@ -14,7 +14,7 @@ struct BeginFiling {
   AttemptNumber attempt = 0;
   StripeNumber through = 0;
   uint64_t end = 0;
-  bool by_traffic = true;  // Release 0.6.0 also moves a full cluster's window by the clock.
+  bool by_traffic = true;  // Whether the history is to end where that window does.
 
   bool operator==(const BeginFiling&) const = default;
 };
@@ -46,6 +46,14 @@ struct FreeFolded {
 struct StopWidening {
   uint64_t start = 0;
 };
+
+// The history's length counts back from there, if that is later than before.
+struct EndHistory {
+  uint64_t traffic_end = 0;
+};
+
+// No member wants a window any more, so it takes back all of the history that fits.
+struct ModelAll {};
 
 // The book of the cells that are stored but no longer modelled. For the times of its span, its
 // packs and late stripes add up to all admitted batches. A version's history is the part of that
@@ -89,6 +97,8 @@ struct HistoryBook {
   void apply(const Entry& entry, const HoldFolded& hold);
   void apply(const Entry& entry, const FreeFolded& free);
   void apply(const Entry& entry, const StopWidening& stop);
+  void apply(const Entry& entry, const EndHistory& end);
+  void apply(const Entry& entry, const ModelAll& all);
 
   // Whether cells must be filed before the window moves past them.
   bool is_kept(const State& state) const;
@@ -134,6 +144,7 @@ struct HistoryBook {
   void add(std::span<const Pack> packs);
   void cut_to(const Entry& entry, uint64_t start, uint64_t end);
   uint64_t start_of(uint64_t seconds) const;
+  void widen(const Entry& entry, bool even_to_all);
   uint64_t first_that_fits(const State& state, uint64_t wanted) const;
 };
 

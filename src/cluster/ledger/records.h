@@ -58,6 +58,6 @@ using Record =
                  PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke,
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
-                 Locate, Excuse, StopWidening, Inherit>;
+                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll>;
 
 }  // namespace tidecp::ledger

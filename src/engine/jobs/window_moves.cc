@@ -32,7 +32,7 @@ bool WindowMoves::move(const WindowCheck& check, Version version) {
   WindowMove move = plan_window(shop_.attempt, shop_.team, check, shop_.share);
   if (move.needs_another_check)
     shop_.env().locked([&]() LOCKED { shop_.conductor.call_for_window_check(); });
-  if (move.file_until) start_filing(*move.file_until);
+  if (move.file_until) start_filing(move);
   // A filing is short beside the full refresh that the version waits for, and saves a second one.
   if (move.file_until && check.opens_gate) {
     shop_.env().locked([&]() LOCKED {
@@ -51,10 +51,10 @@ bool WindowMoves::move(const WindowCheck& check, Version version) {
 }
 
 // Another worker's last filing may not have ended yet, but has done all that the root's needed.
-void WindowMoves::start_filing(uint64_t end) {
+void WindowMoves::start_filing(const WindowMove& move) {
   if (!shop_.team.agree(!filing_ && shop_.env().now() >= next_filing_)) return;
-  shop_.start(filing_, [share = shop_.share, end](const Attempt& attempt, Team& team) mutable {
-    return file_cells(attempt, team, std::move(share), end);
+  shop_.start(filing_, [share = shop_.share, move](const Attempt& attempt, Team& team) mutable {
+    return file_cells(attempt, team, std::move(share), *move.file_until, move.stored_end);
   });
 }
 

@@ -21,7 +21,7 @@ class WindowMoves : public JobKind {
 
  private:
   bool move(const WindowCheck& check, Version version);
-  void start_filing(uint64_t end);
+  void start_filing(const WindowMove& move);
   void drop_far_future(Key first, Version version);
   bool open(Version latest);
   bool save_wider(Share wider, std::optional<Key> start, Version latest);

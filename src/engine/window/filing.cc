@@ -74,9 +74,10 @@ struct Begun {
 
 // On the root, with the lock. Returns the first time to file, unless the ledger declines.
 std::optional<uint64_t> begin_filing(const Attempt& attempt,
-                                     const ledger::BeginFiling& begin) LOCKED {
+                                     const ledger::BeginFiling& begin, std::optional<uint64_t> stored_end) LOCKED {
   try {
     attempt.site.ledger.propose(begin);
+    if (stored_end) attempt.site.ledger.propose(ledger::EndHistory{*stored_end});
   } catch (const Error& error) {
     spdlog::warn("could not begin to add bins to the history: {}", error.what());
   }
@@ -106,12 +107,12 @@ uint64_t end_within_room(const CellsByTime& cells, uint64_t first, uint64_t end,
 
 }  // namespace
 
-bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end) {
+bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, std::optional<uint64_t> stored_end) {
   Env& env = attempt.env();
   const history::Policy& policy = attempt.site.archive.policy();
-  ledger::BeginFiling begin{attempt.number, share.through, end};
+  ledger::BeginFiling begin{attempt.number, share.through, end, !stored_end};
   const auto [first, block, filed] = team.agree(locked(env, [&]() LOCKED {
-    const auto chosen = team.is_root() ? begin_filing(attempt, begin) : std::nullopt;
+    const auto chosen = team.is_root() ? begin_filing(attempt, begin, stored_end) : std::nullopt;
     const ledger::State& state = attempt.state();
     return Begun{chosen, history::block_seconds(state, policy),
                  chosen ? state.history.span->end : 0};
@@ -128,7 +129,7 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end) {
   leaving.erase(leaving.begin(), leaving.lower_bound({0, filed}));
   begin.end = end_within_room(leaving, *first, end, cells_with_room(attempt, team));
   // The first record has told the history where its traffic ends, and a second does not undo that.
-  const auto begin_again = [&]() LOCKED { return begin_filing(attempt, begin) == first; };
+  const auto begin_again = [&]() LOCKED { return begin_filing(attempt, begin, {}) == first; };
   if (begin.end < end && !team.agree(team.is_root() && locked(env, begin_again))) return false;
   leaving.erase(leaving.lower_bound({0, begin.end}), leaving.end());
   leaving.erase(leaving.begin(), leaving.lower_bound({0, *first}));

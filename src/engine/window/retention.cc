@@ -1,5 +1,7 @@
 #include "engine/window/retention.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -18,18 +20,23 @@ constexpr Duration kRefusedUntilFull = 10s;
 // A refusal often ends with the refresh that kept the root from looking.
 constexpr Duration kMostRefusedPerLook = 2s;
 
+// A sender counts as waiting for a bin's time after a refusal, and for at least this long.
+constexpr uint64_t kLeastWaitingSeconds = 10;
+
 // What some workers know of the times.
 struct Bins {
   history::CellsByTime nonzeros;
   std::set<Key> in_model;
   std::vector<int64_t> clocks;
   intake::RefusedCells refused;
+  bool has_waiting_sender = false;
 
   void add(Bins other) {
     for (const auto& [time, count] : other.nonzeros) nonzeros[time] += count;
     in_model.merge(other.in_model);
     std::ranges::copy(other.clocks, std::back_inserter(clocks));
     refused.add(other.refused);
+    has_waiting_sender |= other.has_waiting_sender;
   }
 
   // Whether the model has the bins before `end`, and the next, which shows that they were whole.
@@ -49,6 +56,8 @@ Bins gather_bins(const Attempt& attempt, Team& team, const WindowCheck& check, c
   attempt.env().locked([&]() LOCKED {
     mine.clocks = {attempt.env().wall_seconds()};
     if (check.full) mine.refused = attempt.site.refused_cells;
+    mine.has_waiting_sender = std::cmp_less_equal(mine.clocks[0] - mine.refused.last_wall_seconds,
+        std::max<uint64_t>(attempt.settings.schema.bin_seconds(), kLeastWaitingSeconds));
   });
   const Bytes all = team.reduce(wire::encode(mine), [](const Bytes& earlier, const Bytes& later) {
     auto sum = wire::decode<Bins>(earlier);
@@ -58,22 +67,61 @@ Bins gather_bins(const Attempt& attempt, Team& team, const WindowCheck& check, c
   return team.is_root() ? wire::decode<Bins>(all) : Bins();
 }
 
-Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const Bins& bins) {
-  return {.bin_seconds = std::max<uint64_t>(state.seconds_in(1), 1),
+Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const Bins& bins,
+                   std::optional<Key> window_start) {
+  const uint64_t width = std::max<uint64_t>(state.seconds_in(1), 1);
+  const uint64_t end = window_start ? window_start->low + check.bins * width : 0;
+  return {.bin_seconds = width,
           .window_bins = check.bins,
           .stored_bins = std::max(check.bins, state.retention.stored_bins()),
           .modelled = bins.nonzeros,
           .refused = bins.refused.by_time(),
-          .filed = state.history.parts.within({.first = {0, state.history.wanted_start(state)}})};
+          .filed = state.history.parts.within({.first = {0, state.history.wanted_start(state)}}),
+          .window_end = end,
+          .stored_end = state.history.span ? state.history.span->traffic_end : end};
 }
 
-// A sender that waits shows only one batch of its feed. So once the reserve has no room for later
-// batches, the window follows them by a bin in each bin's time, though never past the clock.
+// Whether a bin can be filed, and so stay stored, although no traffic has moved the window past it.
+bool may_file_early(const ledger::State& state, std::optional<Key> window_start) {
+  return state.roster.protocol() >= kLevel7 && state.founding.settings->schema.is_flows() &&
+         window_start && window_start == state.latest()->figures.window_start &&
+         !state.backlog.refusing.ends_with(ledger::kLacksDisk);
+}
+
+// A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin is
+// filed, once the clock has left it behind. The window never starts after the traffic's end.
 std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock) {
   const Key next{0, current.low + traffic.bin_seconds};
-  const uint64_t end = current.low + traffic.window_bins * traffic.bin_seconds;
-  const bool moves = next <= window_ending_at(traffic, clock) && is_held_back(traffic, end, clock);
+  const bool moves = next <= window_ending_at(traffic, clock) && next.low <= traffic.stored_end;
   return moves ? std::optional(next) : std::nullopt;
+}
+
+// Where the traffic puts the window, and the history's end if that lags behind.
+WindowMove follow_traffic(const Traffic& traffic, int64_t clock, std::optional<Key> current,
+                          bool history_may_lag, bool is_overdue) {
+  const uint64_t length = traffic.window_bins * traffic.bin_seconds;
+  const uint64_t stored_end = choose_stored_end(traffic, clock);
+  std::optional<Key> start = choose_window(traffic, clock);
+  if (!history_may_lag) start = std::min(start, window_before(traffic, stored_end));
+  if (start <= current && is_overdue) start = overdue_window(traffic, *current, clock);
+  WindowMove move;
+  if (start > current) move.start = start;
+  start = std::max(start, current);
+  if (start && stored_end < start->low + length) move.stored_end = stored_end;
+  return move;
+}
+
+// Moves the history's end where no filing does. Returns whether it still lags behind the window's.
+bool catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
+  const auto& span = attempt.state().history.span;
+  if (!span || attempt.state().roster.protocol() < kLevel7) return false;
+  const uint64_t end = std::min(move.stored_end.value_or(window_end), window_end);
+  try {
+    if (end > span->traffic_end) attempt.site.ledger.propose(ledger::EndHistory{end});
+  } catch (const Error& error) {
+    spdlog::warn("could not let the history expire: {}", error.what());
+  }
+  return span && span->traffic_end < window_end;
 }
 
 // The window may start no later than this. There is no such limit if the cluster keeps no history.
@@ -84,7 +132,8 @@ std::optional<uint64_t> filed_until(const ledger::State& state) {
 
 // Has the move wait for the history. A filing that has failed is tried again.
 void follow_history(const ledger::State& state, std::optional<Key> current, WindowMove& move) {
-  const std::optional<uint64_t> filed = filed_until(state);
+  std::optional<uint64_t> filed = filed_until(state);
+  if (!filed && move.stored_end) filed = 0;
   if (!filed) return;
   if (move.start > Key{0, *filed}) move.file_until = move.start->low;
   if (const auto& filing = state.history.filing; filing && filing->begun.end > move.file_until) {
@@ -109,15 +158,14 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                        const Share& share) {
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
-  const Traffic traffic =
-      locked(attempt.env(), [&]() LOCKED { return traffic_of(attempt.state(), check, bins); });
+  const auto [traffic, history_may_lag, is_overdue] = locked(attempt.env(), [&]() LOCKED {
+    const ledger::State& state = attempt.state();
+    return std::tuple(traffic_of(state, check, bins, share.window_start),
+                      state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
+                      check.overdue && bins.has_waiting_sender && may_file_early(state, share.window_start));
+  });
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
-  WindowMove move;
-  if (const auto chosen = choose_window(traffic, clock); chosen > share.window_start) {
-    move.start = chosen;
-  } else if (check.overdue && share.window_start) {
-    move.start = overdue_window(traffic, *share.window_start, clock);
-  }
+  WindowMove move = follow_traffic(traffic, clock, share.window_start, history_may_lag, is_overdue);
   std::optional<Key> end = std::max(move.start, share.window_start);
   if (end) end->low += check.bins * traffic.bin_seconds;
   move.far_future = find_far_future(bins.nonzeros, end, std::ranges::max(bins.clocks));
@@ -125,6 +173,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   move.needs_another_check = (move.start || !traffic.filed.late.empty()) &&
                              bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
   attempt.env().locked([&]() LOCKED {
+    move.needs_another_check |= catch_history_up(attempt, traffic.window_end, move);
     follow_history(attempt.state(), share.window_start, move);
     if (!move.file_until) return;
     move.needs_another_check = true;

@@ -20,6 +20,7 @@ struct WindowMove {
   // With a history, the window moves only as far as the cells are filed. It is time to file those
   // before this.
   std::optional<uint64_t> file_until;
+  std::optional<uint64_t> stored_end;  // Where the history ends, if that is before the window does.
 
   bool needs_another_check = false;  // Cells must be filed, or the window may move further.
 };

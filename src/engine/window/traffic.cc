@@ -17,6 +17,15 @@ constexpr double kLeastShareOfMeanBin = 0.01;
 constexpr double kWeightIfReal = 500;
 constexpr double kWeightIfLight = 100;
 
+// After a gap, a bin resumes the feed if it has this share of the mean bin that would leave. One of
+// its cells then outweighs so many older ones.
+constexpr double kLeastShareToResume = 0.5;
+constexpr double kWeightAfterGap = 8;
+
+// A lighter feed after a gap needs more than so many bins for each that would leave.
+constexpr double kLightBinsPerBin = 2;
+
+constexpr uint64_t kMostSkewSeconds = 60;
 constexpr uint64_t kFarFutureSeconds = uint64_t{30} * 24 * 3600;
 
 double sum(CellsByTime::const_iterator first, CellsByTime::const_iterator end) {
@@ -25,21 +34,58 @@ double sum(CellsByTime::const_iterator first, CellsByTime::const_iterator end) {
   return cells;
 }
 
-CellsByTime up_to_clock(CellsByTime cells, const Traffic& traffic, int64_t wall_seconds) {
-  cells.erase(cells.upper_bound({0, wall_seconds + traffic.bin_seconds}), cells.end());
-  return cells;
+// The modelled and the refused cells of the bins that have begun.
+CellsByTime seen_cells(const Traffic& traffic, int64_t wall_seconds) {
+  CellsByTime seen = traffic.modelled;
+  // The refused cells may be the stored ones again.
+  for (const auto& [time, cells] : traffic.refused) seen[time] = std::max(seen[time], cells);
+  const uint64_t skew = std::min(traffic.bin_seconds, kMostSkewSeconds);
+  seen.erase(seen.upper_bound({0, wall_seconds + skew}), seen.end());
+  return seen;
 }
 
-// Bins of a few cells are left out, so that strays cannot lower the bar that they must pass.
-double mean_bin(const CellsByTime& cells) {
-  double total = 0;
+struct Amount {
+  double cells = 0;
   double bins = 0;
-  for (const int64_t count : std::views::values(cells)) {
-    if (count < kLeastCells) continue;
-    total += count;
-    ++bins;
+
+  double mean() const { return cells / std::max(bins, 1.0); }
+  Amount operator+(Amount other) const { return {cells + other.cells, bins + other.bins}; }
+};
+
+// Of the bins from `first` to before `end` that have at least so many cells.
+Amount amount_in(const CellsByTime& cells, uint64_t first, uint64_t end, double least) {
+  Amount amount;
+  for (auto bin = cells.lower_bound({0, first}); bin != cells.end() && bin->first.low < end; ++bin) {
+    if (bin->second >= least) amount = amount + Amount{static_cast<double>(bin->second), 1};
   }
-  return total / std::max(bins, 1.0);
+  return amount;
+}
+
+// An estimate, which spreads each part of the history evenly over its times.
+Amount filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
+  if (first >= end) return {};
+  const tensor::Times wanted{{0, first}, {0, end - 1}};
+  const auto bins_of = [&](tensor::Times times) -> double {
+    const uint64_t width = traffic.bin_seconds;
+    const uint64_t bins = times.last.low / width - times.first.low / width + 1;
+    return bins;
+  };
+  const auto share = [&](tensor::Times times) {
+    return times.meets(wanted) ? bins_of(ledger::shared_times(times, wanted)) / bins_of(times) : 0;
+  };
+  Amount amount;
+  for (const ledger::Pack& pack : traffic.filed.packs) amount.cells += pack.cells * share(pack.times);
+  for (const ledger::LateStripe& late : traffic.filed.late) {
+    amount.cells += late.stripe.entries * share(late.times);
+  }
+  for (const tensor::Times times : traffic.filed.within(wanted).periods()) {
+    amount.bins += bins_of(times);
+  }
+  return amount;
+}
+
+uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins) {
+  return end - std::min(end, bins * traffic.bin_seconds);
 }
 
 double weight_of_bin(int64_t cells, double mean) {
@@ -47,38 +93,14 @@ double weight_of_bin(int64_t cells, double mean) {
   return cells * (cells < kLeastShareOfMeanBin * mean ? kWeightIfLight : kWeightIfReal);
 }
 
-// About how many cells the history loses if the window starts there.
-double expiring_cells(const Traffic& traffic, Key window_start) {
-  const uint64_t length = (traffic.stored_bins - traffic.window_bins) * traffic.bin_seconds;
-  const uint64_t start = window_start.low - std::min(length, window_start.low);
-  const auto share_before = [&](tensor::Times times) {
-    const double first = times.first.low;
-    return std::clamp((start - first) / (times.last.low + traffic.bin_seconds - first), 0.0, 1.0);
-  };
-  double cells = 0;
-  for (const ledger::Pack& pack : traffic.filed.packs)
-    cells += pack.cells * share_before(pack.times);
-  for (const ledger::LateStripe& late : traffic.filed.late) {
-    cells += late.stripe.entries * share_before(late.times);
-  }
-  return cells;
-}
+// The ends of the bins that, with those after them, have real traffic. They descend.
+std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen) {
+  // Neither strays nor the bins that a full cluster has filed early lower the bar.
+  const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
+  const double mean =
+      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end)).mean();
 
-}  // namespace
-
-std::optional<Key> window_ending_at(const Traffic& traffic, uint64_t time) {
-  const uint64_t bin = time / traffic.bin_seconds;
-  if (bin < traffic.window_bins) return std::nullopt;
-  return Key{0, (bin - (traffic.window_bins - 1)) * traffic.bin_seconds};
-}
-
-std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds) {
-  CellsByTime seen = traffic.modelled;
-  // The refused cells may be the stored ones again.
-  for (const auto& [time, cells] : traffic.refused) seen[time] = std::max(seen[time], cells);
-  seen = up_to_clock(std::move(seen), traffic, wall_seconds);
-  const double mean = mean_bin(seen);
-
+  std::vector<uint64_t> ends;
   auto first_kept = traffic.modelled.end();
   double leaving = sum(traffic.modelled.begin(), first_kept);
   double weight = 0;     // Of this bin and all later ones,
@@ -97,17 +119,93 @@ std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds) {
     ++bins;
     // Heavier bins that come later do not vouch for a stray one.
     const double support = std::min(weight, own * bins);
-    if (in_a_row >= kLeastCells && support >= mean &&
-        support >= leaving + expiring_cells(traffic, *start)) {
-      return start;
-    }
+    if (in_a_row < kLeastCells || support < mean) continue;
+    const uint64_t end = time.low + traffic.bin_seconds;
+    const Amount expiring = filed_in(traffic, 0, start_of(traffic, end, traffic.stored_bins));
+    if (support >= leaving + expiring.cells) ends.push_back(end);
   }
-  return std::nullopt;
+  return ends;
 }
 
-bool is_held_back(const Traffic& traffic, uint64_t time, int64_t wall_seconds) {
-  const CellsByTime refused = up_to_clock(traffic.refused, traffic, wall_seconds);
-  return sum(refused.lower_bound({0, time}), refused.end()) >= kLeastCells;
+// The end of the last bin before `end` that has more than a few cells.
+uint64_t end_of_feed(const Traffic& traffic, uint64_t end) {
+  uint64_t last = 0;
+  for (const auto& [time, cells] : traffic.modelled) {
+    if (time.low < end && cells >= kLeastCells) last = time.low;
+  }
+  for (const ledger::Pack& pack : traffic.filed.packs) {
+    if (pack.times.last.low < end && pack.cells >= kLeastCells) last = std::max(last, pack.times.last.low);
+  }
+  return (last / traffic.bin_seconds + 1) * traffic.bin_seconds;
+}
+
+// Moves the end of a span of so many bins along the real traffic. A feed with no gap replaces one
+// bin by another. Rows with a wrong date would replace many at once, so a gap is harder to cross.
+uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint64_t bins) {
+  const CellsByTime seen = seen_cells(traffic, wall_seconds);
+  const std::vector<uint64_t> ends = real_ends(traffic, seen);
+  uint64_t partial_end = 0;
+  for (const uint64_t next : std::views::reverse(ends)) {
+    if (next <= end) continue;
+    const Amount newer = amount_in(seen, end, next, kLeastCells);
+    if (newer.bins * traffic.bin_seconds < next - end) {
+      const uint64_t first = start_of(traffic, end, bins);
+      const uint64_t kept = std::min(start_of(traffic, next, bins), end);
+      const Amount older =
+          amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept);
+      const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * older.mean());
+      if (kWeightAfterGap * resumed.cells < older.cells &&
+          amount_in(seen, end, next, 0).cells < older.cells &&
+          newer.bins <= kLightBinsPerBin * older.bins) {
+        // Meanwhile each whole bin of a resumed feed replaces one, so that it needs no more room.
+        if (resumed.bins > 1) {
+          const auto whole = static_cast<uint64_t>(resumed.bins - 1);
+          partial_end = std::min(next, end_of_feed(traffic, end) + whole * traffic.bin_seconds);
+        }
+        continue;
+      }
+    }
+    end = next;
+  }
+  return std::max(end, partial_end);
+}
+
+// The window may cross a gap long before the history does. What it has filed since is newer traffic
+// too. Late rows count once they are in packs, since their entries may all be of one cell.
+Traffic with_filed_bins_as_modelled(Traffic traffic) {
+  const uint64_t width = traffic.bin_seconds;
+  const CellsByTime in_window = traffic.modelled;
+  const auto is_newer = [&](const auto& pack) { return pack.times.first.low >= traffic.stored_end; };
+  for (const ledger::Pack& pack : traffic.filed.packs) {
+    const uint64_t first = pack.times.first.low / width;
+    const uint64_t last = pack.times.last.low / width;
+    for (uint64_t bin = std::max(first, traffic.stored_end / width); bin <= last; ++bin) {
+      const Key time{0, bin * width};
+      if (!in_window.contains(time)) traffic.modelled[time] += pack.cells / (last - first + 1);
+    }
+  }
+  std::erase_if(traffic.filed.packs, is_newer);
+  return traffic;
+}
+
+}  // namespace
+
+std::optional<Key> window_ending_at(const Traffic& traffic, uint64_t time) {
+  const uint64_t bin = time / traffic.bin_seconds;
+  if (bin < traffic.window_bins) return std::nullopt;
+  return Key{0, (bin - (traffic.window_bins - 1)) * traffic.bin_seconds};
+}
+
+std::optional<Key> window_before(const Traffic& traffic, uint64_t end) {
+  return end == 0 ? std::nullopt : window_ending_at(traffic, end - 1);
+}
+
+std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds) {
+  return window_before(traffic, follow(traffic, wall_seconds, traffic.window_end, traffic.window_bins));
+}
+
+uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds) {
+  return follow(with_filed_bins_as_modelled(traffic), wall_seconds, traffic.stored_end, traffic.stored_bins);
 }
 
 int64_t choose_clock(std::vector<int64_t> clocks, const CellsByTime& cells) {

@@ -16,17 +16,22 @@ struct Traffic {
   history::CellsByTime modelled;
   history::CellsByTime refused;  // For lack of room.
   ledger::HistoryView filed;     // The history, less what is already due to expire.
+
+  // The first times after the window and after the history's traffic, or 0 before there are any.
+  uint64_t window_end = 0;
+  uint64_t stored_end = 0;
 };
 
 // The first time of a window that ends with the bin of `time`.
 std::optional<Key> window_ending_at(const Traffic& traffic, uint64_t time);
+std::optional<Key> window_before(const Traffic& traffic, uint64_t end);
 
-// The start of the latest window whose last bin, with the bins after it, outweighs the cells that
-// would leave the window and the history. Bins that lie ahead of the wall clock play no part.
+// The start of the latest window whose traffic outweighs the cells that would leave it. Bins that
+// lie ahead of the wall clock play no part.
 std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds);
 
-// Whether more than a few cells of the bins from `time` on were refused.
-bool is_held_back(const Traffic& traffic, uint64_t time, int64_t wall_seconds);
+// The time from which the stored bins count back, by the same rule. This alone deletes cells.
+uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds);
 
 // The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
 // window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells

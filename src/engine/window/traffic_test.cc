@@ -21,15 +21,27 @@ Hours with_run(Hours hours, uint64_t first, uint64_t end, int64_t cells, uint64_
   return hours;
 }
 
-// The first hour of a window of three, with a history of 40, at hour 100 by the wall clock.
-std::optional<uint64_t> window(const Hours& modelled, const Hours& refused = {},
-                               const Hours& filed = {}) {
+// A window of three hours, with a history of 40.
+Traffic traffic_of(const Hours& modelled, const Hours& refused, const Hours& filed) {
   Traffic traffic{kHour, 3, 40, by_time(modelled), by_time(refused)};
   for (const auto& [time, cells] : by_time(filed)) {
     traffic.filed.packs.push_back({.times = {time, time}, .cells = static_cast<uint64_t>(cells)});
   }
-  const auto start = choose_window(traffic, 100 * kHour);
+  return traffic;
+}
+
+// Its first hour, at hour 100 by the wall clock.
+std::optional<uint64_t> window(const Hours& modelled, const Hours& refused = {},
+                               const Hours& filed = {}) {
+  const auto start = choose_window(traffic_of(modelled, refused, filed), 100 * kHour);
   return start ? std::optional(start->low / kHour) : std::nullopt;
+}
+
+// The last hour of a history that has 1,000 cells in each hour up to 50, and then these.
+uint64_t last_stored(const Hours& modelled, const Hours& filed = {}) {
+  Traffic traffic = traffic_of(with_run(modelled, 48, 51, 1000), {}, with_run(filed, 11, 48, 1000));
+  traffic.stored_end = 51 * kHour;
+  return choose_stored_end(traffic, 10'000 * kHour) / kHour - 1;
 }
 
 TEST(Retention, TheWindowEndsAtTheNewestHourWithTraffic) {
@@ -69,11 +81,35 @@ TEST(Retention, AJumpMustOutweighTheHistoryThatItDeletes) {
   EXPECT_EQ(window({{50, 20'000}, {51, 300}}, {}, filed), 49);
   EXPECT_EQ(window({{50, 20'000}, {99, 300}}, {}, filed), 48);
   EXPECT_EQ(window({{50, 20'000}, {53, 1}, {54, 9}, {99, 300}}, {}, filed), 48);
-  EXPECT_EQ(window({{50, 20'000}, {99, 2000}}, {}, filed), 97);
+  EXPECT_EQ(window({{50, 20'000}, {99, 2000}}, {}, filed), 48);
+  EXPECT_EQ(window({{50, 20'000}, {99, 10'000}}, {}, filed), 97);
+}
+
+TEST(Retention, AWholeHourWithAWrongDateDeletesNothing) {
+  for (const int64_t cells : {10, 100, 1000, 4000}) EXPECT_EQ(last_stored({{900, cells}}), 50);
+  EXPECT_EQ(last_stored({{54, 400}}), 50);
+}
+
+TEST(Retention, OneCollectorWithAWrongClockDoesNotLeadTheOthers) {
+  EXPECT_EQ(last_stored(with_run(with_run({}, 51, 100, 750), 951, 1000, 250)), 99);
+  EXPECT_EQ(window({{99, 1000}, {100, 1000}, {101, 250}, {102, 250}}), 98);
+}
+
+TEST(Retention, AResumedFeedReplacesBinForBinUntilItOutweighsTheRest) {
+  EXPECT_EQ(last_stored({{54, 600}}), 54);
+  EXPECT_EQ(last_stored(with_run({}, 900, 903, 1000)), 52);
+  EXPECT_EQ(last_stored(with_run({}, 902, 905, 1000), with_run({}, 900, 902, 1000)), 904);
+}
+
+TEST(Retention, ALightFeedExpiresTheHistoryInTheEnd) {
+  EXPECT_EQ(last_stored(with_run({}, 51, 55, 20)), 54);
+  EXPECT_GT(last_stored(with_run({}, 900, 990, 20)), 980);
 }
 
 TEST(Retention, RefusedCellsFaceTheSameBar) {
-  EXPECT_EQ(window({{50, 20'000}}, {{60, 500}}), 58);
+  EXPECT_EQ(window({{50, 20'000}}, {{51, 500}}), 49);
+  EXPECT_EQ(window({{50, 20'000}}, {{60, 500}}), 48);
+  EXPECT_EQ(window({{50, 20'000}}, {{60, 10'000}}), 58);
   EXPECT_EQ(window({{50, 20'000}, {60, 60}}, {{60, 60}}), 48);
 }
 

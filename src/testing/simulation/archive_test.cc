@@ -311,6 +311,22 @@ TEST_F(Archived, AMemberWithNoFlagsStopsExpiryAndLoadsNothing) {
   expect_all_stored();
 }
 
+TEST_F(Archived, AllHoursAreModelledOnceNoMemberHasFlags) {
+  begin(2, 5);
+  for (uint64_t hour = 5; hour < 10; ++hour) send(hour);
+  await_window(8);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(window_of(state()), time_of(8).low);
+    restart({node}, 0, 0);
+    world().run_for(30s);
+  }
+  await([&] { return !state().has_window(); });
+  expect_all_stored();
+  restart({0, 1, 2}, 2, 4);
+  await_history(6);
+  expect_all_stored();
+}
+
 TEST_F(Archived, FullDisksDropNoHourAndBatchesComeAgainWithRoom) {
   begin(2, 10);
   for (uint64_t hour = 0; hour < 10; ++hour) send(hour);

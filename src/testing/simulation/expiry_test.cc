@@ -97,12 +97,22 @@ TEST_P(UnderPressure, AFullClusterFollowsRealTrafficThatItRefuses) {
   EXPECT_TRUE(comes_to_end_at(50, 15s));
 }
 
-TEST_P(UnderPressure, AFullClusterFollowsASenderThatHasUsedUpTheReserve) {
+TEST_P(UnderPressure, AFullClusterFilesItsBinsForAWaitingSenderAndDeletesNone) {
   set_memory_full(true);
-  world().run_for(11s);
-  ASSERT_FALSE(offer(4, 10, /*copies=*/200));
-  EXPECT_TRUE(comes_to_end_at(4));
-  EXPECT_FALSE(comes_to_end_at(5));
+  for (int turn = 0; turn < 20; ++turn) {
+    world().run_for(11s);
+    offer(3 + GetParam() / 2, 10, /*copies=*/200);
+    ASSERT_EQ(last_retained_bin(), kFirstBin + 3);
+  }
+  EXPECT_EQ(state().latest()->figures.window_start->low, (kFirstBin + 4) * kWidth);
+  EXPECT_GE(state().history.parts.cells(), stored_bins() * kRealCells);
+  set_memory_full(false);
+  world().run_for(10s);
+  for (uint64_t bin = 4; bin < 8; ++bin) {
+    ASSERT_TRUE(offer(bin, kRealCells));
+    ASSERT_TRUE(comes_to_end_at(bin));
+  }
+  EXPECT_EQ(state().history.span.has_value(), stored_bins() > kWindowBins);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, UnderPressure, testing::Range<uint64_t>(0, 4));
