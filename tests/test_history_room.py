@@ -130,4 +130,4 @@ def test_late_rows_of_many_hosts_are_folded_within_the_memory_limit(start_cluste
         admit(cluster, f"p/{seq}", lines)
     await_folds(cluster)
     assert peak_bytes(cluster.nodes[0]) < limit_mb * MIB
-    assert cluster.describe()["history"]["cells"] == 1_200_000
+    assert cells_by_hour(cluster)[time_of(0)] == 1_200_000

@@ -47,20 +47,27 @@ void search(const Reader& reader, const Filter& filter,
   LazyKeys keys(reader);
   Block block{};
   BlockCounts counts;
+  std::array<std::vector<uint32_t>, kMaxModes> labels;
   tensor::Entries found(reader.summary().modes);
   reader.read_pages(selection.pages(), [&](const Page& page) {
     for (std::vector<Key>& column : found.keys) column.clear();
     found.counts.clear();
+    for (std::vector<uint32_t>& column : labels) column.clear();
     for (size_t number = 0; number < page.blocks(); ++number) {
       const Marks passed = selection.choose(page, number, modes_of(reader), keys, block);
       if (passed.empty()) continue;
       page.decode_counts(number, counts);
       passed.for_each([&](size_t i) {
         for (int mode = 0; mode < found.modes(); ++mode) {
-          found.keys[mode].push_back(keys(mode, block.index[mode][i]));
+          labels[mode].push_back(block.index[mode][i]);
         }
         found.counts.push_back(counts[i]);
       });
+    }
+    // A page's labels are scattered over the lists of keys, and each read may cross the network.
+    for (int mode = 0; mode < found.modes(); ++mode) {
+      keys.read_ahead(mode, labels[mode]);
+      for (const uint32_t label : labels[mode]) found.keys[mode].push_back(keys(mode, label));
     }
     return found.empty() || visitor(found);
   });

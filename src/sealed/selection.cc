@@ -5,9 +5,22 @@ namespace tidecp::sealed {
 using flows::KeyRanges;
 using tensor::Marks;
 
-Key LazyKeys::operator()(int mode, uint32_t number) {
+std::vector<Key>& LazyKeys::part_of(int mode, uint32_t number) {
   if (parts_[mode].empty()) parts_[mode].resize(reader_.directory().modes[mode].keys.size());
-  std::vector<Key>& part = parts_[mode][number / kPartKeys];
+  return parts_[mode][number / kPartKeys];
+}
+
+void LazyKeys::read_ahead(int mode, std::span<const uint32_t> numbers) {
+  std::vector<uint32_t> lacking;
+  std::ranges::copy_if(numbers, std::back_inserter(lacking), [&](uint32_t number) { return part_of(mode, number).empty(); });
+  if (lacking.empty()) return;
+  reader_.visit_keys(mode, lacking, [&](size_t first, std::span<const Key> keys) {
+    part_of(mode, first).assign(keys.begin(), keys.end());
+  });
+}
+
+Key LazyKeys::operator()(int mode, uint32_t number) {
+  std::vector<Key>& part = part_of(mode, number);
   if (part.empty()) part = reader_.read_keys(mode, number / kPartKeys);
   return part[number % kPartKeys];
 }
@@ -91,6 +104,9 @@ Marks Selection::choose(const Page& page, size_t block, std::span<const uint8_t>
   if (passed.empty() || covers(page.entry().range)) return passed;
   page.decode_numbers(block, out);
   const Summary& summary = reader_.summary();
+  std::vector<uint32_t> sources;
+  passed.for_each([&](size_t i) { sources.push_back(out.index[0][i]); });
+  keys.read_ahead(0, sources);
   Marks inside;
   passed.for_each([&](size_t i) {
     // The source decides unless a range cuts its slice, so the other keys are seldom read.

@@ -14,7 +14,12 @@ class LazyKeys {
 
   Key operator()(int mode, uint32_t number);
 
+  // Reads what it lacks of these keys in one go.
+  void read_ahead(int mode, std::span<const uint32_t> numbers);
+
  private:
+  std::vector<Key>& part_of(int mode, uint32_t number);
+
   const Reader& reader_;
   std::array<std::vector<std::vector<Key>>, kMaxModes> parts_;
 };

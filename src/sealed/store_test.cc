@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
 #include "tensor/kernels.h"
@@ -306,7 +307,12 @@ class FlakyFile final : public File {
   uint64_t size() override { return held.size(); }
   Bytes read(uint64_t offset, size_t size) override {
     if (fails) throw Error(Code::kIo, "the disk has failed");
+    ++trips;
     return held.read(offset, size);
+  }
+  std::vector<Bytes> read_many(std::span<const ByteRange> ranges) override {
+    trips -= std::ssize(ranges) - 1;
+    return File::read_many(ranges);
   }
   void write(uint64_t offset, BytesView bytes) override { held.write(offset, bytes); }
   void truncate(uint64_t size) override { held.truncate(size); }
@@ -315,6 +321,7 @@ class FlakyFile final : public File {
 
   MemoryFile held;
   bool fails = false;
+  std::atomic<int64_t> trips = 0;  // That a file on another node would have cost.
 };
 
 // Each cell has a destination of its own, much as on a node of a large cluster.
@@ -344,6 +351,24 @@ TEST_F(FileOfManyLabels, ASliverBringsOnlyItsOwnLabels) {
   EXPECT_EQ(heir_.digest(), store_.tiles()[0].digest());
   EXPECT_GT(heir_.nonzeros(), 0);
   EXPECT_LT(heir_.label_count(), kCells / 20);
+}
+
+TEST(Search, OfManyHostsReadsTheirKeysInFewTrips) {
+  Entries entries(4);
+  for (uint64_t i = 0; i < 200'000; ++i) entries.append({{0, i}, {0, i}, {0, 1}, {0, 1}}, 1);
+  CellStore store(4, Values::kCount);
+  store.apply(entries, 1);
+  const auto file = std::make_shared<FlakyFile>();
+  const Reader reader(file, write_file(*file, store, {}, {}));
+  file->trips = 0;
+  size_t found = 0;
+  search(reader, {{.last = ~Position{0} / 16}}, [&](const Entries& cells) {
+    EXPECT_EQ(cells.keys[0], cells.keys[1]);
+    found += cells.size();
+    return true;
+  });
+  EXPECT_GT(found, 10'000);
+  EXPECT_LT(file->trips, 50);
 }
 
 TEST_F(FileOfManyLabels, TakingItFromACopyReadsNothing) {
