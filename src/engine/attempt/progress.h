@@ -15,6 +15,7 @@ struct Verifying {
   double reported_fit = 0;
   cp::VerifyProgress progress;
   std::optional<cp::Verification> result;
+  bool lacks_room = false;
 };
 
 // What a worker keeps from one attempt to the next. Use it under the node's lock.

@@ -1,6 +1,25 @@
 #include "engine/jobs/verifications.h"
 
+#include "tensor/loops.h"
+#include "tensor/matrix.h"
+
 namespace tidecp::engine {
+namespace {
+
+// A refit holds about so many dense rows for each label.
+constexpr double kRowCopies = 4;
+
+// Collective. Whether every worker can spill what its budget does not cover.
+bool have_room(const Attempt& attempt, Team& team, const Share& share) {
+  constexpr size_t kPadding = tensor::Matrix::kPadding;
+  const size_t row = sizeof(float) * kPadding * tensor::divide_up(attempt.settings.rank, kPadding);
+  const double disk = locked(attempt.env(), [&]() LOCKED { return attempt.site.log.spare_bytes(); });
+  double lacking = kRowCopies * row * share.store.label_count() > attempt.budget().refresh + disk ? 1 : 0;
+  team.sum({&lacking, 1});
+  return lacking == 0;
+}
+
+}  // namespace
 
 void Verifications::collect() {
   if (!job_ || !job_->done()) return;
@@ -16,13 +35,17 @@ void Verifications::describe(Situation& now) {
 
 bool Verifications::before_round(const Step& step) {
   if (!step.start_verify) return false;
+  const bool has_room = have_room(shop_.attempt, shop_.team, shop_.share);
   std::shared_ptr<Verifying> request;
   shop_.env().locked([&]() LOCKED {
     if (!shop_.team.is_root() || !shop_.progress.verifying) return;
     request = shop_.progress.verifying;
     request->version = step.version - 1;
     request->reported_fit = cp::fit(shop_.share.model.summary);
+    request->lacks_room = !has_room;
+    shop_.attempt.wake();
   });
+  if (!has_room) return false;
   auto verify = [share = shop_.share, seed = *step.start_verify, request](const Attempt& attempt,
                                                                           Team& team) {
     const auto note = [&](cp::VerifyProgress progress) {
