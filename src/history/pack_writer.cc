@@ -1,5 +1,7 @@
 #include "history/pack_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/bytes.h"
 #include "sealed/search.h"
 #include "sealed/verify.h"
@@ -79,7 +81,13 @@ void PackWriter::write(tensor::Times times, const std::vector<KeptModel>& models
   } catch (const Error& error) {
     failure = error;
   }
-  for (const std::string& name : draft.names) env_.disk().remove(name);
+  for (const std::string& name : draft.names) {
+    try {
+      env_.disk().remove(name);
+    } catch (const Error& error) {
+      spdlog::warn("a draft stays until the next start: {}", error.what());
+    }
+  }
   if (failure) throw Error(*failure);
 }
 
@@ -88,21 +96,33 @@ void PackWriter::add_file(const tensor::CellStore& store, tensor::Times times, D
   std::erase_if(cells, [&](const auto& bin) { return !times.contains(bin.first); });
   if (cells.empty()) return;
   for (const auto& [time, count] : cells) draft.listing.cells[time] += count;
-  // The coded pack is written around a full disk, so one file may wait for that in memory.
-  if (draft.files.empty() && cells_with_room(env_.disk(), policy_) < total(cells)) {
-    return add_draft(store, times, objects::file_of({}), draft);
+  // The coded pack is written around a full or failing disk, so one file may wait for that in memory.
+  const bool may_wait = draft.files.empty();
+  try {
+    if (!may_wait || cells_with_room(env_.disk(), policy_) >= total(cells)) {
+      return add_draft(store, times, open_draft(total(cells), draft), draft);
+    }
+  } catch (const Error& error) {
+    if (!may_wait) throw;
+    spdlog::warn("drafting a file of the history in memory, since the disk failed: {}", error.what());
   }
-  if (env_.disk().free_bytes() < policy_.spare_disk_bytes + kMostUsualBytesPerCell * total(cells)) {
-    throw Error(Code::kFull, "a disk has no room for a file of {} cells", total(cells));
+  add_draft(store, times, objects::file_of({}), draft);
+}
+
+std::shared_ptr<File> PackWriter::open_draft(uint64_t cells, Draft& draft) {
+  if (env_.disk().free_bytes() < policy_.spare_disk_bytes + kMostUsualBytesPerCell * cells) {
+    throw Error(Code::kFull, "a disk has no room for a file of {} cells", cells);
   }
   const uint64_t number = locked(env_, [&] { return env_.random(); });
   draft.names.push_back(fmt::format("{}{:0{}x}", kDraftPrefix, number, kDraftDigits));
-  add_draft(store, times, env_.disk().open(draft.names.back()), draft);
+  return env_.disk().open(draft.names.back());
 }
 
 void PackWriter::add_draft(const tensor::CellStore& store, tensor::Times times,
                            std::shared_ptr<File> file, Draft& draft) {
-  draft.listing.files.push_back(sealed::write_file(*file, store, times, policy_.files));
+  const sealed::Identity identity = sealed::write_file(*file, store, times, policy_.files);
+  sealed::verify_checksums(sealed::Reader(file, identity));
+  draft.listing.files.push_back(identity);
   draft.files.push_back(std::move(file));
 }
 

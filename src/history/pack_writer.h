@@ -49,6 +49,7 @@ class PackWriter {
   struct Draft;
 
   void add_file(const tensor::CellStore& store, tensor::Times times, Draft& draft);
+  std::shared_ptr<File> open_draft(uint64_t cells, Draft& draft);
   void add_draft(const tensor::CellStore& store, tensor::Times times, std::shared_ptr<File> file,
                  Draft& draft);
   void code(const std::vector<KeptModel>& models, tensor::Times times, Draft& draft);

@@ -327,6 +327,18 @@ TEST_F(Archived, AllHoursAreModelledOnceNoMemberHasFlags) {
   expect_all_stored();
 }
 
+TEST_F(Archived, OneFailingDiskDoesNotStopTheWindow) {
+  begin(1, 10, calm_plan(5));
+  send(0, 500);
+  for (uint64_t hour = 1; hour < 5; ++hour) {
+    drive(4).conditions().failing_reads = hour < 3 ? INT_MAX : 0;
+    drive(4).conditions().fail_writes = hour >= 3;
+    send(hour, 500);
+    await_window(hour);
+  }
+  expect_all_stored();
+}
+
 TEST_F(Archived, FullDisksDropNoHourAndBatchesComeAgainWithRoom) {
   begin(2, 10);
   for (uint64_t hour = 0; hour < 10; ++hour) send(hour);

@@ -107,6 +107,19 @@ TEST_F(HalfBroken, ANodeWhoseReadsHangInAFilingIsLeftOutUntilTheyEnd) {
   EXPECT_TRUE(world().run_until([&] { return state().is_worker(stuck); }, 1min));
 }
 
+TEST_F(HalfBroken, ANodeWhoseReadsOfSealedCellsHangIsLeftOut) {
+  Plan plan = calm_plan(3);
+  plan.options.engine.files = tiny_files();
+  found(plan);
+  clients().start();
+  const NodeId stuck = followers(1).front();
+  ASSERT_TRUE(world().run_until([&] { return drive(stuck).has_file("cells-"); }, 5min));
+  drive(stuck).conditions().reads_hang = true;
+  ASSERT_TRUE(leaves_out({stuck}, 60s));
+  expect_versions({stuck}, 20s, 5s);
+  drive(stuck).conditions() = {};
+}
+
 TEST_F(HalfBroken, ANodeThatLosesOnlyItsTeamsMessagesIsFoundOut) {
   found_under_load(5);
   const NodeId deaf = followers(2).front();
