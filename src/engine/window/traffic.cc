@@ -17,6 +17,8 @@ constexpr double kLeastShareOfMeanBin = 0.01;
 constexpr double kWeightIfReal = 500;
 constexpr double kWeightIfLight = 100;
 
+constexpr double kMostIdleBins = 1;  // More are a gap.
+
 // After a gap, a bin resumes the feed if it has this share of the mean bin that would leave. One of
 // its cells then outweighs so many older ones.
 constexpr double kLeastShareToResume = 0.5;
@@ -55,7 +57,8 @@ struct Amount {
 // Of the bins from `first` to before `end` that have at least so many cells.
 Amount amount_in(const CellsByTime& cells, uint64_t first, uint64_t end, double least) {
   Amount amount;
-  for (auto bin = cells.lower_bound({0, first}); bin != cells.end() && bin->first.low < end; ++bin) {
+  for (auto bin = cells.lower_bound({0, first}); bin != cells.end() && bin->first.low < end;
+       ++bin) {
     if (bin->second >= least) amount = amount + Amount{static_cast<double>(bin->second), 1};
   }
   return amount;
@@ -74,7 +77,8 @@ Amount filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
     return times.meets(wanted) ? bins_of(ledger::shared_times(times, wanted)) / bins_of(times) : 0;
   };
   Amount amount;
-  for (const ledger::Pack& pack : traffic.filed.packs) amount.cells += pack.cells * share(pack.times);
+  for (const ledger::Pack& pack : traffic.filed.packs)
+    amount.cells += pack.cells * share(pack.times);
   for (const ledger::LateStripe& late : traffic.filed.late) {
     amount.cells += late.stripe.entries * share(late.times);
   }
@@ -98,7 +102,8 @@ std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen)
   // Neither strays nor the bins that a full cluster has filed early lower the bar.
   const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
   const double mean =
-      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end)).mean();
+      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end))
+          .mean();
 
   std::vector<uint64_t> ends;
   auto first_kept = traffic.modelled.end();
@@ -134,7 +139,8 @@ uint64_t end_of_feed(const Traffic& traffic, uint64_t end) {
     if (time.low < end && cells >= kLeastCells) last = time.low;
   }
   for (const ledger::Pack& pack : traffic.filed.packs) {
-    if (pack.times.last.low < end && pack.cells >= kLeastCells) last = std::max(last, pack.times.last.low);
+    if (pack.times.last.low < end && pack.cells >= kLeastCells)
+      last = std::max(last, pack.times.last.low);
   }
   return (last / traffic.bin_seconds + 1) * traffic.bin_seconds;
 }
@@ -147,25 +153,27 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
   uint64_t partial_end = 0;
   for (const uint64_t next : std::views::reverse(ends)) {
     if (next <= end) continue;
+    const uint64_t first = start_of(traffic, end, bins);
+    const uint64_t kept = std::min(start_of(traffic, next, bins), end);
+    const Amount older =
+        amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept);
+    // Only the bins that the end passes pay for that step, so that no cell counts twice.
     const Amount newer = amount_in(seen, end, next, kLeastCells);
-    if (newer.bins * traffic.bin_seconds < next - end) {
-      const uint64_t first = start_of(traffic, end, bins);
-      const uint64_t kept = std::min(start_of(traffic, next, bins), end);
-      const Amount older =
-          amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept);
-      const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * older.mean());
-      if (kWeightAfterGap * resumed.cells < older.cells &&
-          amount_in(seen, end, next, 0).cells < older.cells &&
-          newer.bins <= kLightBinsPerBin * older.bins) {
-        // Meanwhile each whole bin of a resumed feed replaces one, so that it needs no more room.
-        if (resumed.bins > 1) {
-          const auto whole = static_cast<uint64_t>(resumed.bins - 1);
-          partial_end = std::min(next, end_of_feed(traffic, end) + whole * traffic.bin_seconds);
-        }
-        continue;
-      }
+    const double cells = amount_in(seen, end, next, 0).cells;
+    const bool is_light = newer.mean() < kLeastShareOfMeanBin * (older + newer).mean();
+    if (std::max(cells, newer.cells * (is_light ? kWeightIfLight : kWeightIfReal)) < older.cells)
+      continue;
+
+    const bool has_gap = (newer.bins + kMostIdleBins) * traffic.bin_seconds < next - end;
+    const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * older.mean());
+    if (!has_gap || std::max(cells, kWeightAfterGap * resumed.cells) >= older.cells ||
+        newer.bins > kLightBinsPerBin * older.bins) {
+      end = next;
+    } else if (resumed.bins > 1) {
+      // Meanwhile each whole bin of a resumed feed replaces one, so that it needs no more room.
+      const auto whole = static_cast<uint64_t>(resumed.bins - 1);
+      partial_end = std::min(next, end_of_feed(traffic, end) + whole * traffic.bin_seconds);
     }
-    end = next;
   }
   return std::max(end, partial_end);
 }
@@ -175,7 +183,9 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
 Traffic with_filed_bins_as_modelled(Traffic traffic) {
   const uint64_t width = traffic.bin_seconds;
   const CellsByTime in_window = traffic.modelled;
-  const auto is_newer = [&](const auto& pack) { return pack.times.first.low >= traffic.stored_end; };
+  const auto is_newer = [&](const auto& pack) {
+    return pack.times.first.low >= traffic.stored_end;
+  };
   for (const ledger::Pack& pack : traffic.filed.packs) {
     const uint64_t first = pack.times.first.low / width;
     const uint64_t last = pack.times.last.low / width;
@@ -201,11 +211,13 @@ std::optional<Key> window_before(const Traffic& traffic, uint64_t end) {
 }
 
 std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds) {
-  return window_before(traffic, follow(traffic, wall_seconds, traffic.window_end, traffic.window_bins));
+  return window_before(traffic,
+                       follow(traffic, wall_seconds, traffic.window_end, traffic.window_bins));
 }
 
 uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds) {
-  return follow(with_filed_bins_as_modelled(traffic), wall_seconds, traffic.stored_end, traffic.stored_bins);
+  return follow(with_filed_bins_as_modelled(traffic), wall_seconds, traffic.stored_end,
+                traffic.stored_bins);
 }
 
 int64_t choose_clock(std::vector<int64_t> clocks, const CellsByTime& cells) {

@@ -90,6 +90,11 @@ TEST(Retention, AWholeHourWithAWrongDateDeletesNothing) {
   EXPECT_EQ(last_stored({{54, 400}}), 50);
 }
 
+TEST(Retention, TheSameStraysDoNotPayForOneBinAfterAnother) {
+  EXPECT_EQ(last_stored(with_run({}, 51, 5000, 1)), 50);
+  EXPECT_EQ(window(with_run(with_run({}, 48, 51, 10'000), 51, 71, 10)), 48);
+}
+
 TEST(Retention, OneCollectorWithAWrongClockDoesNotLeadTheOthers) {
   EXPECT_EQ(last_stored(with_run(with_run({}, 51, 100, 750), 951, 1000, 250)), 99);
   EXPECT_EQ(window({{99, 1000}, {100, 1000}, {101, 250}, {102, 250}}), 98);
