@@ -163,6 +163,25 @@ def test_a_longer_window_models_the_stored_hours_again(start_cluster: StartClust
     assert ask(account.cluster, "GET", f"/v1/versions/latest/rows/hour/{time_of(6)}").status == 200
 
 
+def test_hours_keep_their_components_through_a_longer_window(start_cluster: StartCluster, tmp_path: Path) -> None:
+    account = ten_hours(start_cluster)
+
+    def components() -> list[Json]:
+        return [ask(account.cluster, "GET", f"/v1/hours/{time_of(it)}/components").json()["components"] for it in range(2, 10)]
+
+    before = components()
+    for hours in (10, 2):
+        restart(account.cluster, account.cluster.nodes[2:], {"--retain-hours": hours})
+        account.await_spans(2, 12 - hours)
+        account.check()
+    assert components() == before
+    tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
+    account.cluster = start_cluster(1, "--retain-hours", 2, "--history-hours", 10, rank=2)
+    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    account.check()
+    assert components() == before
+
+
 def test_a_full_disk_refuses_batches_and_drops_nothing(start_cluster: StartCluster) -> None:
     account = ten_hours(start_cluster)
     cluster = account.cluster

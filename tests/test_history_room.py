@@ -131,3 +131,13 @@ def test_late_rows_of_many_hosts_are_folded_within_the_memory_limit(start_cluste
     await_folds(cluster)
     assert peak_bytes(cluster.nodes[0]) < limit_mb * MIB
     assert cells_by_hour(cluster)[time_of(0)] == 1_200_000
+
+
+def test_a_verification_that_can_neither_fit_nor_spill_is_refused(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=32)
+    store(cluster, "p/0", strangers(0, 100_000, 0))
+    restart(cluster, cluster.nodes, {"--memory-limit-mb": 120, "--disk-limit-mb": 50})
+    latest(cluster)
+    reply = ask(cluster, "POST", "/v1/verify")
+    assert reply.status == 429
+    assert "too little memory" in reply.text

@@ -247,11 +247,14 @@ Verifying Worker::verify(uint64_t seed) {
   if (progress_.verifying) throw Error(Code::kBusy, "a verification is already under way");
   const ledger::AttemptNumber attempt = site_.ledger.state().work.attempt;
   const auto request = progress_.verifying = std::make_shared<Verifying>(Verifying{seed});
-  site_.ledger.wait_until(
-      kNever, [&] { return request->result || request->lacks_room || site_.ledger.state().work.attempt != attempt; });
+  site_.ledger.wait_until(kNever, [&] {
+    return request->result || request->lacks_room || site_.ledger.state().work.attempt != attempt;
+  });
   progress_.verifying.reset();
   if (request->lacks_room) {
-    throw Error(Code::kBusy, "a node has too little memory for a verification, and too little disk to make up for it");
+    throw Error(
+        Code::kBusy,
+        "a node has too little memory for a verification, and too little disk to make up for it");
   }
   if (!request->result) throw Error(Code::kUnavailable, "a node failed during the verification");
   return *request;

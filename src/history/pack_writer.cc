@@ -96,7 +96,8 @@ void PackWriter::add_file(const tensor::CellStore& store, tensor::Times times, D
   std::erase_if(cells, [&](const auto& bin) { return !times.contains(bin.first); });
   if (cells.empty()) return;
   for (const auto& [time, count] : cells) draft.listing.cells[time] += count;
-  // The coded pack is written around a full or failing disk, so one file may wait for that in memory.
+  // The coded pack is written around a full or failing disk, so one file may wait for that in
+  // memory.
   const bool may_wait = draft.files.empty();
   try {
     if (!may_wait || cells_with_room(env_.disk(), policy_) >= total(cells)) {
@@ -104,7 +105,8 @@ void PackWriter::add_file(const tensor::CellStore& store, tensor::Times times, D
     }
   } catch (const Error& error) {
     if (!may_wait) throw;
-    spdlog::warn("drafting a file of the history in memory, since the disk failed: {}", error.what());
+    spdlog::warn("drafting a file of the history in memory, since the disk failed: {}",
+                 error.what());
   }
   add_draft(store, times, objects::file_of({}), draft);
 }

@@ -119,10 +119,12 @@ HistoryView Repacker::packs_to_merge() const {
   const ledger::Safety safety(state_);
   if (!safety.may_write()) return {};
   const uint64_t seconds = block_seconds(state_, policy_);
+  // Components that are set aside for a longer window must stay in packs of their own.
+  const uint64_t window = state_.history.widened_start.value_or(state_.history.span->end);
   std::map<uint64_t, std::vector<ledger::Pack>> blocks;
   for (const ledger::Pack& pack : state_.history.parts.packs) {
     const uint64_t block = pack.times.first.low / seconds;
-    if (block == pack.times.last.low / seconds && is_mine(block) &&
+    if (block == pack.times.last.low / seconds && is_mine(block) && pack.times.last.low < window &&
         safety.is_readable(state_.objects.receipts.at(pack.extent.object))) {
       blocks[block].push_back(pack);
     }

@@ -12,7 +12,8 @@ namespace tidecp::intake {
 struct RefusedCells {
   // The least hashes of each bin's cells. Only the earliest bins are kept.
   std::map<Key, std::set<uint64_t>> hashes;
-  int64_t last_wall_seconds = 0;  // When this node last refused a batch of any time for lack of room.
+  int64_t last_wall_seconds =
+      0;  // When this node last refused a batch of any time for lack of room.
 
   void add(const tensor::Entries& entries);
   void add(const RefusedCells& other);

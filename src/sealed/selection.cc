@@ -12,7 +12,8 @@ std::vector<Key>& LazyKeys::part_of(int mode, uint32_t number) {
 
 void LazyKeys::read_ahead(int mode, std::span<const uint32_t> numbers) {
   std::vector<uint32_t> lacking;
-  std::ranges::copy_if(numbers, std::back_inserter(lacking), [&](uint32_t number) { return part_of(mode, number).empty(); });
+  std::ranges::copy_if(numbers, std::back_inserter(lacking),
+                       [&](uint32_t number) { return part_of(mode, number).empty(); });
   if (lacking.empty()) return;
   reader_.visit_keys(mode, lacking, [&](size_t first, std::span<const Key> keys) {
     part_of(mode, first).assign(keys.begin(), keys.end());

@@ -18,6 +18,13 @@ std::optional<tensor::Times> part_between(tensor::Times times, uint64_t first, u
   return shared_times(times, between);
 }
 
+// A pack with no files has only components. They outlast their bins' return to the window.
+uint64_t end_for(const State& state, const Pack& pack, uint64_t end) {
+  return pack.files == 0 && state.roster.protocol() >= kLevel7 ? UINT64_MAX : end;
+}
+
+uint64_t end_for(const State& /*state*/, const LateStripe& /*late*/, uint64_t end) { return end; }
+
 // Where a recovery would start the window.
 uint64_t committed_window(const State& state) {
   std::optional<Key> start = state.catalog.newest().window_start;
@@ -82,7 +89,11 @@ void HistoryBook::apply(const Entry& entry, const Repack& repack) {
   };
   const size_t found = std::ranges::count_if(parts.packs, is_replaced) +
                        std::ranges::count_if(parts.late, is_replaced);
-  if (found == 0 || found != repack.replaced.size() || !are_stored(entry.state, repack.packs)) {
+  const bool adds_components =
+      span && entry.state.roster.protocol() >= kLevel7 &&
+      std::ranges::all_of(repack.packs, [](const Pack& pack) { return pack.files == 0; });
+  if ((found == 0 && !adds_components) || found != repack.replaced.size() ||
+      !are_stored(entry.state, repack.packs)) {
     return;
   }
   for (const LateStripe& late : parts.late | std::views::filter(is_replaced)) {
@@ -215,7 +226,10 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
     cut_to(entry, std::min(span->start, window), window);
     widened_start.reset();
     cut_at = entry.index;
-    if (!window_start) span.reset();
+    if (!window_start && state.roster.protocol() >= kLevel7) {
+      span.reset();
+      parts = {};
+    }
   }
   if (!window_start || !is_kept(state) || state.retention.window_is_short) return;
   if (!span) span = {window, window, window + state.window_seconds()};
@@ -226,7 +240,7 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
   if (widened_start) widened_start = std::max(*widened_start, start_of(state.window_seconds()));
   if (widened_start >= window) widened_start.reset();
   const bool is_wanted = keeps_more(state.retention.stored_bins(), state.retention.bins);
-  if (span->start == span->end && !filing && !is_wanted) span.reset();
+  if (span->start == span->end && parts.empty() && !filing && !is_wanted) span.reset();
 }
 
 // Hours that come back lose their kept components, which one forgotten flag must not bring about.
@@ -295,14 +309,17 @@ void HistoryBook::cut_to(const Entry& entry, uint64_t start, uint64_t end) {
   span->start = start;
   span->end = end;
   if (!shrinks) return;
-  const auto is_outside = [&](const auto& part) { return !part_between(part.times, start, end); };
+  const auto left_of = [&](const auto& part) {
+    return part_between(part.times, start, end_for(entry.state, part, end));
+  };
+  const auto is_outside = [&](const auto& part) { return !left_of(part); };
   for (const LateStripe& late : parts.late | std::views::filter(is_outside)) {
     folded.push_back({entry.index, late.stripe.receipt.id});
   }
   const auto cut = [&](auto& list) {
     std::erase_if(list, is_outside);
     for (auto& part : list) {
-      const tensor::Times left = *part_between(part.times, start, end);
+      const tensor::Times left = *left_of(part);
       if (std::exchange(part.times, left) != left) part.serial = next_serial++;
     }
   };

@@ -13,8 +13,10 @@ constexpr double kRowCopies = 4;
 bool have_room(const Attempt& attempt, Team& team, const Share& share) {
   constexpr size_t kPadding = tensor::Matrix::kPadding;
   const size_t row = sizeof(float) * kPadding * tensor::divide_up(attempt.settings.rank, kPadding);
-  const double disk = locked(attempt.env(), [&]() LOCKED { return attempt.site.log.spare_bytes(); });
-  double lacking = kRowCopies * row * share.store.label_count() > attempt.budget().refresh + disk ? 1 : 0;
+  const double disk =
+      locked(attempt.env(), [&]() LOCKED { return attempt.site.log.spare_bytes(); });
+  double lacking =
+      kRowCopies * row * share.store.label_count() > attempt.budget().refresh + disk ? 1 : 0;
   team.sum({&lacking, 1});
   return lacking == 0;
 }

@@ -86,10 +86,12 @@ bool WindowMoves::open(Version latest) {
   bool has_room = true;
   if (is_recorded(save(shop_.attempt, shop_.team, shop_.share, latest, {}))) {
     Share wider = shop_.share;
-    const uint64_t first = wanted ? take_cells_back(shop_.attempt, shop_.team, *wanted, wider) : 0;
-    const std::optional<Key> start = first > 0 ? std::optional(Key{0, first}) : std::nullopt;
-    has_room = start < present;
-    if (has_room && save_wider(std::move(wider), start, latest)) return true;
+    if (const auto first =
+            wanted ? take_cells_back(shop_.attempt, shop_.team, *wanted, wider) : 0) {
+      const std::optional<Key> start = *first > 0 ? std::optional(Key{0, *first}) : std::nullopt;
+      has_room = start < present;
+      if (has_room && save_wider(std::move(wider), start, latest)) return true;
+    }
   }
   if (wanted && (!has_room || ++failed_openings_ >= kMostFailedOpenings)) stop_widening(*wanted);
   return false;

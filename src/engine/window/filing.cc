@@ -65,6 +65,21 @@ KeptModel keep_model(const cp::Summary& summary, const Excerpt& excerpt) {
   return model;
 }
 
+// Bins that have left the window before keep the components that they had then, if those are
+// readable.
+KeptModel without_kept_bins(const Attempt& attempt, KeptModel model, tensor::Times times) {
+  const ledger::HistoryView view =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().history.parts.within(times); });
+  try {
+    for (const KeptModel& kept : attempt.site.archive.models(view)) {
+      for (const auto& [bin, row] : kept.bins) model.bins.erase(bin);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("could not read the components of some bins: {}", error.what());
+  }
+  return model;
+}
+
 // What the root tells the others of a filing.
 struct Begun {
   std::optional<uint64_t> first;
@@ -73,8 +88,8 @@ struct Begun {
 };
 
 // On the root, with the lock. Returns the first time to file, unless the ledger declines.
-std::optional<uint64_t> begin_filing(const Attempt& attempt,
-                                     const ledger::BeginFiling& begin, std::optional<uint64_t> stored_end) LOCKED {
+std::optional<uint64_t> begin_filing(const Attempt& attempt, const ledger::BeginFiling& begin,
+                                     std::optional<uint64_t> stored_end) LOCKED {
   try {
     attempt.site.ledger.propose(begin);
     if (stored_end) attempt.site.ledger.propose(ledger::EndHistory{*stored_end});
@@ -107,7 +122,8 @@ uint64_t end_within_room(const CellsByTime& cells, uint64_t first, uint64_t end,
 
 }  // namespace
 
-bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, std::optional<uint64_t> stored_end) {
+bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end,
+                std::optional<uint64_t> stored_end) {
   Env& env = attempt.env();
   const history::Policy& policy = attempt.site.archive.policy();
   ledger::BeginFiling begin{attempt.number, share.through, end, !stored_end};
@@ -120,8 +136,10 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, s
   if (!first) return false;
 
   const Excerpt excerpt = gather_excerpt(team, share);
-  const std::vector models{team.is_root() ? keep_model(model_to_keep(share).summary, excerpt)
-                                          : KeptModel()};
+  const std::vector models{
+      team.is_root() ? without_kept_bins(attempt, keep_model(model_to_keep(share).summary, excerpt),
+                                         {{0, filed}, {0, end - 1}})
+                     : KeptModel()};
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.model = {};
   share.unchecked = {};
@@ -142,8 +160,9 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end, s
                    [&](history::PackWriter::AddFile add) { add(share.store); });
     }
     if (!team.is_root()) return true;
-    env.locked(
-        [&]() LOCKED { attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()}); });
+    env.locked([&]() LOCKED {
+      attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()});
+    });
     if (!leaving.empty()) {
       spdlog::info("added {} bins with {} cells to the history", leaving.size(),
                    history::total(leaving));

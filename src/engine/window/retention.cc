@@ -56,7 +56,8 @@ Bins gather_bins(const Attempt& attempt, Team& team, const WindowCheck& check, c
   attempt.env().locked([&]() LOCKED {
     mine.clocks = {attempt.env().wall_seconds()};
     if (check.full) mine.refused = attempt.site.refused_cells;
-    mine.has_waiting_sender = std::cmp_less_equal(mine.clocks[0] - mine.refused.last_wall_seconds,
+    mine.has_waiting_sender = std::cmp_less_equal(
+        mine.clocks[0] - mine.refused.last_wall_seconds,
         std::max<uint64_t>(attempt.settings.schema.bin_seconds(), kLeastWaitingSeconds));
   });
   const Bytes all = team.reduce(wire::encode(mine), [](const Bytes& earlier, const Bytes& later) {
@@ -160,9 +161,10 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   if (!team.is_root()) return team.agree(WindowMove());
   const auto [traffic, history_may_lag, is_overdue] = locked(attempt.env(), [&]() LOCKED {
     const ledger::State& state = attempt.state();
-    return std::tuple(traffic_of(state, check, bins, share.window_start),
-                      state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
-                      check.overdue && bins.has_waiting_sender && may_file_early(state, share.window_start));
+    return std::tuple(
+        traffic_of(state, check, bins, share.window_start),
+        state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
+        check.overdue && bins.has_waiting_sender && may_file_early(state, share.window_start));
   });
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
   WindowMove move = follow_traffic(traffic, clock, share.window_start, history_may_lag, is_overdue);

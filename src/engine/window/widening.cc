@@ -1,5 +1,9 @@
 #include "engine/window/widening.h"
 
+#include <spdlog/spdlog.h>
+
+#include "history/pack_writer.h"
+
 namespace tidecp::engine {
 namespace {
 
@@ -42,11 +46,29 @@ class Growth {
   const uint64_t spare_disk_;
 };
 
+// On the root. The packs of those times are about to go, so their components get packs of their
+// own.
+void set_components_aside(const Attempt& attempt, const ledger::HistoryView& view) {
+  Env& env = attempt.env();
+  if (locked(env, [&]() LOCKED { return attempt.state().roster.protocol(); }) < kLevel7) return;
+  history::Archive& archive = attempt.site.archive;
+  SoloTeam team(attempt.self());
+  history::PackWriter writer(env, attempt.site.objects, team, archive.policy());
+  for (const ledger::Pack& pack : view.packs) {
+    if (pack.files == 0) continue;
+    const std::vector<history::KeptModel> models = archive.models({.packs = {pack}});
+    if (!models.empty()) writer.write(pack.times, models, [](history::PackWriter::AddFile) {});
+  }
+  env.locked([&]()
+                 LOCKED { attempt.site.ledger.propose(ledger::Repack{.packs = writer.packs()}); });
+}
+
 }  // namespace
 
 // Only reading tells how many labels some bins have. So it tries all of them at once, and after
 // each failure half as many.
-uint64_t take_cells_back(const Attempt& attempt, Team& team, uint64_t wanted, Share& share) {
+std::optional<uint64_t> take_cells_back(const Attempt& attempt, Team& team, uint64_t wanted,
+                                        Share& share) {
   const auto held = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     return team.is_root() ? attempt.site.archive.hold(*attempt.state().latest()) : nullptr;
@@ -76,6 +98,14 @@ uint64_t take_cells_back(const Attempt& attempt, Team& team, uint64_t wanted, Sh
       bins /= 2;
     }
   }
+  bool are_kept = true;
+  try {
+    if (team.is_root()) set_components_aside(attempt, view.within({.first = {0, start * width}}));
+  } catch (const Error& error) {
+    spdlog::warn("could not keep the components of the history's bins: {}", error.what());
+    are_kept = false;
+  }
+  if (!team.agree(are_kept)) return std::nullopt;
   share.unchecked = {};
   share.model = cp::distrust(share.model);
   return start == first ? wanted : start * width;
