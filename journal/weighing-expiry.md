@@ -3,6 +3,8 @@
 Up to 0.6.0 the window ended at the newest bin that passed a bar, and the history followed it. The bar took no account of what the move would delete. It fell a
 hundredfold when the cluster was full, and stray bins lowered it further. A full cluster also dropped a bin by the clock alone. Each of these deleted acknowledged rows.
 
+[gaps-and-pressure.md](gaps-and-pressure.md) adds to the rule below, and replaces the move by one bin in each bin's time.
+
 ## The rule
 
 `engine/window/traffic.cc` gives each bin a weight:

@@ -1,7 +1,8 @@
 # misdated_rows_expire_history
 
-**Still open.** Rows with a wrong date expire the history if they are 1% of a bin and 1/500 of what goes.
+Found by a model writing tests of the open bugs. 20 rows dated 1,000 hours later expired ten hours of 200 rows each, and ten refused cells had a full cluster delete a bin in each bin's time.
 
-**Reproduced** by a model writing tests of the open bugs. On one node with ten hours of 200 rows each, 20 rows dated 1,000 hours after the first moved the history's start.
-
-**Test,** expected to fail: `test_a_few_rows_with_a_wrong_date_expire_nothing` in `tests/known_issues/test_wrong_dates.py`.
+- **Cause.** A jump over a gap cost as little for each cell as a step to the next bin, and a full cluster had a still lower bar. A bin counted a whole bin before it began, so a collector whose clock was ahead moved the window early.
+- **Fix.** A gap has its own, higher bar, the history ends apart from the window, and pressure only files. A bin counts from a minute before it begins. See [gaps-and-pressure.md](../gaps-and-pressure.md), also for what is left.
+- **Cost.** A new record, `EndHistory`. After a real gap, old bins stay longer.
+- **Tests.** `test_a_few_rows_with_a_wrong_date_expire_nothing`, `Retention.AWholeHourWithAWrongDateDeletesNothing` and `Retention.OneCollectorWithAWrongClockDoesNotLeadTheOthers`. Two lines of `Retention` tests and one test of `UnderPressure` had demanded this bug, and now demand the opposite.

@@ -226,10 +226,7 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
     cut_to(entry, std::min(span->start, window), window);
     widened_start.reset();
     cut_at = entry.index;
-    if (!window_start && state.roster.protocol() >= kLevel7) {
-      span.reset();
-      parts = {};
-    }
+    if (!window_start && parts.empty() && state.roster.protocol() >= kLevel7) span.reset();
   }
   if (!window_start || !is_kept(state) || state.retention.window_is_short) return;
   if (!span) span = {window, window, window + state.window_seconds()};

@@ -75,6 +75,13 @@ TEST_F(HistoryBookTest, AWindowThatIsShortenedAgainIsNotWidened) {
   EXPECT_EQ(book_.widened_start, std::nullopt);
 }
 
+// Release 0.6.0 applies the same log.
+TEST_F(HistoryBookTest, BelowLevel7TheSpanOutlastsTheWindow) {
+  ASSERT_LT(state.roster.protocol(), kLevel7);
+  state.history.note_version({state}, std::nullopt);
+  EXPECT_TRUE(book_.span);
+}
+
 TEST_F(HistoryBookTest, RoomIsKeptForFilingTheLargestSealedPeriod) {
   for (const uint64_t bytes : {3000, 5000, 1000}) {
     state.catalog.checkpoints.emplace_back().checkpoint.files.emplace_back().identity.bytes = bytes;

@@ -72,12 +72,15 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
                    std::optional<Key> window_start) {
   const uint64_t width = std::max<uint64_t>(state.seconds_in(1), 1);
   const uint64_t end = window_start ? window_start->low + check.bins * width : 0;
+  ledger::HistoryView filed =
+      state.history.parts.within({.first = {0, state.history.wanted_start(state)}});
+  std::erase_if(filed.packs, [](const ledger::Pack& pack) { return pack.cells == 0; });
   return {.bin_seconds = width,
           .window_bins = check.bins,
           .stored_bins = std::max(check.bins, state.retention.stored_bins()),
           .modelled = bins.nonzeros,
           .refused = bins.refused.by_time(),
-          .filed = state.history.parts.within({.first = {0, state.history.wanted_start(state)}}),
+          .filed = std::move(filed),
           .window_end = end,
           .stored_end = state.history.span ? state.history.span->traffic_end : end};
 }

@@ -109,6 +109,9 @@ TEST_F(HalfBroken, ANodeWhoseReadsHangInAFilingIsLeftOutUntilTheyEnd) {
 
 TEST_F(HalfBroken, ANodeWhoseReadsOfSealedCellsHangIsLeftOut) {
   Plan plan = calm_plan(3);
+  plan.pause = 300ms;
+  plan.options.engine.least_log_bytes = 30'000;
+  plan.options.engine.least_checkpoint_bytes = 20;
   plan.options.engine.files = tiny_files();
   found(plan);
   clients().start();
