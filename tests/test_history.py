@@ -293,6 +293,17 @@ def test_a_few_rows_with_a_wrong_date_expire_nothing(start_cluster: StartCluster
     account.check()
 
 
+def test_a_feed_that_resumes_expires_hour_for_hour_and_then_the_rest(start_cluster: StartCluster) -> None:
+    account = Account(start_cluster(1, "--retain-hours", 2, "--history-hours", 30, rank=2))
+    for hour in range(30):
+        account.send(hour)
+    account.await_spans(0, 28)
+    for hour, first in ((900, 0), (901, 1), (902, 2), (903, 874), (904, 875)):
+        account.send(hour)
+        account.await_spans(first, hour - 1)
+        account.check()
+
+
 def test_a_stray_row_costs_no_hour_of_a_backlog_its_components(start_cluster: StartCluster) -> None:
     account = Account(start_cluster(1, "--retain-hours", 3, "--history-hours", 100, rank=2))
     for hour, count in ((0, 400), (1, 400), (2, 400), (20, 1)):

@@ -458,10 +458,8 @@ TEST_F(SealedStore, AnOverlayIsAdoptedAboveTheSameFileWithoutReadingIt) {
   CellStore heir(4, Values::kLog1p);
   heir.recut(std::array{Range{0, Position{1} << 63}, Range{(Position{1} << 63) + 1}});
   heir.attach(store_.files().at(0), std::array{Range()}, {}, 1);
-  EXPECT_EQ(share_read([&] {
-              heir.adopt(std::array{CellStore::Part{{}, store_.encode(0, {}, 1)}});
-            }),
-            0);
+  EXPECT_EQ(
+      share_read([&] { heir.adopt(std::array{CellStore::Part{{}, store_.encode(0, {}, 1)}}); }), 0);
   EXPECT_EQ(counts_in(heir), counts_);
   EXPECT_EQ(heir.digest(), store_.digest());
 }

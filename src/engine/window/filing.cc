@@ -160,9 +160,8 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end,
                    [&](history::PackWriter::AddFile add) { add(share.store); });
     }
     if (!team.is_root()) return true;
-    env.locked([&]() LOCKED {
-      attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()});
-    });
+    env.locked(
+        [&]() LOCKED { attempt.site.ledger.propose(ledger::EndFiling{begin, writer.packs()}); });
     if (!leaving.empty()) {
       spdlog::info("added {} bins with {} cells to the history", leaving.size(),
                    history::total(leaving));
