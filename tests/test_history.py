@@ -167,7 +167,10 @@ def test_hours_keep_their_components_through_a_longer_window(start_cluster: Star
     account = ten_hours(start_cluster)
 
     def components() -> list[Json]:
-        return [ask(account.cluster, "GET", f"/v1/hours/{time_of(it)}/components").json()["components"] for it in range(2, 10)]
+        return [
+            ask(account.cluster, "GET", f"/v1/hours/{time_of(it)}/components").json()["components"]
+            for it in range(2, 10)
+        ]
 
     before = components()
     for hours in (10, 2):
