@@ -77,7 +77,7 @@ TEST_F(HistoryBookTest, AWindowThatIsShortenedAgainIsNotWidened) {
 
 // Release 0.6.0 applies the same log.
 TEST_F(HistoryBookTest, BelowLevel7TheSpanOutlastsTheWindow) {
-  ASSERT_LT(state.roster.protocol(), kLevel7);
+  state.roster.members.at(0).protocol = kLevel6;
   state.history.note_version({state}, std::nullopt);
   EXPECT_TRUE(book_.span);
 }
