@@ -5,6 +5,7 @@
 #include "cp/search/open_miniature.h"
 #include "cp/search/probe.h"
 #include "cp/search/search.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -430,23 +431,24 @@ TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-4);
 }
 
-// Each client skips a quarter of its calls, and the last ones have left after the third hour. If it
-// skipped all five at once, that would be a decisive pattern, which takes a sweep at rank 1.
+// Each client is away for a quarter of the hours, and the last ones have left after the third.
 TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
   constexpr uint64_t kBins = 24;
-  const auto is_there = [](uint64_t cell, uint64_t hour) {
-    return cell / 5 + 10 < kClients ? mix(100 * cell + hour) % 4 != 0 : hour < 3;
+  const auto is_there = [](uint64_t client, uint64_t hour) {
+    return client + 10 < kClients ? mix(100 * client + hour) % 4 != 0 : hour < 3;
   };
   const auto flows_of = [&](uint64_t hour) {
     tensor::Entries entries = noise(25'000, hour, 400'000, hour);
     for (uint64_t cell = 0; cell < 5 * kClients; ++cell) {
-      if (is_there(cell, hour))
+      if (is_there(cell / 5, hour))
         entries.append({key(cell / 5), key(1'000'000 + cell % 5), key(443), key(hour)}, 1);
     }
     return entries;
   };
+  // At rank 1, the absences of each hour would be a decisive pattern.
+  const SearchPolicy policy{.least_decisive_cells = HUGE_VAL};
   for (const size_t members : {1, 3}) {
-    Replay replay({.settings = {.rank = 1},
+    Replay replay({.settings = {.rank = 1, .search = &policy},
                    .values = tensor::Values::kBinary,
                    .members = members,
                    .retained_bins = kBins});
@@ -466,8 +468,7 @@ TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
       if (replay.costs().sweeps.calls > 0) break;
       for (uint64_t client = kClients - 20; client < kClients; ++client) {
         double hours = 0;
-        for (uint64_t i = 0; i < 5 * kBins; ++i)
-          hours += is_there(5 * client + i % 5, first + i / 5) / 5.0;
+        for (uint64_t hour = first; hour < first + kBins; ++hour) hours += is_there(client, hour);
         EXPECT_NEAR(predicted(replay, {key(client), key(1'000'000), key(443), key(kBins)}),
                     hours / kBins, 0.005 + 0.03 * hours / kBins);
       }
