@@ -28,6 +28,20 @@ Probes and looks take an inventory too if their finds could gain 0.4 of the allo
 | Single blends in every contest | Tried and undone. It broke `BroadPatterns.ANewServiceIsNotLostAmongWeakerFinds`, probably as a blend of blocks spoiled the broad find that held them all |
 | Seeds from the long fibers of all cells, always | Two more passes. They are now made only if a useful pattern would have under 16 cells in the sample |
 
+## The study
+
+`bench/large_fit.py` on seeds from 30 on, which were not used in tuning. One seed in six now gives a new kind of scene, with random webs of weak scans, so those seeds mean other scenes than in earlier entries. The aim was 1,000 versions, and time ran out. Scenes that had not ended are not counted.
+
+| Factors | Scenes | Versions | Over a million cells | Under 0.98 | Worst | Fit error |
+|---|---|---|---|---|---|---|
+| Signed | 33 | 404 | 404 | 0 | 0.9887 | 0.0003 |
+| Nonnegative, before the last fix | 20 | 241 | 241 | 2 | 0.9721 | 0.0001 |
+| Nonnegative, after it | 11 | 135 | 135 | 0 | 0.9938 | 0.0010 |
+
+The two misses were seeds 30 and 48. In the first, three components should have become one blend and two services. We first blamed the lead that a fold must have, and lowered it, and then a miniature's noise. Neither helped. The residuals of older blends outweighed the services in the inventory, by negative entries that the model could not use. With those discounted, both scenes have 1.000.
+
+On the new kind of scene, NumPy's signed refits are a weak judge: versions often lead them by 10 to 25%. `CrossingPatternsTest` compares with the planted optimum instead.
+
 ## The cost
 
 `fit_study --entries 12000000 --hours 8 --batch-entries 200000 --checks 0`, once each on a busy machine, in microseconds of processor time an entry:

@@ -13,4 +13,4 @@ Where memory is short, or in a flood of spoofed sources, there are still no refi
 
 **Second fix:** A group from an [inventory](../inventory.md) may get a single component, in either kind of model. Audits weigh such blends too. A first version still had 0.966: it freed a component, but brought no find to take its place.
 
-**Test:** `CrossingPatterns.ShareOneComponentIfThatHoldsMoreThanAService`. `test_a_large_nonnegative_scene_of_near_ties` plays the first scene, which now has 1.000.
+**Test:** The two tests of `CrossingPatterns`. The study found two more misses, which `ThatHaveComponentsAreBlendedBesideOlderBlends` stands for. `test_a_large_nonnegative_scene_of_near_ties` plays the first scene, which now has 1.000.
