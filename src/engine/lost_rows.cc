@@ -147,10 +147,10 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     gather_model(attempt, team, latest, remains.saved, remains.adopted, remains.known, share);
   }
   share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
-  if (!share.model.watch && !cp::is_inherited(share.model.summary) &&
-      cp::may_lag(attempt.context(team, *share.placement), share.model)) {
-    begin_watch(share);
-  }
+  const cp::Context context = attempt.context(team, *share.placement);
+  if (cp::is_inherited(share.model.summary) || !cp::may_lag(context, share.model)) return;
+  if (!share.model.watch) begin_watch(share);
+  share.model = cp::owe_rows(share.model);
 }
 
 }  // namespace tidecp::engine

@@ -138,7 +138,7 @@ Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Mo
     comparison.add(slab != nullptr ? some : own, sums);
   };
   // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
-  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model))) {
+  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model) && !model.upkeep.is_owed)) {
     Matrix sums;
     layout.mttkrp(rows, mode, sums);
     compare(sums, rows.core[mode].get());
@@ -195,6 +195,11 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   Shards rows = shared_rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
   model.upkeep.unchecked = model.upkeep.unsolved = model.upkeep.loud_drift = 0;
+  for (int mode = kHostModes; model.upkeep.is_owed && mode + 1 < layout.modes(); ++mode) {
+    solve_mode(context, layout, mode, rows, model);
+    read_mode(context, layout, model, mode, rows);
+    layout.share(rows, mode);
+  }
   for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
     Model solved = model;
@@ -213,6 +218,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
   }
+  model.upkeep.is_owed = false;
   // A dear pass needs new evidence.
   model.upkeep.is_suspect &= is_cheap(context, model);
   model.settled = rejudged(context, layout, model);

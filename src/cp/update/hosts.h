@@ -18,7 +18,7 @@ namespace tidecp::cp {
 Model rejudge(Context context, Model model, const tensor::Cells& all);
 
 // Solves the rows of the first two modes from all cells, in turn, until few of them move, and then
-// rejudges.
+// rejudges. If the rows are owed, it begins with the other modes but time.
 Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Does that if a sample calls for it, or what rounds and flushes have noted in `model.upkeep`.

@@ -225,11 +225,12 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   const Cells none(context.settings.modes, all.values());
   const BinsToRead reading{{filling_bin(context, swept, frozen)}, &all};
   swept.patience = frozen.patience;
+  swept.upkeep = may_lag(context, swept) ? frozen.upkeep : RowUpkeep();
+  swept.upkeep.is_owed = false;
   if (!may_lag(context, swept)) {
     swept.open = round(context, swept, none, reading).open;
     return swept;
   }
-  swept.upkeep = frozen.upkeep;
   swept.settled = frozen.settled;
   // The last sweep has moved a new component's time column after it had solved the hosts.
   const bool has_new = swept.summary.next_id != frozen.summary.next_id;
@@ -266,6 +267,8 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
       context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
+  if (after.upkeep.is_owed && all != nullptr && !is_doubtful(after.summary))
+    after = solve_hosts(context, after, *all);
   // A flush that a pause has brought on must cost no more than its few changes do.
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
     after.upkeep.unchecked = 0;
@@ -325,10 +328,21 @@ Model regroup(Model model, Legacy legacy) {
   return model;
 }
 
+Model owe_rows(Model model) {
+  model.upkeep.is_owed = !model.summary.exact;
+  return model;
+}
+
+Model ready_for_flush(Settings settings, Model model) {
+  if (!model.waiting && model.upkeep.is_owed)
+    model.waiting = std::make_shared<const Waiting>(Waiting{settings.update, base_of(model)});
+  return model;
+}
+
 bool is_waiting(const Model& model) { return model.waiting && model.waiting->has_unread; }
 
 bool awaits_flush(const Model& model) {
-  return is_waiting(model) || (model.waiting && !wanted_bins(model).empty());
+  return is_waiting(model) || model.upkeep.is_owed || (model.waiting && !wanted_bins(model).empty());
 }
 
 bool may_lag(Context context, const Model& model) {

@@ -637,6 +637,47 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
   EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 2e-4);
 }
 
+// The changes give a client, a silent server and a silent port other rows.
+TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells) {
+  const UpdatePolicy policy{.cheap_cells = 0};
+  Replay replay = grown(GetParam(), {.update = &policy});
+  tensor::Entries strays = service(kHours, 1);
+  for (uint64_t src = 10'000; src < 10'030; ++src)
+    strays.append({key(src), key(77'777), key(7777), key(3)}, 1);
+  replay.round(strays);
+  flush_now(replay);
+  tensor::Entries batch = service(kHours, 3);
+  for (uint64_t i = 0; i < kServers; ++i) {
+    batch.append({key(8), key(i), key(0), key(3)}, 6);
+    batch.append({key(20 + i), key(77'777), key(0), key(3)}, 3);
+    batch.append({key(40 + i), key(i), key(7777), key(3)}, 3);
+  }
+  replay.round(batch);
+  const auto wrong = [&](int mode) {
+    const study::RowAccuracy rows = replay.row_accuracy(mode);
+    return rows.strong - rows.right;
+  };
+  for (Replay::Member& member : replay.members())
+    member.model = owe_rows(regroup(member.model, {}));
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    const Context context{team, placement, {.rank = 2, .update = &policy}};
+    Model& model = replay.members()[team.seat()].model;
+    model = ready_for_flush(context.settings, model);
+    model = join(context, flush(context, model), model).value();
+  });
+  for (int mode = 0; mode < kTime; ++mode) ASSERT_GT(wrong(mode), 0) << mode;
+  EXPECT_TRUE(awaits_flush(root_model(replay)));
+
+  replay.start_flush();
+  replay.round(service(kHours, 5));
+  replay.finish_flush();
+  for (int mode = 0; mode < kTime; ++mode) EXPECT_EQ(wrong(mode), 0) << mode;
+  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 3e-4);
+  flush_now(replay);
+  EXPECT_FALSE(awaits_flush(root_model(replay)));
+}
+
 TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
   tensor::Entries entries(3);
   for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);

@@ -15,6 +15,7 @@ bool Flushes::before_round(const Step& step) {
 }
 
 void Flushes::start() {
+  shop_.share.model = cp::ready_for_flush(shop_.context().settings, shop_.share.model);
   // A flush may read old cells, but not while some are only on other nodes.
   auto flush = [model = shop_.share.model, cells = shop_.share.store.cells(),
                 whole = !shop_.share.lacks_files,

@@ -107,6 +107,7 @@ void Replay::round(const tensor::Entries& batch) {
 void Replay::start_flush() {
   costs_.flushes += run([](cp::Context context, Member& member) {
     const tensor::Cells cells = member.store.cells();
+    member.model = cp::ready_for_flush(context.settings, member.model);
     member.flushed = cp::flush(context, member.model, &cells);
   });
   flush_round_ = costs_.rounds.calls + setup_.lag_rounds;
