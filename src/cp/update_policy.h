@@ -44,6 +44,8 @@ struct UpdatePolicy {
   // energy.
   double restless_move = 0.08;
   double least_restless = 0.005;
+  // So is a destination from there up to this energy, since one stray cell may move it as much.
+  double most_frail = 2;
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
   double least_strong = 40;  // The energy of a strong row. See settled.h.
@@ -105,6 +107,9 @@ struct UpdatePolicy {
   double closer = 6;
   double least_peer = 1e-3;  // Fainter rows count as zeros in the sums of their peers.
   int most_passes = 5;
+  // A pattern that has no component may pull at one so hard that each pass puts the other mode's
+  // rows off again. The last takes this share of its step, which splits the error between them.
+  double last_stride = 0.5;
   // All are also solved once the loud labels have moved by this share against their columns.
   double most_loud_drift = 0.02;
   // So that costs follow the changes, a flush reads all cells only if the tensor has changed by

@@ -33,10 +33,12 @@ struct Lag {
 // Compares rows of one mode with what their cells call for, and gives the model those that differ.
 class Comparison {
  public:
-  Comparison(Context context, int mode, Model& model)
+  // They move by the share `stride` of that difference.
+  Comparison(Context context, int mode, double stride, Model& model)
       : team_(context.team),
         policy_(*context.settings.update),
         mode_(mode),
+        stride_(stride),
         model_(model),
         solver_(context.settings.factors, normal_, unit_) {}
 
@@ -66,6 +68,10 @@ class Comparison {
       } else {
         std::ranges::fill(step.row(i), 0.0F);
       }
+    }
+    if (stride_ < 1) {
+      add_scaled(step, Eigen::VectorXd::Constant(step.cols(), stride_ - 1), best);
+      scale_columns(step, Eigen::VectorXd::Constant(step.cols(), stride_));
     }
     const Small cross = tensor::cross(step, rows);
     added_ += tensor::gram(step) + cross + cross.transpose();
@@ -99,6 +105,7 @@ class Comparison {
   Team& team_;
   const UpdatePolicy& policy_;
   const int mode_;
+  const double stride_;
   Model& model_;
   Summary& summary_ = model_.summary;
   PerMode grams_ = unflattened(summary_.grams, summary_.ids.size());
@@ -109,10 +116,26 @@ class Comparison {
   Small figures_ = Small::Zero(4, 1);  // A Lag, and what is added to <X, M>.
 };
 
+// Faint rows add up in the sums of a weak peer. This lowers the bound `least` on their energy until
+// up to twice as many rows are above it.
+double widened(const OwnRows& own, double least) {
+  std::vector<double> faint;
+  size_t others = 0;
+  for (size_t i = 0; i < own.keys().size(); ++i) {
+    others += own.energy(i) > least;
+    if (own.energy(i) > 0 && own.energy(i) <= least) faint.push_back(own.energy(i));
+  }
+  if (faint.size() <= others) return 0;
+  std::ranges::nth_element(faint, faint.begin() + others, std::greater());
+  return faint[others];
+}
+
 // A mode before the last two may have very many labels, so its faint rows are left out.
 void read_mode(Context context, const Layout& layout, const Model& model, int mode, Shards& rows) {
   const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
-  OwnRows(layout, model, mode).read_into(rows, context.settings.update->least_peer * unit);
+  const OwnRows own(layout, model, mode);
+  const double least = context.settings.update->least_peer * unit;
+  own.read_into(rows, is_cheap(context, model) ? widened(own, least) : least);
 }
 
 Shards shared_rows(Context context, const Layout& layout, const Model& model) {
@@ -122,14 +145,10 @@ Shards shared_rows(Context context, const Layout& layout, const Model& model) {
   return rows;
 }
 
-// Whether any flush may read all cells.
-bool is_cheap(Context context, const Model& model) {
-  return model.summary.nonzeros <= context.settings.update->cheap_cells;
-}
-
 // The layout has all cells of the labels that it names in this mode.
-Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Model& model) {
-  Comparison comparison(context, mode, model);
+Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Model& model,
+               double stride = 1) {
+  Comparison comparison(context, mode, stride, model);
   const std::span<const Key> own = layout.keys(mode);
   const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
     std::vector<Key> some;
@@ -138,7 +157,8 @@ Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Mo
     comparison.add(slab != nullptr ? some : own, sums);
   };
   // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
-  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model) && !model.upkeep.is_owed)) {
+  if (mode + 2 >= layout.modes() ||
+      (mode > 0 && !is_cheap(context, model) && !model.upkeep.is_owed)) {
     Matrix sums;
     layout.mttkrp(rows, mode, sums);
     compare(sums, rows.core[mode].get());
@@ -183,6 +203,10 @@ Model rejudge(Context context, Model model, const tensor::Cells& all) {
   return model;
 }
 
+bool is_cheap(Context context, const Model& model) {
+  return model.summary.nonzeros <= context.settings.update->cheap_cells;
+}
+
 bool may_check_hosts(Context context, const Model& model) {
   const UpdatePolicy& policy = *context.settings.update;
   const double share = is_cheap(context, model) ? policy.solve_after_if_cheap : policy.solve_after;
@@ -203,7 +227,8 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
     Model solved = model;
-    const Lag lag = solve_mode(context, layout, mode, rows, solved);
+    const double stride = pass + 1 < policy.most_passes ? 1 : policy.last_stride;
+    const Lag lag = solve_mode(context, layout, mode, rows, solved, stride);
     if (context.team.is_root())
       spdlog::debug("solved mode {}, in which {} of {} rows lagged", mode, lag.lagging, lag.read);
     // Even a small step of these rows may put the other mode's off again.

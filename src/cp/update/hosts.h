@@ -24,6 +24,9 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 // Does that if a sample calls for it, or what rounds and flushes have noted in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
+// Local. Whether any flush may read all cells.
+bool is_cheap(Context context, const Model& model);
+
 // Local. Whether the changes since all cells were last read have paid for reading them again.
 bool may_check_hosts(Context context, const Model& model);
 

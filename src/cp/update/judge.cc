@@ -10,6 +10,15 @@ namespace tidecp::cp {
 using Eigen::ArrayXd;
 using Eigen::ArrayXf;
 
+namespace {
+
+// The energy is in those of a typical cell.
+bool is_frail(const UpdatePolicy& policy, int mode, double energy) {
+  return mode == 1 && energy > policy.least_restless && energy < policy.most_frail;
+}
+
+}  // namespace
+
 Verdicts judge_by_size(const UpdatePolicy& policy, const Summary& summary, const OwnRows& own,
                        int mode) {
   const double unit = unit_energy(summary.energy, summary.nonzeros);
@@ -19,6 +28,7 @@ Verdicts judge_by_size(const UpdatePolicy& policy, const Summary& summary, const
     const double energy = own.energy(place);
     if (energy <= policy.least_peer * unit) return;
     Verdict& verdict = verdicts[place] = kAudible;
+    if (is_frail(policy, mode, energy / unit)) verdict |= kRestless;
     if (energy >= policy.least_strong * unit) verdict |= kStrong;
     if (energy >= policy.least_read * unit && own.loudness(place) >= policy.least_loud)
       verdict |= kLoud;
@@ -50,7 +60,8 @@ Verdicts Judge::by_step(const Chunk& chunk, Small& counts) const {
   const float least_audible = size_of(policy_.least_peer);
   Verdicts verdicts(sizes.size());
   for (size_t i = 0; i < verdicts.size(); ++i) {
-    if (moves[i] > policy_.restless_move * sizes[i] && sizes[i] + moves[i] > least_restless) {
+    if ((moves[i] > policy_.restless_move * sizes[i] && sizes[i] + moves[i] > least_restless) ||
+        is_frail(policy_, input_.mode, sizes[i] * sizes[i] / unit_)) {
       verdicts[i] = kRestless | kAudible;
     } else if (sizes[i] >= least_audible) {
       verdicts[i] = kAudible;

@@ -232,10 +232,12 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
     return swept;
   }
   swept.settled = frozen.settled;
-  // The last sweep has moved a new component's time column after it had solved the hosts.
+  // The last sweep has moved a new component's time column after it had solved the hosts. Nor
+  // does a sample of the sources show which destinations it has left behind.
   const bool has_new = swept.summary.next_id != frozen.summary.next_id;
-  swept = has_new ? solve_hosts(context, swept, all)
-                  : check_hosts(context, rejudge(context, swept, all), all);
+  swept = has_new || is_cheap(context, swept)
+              ? solve_hosts(context, swept, all)
+              : check_hosts(context, rejudge(context, swept, all), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;
@@ -342,7 +344,8 @@ Model ready_for_flush(Settings settings, Model model) {
 bool is_waiting(const Model& model) { return model.waiting && model.waiting->has_unread; }
 
 bool awaits_flush(const Model& model) {
-  return is_waiting(model) || model.upkeep.is_owed || (model.waiting && !wanted_bins(model).empty());
+  return is_waiting(model) || model.upkeep.is_owed ||
+         (model.waiting && !wanted_bins(model).empty());
 }
 
 bool may_lag(Context context, const Model& model) {

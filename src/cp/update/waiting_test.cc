@@ -241,6 +241,43 @@ TEST_P(WaitingTest, TheServersOfANewServiceHaveTheirRowsAfterEveryRound) {
   EXPECT_GE(replay.row_accuracy(1).strong, 2 * kServers);
 }
 
+// Its usual clients have no component, and the new cell is not in the open bin.
+TEST_P(WaitingTest, AWeakServerFollowsOneStrayCellInTheSameRound) {
+  const auto calls = [](uint64_t first, uint64_t end, double count) {
+    tensor::Entries entries(4);
+    for (uint64_t src = first; src < end; ++src)
+      entries.append({key(src), key(77'777), key(0), key(3)}, count);
+    return entries;
+  };
+  Replay replay = grown(GetParam(), {}, calls(0, 5, 3));
+  send_parts(replay, 1);
+  replay.round(calls(10'000, 10'030, 1));
+  flush_now(replay);
+  tensor::Entries batch = service(kHours, 3);
+  batch.append(calls(8, 9, 3));
+  replay.round(batch);
+  const study::RowAccuracy rows = replay.row_accuracy(1);
+  EXPECT_GT(rows.strong, kServers);
+  EXPECT_EQ(rows.right, rows.strong);
+}
+
+// No sample of the sources would show that the server's row is off.
+TEST_P(WaitingTest, AFullRefreshEndsBySolvingTheDestinations) {
+  tensor::Entries weak(4);
+  for (uint64_t src = 0; src < 5; ++src) weak.append({key(src), key(77'777), key(0), key(3)}, 3);
+  Replay replay = grown(GetParam(), {}, weak);
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    auto& member = replay.members()[team.seat()];
+    if (team.is_root()) member.store.apply(weak);
+    member.model = ready_for_rounds({team, placement, {.rank = 2, .effort = 0.002}}, member.model,
+                                    member.model, member.store.cells());
+  });
+  const study::RowAccuracy rows = replay.row_accuracy(1);
+  EXPECT_GT(rows.strong, kServers);
+  EXPECT_EQ(rows.right, rows.strong);
+}
+
 // Each hour some sources scan other hosts of their network.
 void expect_rows_of_victims(size_t members, uint64_t scanners) {
   constexpr uint64_t kVictims = 4000;
