@@ -50,6 +50,7 @@ struct OpenBin {
   // there. The last term is how the model's own U has changed beyond the scales.
   factors::Rows resting;
   factors::Rows active;
+  bool is_sorted = false;  // The last flush has left only restless rows active.
   std::vector<Eigen::VectorXd> scales;
   PerMode crosstalk;
 

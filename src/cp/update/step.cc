@@ -105,6 +105,19 @@ class Stepper {
  private:
   bool rebuilds() const { return options_.aligns && options_.period; }
 
+  // A restless row has no changes that wait, so it is too large by the shortfall of each quick
+  // round that leaves it alone. All are stepped if the round's cost then still follows its changes.
+  bool can_step_all_active() const {
+    if (options_.is_complete) return false;
+    size_t active = 0;
+    for (const OpenBin& bin : bins_) {
+      const size_t count = bin.active.rough_count(mode_);
+      if (count > 0 && !bin.is_sorted) return false;
+      active += count;
+    }
+    return active > 0 && active <= std::max(own_.keys().size(), Chunk::kRows);
+  }
+
   // The places of the rows that the changes pull at hard enough.
   LabelSet pulled_rows() const {
     LabelSet pulled(own_.keys().size());
@@ -138,7 +151,7 @@ class Stepper {
         spare.push_back(row());
       }
     }
-    if (options_.aligns) add_summed(spare, rows);
+    if (options_.aligns || steps_all_active_) add_summed(spare, rows);
     return rows;
   }
 
@@ -261,11 +274,12 @@ class Stepper {
   void keep_rows(Chunk& chunk, size_t part) {
     const LabelSet pulled = LabelSet::nonzero(chunk.news);
     std::optional<Eigen::Array<bool, Eigen::Dynamic, 1>> is_off;
-    if (options_.aligns) {
+    if (options_.aligns || steps_all_active_) {
+      const double tolerance = steps_all_active_ ? 0 : rule_.tolerance;
       chunk.spare = chunk.now;
       add_scaled(chunk.previous, -rule_.if_left, chunk.spare);
       is_off = row_norms(chunk.spare, rule_.norms).square() >
-               row_norms(chunk.previous, rule_.tolerance * rule_.norms).square() +
+               row_norms(chunk.previous, tolerance * rule_.norms).square() +
                    static_cast<float>(policy_.least_move * rule_.unit);
     }
     for (size_t i = 0; i < chunk.keys.size(); ++i) {
@@ -300,6 +314,7 @@ class Stepper {
   void store_sums() {
     for (size_t b = 0; b < bins_.size(); ++b) {
       OpenBin& bin = bins_[b];
+      if (options_.is_complete) bin.is_sorted = rebuilds();
       if (rebuilds()) {
         bin.resting = Outbox::written(resting_[b], bin.resting.without(mode_), mode_);
         bin.active = bin.active.without(mode_);
@@ -320,6 +335,7 @@ class Stepper {
   const std::span<OpenBin> bins_;
   Matrix* const dense_;
   const Rule rule_;
+  const bool steps_all_active_ = can_step_all_active();
   const Eigen::VectorXd time_norms_;
   std::optional<Judge> judge_;  // Only a flush has one.
   Stepped stepped_{{context_.settings.rank, bins_.size()}, rule_.unsummed};

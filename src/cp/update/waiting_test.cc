@@ -441,7 +441,7 @@ TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
     EXPECT_NEAR(fit(replay.summary()), fit(in_turn.summary()), waiting ? 3e-4 : 5e-5);
     for (const auto& [source, server] : {std::pair(7, 2), {90'020, 2}, {90'023, 2}, {7, 80'021}}) {
       const std::vector cell{key(source), key(server), key(0), key(kHours)};
-      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), waiting ? 0.02 : 0.001);
+      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), waiting ? 0.01 : 0.001);
     }
     for (int mode = 0; mode < 4; ++mode) {
       tensor::Matrix rows = replay.rows().all(mode).values;
