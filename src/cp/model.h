@@ -99,7 +99,6 @@ struct RowUpkeep {
   double unsolved = 0;      // The same since the hosts were last solved from all cells.
   double loud_drift = 0;    // How far some column's loud sources have moved against it since then.
   bool is_suspect = false;  // Many rows may lag, so the next check solves all from their cells.
-  bool is_owed = false;     // Changes that waited may have been forgotten. See owe_rows().
 };
 
 struct OpenSums;

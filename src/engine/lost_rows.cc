@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/releases.h"
 #include "cp/gate.h"
+#include "cp/update/owed.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/tasks.h"
 #include "engine/model/published_summary.h"

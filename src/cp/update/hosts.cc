@@ -9,6 +9,7 @@
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/judge.h"
+#include "cp/update/owed.h"
 #include "cp/update/own_rows.h"
 #include "cp/update/settled.h"
 #include "cp/update_policy.h"
@@ -157,8 +158,7 @@ Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Mo
     comparison.add(slab != nullptr ? some : own, sums);
   };
   // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
-  if (mode + 2 >= layout.modes() ||
-      (mode > 0 && !is_cheap(context, model) && !model.upkeep.is_owed)) {
+  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model) && !owes_rows(model))) {
     Matrix sums;
     layout.mttkrp(rows, mode, sums);
     compare(sums, rows.core[mode].get());
@@ -218,8 +218,8 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const Layout layout(context, all);
   Shards rows = shared_rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
-  model.upkeep.unchecked = model.upkeep.unsolved = model.upkeep.loud_drift = 0;
-  for (int mode = kHostModes; model.upkeep.is_owed && mode + 1 < layout.modes(); ++mode) {
+  model.upkeep.unchecked = model.upkeep.loud_drift = 0;
+  for (int mode = kHostModes; owes_rows(model) && mode + 1 < layout.modes(); ++mode) {
     solve_mode(context, layout, mode, rows, model);
     read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
@@ -243,7 +243,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
   }
-  model.upkeep.is_owed = false;
+  model.upkeep.unsolved = 0;
   // A dear pass needs new evidence.
   model.upkeep.is_suspect &= is_cheap(context, model);
   model.settled = rejudged(context, layout, model);

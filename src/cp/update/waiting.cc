@@ -8,6 +8,7 @@
 #include "cp/outsize.h"
 #include "cp/update/hosts.h"
 #include "cp/update/open_bins.h"
+#include "cp/update/owed.h"
 #include "cp/update/round.h"
 #include "cp/update_policy.h"
 #include "factors/redeal.h"
@@ -226,7 +227,7 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   const BinsToRead reading{{filling_bin(context, swept, frozen)}, &all};
   swept.patience = frozen.patience;
   swept.upkeep = may_lag(context, swept) ? frozen.upkeep : RowUpkeep();
-  swept.upkeep.is_owed = false;
+  if (owes_rows(swept)) swept.upkeep.unsolved = 0;
   if (!may_lag(context, swept)) {
     swept.open = round(context, swept, none, reading).open;
     return swept;
@@ -269,7 +270,7 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
       context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
-  if (after.upkeep.is_owed && all != nullptr && !is_doubtful(after.summary))
+  if (owes_rows(after) && all != nullptr && !is_doubtful(after.summary))
     after = solve_hosts(context, after, *all);
   // A flush that a pause has brought on must cost no more than its few changes do.
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
@@ -330,13 +331,8 @@ Model regroup(Model model, Legacy legacy) {
   return model;
 }
 
-Model owe_rows(Model model) {
-  model.upkeep.is_owed = !model.summary.exact;
-  return model;
-}
-
 Model ready_for_flush(Settings settings, Model model) {
-  if (!model.waiting && model.upkeep.is_owed)
+  if (!model.waiting && owes_rows(model))
     model.waiting = std::make_shared<const Waiting>(Waiting{settings.update, base_of(model)});
   return model;
 }
@@ -344,8 +340,7 @@ Model ready_for_flush(Settings settings, Model model) {
 bool is_waiting(const Model& model) { return model.waiting && model.waiting->has_unread; }
 
 bool awaits_flush(const Model& model) {
-  return is_waiting(model) || model.upkeep.is_owed ||
-         (model.waiting && !wanted_bins(model).empty());
+  return is_waiting(model) || owes_rows(model) || (model.waiting && !wanted_bins(model).empty());
 }
 
 bool may_lag(Context context, const Model& model) {

@@ -52,19 +52,12 @@ struct Legacy {
   static Legacy of(const Model& model);
 };
 
-// For a team whose members may have changed. What waited is forgotten, and a look becomes due,
-// which tells whether a full refresh must come at once. Probes go on meanwhile.
+// For a team whose members may have changed. What waited is left to the next full refresh, and a
+// look becomes due, which tells whether that must come at once. Probes go on meanwhile.
 Model regroup(Model model, Legacy legacy);
 
-// For a model that was regrouped or read from a disk, and may lag. The first flush that is given
-// all cells solves the rows from them, which makes up for whatever waited before.
-Model owe_rows(Model model);
-
-// What must become of the live model before it is frozen for a flush, so that join() knows it.
-Model ready_for_flush(Settings settings, Model model);
-
 bool is_waiting(const Model& model);
-bool awaits_flush(const Model& model);              // That, or old cells must be read.
+bool awaits_flush(const Model& model);              // That, or an open bin must be read.
 bool may_lag(Context context, const Model& model);  // Whether it is so large that changes may wait.
 
 // How much there is for a flush to do. From 1 on it is due.

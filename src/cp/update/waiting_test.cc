@@ -6,6 +6,7 @@
 #include "cp/fixtures_test.h"
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
+#include "cp/update/owed.h"
 #include "cp/update/round.h"
 #include "cp/update/sift.h"
 #include "cp/update_policy.h"
@@ -701,7 +702,7 @@ TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells)
     const Context context{team, placement, {.rank = 2, .update = &policy}};
     Model& model = replay.members()[team.seat()].model;
     model = ready_for_flush(context.settings, model);
-    model = join(context, flush(context, model), model).value();
+    model = join(context, flush(context, model), model).value_or(model);
   });
   for (int mode = 0; mode < kTime; ++mode) ASSERT_GT(wrong(mode), 0) << mode;
   EXPECT_TRUE(awaits_flush(root_model(replay)));

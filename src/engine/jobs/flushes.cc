@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cp/update/owed.h"
+
 namespace tidecp::engine {
 
 void Flushes::describe(Situation& now) {

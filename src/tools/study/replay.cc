@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cp/gate.h"
+#include "cp/update/owed.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {
