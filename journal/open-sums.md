@@ -134,7 +134,7 @@ Looks cost 13 us there. Above that size it happens once in 10% of growth at most
 
 ## The rows that still lag: a second attempt
 
-**This change is not in release 0.6.0.** It missed the target, and its last tests were not done in time. It is commit a035e979, which is not on main, so this section says enough to build it again.
+**This change is not in release 0.6.0.** It missed the target, and its last tests were not done in time. Most of it was later [built again](bugs/K8.md#after-060) from this section.
 
 We listed the wrong rows by component at every second version. Nearly all are servers of services that have *no* component. Such a row has an energy of 0.01 to 2, and is all residual, so the cache knows next to nothing of it.
 

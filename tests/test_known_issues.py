@@ -100,6 +100,15 @@ def test_the_disks_never_hold_over_16_bytes_a_cell() -> None:
     assert max(map(float, re.findall(r"peak: ([\d.]+) bytes", text))) <= 16, text
 
 
+@pytest.mark.usefixtures("at_scale")
+def test_99_percent_of_the_hosts_have_their_rows_at_every_version() -> None:
+    stream = "--scenario many-campaigns --seed 301 --entries 10000000 --hours 10 --retain-bins 8 --preload 8000000"
+    checks = "--batch-entries 25000 --lag-rounds 3 --checks 80 --random-starts 0 --most-sweeps 1 --contests 0"
+    command = [str(TIDECP.with_name("fit_study")), *stream.split(), *checks.split(), "--measure-rows"]
+    text = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert min(map(float, re.findall(r"(?:sources|destinations) ([\d.]+)", text))) >= 0.99, text
+
+
 def fill(cluster: Cluster, bodies: Iterable[str]) -> None:
     """Sends batches until one is refused although all before it are published."""
     for seq, body in enumerate(bodies):

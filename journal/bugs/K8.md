@@ -106,3 +106,27 @@ Scaling young rows by the growth of the open bin would read no cells. We did not
 The cache now keeps each row's sums for the open bins. [That page](../open-sums.md) has the figures, and what is left.
 
 **Tests:** `TheServersOfANewServiceHaveTheirRowsAfterEveryRound` and `VictimsOfEarlierHoursFollowTheirOwnScanner` in `src/cp/update/waiting_test.cc`, and those about early hosts in `src/cp/scenes/rows_and_ids_test.cc`.
+
+## After 0.6.0
+
+Two parts were left, and were listed as known issues.
+
+**Changes that waited at a failure** reached their rows only at the next full refresh. They live in memory, and a lost member takes its part along, so the survivors cannot flush theirs either.
+Now every recovery of a large model that is not exact marks its rows as owed (`src/cp/update/owed.h`). The first flush that has all files solves ports, sources and destinations from all cells, the faint ones included.
+That needs nothing stored, so it also holds for a checkpoint, and for a second failure before that flush.
+It costs three to six passes over all cells after each recovery, beside the rounds, which wait for it if the next flush is overdue. We have not timed that on a large tensor.
+The test is `WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells`.
+
+**Servers of services with no component** lagged. We built four parts of the [second attempt](../open-sums.md#the-rows-that-still-lag-a-second-attempt) again: weak destinations are restless, a full refresh of up to 20M cells ends by solving the hosts,
+that solve keeps more faint peers, and its last step is a half one. They were not measured apart. The tests of the first two are `AWeakServerFollowsOneStrayCellInTheSameRound` and `AFullRefreshEndsBySolvingTheDestinations`.
+
+These are wrong rows on `many-campaigns` at 5M cells, over 80 versions in a row. Each pair is one run before and one after, on a busy machine. Seed 9305 was run only after the choice.
+
+| Seed | Destinations at worst | Their mean | Versions above 1% | Sources at worst | Flushes, us an entry |
+|---|---|---|---|---|---|
+| 301 | 3.3%; 1.2% | 0.70%; 0.02% | 24; 1 | 1.7%; 1.7% | 8.8; 8.3 |
+| 9201 | 4.5%; 0.4% | 1.47%; 0.06% | 45; 0 | 1.0%; 1.3% | 14.2; 11.6 |
+| 9305 | 6.1%; 0.5% | 2.16%; 0.03% | 43; 0 | 0.9%; 0.9% | 8.5; 9.0 |
+
+**Still open:** the sources are no better, so 99% at every version is still missed. Solving the hosts in every flush, with more restless destinations and more faint peers, left 1.5% of them wrong at worst over 49 versions, as without it.
+[Stepping all restless rows](model_tolerances.md) in each round left 1.7%. The expected failure is `test_99_percent_of_the_hosts_have_their_rows_at_every_version`.

@@ -7,7 +7,7 @@
 **Cause:** Only more entries started the refresh that the recovery had called for.
 
 **Fix:** Once the stream has stopped, a model that is not exact gets a full refresh (`RefreshSchedule::is_owed`). A
-model with waiting changes is never exact. While a stream goes on, such rows still lag until the next full refresh.
+model with waiting changes is never exact. While a stream goes on, [the first flush](K8.md#after-060) solves them.
 
 **Test:** `tests/test_idle.py`, `test_changes_that_waited_at_a_crash_reach_their_rows`.
 
