@@ -52,8 +52,8 @@ struct Legacy {
   static Legacy of(const Model& model);
 };
 
-// For a team whose members may have changed. What waited is left to the next full refresh, and a
-// look becomes due, which tells whether that must come at once. Probes go on meanwhile.
+// For a team whose members may have changed. What waited is forgotten (see owed.h), and a look
+// becomes due, which tells whether a full refresh must come at once. Probes go on meanwhile.
 Model regroup(Model model, Legacy legacy);
 
 bool is_waiting(const Model& model);
