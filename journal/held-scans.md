@@ -28,6 +28,7 @@ One run each. A cell has the port scans, host scans, beacons and distributed sca
 | `standard`, a million entries in a day, live: the harmless | 0, 0, 78, 0 | The same |
 | `classic`, likewise | None | None |
 | `hunt`, seed 504, a day: the harmless | 3, 4, 219, 0 | The same |
+| `hunt`, seed 511, three days retained: the harmless | 3, 4, 264, 0 | 3, 4, 269, 0 |
 | One host's 72 hours: all | 182, 0, 28, 1 | The same |
 | Those with a window of a day | 50, 0, 4, 1 | 51, 0, 4, 1 |
 | Three hosts' logs: all | 11, 0, 13, 3 | The same |
