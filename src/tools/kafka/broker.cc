@@ -231,12 +231,10 @@ void Fetcher::seek(int64_t offset) {
 bool Fetcher::refill() {
   if (rd_kafka_queue_length(held_.get()) > 0) return true;
   for (Duration waited = 0s; rd_kafka_queue_length(incoming_.get()) == 0; waited += kFetchStep) {
-    if (waited >= kWait) {
-      // Once a partition's queue has been full, librdkafka 2.0 sleeps for up to a second, although
-      // the queue is soon empty. Any request to the partition's broker wakes it.
-      if (std::exchange(has_taken_, false)) range();
-      return false;
-    }
+    // Once a partition's queue has been full, librdkafka 2.0 sleeps for up to a second, although
+    // the queue is soon empty. Any request to the partition's broker wakes it.
+    if (std::exchange(has_taken_, false)) range();
+    if (waited >= kWait) return false;
     std::this_thread::sleep_for(kFetchStep);
   }
   rd_kafka_queue_forward(incoming_.get(), held_.get());
