@@ -35,5 +35,16 @@ All of this is tested against librdkafka's mock and `tests/broker.py`, and never
 
 ## Cost
 
-`python3 bench/ingest_kafka.py json --partitions 4 --discard` gave 0.63, 0.54 and 0.63M flows/s, and 0.6.0 then gave 0.89, 1.10 and 1.02M, on a busy machine. The CPU for each flow rose from about 3.8 to 4.0 us.
-A run lasts about a second, so the requests that a new partition now makes at its start may be most of the difference. That was not traced, and the build also had the longer memory of connections.
+`python3 bench/ingest_kafka.py json --partitions 4 --discard --runs 1` lasts under a second. On an idle machine of 32 cores, in turn:
+
+| Build | M flows/s |
+|---|---|
+| 0.6.0 | 1.39, 1.41, 1.09 |
+| With the fixes | 0.93, 0.94, 0.82 |
+| The same, but no first cursor is stored | 0.77, 0.78, 0.74 |
+| The same, but cursors have no landmarks | 0.83, 0.67, 0.99 |
+| The same, but the topic is not watched | 0.84, 0.99, 0.95 |
+| The same, but the queue is polled each 1 ms | 0.99, 0.92, 0.87 |
+
+So the loss is real, and it is waiting: a flow takes 2.6 to 3.3 us of CPU in both builds. The first guess, a new partition's requests, was wrong, and so were the four above.
+One cause was that the fetcher woke librdkafka only after 100 ms of an empty queue, where 0.6.0 did so at once. On another such machine, waking it at once gave 0.96, 0.81 and 1.01 against 0.64, 0.80 and 0.77. That was kept. It gains a quarter where a half was needed, and the rest is not traced.

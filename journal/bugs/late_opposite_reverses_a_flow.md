@@ -11,4 +11,6 @@
 **Tried:** a wait of 30 s gave the right direction for a request 4 s late, but held a quiet partition's later rows as long. In one of two runs with it, the test of two rival consumers timed out, so it was taken back.
 With 12 partitions, some cursors then stayed about 256 rows before the end. That larger test also fails with 2 s and on 0.6.0, so the wait is probably not the cause. Taking the partition's range for its end did not help.
 
+**Weighed, and not built:** storing the late request too gives the right cell, but the reversed one cannot be taken back, so the connection counts twice.
+
 **Test:** `DISABLED_ARequestThatComesAfterTheWaitGivesTheDirection` in `src/tools/kafka/stream_test.cc` shows what is left.
