@@ -110,3 +110,17 @@ def test_findings_that_expire_bin_by_bin_are_in_the_historys_campaigns(start_clu
     model = feed.client.decompose(findings=True, from_=START, min_version=latest(feed.cluster)["version"])
     assert sorted(id for it in model["components"] for id in it["findings"]) == ids
     assert model["nonzeros"] == len(rows)
+
+
+def test_a_scans_campaign_has_the_targets_of_its_expired_bins(start_cluster: StartCluster) -> None:
+    feed = Feed(start_cluster(1, "--retain-hours", 3, "--history-hours", 720, rank=2))
+    rows = [row for hour in range(3) for row in port_scan("10.9.0.1", f"10.3.0.{hour}", 100, hour)]
+    rows += [("10.9.0.2", f"10.4.{hour}.{i}", 22 + hour, hour, 1) for hour in range(3) for i in range(100)]
+    feed.send(rows)
+    assert len(feed.surveyed()["findings"]) == 2
+    for hour in range(3, 6):
+        feed.send((f"10.0.{hour}.{i}", f"10.1.{hour}.{i}", 443, hour, 1) for i in range(200))
+        await_window(feed, hour - 2)
+        eventually("the expiry", lambda: all(len(it["hours"]) == 5 - hour for it in feed.surveyed()["findings"]))  # noqa: B023
+        model = feed.client.decompose(findings=True, from_=START, min_version=latest(feed.cluster)["version"])
+        assert model["nonzeros"] == len(rows)

@@ -94,6 +94,19 @@ def test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by(machines: 
     assert eventually("an answer", read) == before
 
 
+@pytest.mark.previous
+def test_hide_gives_one_answer_in_mid_upgrade(machines: Machines) -> None:
+    nodes = found(machines, [TIDECP, TIDECP, PREVIOUS])
+    rows = "".join(f"10.8.0.{port % 12},10.6.0.1,{port},{FIRST_HOUR},1\n" for port in range(1, 241))
+    publish(Client([nodes[0].url], machines.transport), "scan", [f"{HEADER}\n{rows}"])
+
+    def ports_at(node: Node) -> list[int]:
+        reply = machines.transport.get(f"{node.url}/v1/versions/latest/findings?kind=distributed_scan&hide=10.8.0.1")
+        return [it["counts"]["ports"] for it in reply.json().get("findings", [])]
+
+    assert eventually("the scan", lambda: ports_at(nodes[0])) == eventually("the scan", lambda: ports_at(nodes[2]))
+
+
 def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machines) -> None:
     nodes = found(machines, [LEVEL5] * 3)
     request = machines.transport.request

@@ -10,6 +10,7 @@ import pytest
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR
+from test_campaigns import await_window
 from test_events import Feed, Row, port_scan
 from test_ledger import ask, latest, put
 from test_tokens import Secured
@@ -163,3 +164,26 @@ def test_a_finding_that_is_born_beside_expiring_cells_is_judged_by_its_own(
     feed.send(office(range(8, 24)) + port_scan("198.51.100.1", victim, 100, 22))
     found = eventually("the attack", lambda: [it for it in feed.surveyed()["findings"] if it["id"] != audit])[0]
     assert (found["status"], found["owner"]) == triage
+
+
+def test_a_return_is_judged_by_all_targets_of_both_passes(start_cluster: StartCluster) -> None:
+    feed = Feed(start_cluster(1, "--retain-hours", 3, rank=2))
+
+    def reach(hour: int, victim: int | None = None) -> list[Json]:
+        feed.send(office(range(hour, hour + 1)))
+        await_window(feed, hour - 2)
+        if victim:
+            feed.send(port_scan("198.51.100.1", f"10.0.0.{victim}", 100, hour))
+        return list(feed.surveyed()["findings"])
+
+    def await_victims(hour: int, count: int) -> None:
+        eventually("the expiry", lambda: sum(len(it["dst"]) for it in reach(hour)) == count)
+
+    reach(0, 1)
+    feed.client.triage(reach(1, 2)[0]["id"], status="false", owner="ann")
+    await_victims(3, 1)
+    await_victims(4, 0)
+    passes = [reach(24, victim)[0] for victim in (1, 2, 3)]
+    assert [(it["status"], it["owner"]) for it in passes] == [("false", "ann"), ("false", "ann"), ("new", "ann")]
+    feed.client.triage(passes[0]["id"], status="false")
+    assert reach(24, 4)[0]["status"] == "false"

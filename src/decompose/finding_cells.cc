@@ -9,20 +9,25 @@ namespace {
 using findings::Finding;
 using flows::KeyRanges;
 
-FindingCells::Rule rule_of(const Finding& it) {
+FindingCells::Rule rule_of(const Finding& it, bool has_expired_bins) {
   FindingCells::Rule rule{.is_of_probes = it.kind != findings::Kind::kBeacon && !scans_ports(it)};
   // A held sweep counts even heavy calls of its hosts.
   if (rule.is_of_probes && it.standing.matched_bin) return {};
   if (is_of_one_source(it.kind) && !it.detail.targets.empty())
     rule.targets = wire::decode<findings::Targets>(it.detail.targets);
+  if (!has_expired_bins) return rule;
+  // A rough set would bring in strangers.
+  const auto& [hosts, ports] = it.expired;
+  if (hosts.is_exact) rule.expired_hosts = findings::Networks::of(hosts.ranges());
+  if (ports.is_exact) rule.expired_ports = findings::Networks::of(ports.ranges());
   return rule;
 }
 
-// A scan forgets the labels of its expired bins. If those are asked for, the box takes in all ports
-// of its victims, or all hosts of its networks.
+// A scan may have lost labels before any survey saw them. If its expired bins are asked for, the
+// box takes in all ports of its victims, or all hosts of its networks.
 query::Box box_of(const Finding& it, const FindingCells::Rule& rule, bool has_expired_bins) {
-  std::vector hosts = destinations_of(it).ranges();
-  std::vector ports = ports_of(it).ranges();
+  std::vector hosts = destinations_of(it).with(rule.expired_hosts.ranges()).ranges();
+  std::vector ports = ports_of(it).with(rule.expired_ports.ranges()).ranges();
   if (has_expired_bins && rule.targets) {
     if (scans_ports(it)) ports = {{Key(), Key{0, UINT64_MAX}}};
     for (const auto& [port, sweep] : rule.targets->ports) {
@@ -56,11 +61,12 @@ double cells_in(const Finding& it, tensor::Times span, Key window_start) {
 }  // namespace
 
 bool FindingCells::counts(uint32_t box, const Fibre& fibre) const {
-  const auto& [targets, is_of_probes] = rules[box];
+  const auto& [targets, is_of_probes, expired_hosts, expired_ports] = rules[box];
   const auto& [source, host, port] = fibre.labels;
-  if (!is_of_probes) return !targets || targets->has_fibre_to(host, fibre.flows);
+  const bool is_any = !targets || expired_hosts.contains(host);
+  if (!is_of_probes) return is_any || targets->has_fibre_to(host, fibre.flows);
   return fibre.flows <= findings::kPolicy.most_flows_per_cell * fibre.cells &&
-         (!targets || targets->has_probe(host, port));
+         (is_any || expired_ports.contains(port) || targets->has_probe(host, port));
 }
 
 FindingCells cells_of(std::vector<const findings::Packed*> findings, tensor::Times times,
@@ -78,9 +84,9 @@ FindingCells cells_of(std::vector<const findings::Packed*> findings, tensor::Tim
     const Finding finding = packed->unpack();
     const tensor::Times span = overlap(times, {finding.first_seen, finding.hours.back()});
     const double cells = cells_in(finding, span, window_start);
-    FindingCells::Rule rule = rule_of(finding);
-    query::Box box =
-        box_of(finding, rule, span.first < std::min(window_start, finding.hours.front()));
+    const bool has_expired_bins = span.first < std::min(window_start, finding.hours.front());
+    FindingCells::Rule rule = rule_of(finding, has_expired_bins);
+    query::Box box = box_of(finding, rule, has_expired_bins);
     size_t ranges = 0;
     for (const KeyRanges& keys : box) ranges += keys.all().size();
     if (cells > cells_left || ranges > ranges_left) continue;

@@ -14,6 +14,10 @@ struct FindingCells {
   struct Rule {
     std::optional<findings::Targets> targets;
     bool is_of_probes = false;
+
+    // The targets no longer say anything of these.
+    findings::Networks expired_hosts = findings::Networks::of({});
+    findings::Networks expired_ports = findings::Networks::of({});
   };
 
   std::vector<query::Box> boxes;

@@ -6,6 +6,7 @@
 #include "findings/beacons.h"
 #include "findings/growth.h"
 #include "findings/precedent.h"
+#include "findings/reach.h"
 #include "findings/room.h"
 #include "findings/routine.h"
 
@@ -48,6 +49,19 @@ bool is_urgent(const Finding& before, const Finding& now, const Growth& growth) 
          now.sources < before.sources || now.hours != before.hours;
 }
 
+Expired expired_of(const Finding& before, const Finding& now) {
+  const auto lost = [](const Networks& all, const Networks& left, bool is_exact) {
+    const std::vector<KeyRange> ranges = left.left_of(all.ranges());
+    KeySet set = KeySet::of(ranges, kPolicy.most_ranges);
+    set.is_exact &= is_exact;
+    return ranges.empty() ? KeySet() : set;
+  };
+  return {lost(all_destinations_of(before), destinations_of(now),
+               before.expired.hosts.is_exact && before.detail.hosts.is_exact),
+          lost(all_ports_of(before), ports_of(now),
+               before.expired.ports.is_exact && before.detail.ports.is_exact)};
+}
+
 // Makes a candidate the next revision of a finding, if it is more of the same activity.
 void carry_on(const Revision& known, Candidate& candidate, bool is_full, const Circumstances& now) {
   // One that came and went between two versions was never listed, so its return must be news.
@@ -74,8 +88,11 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   next.id = before.id;
   next.born = before.born;
   next.standing.is_provisional &= before.standing.is_provisional;
-  if (before.first_seen < now.oldest_bin && !known.finding.has_source_among(now.known_good.hosts()))
+  if (before.first_seen < now.oldest_bin &&
+      !known.finding.has_source_among(now.known_good.hosts())) {
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
+    if (next.kind != Kind::kBeacon && now.keeps_extras) next.expired = expired_of(before, next);
+  }
   if (!is_full) next.components = before.components;
   // Only deep surveys read the history.
   if (!is_full && is_of_one_source(next.kind) && !now.recalls_routines && before.seen_before &&
@@ -239,6 +256,12 @@ void Surveyed::update(const Surveyed& later) {
 
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
+  for (Packed& it : surveyed.findings) {
+    if (now.keeps_extras || it.whole.empty() || is_of_one_source(it.kind)) continue;
+    Finding plain = it.unpack();
+    plain.parts.clear();
+    it = Packed::of(plain);
+  }
   std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());
   match(book, surveyed, now, candidates, update);
   candidates = ranked(std::move(candidates));

@@ -42,6 +42,10 @@ struct Circumstances {
   uint64_t retained_seconds = 0;  // Or all.
   bool recalls_routines = false;  // From the book, since nothing else remembers what has expired.
 
+  // A finding's `parts` and `expired`. A node of 0.6.0 does not read them, and would answer
+  // otherwise.
+  bool keeps_extras = true;
+
   size_t most_current = kPolicy.most_current;
   bool may_drop = true;  // Whether a listed finding may lose its place to another.
 };

@@ -100,6 +100,14 @@ struct Standing {
   bool operator==(const Standing&) const = default;
 };
 
+// The labels that a scan had, and has lost with its expired bins.
+struct Expired {
+  KeySet hosts;
+  KeySet ports;
+
+  bool operator==(const Expired&) const = default;
+};
+
 // A scan or a beacon, and what was counted to find it. It is stored and sent as a Packed.
 struct Finding {
   uint64_t id = 0;   // Zero until the book has listed it.
@@ -133,7 +141,9 @@ struct Finding {
   // if there was no room, and in the findings of 0.6.0, which does not read it.
   Bytes parts;
 
-  Standing standing;  // Nor does it read this.
+  // Nor does it read these.
+  Standing standing;
+  Expired expired;
 
   Subject subject() const {
     if (kind == Kind::kDistributedScan) return target;

@@ -17,6 +17,11 @@ class Networks {
 
   static Networks of(std::vector<KeyRange> ranges, std::span<const Key> keys = {});
 
+  [[nodiscard]] Networks with(std::vector<KeyRange> more) const {
+    more.insert(more.end(), ranges_.begin(), ranges_.end());
+    return of(std::move(more));
+  }
+
   bool empty() const { return ranges_.empty(); }
   const std::vector<KeyRange>& ranges() const { return ranges_; }
   bool contains(Key host) const { return meets({host, host}); }

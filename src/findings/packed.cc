@@ -141,7 +141,8 @@ Bytes encode(const Finding& it, bool with_parts = false) {
   writer.put(it.weight);
   writer.put(it.seen_before);
   // 0.6.0 stops reading here.
-  if (it.standing != Standing() || with_parts) writer.put(it.standing);
+  if (it.standing != Standing() || it.expired != Expired() || with_parts)
+    writer.put(std::pair(it.standing, it.expired));
   return writer.take() + (with_parts ? it.parts : Bytes());
 }
 
@@ -159,6 +160,9 @@ Finding summary_of(Finding finding) {
   shorten(is_beacon ? finding.src : finding.dst, detail.hosts);
   shorten(finding.port, detail.ports);
   if (finding.kind == Kind::kDistributedScan) shorten(finding.src, finding.scanners);
+  for (KeySet* set : {&finding.expired.hosts, &finding.expired.ports}) {
+    if (std::vector<Key> none; !set->packed.empty()) shorten(none, *set);
+  }
   // Without the callers, to hide one cannot correct the figures.
   detail.hosts.is_exact &= detail.ports.is_exact && !is_beacon;
   detail.callers.clear();
@@ -221,7 +225,8 @@ Finding Packed::unpack() const {
   it.caller_scores = reader.get<std::vector<float>>();
   it.weight = reader.get<float>();
   it.seen_before = reader.get<std::optional<uint64_t>>();
-  if (!reader.rest().empty()) it.standing = reader.get<Standing>();
+  if (!reader.rest().empty())
+    std::tie(it.standing, it.expired) = reader.get<std::pair<Standing, Expired>>();
   it.parts = reader.rest();
   return it;
 }

@@ -20,6 +20,15 @@ inline Networks ports_of(const Finding& it) {
   return Networks::of(it.detail.ports.ranges(), it.port);
 }
 
+// The same, with those that have expired.
+inline Networks all_destinations_of(const Finding& it) {
+  return destinations_of(it).with(it.expired.hosts.ranges());
+}
+
+inline Networks all_ports_of(const Finding& it) {
+  return ports_of(it).with(it.expired.ports.ranges());
+}
+
 // Whether it tries many ports of each host, and not many hosts on each port.
 inline bool scans_ports(const Finding& it) {
   return it.kind == Kind::kPortScan ||

@@ -11,7 +11,10 @@ namespace {
 
 using findings::Case, findings::Finding, findings::Packed, findings::Subject, findings::Triage;
 
-constexpr std::array kModes{findings::sources_of, findings::destinations_of, findings::ports_of};
+constexpr std::array kModes{findings::sources_of, findings::all_destinations_of,
+                            findings::all_ports_of};
+
+constexpr uint64_t kTimeOfCopy = 1;  // A case has it until an analyst changes it.
 
 bool meet(const Finding& before, const Finding& now) {
   return std::ranges::all_of(kModes, [&](auto labels_of) {
@@ -22,6 +25,7 @@ bool meet(const Finding& before, const Finding& now) {
 
 bool has_nothing_new(const Finding& before, const Finding& now) {
   return before.detail.hosts.is_exact && before.detail.ports.is_exact && before.scanners.is_exact &&
+         before.expired.hosts.is_exact && before.expired.ports.is_exact &&
          std::ranges::all_of(kModes, [&](auto labels_of) {
            return labels_of(before).left_of(labels_of(now).ranges()).empty();
          });
@@ -59,6 +63,15 @@ Case first_case(const Triage& triage, std::span<const Packed* const> findings) {
   return last && !is_remembered ? reopened(triage.of(*last)) : Case();
 }
 
+// Gives each of these subjects its remembered findings, the oldest first.
+void gather(const findings::Book& book, std::map<Subject, std::vector<const Packed*>>& wanted) {
+  if (wanted.empty()) return;
+  for (const findings::Revision& it : book.history().all()) {
+    if (const auto found = wanted.find(it.finding.subject()); found != wanted.end())
+      found->second.push_back(&it.finding);
+  }
+}
+
 void make_room(Triage& triage, const findings::Book& book) {
   absl::flat_hash_set<Subject> remembered;
   for (const findings::Revision& it : book.history().all())
@@ -78,18 +91,32 @@ void TriageBook::apply(const Entry& entry, const Judge& judge) {
 }
 
 void TriageBook::reopen(const findings::Book& book, const findings::Update& update) {
-  std::optional<Triage> next;
+  std::vector<const Packed*> doubted;
+  std::map<Subject, std::vector<const Packed*>> earlier;  // Of those that grow under a copy.
+  std::vector<const Packed*> grown;
   for (const auto& [finding, growth] : update.put) {
-    const findings::Revision* ended = book.history().find(finding.id);
+    const findings::Revision* last = book.history().find(finding.id);
     const Case& old = cases->of(case_key(finding));
-    if (ended == nullptr || ended->is_current() || old.status != findings::Status::kFalse ||
-        !is_another_attack(ended->finding.unpack(), finding.unpack())) {
-      continue;
+    if (last == nullptr || old.status != findings::Status::kFalse) continue;
+    if (!last->is_current() && is_another_attack(last->finding.unpack(), finding.unpack())) {
+      doubted.push_back(&finding);
+    } else if (old.changed == kTimeOfCopy && !growth.empty()) {
+      earlier[finding.subject()];
+      grown.push_back(&finding);
     }
-    if (!next) next = *cases;
-    next->put(case_key(finding), reopened(old), SIZE_MAX);
   }
-  if (next) cases = Shared(*std::move(next));
+  gather(book, earlier);
+  for (const Packed* it : grown) {
+    std::vector<const Packed*> findings = earlier.at(it->subject());
+    std::erase_if(findings, [&](const Packed* other) { return other->id >= it->id; });
+    findings.push_back(it);
+    if (first_case(*cases, findings).status != findings::Status::kFalse) doubted.push_back(it);
+  }
+  if (doubted.empty()) return;
+  Triage next = *cases;
+  for (const Packed* it : doubted)
+    next.put(case_key(*it), reopened(cases->of(case_key(*it))), SIZE_MAX);
+  cases = Shared(std::move(next));
 }
 
 void TriageBook::hand_on(const findings::Book& book, uint64_t first_id) {
@@ -99,16 +126,14 @@ void TriageBook::hand_on(const findings::Book& book, uint64_t first_id) {
     if (it != nullptr && cases->last_key_of(it->finding.subject())) returns[it->finding.subject()];
   }
   if (returns.empty()) return;
-  for (const findings::Revision& it : book.history().all()) {
-    if (const auto found = returns.find(it.finding.subject()); found != returns.end())
-      found->second.push_back(&it.finding);
-  }
+  gather(book, returns);
   constexpr size_t kRoom = Triage::Limits().bytes;
   Triage next = *cases;
   bool has_made_room = false;
   for (const auto& [subject, findings] : returns) {
     const Subject key = case_key(*findings.back());
-    const Case first = first_case(*cases, findings);
+    Case first = first_case(*cases, findings);
+    first.changed = std::min(first.changed, kTimeOfCopy);
     if (first.changed == 0 && next.of(key).changed == 0) continue;
     if (next.put(key, first, kRoom) || std::exchange(has_made_room, true)) continue;
     make_room(next, book);

@@ -60,6 +60,8 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
   const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
+  now.keeps_extras =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().roster.protocol() >= kLevel7; });
   now.recalls_routines = !is_format5 && locked(attempt.env(), [&]() LOCKED {
     const ledger::Retention& retention = attempt.state().retention;
     return retention.bins != 0 && retention.stored_bins() == retention.bins;
