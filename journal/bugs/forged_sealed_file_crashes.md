@@ -1,12 +1,11 @@
 # A sealed file with wrong content crashes a read of cells
 
-**Open.**
+Fixed. Found by the fuzz target `sealed_file`, which turns checksums off.
 
-**How it shows:** The fuzz target `sealed_file` ends with a wild read in `ExtentCursor::refill` (`tensor/walk.cc`), under `CellStore::find`. It took under 36 s at about eb012067.
-
-**Likely cause,** from reading only: a store binds only the labels that its part of a file names. A page that claims to lie inside the tile, and names another source, then has a source with no index, which `refill` looks up.
-The address fits that: it lies six times `Dictionary::kAbsent` bytes past another pointer in the registers. The input is a valid file that the fuzzer changed, with checksums turned off. On a node such damage should fail a checksum first, and we have not seen the crash with a file that a node wrote.
-
-**To try:** throw `kCorrupt` there, and in the other passes, if a page that is not an edge names a label with no index.
-
-**Test:** after `./dev fuzz 1`, run `build-fuzz/fuzzer --target=sealed_file journal/bugs/forged_sealed_file_crashes.bin`.
+- **How it showed.** A wild read in `ExtentCursor::refill`, under `CellStore::find`, at about eb012067. It was never seen with a file that a node wrote.
+- **Cause.** A store goes by the range that the file claims for each page, and keeps indexes only for the labels of its own cells. A cell outside its page's range, or a source out of order, is missed when the labels are shed and met by a later pass, which then follows `Dictionary::kAbsent`.
+- **Fix.** An extent checks each page when it first reads it (`tensor/page_check.h`): its sources lie in its range, and a page that is wholly its own names only bound labels. The reader checks that the sources ascend. A query reads pages without an extent, so it checks the indexes that it is about to follow. All throw `kCorrupt`.
+- **Cost.** The first read of a page decodes its sources twice more, and each page takes a byte. It was not timed.
+- **Tests.** `Damage.EveryPassRefusesAPageOutsideItsRange`, `Damage.EveryPassRefusesAPageWithUnsortedSources` and `Scan.RefusesAFileWithCellsOutsideTheirPagesRange`. All three fail without the fix.
+- **What we could not show.** The fuzzer's input no longer crashed the code before the fix, under the address sanitizer, nor did 295,000 further runs. We do not know why, so the cause of that one crash is still inferred. The input is now the kept case `sealed_file.cells-out-of-range`.
+- **What only `verify` finds.** Wrong totals, a wrong index, and stray cells whose labels are all bound, in a query or within one source's slice. To find those in every pass would mean hashing every cell.

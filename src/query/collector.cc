@@ -1,5 +1,7 @@
 #include "query/collector.h"
 
+#include "tensor/page_check.h"
+
 namespace tidecp::query {
 namespace {
 
@@ -112,6 +114,7 @@ void Collector::flush() {
     if (binding_ != nullptr) {
       const std::span indexes = binding_->indexes(mode);
       for (Index& it : numbers) it = indexes[it];
+      tensor::expect_bound(numbers);
     }
     for (const Index it : numbers) labels_[mode].prefetch(it);
   }

@@ -181,6 +181,30 @@ TEST(Scan, ReadsLittleOfAFileForARareDestination) {
   EXPECT_LT(file.read_bytes, file.bytes.size() / 20);
 }
 
+// Two tiles cut the second page, so neither has its stray cells or their labels. A scan of both
+// takes that page whole.
+TEST(Scan, RefusesAFileWithCellsOutsideTheirPagesRange) {
+  tensor::Entries entries(4);
+  for (uint64_t host = 0; host < 600; ++host) entries.append({{0, 1}, {0, host}, {}, {}}, 1);
+  tensor::CellStore sound(4, tensor::Values::kCount);
+  sound.apply(entries);
+  const auto reader = sealed::with_swapped_pages(sound, 1);
+  const Position cut = reader->page_range(1).first;
+  const std::vector<Range> tiles{{0, cut}, {cut + 1, reader->page_range(2).last}};
+  tensor::CellStore store(4, tensor::Values::kCount);
+  store.recut(tiles);
+  store.attach(reader, tiles, {}, 0);
+  store.shed_all_dead_labels();
+  on_a_node([&](Env& env) {
+    try {
+      scanned(env, store, {.group_by = {1}}, tiles);
+      ADD_FAILURE() << "the scan took the file";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Code::kCorrupt) << error.what();
+    }
+  });
+}
+
 TEST(Scan, RefusesWhatPassesALimit) {
   std::mt19937_64 random(1);
   Counts counts;

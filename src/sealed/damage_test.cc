@@ -8,6 +8,7 @@
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
+#include "tensor/kernels.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::sealed {
@@ -181,6 +182,55 @@ TEST_F(Damage, AFileThatWasWrittenWronglyIsRefused) {
     index.end_pass(store, times.index);
   };
   EXPECT_THAT(refusal_after(forget_pages), HasSubstr("index that differs from its pages"));
+}
+
+void expect_every_pass_to_refuse(const std::shared_ptr<const Reader>& reader,
+                                 std::string_view cause) {
+  using tensor::CellStore;
+  const std::vector<std::function<void(CellStore&)>> passes{
+      [](CellStore& store) { store.find({}, 4); },
+      [](CellStore& store) { store.cells().entries(); },
+      [](CellStore& store) { store.load({}); },
+      [](CellStore& store) { store.encode(0); },
+      [](CellStore& store) { written(store); },
+      [](CellStore& store) {
+        std::vector<tensor::Matrix> factors;
+        for (const tensor::Labels& labels : store.labels()) {
+          tensor::Matrix& factor = factors.emplace_back(labels.size(), 1);
+          for (size_t row = 0; row < labels.size(); ++row) factor(row, 0) = 1;
+        }
+        tensor::Matrix out;
+        tensor::mttkrp(store.cells(), factors, 1, out);
+      },
+      [&](CellStore& store) {
+        store.recut(std::vector{Range{0, reader->page_range(0).first}});
+        store.shed_all_dead_labels();
+      }};
+  for (size_t i = 0; i < passes.size(); ++i) {
+    CellStore store(4, tensor::Values::kLog1p);
+    store.attach(reader, std::vector{Range()}, {}, 0);
+    EXPECT_THAT(refusal([&] { passes[i](store); }), HasSubstr(cause)) << i;
+  }
+}
+
+TEST_F(Damage, EveryPassRefusesAPageOutsideItsRange) {
+  expect_every_pass_to_refuse(with_swapped_pages(small_store(1)), "out of its range");
+}
+
+TEST_F(Damage, EveryPassRefusesAPageWithUnsortedSources) {
+  tensor::Table cells(4);
+  cells.resize(3);
+  for (int mode = 0; mode < 4; ++mode) std::ranges::fill(cells.index[mode], 0);
+  std::ranges::fill(cells.after, 1);
+  cells.index[0][1] = 1;
+  const Bytes page = encode_page(cells);
+  const auto file = std::make_shared<MemoryFile>(bytes_);
+  file->write(0, page);
+  Directory directory = sound_.reader.directory();
+  directory.pages = {{{0, static_cast<uint32_t>(page.size()), checksum(page)}, Range(), {3}}};
+  expect_every_pass_to_refuse(
+      std::make_shared<Reader>(file, write_directory(*file, parts_end_, directory)),
+      "sources out of order");
 }
 
 TEST_F(Damage, AnUnsyncedFileIsWholeOrRefusedAfterAPowerLoss) {

@@ -191,8 +191,15 @@ void Page::decode_counts(size_t block, BlockCounts& out) const {
 void Page::check_cells() const {
   tensor::Block numbers;
   BlockCounts doubles;
+  uint32_t last_source = 0;
   for (size_t block = 0; block < blocks(); ++block) {
-    for (int mode = 0; mode < directory_.summary.modes; ++mode) {
+    decode_numbers(block, 0, numbers);
+    const std::span sources = tensor::slice(numbers.index[0], 0, numbers.size);
+    if (std::exchange(last_source, sources.back()) > sources.front() ||
+        !std::ranges::is_sorted(sources)) {
+      refuse(number_, "has sources out of order");
+    }
+    for (int mode = 1; mode < directory_.summary.modes; ++mode) {
       if (blocks_[block][mode].coding.most() >= directory_.modes[mode].labels)
         decode_numbers(block, mode, numbers);
     }

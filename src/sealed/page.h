@@ -56,7 +56,7 @@ class Page {
     return blocks_[block][directory_.summary.modes];
   }
 
-  // Throws whatever decoding all of the cells would.
+  // Throws whatever decoding all of the cells would, and if their sources do not ascend.
   void check_cells() const;
 
  private:

@@ -50,4 +50,21 @@ inline std::shared_ptr<const Reader> written(const tensor::CellStore& store,
   return std::make_shared<Reader>(file, identity);
 }
 
+// A file of the store's cells whose checksums match, but in which `early` and the last page have
+// changed places. Its list of pages still has the ranges in order.
+inline std::shared_ptr<const Reader> with_swapped_pages(const tensor::CellStore& store,
+                                                        size_t early = 0) {
+  const Sample sound(store, {.page_cells = 60});
+  Directory directory = sound.reader.directory();
+  std::swap(directory.pages[early].part, directory.pages.back().part);
+  std::swap(directory.pages[early].totals, directory.pages.back().totals);
+  const auto file = std::make_shared<MemoryFile>(sound.file->bytes);
+  for (uint64_t offset = 0; PageEntry & page : directory.pages) {
+    file->write(offset, sound.file->read(page.part.offset, page.part.bytes));
+    page.part.offset = std::exchange(offset, offset + page.part.bytes);
+  }
+  const uint64_t end = directory.modes.back().index.back().part.end();
+  return std::make_shared<Reader>(file, write_directory(*file, end, directory));
+}
+
 }  // namespace tidecp::sealed

@@ -56,6 +56,7 @@ class Binding {
   const std::vector<Labels>& labels() const { return labels_; }
   std::span<const Index> indexes(int mode) const { return indexes_[mode]; }
   bool has_absent(int mode) const { return has_absent_[mode]; }
+  bool has_absent() const { return std::ranges::count(has_absent_, true) > 0; }
   size_t bytes() const;  // Of memory.
 
   // The keys of the last mode, in no order, less those that have no index.

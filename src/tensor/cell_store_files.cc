@@ -25,10 +25,7 @@ bool contain(std::span<const Range> ascending, Position position) {
 }
 
 // A binding has all of its file's labels, unless those of other parts have been shed.
-bool serves_any_part(const Binding& binding) {
-  return std::ranges::none_of(std::views::iota(0, kMaxModes),
-                              [&](int mode) { return binding.has_absent(mode); });
-}
+bool serves_any_part(const Binding& binding) { return !binding.has_absent(); }
 
 // Tile::seal() within some ranges, since the tile may have grown after the file was written.
 void seal_within(Tile& tile, std::span<const Range> ranges, const Extents& fresh, Times times,

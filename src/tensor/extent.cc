@@ -7,6 +7,7 @@
 #include "tensor/dictionary.h"
 #include "tensor/digest.h"
 #include "tensor/loops.h"
+#include "tensor/page_check.h"
 #include "tensor/page_search.h"
 #include "tensor/run_builder.h"
 
@@ -40,6 +41,13 @@ std::optional<Index> number_of_source(const Binding& binding, Key source) {
 }
 
 }  // namespace
+
+Extent::Extent(BindingPointer binding, Range range, Times times, bool has_all_times)
+    : binding_(std::move(binding)), range_(range), times_(times), has_all_times_(has_all_times) {
+  const std::vector<uint32_t> all = pages();
+  first_page_ = all.empty() ? 0 : all.front();
+  is_checked_ = std::vector<std::atomic<bool>>(all.size());
+}
 
 ExtentPointer Extent::of(const BindingPointer& binding, Range range, Times times) {
   const CellFile& file = *binding->file();
@@ -91,7 +99,7 @@ Run::Kind Extent::kind() const {
 }
 
 size_t Extent::bytes() const {
-  size_t sum = sizeof *this;
+  size_t sum = sizeof *this + is_checked_.size();
   for (const auto& [page, run] : edges_) sum += run ? run->bytes() : 0;
   return sum;
 }
@@ -118,8 +126,13 @@ void Extent::read_pages(std::span<const uint32_t> pages,
                         absl::FunctionRef<void(size_t, const Run&)> visitor) const {
   const Run::Kind of_pages = kind();
   file()->read_blocks(pages, [&](size_t number, BytesView blocks) {
-    visitor(number,
-            Run(of_pages, blocks, file()->page_totals(number), binding_->indexes(0).size()));
+    const Run page(of_pages, blocks, file()->page_totals(number), binding_->indexes(0).size());
+    if (std::atomic<bool>& is_checked = is_checked_.at(number - first_page_); !is_checked) {
+      const Range claimed = file()->page_range(number);
+      check_page(page, claimed, *binding_, has_all_times_ && covers(range_, claimed));
+      is_checked = true;
+    }
+    visitor(number, page);
   });
 }
 
@@ -150,10 +163,16 @@ Marks Extent::cells_within(const Run& page, size_t block, Range range) const {
   const std::vector<Labels>& labels = binding_->labels();
   Run::Pieces pieces;
   bool has_pieces = false;
+  const bool lacks_labels = binding_->has_absent();
   const auto is_inside = [&](size_t i, bool is_whole) {
-    if (is_whole && has_all_times_) return true;
+    const bool is_sure = is_whole && has_all_times_;
+    if (is_sure && !lacks_labels) return true;
     if (!std::exchange(has_pieces, true)) indexed.decode(block, pieces);
     const Tuple& cell = pieces[i].cell;
+    if (is_sure) {
+      expect_bound(slice(cell, 0, labels.size()));
+      return true;
+    }
     return std::ranges::count(cell, Dictionary::kAbsent) == 0 &&
            times_.contains(labels.back()[cell[labels.size() - 1]]) &&
            (is_whole || range.contains(position_of(cell, labels, file()->summary().atom)));

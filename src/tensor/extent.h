@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "tensor/binding.h"
@@ -69,8 +70,7 @@ class Extent {
   void look_up(std::span<const uint32_t> rows, Table& table) const;
 
  private:
-  Extent(BindingPointer binding, Range range, Times times, bool has_all_times)
-      : binding_(std::move(binding)), range_(range), times_(times), has_all_times_(has_all_times) {}
+  Extent(BindingPointer binding, Range range, Times times, bool has_all_times);
 
   // Calls visitor(number, page) with whole pages, in the file's numbers.
   void read_pages(std::span<const uint32_t> pages,
@@ -91,6 +91,10 @@ class Extent {
 
   // The cells of the pages that the range's ends cut, since trimming costs as much as six passes.
   std::map<size_t, RunPointer> edges_;
+
+  // For each of pages(): whether it has passed check_page(). Its checksum then vouches for that.
+  size_t first_page_ = 0;
+  mutable std::vector<std::atomic<bool>> is_checked_;
 
   mutable std::mutex mutex_;  // Guards the tally. It is not held during a read.
   mutable std::map<Key, int64_t> nonzeros_by_time_;
