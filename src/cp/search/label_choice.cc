@@ -67,7 +67,7 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
 }
 
 // Some cells, each with the energy that it stands for.
-using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
+using Sampled = tensor::Buffer<std::pair<tensor::Tuple, double>>;
 
 // It takes a few pieces from each of some evenly spaced blocks, about one piece in `apart`, since
 // the cost is in reaching a block. For a `fine` miniature it takes more from each, if there are too
@@ -80,7 +80,7 @@ Sampled glimpse(const tensor::Cells& cells, size_t apart, bool fine, double mean
   const size_t step = blocks_apart * gap;
   const auto& value = tensor::ValueTable::of(cells.values());
   const tensor::LargePieces large(cells.values(), kLargePiece * mean, mean * step, seed);
-  std::vector<std::vector<tensor::Piece>> even(cells.parts());
+  std::vector<tensor::Buffer<tensor::Piece>> even(cells.parts());
   std::vector<Sampled> by_size(cells.parts());
   parallel_for(cells.parts(), [&](size_t part, int /*slot*/) {
     tensor::Run::Pieces block;
@@ -101,7 +101,11 @@ Sampled glimpse(const tensor::Cells& cells, size_t apart, bool fine, double mean
       }
     });
   });
+  size_t most = 0;
+  for (size_t part = 0; part < even.size(); ++part)
+    most += even[part].size() + by_size[part].size();
   Sampled all;
+  all.reserve(most);
   for (const tensor::Piece& piece : even | std::views::join) {
     const double gain = gain_of(piece, value);
     if (!large.includes(gain)) all.emplace_back(piece.cell, gain * step);
@@ -115,7 +119,7 @@ Slices team_slices(Team& team, const tensor::Cells& cells, const Sampled& sample
                    const Grain& grain) {
   Slices slices(cells.modes() - 1);
   tensor::parallel_if_large(sampled.size(), slices.size(), [&](size_t mode, int /*slot*/) {
-    absl::flat_hash_map<Key, double> sums(sampled.size());
+    absl::flat_hash_map<Key, double> sums(std::min(sampled.size(), cells.labels(mode).size()));
     for (const auto& [cell, share] : sampled) sums[cells.labels(mode)[cell[mode]]] += share;
     slices[mode].assign(sums.begin(), sums.end());
     keep_heaviest(slices[mode], kReported * grain.most_heavy[mode]);

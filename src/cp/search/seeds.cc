@@ -40,7 +40,9 @@ struct Missed {
   double unknown;
 };
 
-using Odds = std::vector<double>;  // For each missed cell, in proportion to its chance to be drawn.
+// A sample has the same size on the smallest node, so whatever grows with it must be able to spill.
+using MissedCells = tensor::Buffer<Missed>;
+using Odds = tensor::Buffer<double>;  // For each missed cell, in proportion to its chance.
 
 // A draw is a race: each cell finishes after a random time that is divided by its odds.
 struct Candidate {
@@ -79,8 +81,8 @@ double unknown_of(double value, double predicted) {
   return residual * residual * share * share;
 }
 
-std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
-  std::vector<std::vector<Missed>> by_slot(thread_count());
+MissedCells missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
+  std::vector<MissedCells> by_slot(thread_count());
   for (auto& part : by_slot) part.reserve(sample.pieces() / by_slot.size());
   tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int slot) {
     for (size_t i = 0; i < block.size; ++i) {
@@ -91,9 +93,12 @@ std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors ex
       cell.unknown = unknown_of(block.value[i], predicted[i]);
     }
   });
-  std::vector<Missed> cells;
+  MissedCells cells;
   cells.reserve(sample.pieces());
-  for (const auto& part : by_slot) cells.insert(cells.end(), part.begin(), part.end());
+  for (MissedCells& part : by_slot) {
+    cells.insert(cells.end(), part.begin(), part.end());
+    part = MissedCells();
+  }
   return cells;
 }
 
@@ -105,7 +110,7 @@ class FiberSums {
 
   FiberSums(const tensor::Cells& cells, uint64_t seed)
       : modes_(cells.modes()),
-        sums_(std::min(std::bit_ceil(modes_ * cells.pieces()), kMostFiberSums)) {
+        sums_(std::min(std::bit_ceil(modes_ * cells.pieces()), kMostFiberSums), 0) {
     for (int mode = 0; mode < modes_; ++mode) salts_[mode] = mix(seed + mode) | 1;
   }
 
@@ -132,13 +137,13 @@ class FiberSums {
 
   void add(Places places, uint32_t count) {
     for (int mode = 0; mode < modes_; ++mode)
-      sums_[places[mode]].fetch_add(count, std::memory_order_relaxed);
+      std::atomic_ref(sums_[places[mode]]).fetch_add(count, std::memory_order_relaxed);
   }
-  uint32_t at(uint32_t place) const { return sums_[place].load(std::memory_order_relaxed); }
+  uint32_t at(uint32_t place) const { return sums_[place]; }  // Once all have been added.
 
  private:
   int modes_;
-  std::vector<std::atomic<uint32_t>> sums_;
+  tensor::Buffer<uint32_t> sums_;
   std::array<uint64_t, kMaxModes> salts_{};
 };
 
@@ -146,7 +151,7 @@ class FiberSums {
 // sample cuts fibers short, until those of a light pattern look like chance, so these are summed
 // over all cells. `usual` are the missed cells of a sample.
 tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
-                             const std::vector<Missed>& usual, uint64_t seed) {
+                             const MissedCells& usual, uint64_t seed) {
   const tensor::Cells& all = layout.cells();
   double mean = 0;
   for (const Missed& cell : usual) mean += cell.unknown / usual.size();
@@ -179,7 +184,7 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
     return Scores{sum + chance, product + chance};
   };
 
-  std::vector<Scores> scores(usual.size());
+  tensor::Buffer<Scores> scores(usual.size());
   tensor::Block one{};
   std::ranges::transform(usual, scores.begin(), [&](const Missed& cell) {
     for (int mode = 0; mode < modes; ++mode) one.index[mode][0] = cell.index[mode];
@@ -203,10 +208,9 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
 
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
 // Groups whose hashes collide are summed together.
-Odds sums_along(const std::vector<Missed>& cells, const std::vector<int>& free,
-                const Odds& amounts) {
-  std::vector<double> groups(std::bit_ceil(4 * cells.size()));
-  std::vector<uint32_t> places(cells.size());
+Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Odds& amounts) {
+  tensor::Buffer<double> groups(std::bit_ceil(4 * cells.size()), 0);
+  tensor::Buffer<uint32_t> places(cells.size());
   for (size_t i = 0; i < cells.size(); ++i) {
     uint64_t hash = cells[i].hash;
     for (const int mode : free) hash -= hash_in(mode, cells[i].index[mode]);
@@ -221,9 +225,9 @@ Odds sums_along(const std::vector<Missed>& cells, const std::vector<int>& free,
 // Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell. A
 // source that tries many ports on many hosts fills a block, which counts whole. If the block has
 // rank 1, two of its fibers give its energy. That is at most what the source did in that time bin.
-Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes) {
-  Odds worst(cells.size());
-  Odds second(cells.size());
+Odds by_fiber(const MissedCells& cells, const Odds& energies, int modes) {
+  Odds worst(cells.size(), 0);
+  Odds second(cells.size(), 0);
   for (int mode = 0; mode < modes; ++mode) {
     const Odds fibers = sums_along(cells, {mode}, energies);
     for (size_t i = 0; i < cells.size(); ++i) {
@@ -244,7 +248,7 @@ Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes)
 
 // Finds small blocks, whose fibers may all be shorter than those of far more strays. If a block has
 // rank 1, the product of its fibers gives its energy. Its sums are exact, as errors multiply.
-Odds by_block(const std::vector<Missed>& cells, const Odds& energies, int modes) {
+Odds by_block(const MissedCells& cells, const Odds& energies, int modes) {
   Odds blocks = energies;
   std::vector<double*> sums(cells.size());
   for (int mode = 0; mode < modes; ++mode) {
@@ -261,14 +265,15 @@ Odds by_block(const std::vector<Missed>& cells, const Odds& energies, int modes)
     for (size_t i = 0; i < cells.size(); ++i)
       blocks[i] *= std::max(*sums[i] / cells[i].square, 1.0);
   }
-  as_vector(blocks) = as_vector(blocks).array().square().square().square();  // A keen draw.
+  auto all = Eigen::ArrayXd::Map(blocks.data(), std::ssize(blocks));
+  all = all.square().square().square();  // A keen draw.
   return blocks;
 }
 
 // Finds communities, whose fibers are all short: by what is missed at each of a cell's two hosts,
 // on its port. In a block of rank 1 the product of the two grows with the block's energy. A scan
 // has one end at which there is almost nothing.
-Odds by_host(const std::vector<Missed>& cells, const Odds& unknown, int modes) {
+Odds by_host(const MissedCells& cells, const Odds& unknown, int modes) {
   Odds odds = unknown;
   for (const int other_end : kHostModes) {
     const Odds slices = sums_along(cells, {other_end, modes - 1}, unknown);
@@ -279,7 +284,7 @@ Odds by_host(const std::vector<Missed>& cells, const Odds& unknown, int modes) {
 
 // Finds the time bins that are still filling, however their fibers are split among members: by the
 // missed energy of an average cell of the bin, to the fourth power.
-Odds by_bin(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds energies) {
+Odds by_bin(const tensor::Cells& sample, const MissedCells& cells, Odds energies) {
   constexpr double kLeastCells = 32;  // So that a few stray cells do not count as a bin.
   const int time = sample.modes() - 1;
   std::vector<double> bins(sample.labels(time).size());
@@ -295,8 +300,7 @@ Odds by_bin(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds 
 
 // Leaves little of the amounts in all but about the newest `count` time bins. Earlier searches have
 // seen the rest, so a pattern that is on the rise is the likeliest to have been missed.
-Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, double count,
-            Odds amounts) {
+Odds newest(const tensor::Cells& sample, const MissedCells& cells, double count, Odds amounts) {
   const tensor::Labels& bins = sample.labels(sample.modes() - 1);
   std::vector<tensor::Index> order(bins.size());
   std::iota(order.begin(), order.end(), 0);
@@ -308,8 +312,8 @@ Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, doubl
   return amounts;
 }
 
-Odds untried(const tensor::Cells& sample, const std::vector<Missed>& cells,
-             std::span<const Seed> tried, Odds odds) {
+Odds untried(const tensor::Cells& sample, const MissedCells& cells, std::span<const Seed> tried,
+             Odds odds) {
   constexpr double kSecondChance = 1e-6;
   if (tried.empty()) return odds;
   for (const int mode : kHostModes) {
@@ -342,9 +346,9 @@ void fill(Race& race, const Race& candidates, size_t count, int modes, bool one_
   }
 }
 
-Race run_race(const tensor::Cells& sample, const std::vector<Missed>& cells, const Odds& odds,
-              size_t count, bool one_per_host, uint64_t seed) {
-  std::vector<std::pair<double, size_t>> times(cells.size());
+Race run_race(const tensor::Cells& sample, const MissedCells& cells, const Odds& odds, size_t count,
+              bool one_per_host, uint64_t seed) {
+  tensor::Buffer<std::pair<double, size_t>> times(cells.size());
   for (size_t i = 0; i < cells.size(); ++i) {
     const float uniform = ((mix(cells[i].hash + seed) >> 41) + 0.5F) * 0x1p-23F;
     times[i] = {uniform / odds[i], i};
@@ -373,14 +377,13 @@ Race run_race(const tensor::Cells& sample, const std::vector<Missed>& cells, con
   return race;
 }
 
-Races run_races(const tensor::Cells& sample, const std::vector<Missed>& cells, size_t count,
-                uint64_t seed, std::span<const Seed> tried) {
+Races run_races(const tensor::Cells& sample, const MissedCells& cells, size_t count, uint64_t seed,
+                std::span<const Seed> tried) {
   const int modes = sample.modes();
-  Odds energies, unknown;
-  for (const Missed& cell : cells) {
-    energies.push_back(cell.energy);
-    unknown.push_back(cell.unknown);
-  }
+  Odds energies(cells.size());
+  Odds unknown(cells.size());
+  std::ranges::transform(cells, energies.begin(), &Missed::energy);
+  std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
   const double bins = sample.labels(modes - 1).size();
   const std::array<std::function<Odds()>, kDraws.size()> odds{
       [&] { return untried(sample, cells, tried, by_host(cells, unknown, modes)); },
@@ -487,7 +490,7 @@ std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sift
                                  const Shards& explained, size_t count, uint64_t seed) {
   const int modes = layout.modes();
   seed = mix(mix(seed) + layout.team().seat());
-  const std::vector<Missed> cells = missed_cells(sifted, layout.for_cells(explained, sifted));
+  const MissedCells cells = missed_cells(sifted, layout.for_cells(explained, sifted));
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
   Races mine;
