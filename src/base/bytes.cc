@@ -3,6 +3,8 @@
 #include <xxhash.h>
 #include <zstd.h>
 
+#include <memory>
+
 #include "base/error.h"
 
 // This header makes the same hash use the widest vectors that the processor has.
@@ -16,12 +18,13 @@ uint64_t checksum(BytesView bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+// The result may be kept for long, so it gets only the room that it needs.
 Bytes compress(BytesView bytes) {
-  Bytes out(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress(out.data(), out.size(), bytes.data(), bytes.size(), 1);
+  const size_t bound = ZSTD_compressBound(bytes.size());
+  const auto out = std::make_unique_for_overwrite<char[]>(bound);  // NOLINT(*-avoid-c-arrays)
+  const size_t size = ZSTD_compress(out.get(), bound, bytes.data(), bytes.size(), 1);
   check(ZSTD_isError(size) == 0, "zstd compresses into its own bound");
-  out.resize(size);
-  return out;
+  return {out.get(), size};
 }
 
 Bytes decompress(BytesView bytes, size_t limit_bytes) {

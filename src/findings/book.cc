@@ -118,6 +118,17 @@ Extent Book::extent(Version version) const {
   return later == extents_.begin() ? Extent() : std::prev(later)->second;
 }
 
+// A summary that an event shares with a revision counts twice.
+size_t Book::bytes() const {
+  constexpr size_t kBlobOverhead = 128;
+  size_t bytes = 0;
+  for (const Pages<Revision>* list : {&last_, &older_}) {
+    for (const Revision& it : list->all()) bytes += sizeof it + kBlobOverhead + it.finding.bytes();
+  }
+  for (const Event& it : events_.kept().all()) bytes += sizeof it + kBlobOverhead + it.bytes();
+  return bytes;
+}
+
 size_t Book::bytes_kept_for(std::span<const Version> versions) const {
   size_t bytes = 0;
   for (const Revision& it : older_.all()) {
@@ -187,18 +198,19 @@ void Book::put(const Update::Put& put, Version from) {
   last_.edit(put.finding.id) = std::move(next);
 }
 
-void Book::apply(const Update& update, Version from) {
+void Book::apply(const Update& update, Version from, double share) {
   for (const Update::End& it : update.ended) end(it, from);
   for (const Update::Put& it : update.put) {
     if (static_cast<size_t>(it.finding.kind) < kKindNames.size()) put(it, from);
   }
   extents_[from] = update.extent;
-  events_.trim();
-  if (!update.ended.empty()) trim_history();
+  trim_events(share);
+  if (!update.ended.empty()) trim_history(share);
 }
 
 // It frees an eighth more than it must, so that most updates find nothing to do.
-void Book::trim_history() {
+void Book::trim_history(double share) {
+  const size_t most_bytes = share * kPolicy.most_ended_bytes;
   std::vector<const Revision*> ended;
   size_t bytes = 0;
   for (const Revision& it : last_.all()) {
@@ -207,13 +219,13 @@ void Book::trim_history() {
     bytes += it.finding.whole.size();
   }
   const auto room = [](size_t used, size_t most) { return used > most ? most - most / 8 : most; };
-  if (ended.size() <= kPolicy.most_ended && bytes <= kPolicy.most_ended_bytes) return;
+  if (ended.size() <= kPolicy.most_ended && bytes <= most_bytes) return;
   std::ranges::sort(ended, std::greater(),
                     [](const Revision* it) { return std::pair(it->until, it->id()); });
   std::vector<const Packed*> findings(ended.size());
   std::ranges::transform(ended, findings.begin(), [](const Revision* it) { return &it->finding; });
   const std::vector stays = share_places(findings, room(ended.size(), kPolicy.most_ended));
-  const std::vector stays_whole = share_bytes(findings, room(bytes, kPolicy.most_ended_bytes));
+  const std::vector stays_whole = share_bytes(findings, room(bytes, most_bytes));
   absl::flat_hash_set<uint64_t> forgotten;
   std::vector<uint64_t> shortened;
   for (size_t i = 0; i < findings.size(); ++i) {

@@ -3,6 +3,14 @@
 #include "findings/policy.h"
 
 namespace tidecp::findings {
+namespace {
+
+bool fit(size_t events, size_t bytes, double share, size_t wanted) {
+  if (events <= wanted) share = 1;
+  return events <= share * kPolicy.most_events && bytes <= share * kPolicy.most_event_bytes;
+}
+
+}  // namespace
 
 Events Events::after(uint64_t forgotten) {
   Events events;
@@ -17,10 +25,14 @@ void Events::add(Event event) {
   kept_.push_back(std::move(event));
 }
 
-void Events::trim() {
+bool Events::need_trim(double share, size_t wanted) const {
+  return !fit(kept_.size(), bytes_, share, wanted);
+}
+
+void Events::trim(double share, size_t wanted) {
   size_t count = 0;
   for (const Event& event : kept_.all()) {
-    if (kept_.size() - count <= kPolicy.most_events && bytes_ <= kPolicy.most_event_bytes) break;
+    if (fit(kept_.size() - count, bytes_, share, wanted)) break;
     ++count;
     bytes_ -= event.bytes();
     forgotten_ = event.number;

@@ -47,8 +47,10 @@ class Events {
 
   void add(Event event);
 
-  // Forgets the oldest, down to the limits of Policy.
-  void trim();
+  // Forgets the oldest, down to that share of Policy's limits. The newest `wanted` need only keep
+  // to the whole limits.
+  void trim(double share, size_t wanted);
+  bool need_trim(double share, size_t wanted) const;
 
   // Gives the changes that came after the version `last` to the version `next`.
   void renumber(Version last, Version next);

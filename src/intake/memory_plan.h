@@ -48,6 +48,10 @@ struct MemoryPolicy {
   double row_overhead_bytes = 40;  // A row's indexes.
   double label_bytes = 30;         // The lists and routes of each label that a node's cells name.
 
+  // Every node holds all findings, events and cursors, out of its room. They are also in the
+  // control log and its last snapshot, and in the next one while that is made.
+  double ledger_copies = 3;
+
   double entry_bytes = 128;  // An entry takes this from its queue until a round has stored it.
 
   // The shares of all that work has. The rest is for queries and batches.

@@ -27,6 +27,7 @@ void MemoryWatch::start() {
   if (!has_limit()) return;
   intake_.renew_allowance_with([this] { look(); });
   site_.rpc.env().spawn([this] { count_rows_forever(); });
+  site_.rpc.env().spawn([this] { count_findings_forever(); });
 }
 
 uint64_t MemoryWatch::room_bytes() const { return has_limit() ? plan_.room() : 0; }
@@ -34,14 +35,15 @@ uint64_t MemoryWatch::room_bytes() const { return has_limit() ? plan_.room() : 0
 MemoryBudget MemoryWatch::budget() const {
   const MemoryBudget& most = options_.engine.budget;
   if (!has_limit()) return most;
-  const MemoryBudget free = plan_.budget(price_, price_of_dense_rows_);
+  const MemoryBudget free = plan_.budget(price_ + price_of_ledger_, price_of_dense_rows_);
   return {std::min(free.refresh, most.refresh), std::min(free.flush, most.flush),
           std::min(free.survey, most.survey), std::min(free.save, most.save),
           std::min(free.old_versions, most.old_versions)};
 }
 
 bool MemoryWatch::may_widen_by(const intake::Holdings& more) const {
-  return !has_limit() || price_ + prices().of(more) <= options_.memory.widened_share * plan_.room();
+  return !has_limit() || price_ + prices().of(more) <=
+                             options_.memory.widened_share * (plan_.room() - price_of_ledger_);
 }
 
 void MemoryWatch::note_work() {
@@ -93,6 +95,19 @@ void MemoryWatch::count_rows_forever() {
   }
 }
 
+void MemoryWatch::count_findings_forever() {
+  Env& env = site_.rpc.env();
+  while (true) {
+    const Shared<findings::Book> book = state_.findings.book;
+    const Time began_at = env.now();
+    finding_bytes_ = unlocked(env, [&] { return book->bytes(); });
+    const Time rested_at =
+        env.now() + std::min<Duration>(kRestAfterCount * (env.now() - began_at), 1s);
+    site_.ledger.wait_until(kNever, [&] { return &*state_.findings.book != &*book; });
+    if (env.now() < rested_at) env.sleep(rested_at - env.now());
+  }
+}
+
 void MemoryWatch::look() {
   const intake::MemoryPolicy& policy = options_.memory;
   const std::optional<intake::Holdings> held = holdings();
@@ -105,14 +120,17 @@ void MemoryWatch::look() {
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
+  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.cursors.bytes());
   spill::set_ceiling(plan_.heap_ceiling(price_));
   const double fixed = policy.empty_node_bytes;
-  needed_bytes_ =
-      options_.memory_limit_bytes * (tensor / room * plan_.room() + fixed) / (plan_.room() + fixed);
+  needed_bytes_ = options_.memory_limit_bytes *
+                  (tensor / room * plan_.room() + price_of_ledger_ + fixed) /
+                  (plan_.room() + fixed);
 
-  // Prices leave out the ledger, the connections and the allocator's waste.
+  // Prices leave out the connections and the allocator's waste.
   const bool is_at_limit = site_.rpc.env().memory_bytes() > plan_.most_resident();
-  const double free = is_at_limit ? 0 : std::max(room - tensor, 0.0);
+  const double ledgers = price_of_ledger_ / usual_room() * room;
+  const double free = is_at_limit ? 0 : std::max(room - ledgers - tensor, 0.0);
   const bool refuses = state_.backlog.refusing.ends_with(ledger::kLacksMemory);
   is_full_ = free < room * (refuses ? policy.free_above : policy.full_below);
   allow(shares ? free : policy.recorded_share * free, room, shares.has_value());

@@ -44,6 +44,7 @@ class MemoryWatch {
 
   bool has_limit() const { return options_.memory_limit_bytes > 0; }
   void count_rows_forever();
+  void count_findings_forever();
   void look();
   intake::Prices prices() const;
   std::optional<intake::Holdings> holdings() const;
@@ -63,6 +64,8 @@ class MemoryWatch {
   RowCount counted_;
   std::atomic<double> price_ = 0;  // Of its share, when it last had a whole one.
   std::atomic<double> price_of_dense_rows_ = 0;
+  std::atomic<double> price_of_ledger_ = 0;
+  size_t finding_bytes_ = 0;
   double excess_allowed_ = 0;
   uint64_t needed_bytes_ = 0;
   uint64_t entries_applied_ = 0;  // At the last look.

@@ -55,6 +55,8 @@ struct CursorBook {
   uint64_t first_seq = 0;  // The count when one was last deleted.
   Version forgotten_through = 0;  // No later version was the first to cover a batch of those.
 
+  size_t bytes() const { return cursors.bytes() + by_time.bytes() + by_due.bytes(); }
+
   std::optional<Cursor> find(std::string_view producer) const;
   CursorPage list(const CursorQuery& query, const Policy& policy = kPolicy) const;
 

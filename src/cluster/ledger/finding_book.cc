@@ -39,6 +39,17 @@ FindingExcerpt FindingBook::excerpt(const State& state, Version version) const {
           keeps_old(state) ? std::optional(old.excerpt(version)) : std::nullopt};
 }
 
+double FindingBook::share_of_limits(const State& state) {
+  constexpr uint64_t kAmpleRoom = uint64_t{2} << 30;
+  constexpr double kLeastShare = 1.0 / 64;
+  if (state.roster.protocol() < kLevel7) return 1;
+  uint64_t room = kAmpleRoom;
+  for (const Member& member : std::views::values(state.roster.members)) {
+    if (member.room_bytes > 0) room = std::min(room, member.room_bytes);
+  }
+  return std::max(static_cast<double>(room) / kAmpleRoom, kLeastShare);
+}
+
 // Readers may hold the book, so a change makes a new one.
 template <class Change>
 void FindingBook::change_book(Change change) {
@@ -60,7 +71,7 @@ std::vector<Version> FindingBook::choose_listed_versions(const State& state) {
     if (stored.empty()) return listed;
     const size_t bytes =
         keeps_old(state) ? old.bytes_listed_in(stored) : book->bytes_kept_for(stored);
-    if (bytes <= kPolicy.most_pinned_bytes) return listed;
+    if (bytes <= share_of_limits(state) * kPolicy.most_pinned_bytes) return listed;
     std::erase(stored, state.latest_version());
     if (stored.empty()) return listed;
     unlisted.insert(stored.begin(), stored.begin() + (stored.size() + 1) / 2);
@@ -72,7 +83,7 @@ void FindingBook::apply(const Entry& entry, const PackedSurvey& survey) {
   if (survey.attempt != state.work.attempt || keeps_old(state)) return;
   change_book([&](findings::Book& next) {
     next.skip_to(state.versions.least);
-    next.apply(survey.update, state.next_version());
+    next.apply(survey.update, state.next_version(), share_of_limits(state));
   });
   const std::vector<Version> readable = choose_listed_versions(state);
   change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
@@ -141,6 +152,9 @@ void FindingBook::forget_expired(const State& state) {
   const std::vector<Version> readable(listed.begin(), listed.end());
   if (book->has_lists_beyond(readable))
     change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
+  // After a limit was lowered, the events may fill the cluster, and no survey would then come.
+  if (const double share = share_of_limits(state); book->has_events_beyond(share))
+    change_book([&](findings::Book& next) { next.trim_events(share); });
 }
 
 void FindingBook::renumber(Version last, Version next) {

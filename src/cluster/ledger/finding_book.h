@@ -74,6 +74,10 @@ struct FindingBook {
   void apply(const Entry& entry, const Excuse& excuse);
   void reach_level6(const State& state);
 
+  // The share of its limits in bytes that the book keeps to, since the smallest member holds it
+  // too.
+  static double share_of_limits(const State& state);
+
   Shared<findings::KnownGoodList> known_good() const;
 
   // A number that changes whenever the list does, or an entry ends.

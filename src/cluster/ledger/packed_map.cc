@@ -65,11 +65,13 @@ void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
     items.raw(end->second->data(), end->second->size());
     ++end;
   }
+  for (auto old = first; old != end; ++old) bytes_ -= old->second->size();
   add_pages(pages_.erase(first, end), items.take());
 }
 
 void PackedMap::add_page(Pages::const_iterator before, BytesView items) {
   auto page = std::make_shared<const Bytes>(items);
+  bytes_ += items.size();
   wire::Reader reader(*page);
   pages_.emplace_hint(before, take_item(reader).first, std::move(page));
 }

@@ -18,6 +18,7 @@ class PackedMap {
   using Visit = absl::FunctionRef<bool(std::string_view key, BytesView value)>;
 
   size_t size() const { return size_; }
+  size_t bytes() const { return bytes_; }  // Of the pages.
   std::optional<BytesView> find(std::string_view key) const;
 
   // Visits the items in order, from `least` on.
@@ -40,6 +41,7 @@ class PackedMap {
 
   Pages pages_;
   size_t size_ = 0;
+  size_t bytes_ = 0;
 };
 
 }  // namespace tidecp::ledger

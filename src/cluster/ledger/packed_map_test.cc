@@ -31,7 +31,9 @@ TEST(PackedMap, ActsAsAMapWhileItGrowsAndShrinks) {
     }
     ASSERT_EQ(packed.size(), truth.size());
     if (step % 1000 != 0) continue;
+    const size_t bytes = packed.bytes();
     packed = wire::decode<PackedMap>(wire::encode(packed));
+    ASSERT_EQ(packed.bytes(), bytes);
     ASSERT_EQ(items_from(packed, key), decltype(truth)(truth.lower_bound(key), truth.end()));
   }
   for (const auto& [key, value] : truth) packed.erase(key);

@@ -269,6 +269,24 @@ size_t findings_in(const State& state, Version version) {
   return count;
 }
 
+TEST_F(StateTest, TheSmallestMemberBoundsTheEvents) {
+  const auto grow = [&] {
+    auto survey = std::get<PackedSurvey>(survey_of(state_, false));
+    survey.update.put[0].growth = findings::Blob("more");
+    survey.update.put.resize(20'000, survey.update.put[0]);
+    apply(survey);
+    return state_.findings.book->events().kept().size();
+  };
+  apply(Locate{0, 100, "", uint64_t{2} << 30});
+  EXPECT_EQ(grow(), 20'000);
+  apply(Locate{1, 101, "", uint64_t{64} << 20});
+  publish();
+  publish();
+  apply(Advance{.expire = {1}});
+  EXPECT_EQ(state_.findings.book->events().kept().size(), 300'000 / 32);
+  EXPECT_EQ(grow(), 300'000 / 32);
+}
+
 class AtLevel : public StateTest, public testing::WithParamInterface<uint32_t> {
  protected:
   AtLevel() : StateTest(GetParam()) {}
