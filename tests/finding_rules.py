@@ -237,14 +237,14 @@ def is_share(cells: Cells, part: list[Fibre]) -> bool:
 
 def shares(cells: Cells, own: list[Fibre]) -> dict[tuple[int, ...], list[Fibre]]:
     """By target: a host, or a network with its size and a port."""
-    probes = [it for it in own if is_probe(cells[it], it[2]) and not is_polled(cells[it], it[2])]
+    probes = [it for it in own if is_probe(cells[it], it[2])]
     found: dict[tuple[int, ...], list[Fibre]] = {
         (fan[0][1],): fan
         for fan in grouped(probes, lambda it: it[1])
         if len(fan) >= max(4, len(own) / 32) and is_share(cells, fan)
     }
     on_port = Counter(it[2] for it in own)
-    for fan in grouped(probes, lambda it: it[2]):
+    for fan in grouped([it for it in probes if not is_polled(cells[it], it[2])], lambda it: it[2]):
         port = fan[0][2]
         for bits, least in ((16, max(8, on_port[port] / 4)), (24, max(16, 0.9 * on_port[port]))):
             networks = [network for network, hosts in Counter(it[1] >> bits for it in fan).items() if hosts >= least]

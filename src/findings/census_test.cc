@@ -141,7 +141,7 @@ Traffic proxy_step(uint32_t step) {
   Traffic traffic;
   const uint64_t hour = step % kHours;
   traffic.add(kAttacker, ipv4(77), 443, hour, 12);
-  traffic.add(kAttacker, ipv4(mix(1001)), 8443, hour, 12);
+  traffic.add(kAttacker, ipv4(static_cast<uint32_t>(mix(1001))), 8443, hour, 12);
   traffic.add(kAttacker, ipv4(mix(9000 + step % 3)), 4443, hour, 12);
   for (uint32_t i = 0; i < 4; ++i) {
     traffic.add(kAttacker, ipv4(mix(~(step % 2))), 1000 + 4 * step + i, hour);

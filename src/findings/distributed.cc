@@ -52,8 +52,15 @@ std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_o
 
 Group probes_among(Group tracks, const Terms& terms) {
   std::erase_if(tracks, [&](const Track* it) {
-    return !is_probe(it->beats, it->port, terms.retained_bins) ||
-           is_polled(it->beats, it->port, terms.retained_bins, terms.bin_seconds);
+    return !is_probe(it->beats, it->port, terms.retained_bins);
+  });
+  return tracks;
+}
+
+// Monitors share out the hosts of a network, but not the ports of a host.
+Group without_polls(Group tracks, const Terms& terms) {
+  std::erase_if(tracks, [&](const Track* it) {
+    return is_polled(it->beats, it->port, terms.retained_bins, terms.bin_seconds);
   });
   return tracks;
 }
@@ -86,7 +93,7 @@ void add_site(Key source, const Group& tracks, const Terms& terms, Shares& share
   const uint64_t hosts =
       std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
   for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
-    add_networks(source, probes_among(all, terms), all.size(), shares);
+    add_networks(source, without_polls(probes_among(all, terms), terms), all.size(), shares);
 }
 
 // The sources that have a share in a target.

@@ -101,6 +101,7 @@ Packed packed_of(const Finding& old) {
     for (const Key it : old.networks) swept.push_back({it, {it.high, it.low + kNetworkHosts - 1}});
     finding.detail.hosts = KeySet::of(swept, SIZE_MAX);
   }
+  finding.standing.is_provisional = finding.kind != Kind::kBeacon;
   return Packed::of(finding);
 }
 

@@ -137,6 +137,19 @@ bool aims_at(const Subject& target, Key host, Key port) {
   return port.low == target.port.low && network_of(host, target.port.high) == target.host;
 }
 
+// A scan with many retries has a job's calls too, but they are light and even.
+bool is_share_of_job(std::span<const Track* const> tracks, const Terms& terms) {
+  Passes passes;
+  size_t of_job = 0;
+  size_t light = 0;
+  for (const Track* it : tracks) {
+    passes.add_target(it->beats);
+    of_job += is_job(it->beats);
+    light += is_probe(it->beats, it->port, terms.retained_bins);
+  }
+  return 2 * of_job > tracks.size() && (2 * light <= tracks.size() || !passes.is_even());
+}
+
 std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, const BySubject& held) {
   const FibreReader& reader = counter.reader();
   const Terms& terms = reader.terms;
@@ -162,10 +175,11 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
       std::vector<const Track*> probes;
       for (const Track& it : tracks) {
         if (aims_at(target, it.destination, it.port) &&
-            may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds))
+            (!target.is_network() ||
+             may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds)))
           probes.push_back(&it);
       }
-      if (probes.empty()) continue;
+      if (probes.empty() || is_share_of_job(probes, terms)) continue;
       crews.values[target].values[source].add(
           Share::of(source, probes, target.is_network() ? &Track::destination : &Track::port));
     }

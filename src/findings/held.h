@@ -2,10 +2,12 @@
 
 // The rules are ratios, which further traffic can spoil. So a listed scan that no longer meets its
 // rule is *held*: its targets are counted again, and only their number matters. That lasts until
-// the bins in which it met the rule have expired, it is known to be good, or it has become polling.
+// the bins in which it met the rule have expired, it is known to be good, or it has turned out to be
+// polling or a nightly job.
 //
 // A client's first calls can meet a rule too, before it has returned or its servers have other
 // callers. So a scan with a client's counts is provisional, and only its dense networks are held.
+// So is one that an earlier release listed by its own rules, until it meets today's.
 
 #include "findings/clues.h"
 #include "findings/source_counter.h"

@@ -34,6 +34,8 @@ class Watch {
     record(deeply_.survey_all(team_, store_, book, terms, &changes));
   }
 
+  void put(const Packed& finding) { book.apply({.put = {{finding}}}, ++version_); }
+
   void expire_before(uint64_t hour) {
     now.window_start = {0, hour * kHour};
     store_.drop_before(now.window_start);
@@ -196,6 +198,102 @@ TEST(Held, TheFirstCallsOfClientsDoNotStay) {
       watch.add(traffic);
     }
     EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched));
+  }
+}
+
+TEST(Held, TheFirstCallsOfANightlyJobDoNotStay) {
+  for (const Shape shape : std::span(kShapes).subspan(1)) {
+    // Its first calls may also have a bin to themselves.
+    for (const uint64_t delay : {0, 1}) {
+      for (const uint32_t least : {shape < Shape::kSharedPorts ? 18 : 6, 30}) {
+        study::run_team(2, [&](Team& team) {
+          Watch watch(team);
+          watch.add(pass(shape, 0));
+          for (uint64_t night = 0; night < 2 + delay; ++night) {
+            Traffic job;
+            for (uint32_t i = 0; i < 200; ++i)
+              probe(job, shape, i, i, 24 * night + delay, least + i % 3);
+            watch.add(job);
+          }
+          EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched)) << delay << " " << least;
+        });
+      }
+    }
+  }
+}
+
+TEST(Held, AScanThatReturnsOnLaterDaysIsNoJob) {
+  for (const Shape shape : kShapes) {
+    for (const auto [first, later] : {std::pair(1, 40), {5, 5}}) {
+      SoloTeam team;
+      Watch watch(team);
+      for (uint64_t day = 0; day < 5; ++day)
+        watch.add(pass(shape, 24 * day, day == 0 ? first : later));
+      EXPECT_EQ(watch.first().flows, 200 * (first + 4 * later));
+      EXPECT_THAT(watch.ends(), ElementsAre());
+    }
+  }
+}
+
+TEST(Held, ALastingScanOfOneHostsPortsIsNoPolling) {
+  for (const double flows : {2, 3, 6}) {
+    SoloTeam team;
+    Watch watch(team);
+    for (uint64_t hour = 0; hour < 56; hour += 4) watch.add(pass(Shape::kSharedPorts, hour, flows));
+    EXPECT_THAT(watch.ends(), ElementsAre()) << flows;
+    EXPECT_EQ(watch.first().standing.matched_bin.has_value(), flows == 6);
+  }
+}
+
+// Its bytes end where the standing begins.
+Packed without_standing(Finding scan) {
+  scan.parts.clear();
+  Packed packed = Packed::of(scan);
+  scan.standing.is_provisional = !scan.standing.is_provisional;
+  const Packed other = Packed::of(scan);
+  for (const auto part : {&Packed::summary, &Packed::whole}) {
+    const auto bytes = (packed.*part).view();
+    packed.*part =
+        Blob(Bytes(bytes.begin(), std::ranges::mismatch(bytes, (other.*part).view()).in1));
+  }
+  return packed;
+}
+
+TEST(Held, AScanOfAnEarlierReleaseIsHeldOnceItHasMetTodaysRule) {
+  for (const Shape shape : {Shape::kFewPorts, Shape::kScattered, Shape::kSharedHosts}) {
+    for (const bool meets_rule : {false, true}) {
+      SoloTeam team;
+      Watch watch(team);
+      watch.add(pass(shape, 0));
+      watch.put(without_standing(watch.first()));
+      if (meets_rule) watch.add({});
+      watch.add(cover(shape, 1));
+      EXPECT_EQ(watch.ends().empty(), meets_rule);
+    }
+  }
+}
+
+TEST(Held, ASmallScanAddsToAHeldOne) {
+  for (const Shape shape : {Shape::kFewPorts, Shape::kBlock, Shape::kScattered}) {
+    for (const uint64_t port : {22, 445}) {
+      study::run_team(2, [&](Team& team) {
+        Watch watch(team);
+        watch.add(pass(shape, 0));
+        watch.add(cover(shape, 1));
+        Traffic small;
+        for (uint32_t i = 0; i < 64; ++i) {
+          const bool of_ports = shape == Shape::kFewPorts;
+          small.add(kAttacker, ipv4(0x0a090000 + (of_ports ? 0 : i)), port + (of_ports ? i : 0), 2);
+        }
+        for (const Traffic& traffic : {small, Traffic()}) {
+          watch.add(traffic);
+          EXPECT_EQ(watch.first().flows, 200 * 51 + 64);
+        }
+        watch.expire_before(1);
+        EXPECT_EQ(watch.first().flows, 64);
+        EXPECT_THAT(watch.ends(), ElementsAre());
+      });
+    }
   }
 }
 

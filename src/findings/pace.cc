@@ -280,6 +280,24 @@ bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins,
          flows >= kPolicy.flows_of_poller * (rounds - 1);
 }
 
+bool is_job(std::span<const Beat> beats) {
+  // First calls that have a bin to themselves are just like a scan, so they take a day more.
+  size_t days_left = beats.front().flows >= kPolicy.polls_in_bin ? 2 : 3;
+  for (auto it = beats.begin(); it != beats.end() && days_left > 0;) {
+    const uint64_t start = it->bin;
+    double flows = 0;
+    for (; it != beats.end() && it->bin < start + kPolicy.least_routine_seconds; ++it) {
+      if (it->bin <= start + kPolicy.seconds_between_passes) flows += it->flows;
+    }
+    if (flows >= kPolicy.polls_in_bin) {
+      --days_left;
+    } else if (start == beats.front().bin) {
+      return false;
+    }
+  }
+  return days_left == 0;
+}
+
 bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
                       uint64_t bin_seconds) {
   return !is_polled(beats, port, retained_bins, bin_seconds) &&

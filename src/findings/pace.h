@@ -52,6 +52,9 @@ bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t
 // and elsewhere for many, with several flows in each.
 bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins, uint64_t bin_seconds);
 
+// Whether the calls come as a nightly job's do: several at a time from the start, day after day.
+bool is_job(std::span<const Beat> beats);
+
 // Whether the calls of a target that was scanned could be more of that scan, however heavy.
 bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
                       uint64_t bin_seconds);

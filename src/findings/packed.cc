@@ -117,6 +117,9 @@ void get_hours(wire::Reader& reader, Finding& finding) {
   finding.hours.erase(finding.hours.begin());
 }
 
+// That of a finding which is stored without one, as are all of earlier releases.
+Standing implied_standing(Kind kind) { return {.is_provisional = kind != Kind::kBeacon}; }
+
 Bytes encode(const Finding& it, bool with_parts = false) {
   const bool is_beacon = it.kind == Kind::kBeacon;
   const Detail& detail = it.detail;
@@ -141,7 +144,7 @@ Bytes encode(const Finding& it, bool with_parts = false) {
   writer.put(it.weight);
   writer.put(it.seen_before);
   // 0.6.0 stops reading here.
-  if (it.standing != Standing() || it.expired != Expired() || with_parts)
+  if (it.standing != implied_standing(it.kind) || it.expired != Expired() || with_parts)
     writer.put(std::pair(it.standing, it.expired));
   return writer.take() + (with_parts ? it.parts : Bytes());
 }
@@ -225,6 +228,7 @@ Finding Packed::unpack() const {
   it.caller_scores = reader.get<std::vector<float>>();
   it.weight = reader.get<float>();
   it.seen_before = reader.get<std::optional<uint64_t>>();
+  it.standing = implied_standing(kind);
   if (!reader.rest().empty())
     std::tie(it.standing, it.expired) = reader.get<std::pair<Standing, Expired>>();
   it.parts = reader.rest();

@@ -276,7 +276,7 @@ Targets judge(Key source, const Tally& tally) {
 Targets still_wide(const Targets& listed, const Tally& tally, bool is_provisional) {
   Targets targets;
   for (const auto& [host, fan] : tally.counts.by_destination) {
-    if (fan.width >= kPolicy.ports_of_quiet_source)
+    if (fan.width >= kPolicy.ports_of_quiet_source && !is_provisional)
       targets.destinations[host] = most_flows_of_scanned_port(fan, tally.busiest.at(host));
   }
   for (const auto& [port, fan] : tally.counts.by_port) {

@@ -9,7 +9,7 @@ namespace tidecp::findings {
 Targets judge(Key source, const Tally& tally);
 
 // Those of a scan's targets that are still as wide as a rule demands. The tally is of all of them.
-// Scattered hosts do not count for a provisional scan.
+// Only dense networks count for a provisional scan.
 Targets still_wide(const Targets& listed, const Tally& tally, bool is_provisional);
 
 // The port scan and the host scan, if any. The tally is of the targets that judge() chose.

@@ -245,7 +245,7 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     if (!targets.has_probe(host, port)) return true;
     const Beats beats = beats_of(fibre, labels_[kHour]);
     if (is_probe(beats, port, terms_.retained_bins) ||
-        (scanned != nullptr && scanned->contains(host) &&
+        (scanned != nullptr && scanned->contains(host) && !is_job(beats) &&
          may_be_rescanned(beats, port, terms_.retained_bins, terms_.bin_seconds))) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
