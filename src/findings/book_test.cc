@@ -260,6 +260,7 @@ TEST_F(BookTest, InheritsTheFindingsOfFormat5WithTheirIds) {
   const auto survey_old = [&](const std::vector<Finding>& found, Version from) {
     Surveyed surveyed;
     std::ranges::transform(found, std::back_inserter(surveyed.findings), Packed::of);
+    format5::reduce(surveyed.findings);
     const Update update = compare(old.upgraded(), surveyed);
     old.apply(format5::Update::of(update), from, std::array<Version, 1>{1});
     return update.put.size() + update.ended.size();

@@ -51,9 +51,8 @@ std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_o
 }
 
 Group probes_among(Group tracks, const Terms& terms) {
-  std::erase_if(tracks, [&](const Track* it) {
-    return !is_probe(it->beats, it->port, terms.retained_bins);
-  });
+  std::erase_if(
+      tracks, [&](const Track* it) { return !is_probe(it->beats, it->port, terms.retained_bins); });
   return tracks;
 }
 

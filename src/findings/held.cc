@@ -1,5 +1,6 @@
 #include "findings/held.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <ranges>
@@ -25,17 +26,6 @@ uint64_t oldest_bin(Team& team, const tensor::CellStore& store) {
   const auto by_time = store.nonzeros_by_time();
   const std::vector bins = team.gather(by_time.empty() ? UINT64_MAX : by_time.begin()->first.low);
   return bins.empty() ? 0 : std::ranges::min(bins);
-}
-
-std::vector<Packed> missing_scans(const Book& book, const Scope& scope, const Scans& scans) {
-  absl::flat_hash_set<Subject> known(scans.crowded_out.begin(), scans.crowded_out.end());
-  for (const Packed& it : scans.found) known.insert(it.subject());
-  std::vector<Packed> missing;
-  std::ranges::copy_if(book.current(), std::back_inserter(missing), [&](const Packed& it) {
-    return it.kind != Kind::kBeacon && scope.contains(it.subject()) &&
-           !known.contains(it.subject());
-  });
-  return missing;
 }
 
 // The sum of summarize(source, tracks, sum) for the wanted fibres of some sources. It is called for
@@ -99,7 +89,47 @@ Tally count(const SourceCounter& counter, const Finding& scan, const Targets& ta
   return counter.count(part, targets, keep, &scanned);
 }
 
-using BySubject = std::map<Subject, Packed>;
+Targets without(Targets targets, const Targets& others) {
+  std::erase_if(targets.destinations,
+                [&](const auto& it) { return others.destinations.contains(it.first); });
+  for (const auto& [port, other] : others.ports) {
+    Targets::Sweep& sweep = targets.ports[port];
+    for (const Key network : other.networks) sweep.networks.erase(network);
+    sweep.is_anywhere &= !other.is_anywhere;
+    if (!sweep.is_anywhere && sweep.networks.empty()) targets.ports.erase(port);
+  }
+  return targets;
+}
+
+// A listed scan that a survey has missed, or has found only some targets of.
+struct Missing {
+  Packed listed;
+  Targets found;
+};
+
+std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const Scans& scans) {
+  absl::flat_hash_map<Subject, const Packed*> known;
+  for (const Subject& it : scans.crowded_out) known[it] = nullptr;
+  for (const Packed& it : scans.found) known[it.subject()] = &it;
+  std::vector<Missing> missing;
+  for (const Packed& it : book.current()) {
+    if (it.kind == Kind::kBeacon || !scope.contains(it.subject())) continue;
+    const auto place = known.find(it.subject());
+    if (place == known.end()) {
+      missing.push_back({it});
+    } else if (const Packed* now = place->second;
+               now != nullptr && is_of_one_source(it.kind) && now->summary != it.summary) {
+      const Bytes encoded = now->unpack().detail.targets;
+      if (encoded.empty()) continue;  // They were too many to keep.
+      auto found = wire::decode<Targets>(encoded);
+      if (!without(targets_of(it.unpack()), found).empty())
+        missing.push_back({it, std::move(found)});
+    }
+  }
+  return missing;
+}
+
+using BySubject = std::map<Subject, Missing>;
 
 // Collective, and so is the next.
 std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
@@ -107,7 +137,7 @@ std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
   const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep) {
     Sums<Subject, Tally> mine;
     for (const auto& [subject, targets] : all)
-      mine.values[subject] = count(counter, held.at(subject).unpack(), targets, keep);
+      mine.values[subject] = count(counter, held.at(subject).listed.unpack(), targets, keep);
     return sum(team, mine).values;
   };
   std::map<Subject, Targets> listed;
@@ -116,14 +146,17 @@ std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
         counter.reader().terms.known_good.hosts().contains(subject.host)) {
       continue;
     }
-    Targets& targets = listed[subject] = targets_of(scan.unpack());
+    Targets& targets = listed[subject] = without(targets_of(scan.listed.unpack()), scan.found);
     std::ranges::fill(std::views::values(targets.destinations), Targets::kAnyFlows);
   }
   std::map<Subject, Targets> wide;
   for (const auto& [subject, tally] : count_all(listed, SourceCounter::Keep::kNone)) {
-    const bool is_provisional = held.at(subject).unpack().standing.is_provisional;
-    if (Targets targets = still_wide(listed.at(subject), tally, is_provisional); !targets.empty())
-      wide[subject] = std::move(targets);
+    const Missing& scan = held.at(subject);
+    const bool is_provisional = scan.listed.unpack().standing.is_provisional;
+    Targets targets = still_wide(listed.at(subject), tally, is_provisional);
+    if (targets.empty()) continue;
+    targets.add(scan.found);
+    wide[subject] = std::move(targets);
   }
   std::vector<Packed> found;
   for (const auto& [subject, tally] : count_all(team.agree(wide), SourceCounter::Keep::kAll))
@@ -137,7 +170,7 @@ bool aims_at(const Subject& target, Key host, Key port) {
   return port.low == target.port.low && network_of(host, target.port.high) == target.host;
 }
 
-// A scan with many retries has a job's calls too, but they are light and even.
+// A scan with many retries has a job's calls too, but they are even, and stay light.
 bool is_share_of_job(std::span<const Track* const> tracks, const Terms& terms) {
   Passes passes;
   size_t of_job = 0;
@@ -145,7 +178,8 @@ bool is_share_of_job(std::span<const Track* const> tracks, const Terms& terms) {
   for (const Track* it : tracks) {
     passes.add_target(it->beats);
     of_job += is_job(it->beats);
-    light += is_probe(it->beats, it->port, terms.retained_bins);
+    light += is_probe(it->beats, it->port, terms.retained_bins) &&
+             it->flows() <= 2 * it->beats.front().flows * it->beats.size();
   }
   return 2 * of_job > tracks.size() && (2 * light <= tracks.size() || !passes.is_even());
 }
@@ -154,9 +188,9 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
   const FibreReader& reader = counter.reader();
   const Terms& terms = reader.terms;
   std::map<Key, std::vector<Subject>> by_source;
-  for (const auto& [subject, packed] : held) {
+  for (const auto& [subject, missing] : held) {
     if (subject.kind != Kind::kDistributedScan) continue;
-    const Finding scan = packed.unpack();
+    const Finding scan = missing.listed.unpack();
     if (scan.standing.is_provisional) continue;
     for (const Key source :
          scan.scanners.is_exact ? keys_of(scan.scanners.ranges(), scan.sources) : scan.src)
@@ -201,21 +235,28 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
 
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
                 Scans& scans) {
-  std::vector missing = team.is_root() ? missing_scans(book, scope, scans) : std::vector<Packed>();
+  std::vector missing = team.is_root() ? missing_scans(book, scope, scans) : std::vector<Missing>();
   if (team.agree(missing.empty())) return;
   const uint64_t oldest = oldest_bin(team, counter.reader().store);
-  std::erase_if(missing, [&](const Packed& it) { return matched_bin(it.unpack()) < oldest; });
+  std::erase_if(missing,
+                [&](const Missing& it) { return matched_bin(it.listed.unpack()) < oldest; });
   BySubject held;
-  for (const Packed& it : team.agree(missing)) held[it.subject()] = it;
+  for (const Missing& it : team.agree(missing)) held[it.listed.subject()] = it;
   if (held.empty()) return;
+  Scans recounted;
+  absl::flat_hash_set<Subject> subjects;
   for (const auto recount : {recount_sources, recount_crews}) {
     for (const Packed& it : recount(team, counter, held)) {
       Finding scan = it.unpack();
-      const Finding before = held.at(scan.subject()).unpack();
+      const Finding before = held.at(scan.subject()).listed.unpack();
       scan.standing = {before.standing.is_provisional, matched_bin(before)};
-      if (scan.first_seen.low <= scan.standing.matched_bin) scans.add({{Packed::of(scan)}});
+      if (scan.first_seen.low > scan.standing.matched_bin) continue;
+      recounted.found.push_back(Packed::of(scan));
+      subjects.insert(scan.subject());
     }
   }
+  std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });
+  scans.add(std::move(recounted));
 }
 
 ByHost<Tracks> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,

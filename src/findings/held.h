@@ -2,8 +2,8 @@
 
 // The rules are ratios, which further traffic can spoil. So a listed scan that no longer meets its
 // rule is *held*: its targets are counted again, and only their number matters. That lasts until
-// the bins in which it met the rule have expired, it is known to be good, or it has turned out to be
-// polling or a nightly job.
+// the bins in which it met the rule have expired, it is known to be good, or it has turned out to
+// be polling or a nightly job.
 //
 // A client's first calls can meet a rule too, before it has returned or its servers have other
 // callers. So a scan with a client's counts is provisional, and only its dense networks are held.
@@ -15,6 +15,7 @@
 namespace tidecp::findings {
 
 // Collective. Adds to the root's `scans` those of its book that are in scope, missing, and held.
+// One that lacks only some held targets gets them back.
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
                 Scans& scans);
 
