@@ -3,9 +3,11 @@
 import ipaddress
 import json
 import random
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -190,3 +192,17 @@ def test_sites_stay_apart_after_a_flood_of_random_sources(start_cluster: StartCl
             publish(cluster, f"{site}/1?site={site}", calls(forged))
             publish(cluster, f"{site}/2?site={site}", calls(later))
     assert {f"{host}@{site}" for host in later for site in ("north", "south")} - set(labels(cluster)) == set()
+
+
+def test_an_export_of_many_subnets_comes_in_few_pieces(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    hosts = [f"fd00:{subnet:x}::1" for subnet in range(1, 30_000)]
+    for seq in range(5):
+        publish(cluster, f"p/{seq}?site=north", calls(hosts[seq::5]))
+    address = urlsplit(cluster.urls[0])
+    with socket.create_connection((address.hostname, address.port or 0)) as connection:
+        connection.sendall(b"GET /v1/versions/latest/factors/src?format=labels HTTP/1.1\r\n")
+        connection.sendall(f"Host: {address.netloc}\r\nConnection: close\r\n\r\n".encode())
+        chunks = connection.makefile("rb").read().decode().split("\r\n\r\n")[1].split("\r\n")[1::2]
+    assert "".join(chunks).split() == [f"{host}@north" for host in hosts]
+    assert len(chunks) < 100

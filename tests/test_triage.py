@@ -152,7 +152,8 @@ def test_false_does_not_cover_another_attack_under_the_same_id(
     if victim == "10.0.0.1":
         assert ask(feed.cluster, "POST", "/v1/known-good", json.dumps({"remove": entry})).status == 200
     feed.send(port_scan("198.51.100.1", victim, 100, 9))
-    (found,) = eventually("its return", lambda: listed(feed.cluster, "host=198.51.100.1"))
+    eventually("its return", lambda: listed(feed.cluster, "host=198.51.100.1"))
+    (found,) = feed.surveyed()["findings"]
     assert (found["id"], found["status"], found["owner"]) == (audit, status, "ann")
 
 
@@ -187,3 +188,14 @@ def test_a_return_is_judged_by_all_targets_of_both_passes(start_cluster: StartCl
     assert [(it["status"], it["owner"]) for it in passes] == [("false", "ann"), ("false", "ann"), ("new", "ann")]
     feed.client.triage(passes[0]["id"], status="false")
     assert reach(24, 4)[0]["status"] == "false"
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_false_does_not_cover_other_ports(has_ended: bool, start_cluster: StartCluster) -> None:
+    feed, audit = audited(start_cluster, "--retain-hours", 8)
+    feed.send(office(range(8, 14 + has_ended)))
+    await_window(feed, 6 + has_ended)
+    eventually("the expiry", lambda: len(feed.surveyed()["findings"]) == 1 - has_ended)
+    feed.send(("198.51.100.1", "10.0.0.1" if has_ended else "10.0.0.2", port, 13, 1) for port in range(500, 800))
+    (found,) = feed.surveyed()["findings"]
+    assert (found["id"], found["status"]) == (audit, "new")

@@ -242,7 +242,12 @@ void AuditLog::append(const Request& request, bool sync) {
   if (!newest_ || newest_bytes_ >= most_bytes_ / kFiles) start_file();
   const std::string line = line_of(request);
   const std::shared_ptr<File> file = std::exchange(newest_, nullptr);
-  file->write(newest_bytes_, line);
+  try {
+    file->write(newest_bytes_, line);
+  } catch (const Error& error) {
+    if (error.code() == Code::kFull) file->truncate(newest_bytes_);  // A retry needs that room.
+    throw;
+  }
   if (sync) file->sync();
   newest_ = file;
   newest_bytes_ += line.size();

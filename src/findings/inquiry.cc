@@ -22,18 +22,17 @@ size_t count_in_block(const Networks& labels, Key first) {
   return kNetworkHosts - keys_of(labels.left_of({&block, 1}), kNetworkHosts).size();
 }
 
-// Whether the known labels are most of all, and the others too few to be a scan. Those in a block
-// that is mostly known do not count towards one: hosts are off now and then, and records get lost.
+// Whether the known labels are most of all, and the others too few to be a scan. One that lies next
+// to a known one does not count towards that: hosts are off now and then, and records get lost.
 bool is_nearly_all(const absl::flat_hash_set<Key>& known, const Networks& labels, uint64_t all) {
   if (known.size() < kPolicy.share_of_pass * all) return false;
-  absl::flat_hash_map<Key, size_t> by_block;
-  for (const Key label : known) ++by_block[network_of(label)];
-  uint64_t familiar = 0;
-  for (const auto& [block, count] : by_block) {
-    const size_t tried = count_in_block(labels, block);
-    familiar += count > kPolicy.share_of_pass * tried ? tried : count;
+  absl::flat_hash_set<Key> beside;
+  for (const auto [high, low] : known) {
+    for (const Key label : {Key{high, low - 1}, Key{high, low + 1}}) {
+      if (!known.contains(label) && labels.contains(label)) beside.insert(label);
+    }
   }
-  return familiar + kPolicy.labels_of_precedent > all;
+  return known.size() + beside.size() + kPolicy.labels_of_precedent > all;
 }
 
 // Whether old calls have a caller's level, and at least half of its frequency.

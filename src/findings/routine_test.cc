@@ -175,12 +175,12 @@ TEST(Precedent, MayLackAFewHostsOfEachNetwork) {
   const auto audit = [](uint64_t hour, uint32_t hosts, uint32_t absent) {
     Traffic traffic;
     for (uint32_t i = 0; i < 8 * 256; ++i) {
-      if (i % 20 != absent && i % 256 < (i < 256 ? hosts : 256))
+      if (i % 20 != absent && i % 256 < hosts)
         traffic.add(kAttacker, ipv4(0x0a050000 + i), 22, hour);
     }
     return traffic;
   };
-  for (const uint32_t hosts : {256, 128}) {
+  for (const uint32_t hosts : {256, 240, 200, 128}) {
     Precedents precedents;
     EXPECT_EQ(has_precedent(precedents, audit(2, hosts, 0), audit(170, 256, 1)), hosts == 256);
   }

@@ -8,7 +8,8 @@ namespace {
 constexpr uint64_t kMostQueriesBytes = uint64_t{512} << 20;
 constexpr uint64_t kQueriesOneIn = 16;  // Of the disk's limit.
 constexpr uint64_t kChangesOneIn = 8;   // Of the queries' bytes.
-constexpr uint64_t kSpareOneIn = 128;   // The same.
+constexpr uint64_t kSpareOneIn = 16;    // The same.
+constexpr uint64_t kMostSpareBytes = uint64_t{4} << 20;
 constexpr Duration kSpreadPatience = 2s;
 constexpr Duration kAuditPatience = 15s;
 constexpr size_t kAuditedAtOnce = 16;  // Each of these nodes may send a whole page.
@@ -42,7 +43,7 @@ AccessService::AccessService(net::Rpc& rpc, ledger::Ledger& ledger, Readiness& r
       readiness_(readiness),
       changes_(env_, rpc.self(), "changes", queries_bytes(disk_limit) / kChangesOneIn),
       queries_(env_, rpc.self(), "queries", queries_bytes(disk_limit)),
-      spare_(env_, rpc.self(), queries_bytes(disk_limit) / kSpareOneIn) {
+      spare_(env_, rpc.self(), std::min(queries_bytes(disk_limit) / kSpareOneIn, kMostSpareBytes)) {
   // The limit may be lower than when the logs were written.
   env_.spawn([this]() LOCKED {
     try {

@@ -11,6 +11,8 @@ constexpr Patience kMerger{1s, kBulk.resend, kBulk.limit + 1s};
 // Shorter pages would end at such different keys that much of each was read twice.
 constexpr size_t kLeastRowsPerShare = 256;
 
+constexpr size_t kMostHeldBytes = size_t{32} << 20;
+
 // The unread rows of one share's encoded page. The first one's key has been read.
 struct Unread {
   Key key;
@@ -117,44 +119,74 @@ PagedFactor::PagedFactor(Asker& asker, Location location, int mode, flows::Sites
       mode_(mode),
       sites_(std::move(sites)),
       size_(first.rows_in_all),
-      unread_(sites_.stretch_from({})),
-      page_(std::move(first.table)),
-      covered_{{}, end_of(page_)} {}
+      unread_(sites_.stretch_from({})) {
+  hold({}, std::move(first.table));
+}
 
-std::pair<size_t, size_t> PagedFactor::take_rows() {
-  if (unread_.first < covered_.first || covered_.last < unread_.first) {
-    const bool is_jump = unread_.first != key_after(covered_.last);
-    page_ =
-        read_page(asker_, location_, mode_, key_before(unread_.first), is_jump ? 0 : kRowsPerStep)
-            .table;
-    covered_ = {unread_.first, end_of(page_)};
+PagedFactor::Pages::iterator PagedFactor::hold(Key first, factors::Table table) {
+  const Key last = end_of(table);
+  return pages_.insert_or_assign(last, Held{first, std::move(table)}).first;
+}
+
+// A site's pages are read from its start, so that none overlap. In a large site each jump reads a
+// short one.
+PagedFactor::Pages::iterator PagedFactor::page_with(Key key) {
+  auto page = pages_.lower_bound(key);
+  if (page != pages_.end() && page->second.first <= key) return page;
+  const uint64_t site = flows::site_of(key);
+  const Key next = pages_.empty() ? key : key_after(pages_.rbegin()->first);
+  const auto read = [&](Key first, size_t rows) {
+    return hold(first, read_page(asker_, location_, mode_, key_before(first), rows).table);
+  };
+  std::erase_if(pages_, [&](const auto& it) { return flows::site_of(it.first) != site; });
+  for (Key first = next; site != 0 && site != large_site_ && first <= key;
+       first = key_after(page->first)) {
+    page = read(first, kRowsPerStep);
+    size_t bytes = 0;
+    for (const auto& [last, held] : pages_)
+      bytes += held.table.keys.size() * (sizeof(Key) + held.table.values.cols() * sizeof(float));
+    if (bytes > kMostHeldBytes) large_site_ = site;
+    if (key <= page->first) return page;
   }
-  const size_t first = std::ranges::lower_bound(page_.keys, unread_.first) - page_.keys.begin();
-  const size_t end = std::ranges::upper_bound(page_.keys, unread_.last) - page_.keys.begin();
-  read_ += end - first;
-  if (covered_.last < unread_.last) {
-    unread_.first = key_after(covered_.last);
+  pages_.clear();
+  return read(key, key == next ? kRowsPerStep : 0);
+}
+
+void PagedFactor::move_past(Key last_covered) {
+  if (last_covered < unread_.last) {
+    unread_.first = key_after(last_covered);
   } else if (unread_.last != kLastKey) {
     unread_ = sites_.stretch_from(key_after(sites_.in_order(unread_.last)));
   } else if (read_ < size_) {
     throw Error(Code::kCorrupt, "a factor ended early");
   }
-  return {first, end};
 }
 
 factors::Table PagedFactor::next() {
-  while (read_ < size_) {
-    const auto [first, end] = take_rows();
-    if (first == end) continue;
-    if (end - first == page_.keys.size()) return std::exchange(page_, {});
-    factors::Table rows{{page_.keys.begin() + first, page_.keys.begin() + end},
-                        tensor::Matrix(end - first, page_.values.row(0).size())};
-    for (size_t row = first; row < end; ++row) {
-      std::ranges::copy(page_.values.row(row), rows.values.row(row - first).begin());
+  factors::Table rows;
+  while (read_ < size_ && rows.keys.size() < kRowsPerStep) {
+    const auto page = page_with(unread_.first);
+    const auto& [keys, values] = page->second.table;
+    size_t row = std::ranges::lower_bound(keys, unread_.first) - keys.begin();
+    const size_t end = std::ranges::upper_bound(keys, unread_.last) - keys.begin();
+    if (rows.keys.empty() && row < end) {
+      if (end - row == keys.size()) {
+        read_ += end;
+        move_past(page->first);
+        return std::exchange(page->second.table, {});
+      }
+      rows.values = tensor::Matrix(kRowsPerStep, values.cols());
+    } else if (row < end && (end - row == keys.size() || values.cols() > rows.values.cols())) {
+      break;
     }
-    return rows;
+    for (; row < end && rows.keys.size() < kRowsPerStep; ++row, ++read_) {
+      std::ranges::copy(values.row(row), rows.values.row(rows.keys.size()).begin());
+      rows.keys.push_back(keys[row]);
+    }
+    move_past(row < end ? key_before(keys[row]) : page->first);
   }
-  return {};
+  rows.values.keep_rows(rows.keys.size());
+  return rows;
 }
 
 }  // namespace tidecp::versions

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "versions/asker.h"
 #include "versions/flights.h"
 #include "versions/reader.h"
@@ -28,7 +30,7 @@ class FirstPages {
 
 // Each step asks every share for its next rows, and hands out those up to where the shortest page
 // ends. A page needs only the key before it, so either holder can serve any. Where a site's subnets
-// are numbered out of order, the reading jumps from one to the next.
+// are numbered out of order, the reading jumps from one to the next, and keeps that site's pages.
 class PagedFactor final : public Factor {
  public:
   PagedFactor(Asker& asker, Location location, int mode, flows::Sites sites, Page first);
@@ -37,7 +39,15 @@ class PagedFactor final : public Factor {
   factors::Table next() override;
 
  private:
-  std::pair<size_t, size_t> take_rows();  // The next ones, as a range of those of page_.
+  struct Held {
+    Key first;  // It has every row from this key on.
+    factors::Table table;
+  };
+  using Pages = std::map<Key, Held>;  // By the last key that each covers.
+
+  Pages::iterator hold(Key first, factors::Table table);
+  Pages::iterator page_with(Key key);
+  void move_past(Key last_covered);
 
   Asker& asker_;
   const Location location_;
@@ -46,8 +56,8 @@ class PagedFactor final : public Factor {
   const size_t size_;
   size_t read_ = 0;
   flows::KeyRange unread_;  // Of the stretch that is being read.
-  factors::Table page_;
-  flows::KeyRange covered_;  // Every row of these keys is in page_.
+  Pages pages_;
+  uint64_t large_site_ = 0;  // Its pages were too many to keep.
 };
 
 }  // namespace tidecp::versions

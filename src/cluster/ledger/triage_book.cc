@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cluster/ledger/state.h"
+#include "findings/policy.h"
 #include "findings/reach.h"
 #include "findings/routine.h"
 
@@ -31,9 +32,23 @@ bool has_nothing_new(const Finding& before, const Finding& now) {
          });
 }
 
+// Up to `most`.
+size_t count_new(auto labels_of, const Finding& before, const Finding& now, size_t most) {
+  return findings::keys_of(labels_of(before).left_of(labels_of(now).ranges()), most).size();
+}
+
 bool is_another_attack(const Finding& before, const Finding& now) {
+  constexpr size_t kScan = findings::kPolicy.labels_of_precedent;
+  const auto swept = scans_ports(now) ? findings::all_ports_of : findings::all_destinations_of;
   return now.kind != findings::Kind::kBeacon && !has_nothing_new(before, now) &&
-         !keeps_to_targets(before, now);
+         (!keeps_to_targets(before, now) || count_new(swept, before, now, kScan) == kScan);
+}
+
+// Whether a listed scan begins a new bin with other hosts and other ports at once.
+bool turns_elsewhere(const Finding& before, const Finding& now) {
+  return now.kind != findings::Kind::kBeacon && now.hours.back() > before.hours.back() &&
+         count_new(findings::all_destinations_of, before, now, 1) == 1 &&
+         count_new(findings::all_ports_of, before, now, 1) == 1;
 }
 
 // A finding that still holds the other's cells meets it whatever it does besides.
@@ -98,7 +113,8 @@ void TriageBook::reopen(const findings::Book& book, const findings::Update& upda
     const findings::Revision* last = book.history().find(finding.id);
     const Case& old = cases->of(case_key(finding));
     if (last == nullptr || old.status != findings::Status::kFalse) continue;
-    if (!last->is_current() && is_another_attack(last->finding.unpack(), finding.unpack())) {
+    const auto differs = last->is_current() ? turns_elsewhere : is_another_attack;
+    if (differs(last->finding.unpack(), finding.unpack())) {
       doubted.push_back(&finding);
     } else if (old.changed == kTimeOfCopy && !growth.empty()) {
       earlier[finding.subject()];

@@ -1,0 +1,40 @@
+"""The audit log on a file system that is really full."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from test_access import make_keys, transport_for
+from test_ledger import latest, put, rows
+from promises.workload import FIRST_HOUR
+from trial import StartCluster
+
+
+@pytest.fixture
+def drive(tmp_path: Path) -> Iterator[Path]:
+    (folder := tmp_path / "cluster-0" / "node-0").mkdir(parents=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", folder], check=False).returncode:
+        pytest.skip("this user cannot mount a file system")
+    yield folder
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_readers_go_on_after_a_long_query_on_a_full_disk(
+    drive: Path, start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    keys = make_keys(tmp_path / "keys")
+    cluster = start_cluster(
+        1, "--credentials", keys, "--disk-limit-mb", 1024, rank=2, transport=transport_for(keys, "admin")
+    )
+    latest(cluster, put(cluster, "p/0", rows(100, FIRST_HOUR)).json()["version"])
+    with pytest.raises(OSError, match="No space"):
+        (drive / "other").write_bytes(bytes(200 << 20))
+    reader = transport_for(keys, "read")
+    for hosts in [1100, *[1] * 200]:
+        query = json.dumps({"group_by": [], "src": [f"10.0.{i >> 8}.{i & 255}" for i in range(hosts)]})
+        reply = reader.request("POST", f"{cluster.urls[0]}/v1/query", query)
+        assert "audit" not in reply.text
+    assert reply.status == 200
