@@ -116,8 +116,9 @@ def test_a_scans_campaign_has_the_targets_of_its_expired_bins(start_cluster: Sta
     feed = Feed(start_cluster(1, "--retain-hours", 3, "--history-hours", 720, rank=2))
     rows = [row for hour in range(3) for row in port_scan("10.9.0.1", f"10.3.0.{hour}", 100, hour)]
     rows += [("10.9.0.2", f"10.4.{hour}.{i}", 22 + hour, hour, 1) for hour in range(3) for i in range(100)]
+    rows += [(f"10.8.{hour}.{i % 16}", f"10.6.0.{i}", 3389, hour, 1) for hour in range(3) for i in range(256)]
     feed.send(rows)
-    assert len(feed.surveyed()["findings"]) == 2
+    assert len(feed.surveyed()["findings"]) == 3
     for hour in range(3, 6):
         feed.send((f"10.0.{hour}.{i}", f"10.1.{hour}.{i}", 443, hour, 1) for i in range(200))
         await_window(feed, hour - 2)

@@ -17,7 +17,7 @@ FindingCells::Rule rule_of(const Finding& it, bool has_expired_bins) {
     rule.targets = wire::decode<findings::Targets>(it.detail.targets);
   if (!has_expired_bins) return rule;
   // A rough set would bring in strangers.
-  const auto& [hosts, ports] = it.expired;
+  const auto& [hosts, ports, sources] = it.expired;
   if (hosts.is_exact) rule.expired_hosts = findings::Networks::of(hosts.ranges());
   if (ports.is_exact) rule.expired_ports = findings::Networks::of(ports.ranges());
   return rule;
@@ -37,8 +37,10 @@ query::Box box_of(const Finding& it, const FindingCells::Rule& rule, bool has_ex
       }
     }
   }
-  return {KeyRanges(sources_of(it).ranges()), KeyRanges(std::move(hosts)),
-          KeyRanges(std::move(ports)), KeyRanges({{it.first_seen, it.hours.back()}})};
+  const bool has_all = has_expired_bins && it.expired.sources.is_exact;
+  return {KeyRanges((has_all ? all_sources_of(it) : sources_of(it)).ranges()),
+          KeyRanges(std::move(hosts)), KeyRanges(std::move(ports)),
+          KeyRanges({{it.first_seen, it.hours.back()}})};
 }
 
 // About how many cells it has in a part of its span. The bins before those that it lists are taken

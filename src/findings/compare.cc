@@ -59,7 +59,9 @@ Expired expired_of(const Finding& before, const Finding& now) {
   return {lost(all_destinations_of(before), destinations_of(now),
                before.expired.hosts.is_exact && before.detail.hosts.is_exact),
           lost(all_ports_of(before), ports_of(now),
-               before.expired.ports.is_exact && before.detail.ports.is_exact)};
+               before.expired.ports.is_exact && before.detail.ports.is_exact),
+          lost(all_sources_of(before), sources_of(now),
+               before.expired.sources.is_exact && before.scanners.is_exact)};
 }
 
 // Makes a candidate the next revision of a finding, if it is more of the same activity.

@@ -104,6 +104,7 @@ struct Standing {
 struct Expired {
   KeySet hosts;
   KeySet ports;
+  KeySet sources;
 
   bool operator==(const Expired&) const = default;
 };

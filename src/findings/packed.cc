@@ -163,7 +163,7 @@ Finding summary_of(Finding finding) {
   shorten(is_beacon ? finding.src : finding.dst, detail.hosts);
   shorten(finding.port, detail.ports);
   if (finding.kind == Kind::kDistributedScan) shorten(finding.src, finding.scanners);
-  for (KeySet* set : {&finding.expired.hosts, &finding.expired.ports}) {
+  for (KeySet* set : {&finding.expired.hosts, &finding.expired.ports, &finding.expired.sources}) {
     if (std::vector<Key> none; !set->packed.empty()) shorten(none, *set);
   }
   // Without the callers, to hide one cannot correct the figures.

@@ -21,6 +21,10 @@ inline Networks ports_of(const Finding& it) {
 }
 
 // The same, with those that have expired.
+inline Networks all_sources_of(const Finding& it) {
+  return sources_of(it).with(it.expired.sources.ranges());
+}
+
 inline Networks all_destinations_of(const Finding& it) {
   return destinations_of(it).with(it.expired.hosts.ranges());
 }

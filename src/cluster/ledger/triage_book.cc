@@ -12,7 +12,7 @@ namespace {
 
 using findings::Case, findings::Finding, findings::Packed, findings::Subject, findings::Triage;
 
-constexpr std::array kModes{findings::sources_of, findings::all_destinations_of,
+constexpr std::array kModes{findings::all_sources_of, findings::all_destinations_of,
                             findings::all_ports_of};
 
 constexpr uint64_t kTimeOfCopy = 1;  // A case has it until an analyst changes it.
@@ -27,7 +27,7 @@ bool meet(const Finding& before, const Finding& now) {
 bool has_nothing_new(const Finding& before, const Finding& now) {
   return before.detail.hosts.is_exact && before.detail.ports.is_exact && before.scanners.is_exact &&
          before.expired.hosts.is_exact && before.expired.ports.is_exact &&
-         std::ranges::all_of(kModes, [&](auto labels_of) {
+         before.expired.sources.is_exact && std::ranges::all_of(kModes, [&](auto labels_of) {
            return labels_of(before).left_of(labels_of(now).ranges()).empty();
          });
 }

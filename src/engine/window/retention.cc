@@ -142,6 +142,9 @@ void follow_history(const ledger::State& state, std::optional<Key> current, Wind
   if (move.start > Key{0, *filed}) move.file_until = move.start->low;
   if (const auto& filing = state.history.filing; filing && filing->begun.end > move.file_until) {
     move.file_until = filing->begun.end;
+    // Its first try has moved the history's end as far as its traffic allowed.
+    if (!move.stored_end && state.roster.protocol() >= kLevel7)
+      move.stored_end = state.history.span->traffic_end;
   }
   move.start.reset();
   if (*filed > current.value_or(Key()).low) move.start = Key{0, *filed};

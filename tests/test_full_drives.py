@@ -1,15 +1,18 @@
-"""The audit log on a file system that is really full."""
+"""A node on a file system that is really full."""
 
 import json
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from test_access import make_keys, transport_for
-from test_ledger import latest, put, rows
+from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR
+from test_access import make_keys, transport_for
+from test_history import Account, time_of
+from test_ledger import latest, put, rows
 from trial import StartCluster
 
 
@@ -38,3 +41,23 @@ def test_readers_go_on_after_a_long_query_on_a_full_disk(
         reply = reader.request("POST", f"{cluster.urls[0]}/v1/query", query)
         assert "audit" not in reply.text
     assert reply.status == 200
+
+
+def test_a_misdated_batch_that_it_refuses_deletes_nothing(drive: Path, start_cluster: StartCluster) -> None:
+    account = Account(start_cluster(1, "--retain-hours", 1, "--history-hours", 720, rank=2))
+    cluster = account.cluster
+    for hour in range(40):
+        account.send(hour)
+    account.await_spans(40 - 720, 39)
+    (drive / "other").write_bytes(bytes(shutil.disk_usage(drive).free - (8 << 20)))
+    eventually("a refusal", lambda: "is full" in cluster.describe().get("refusal", ""))
+
+    def has_failed_to_file() -> bool:
+        assert put(cluster, "stray/0", rows(200, time_of(5000))).status == 429
+        return "to the history" in cluster.nodes[0].log.read_text().partition("could not")[2]
+
+    eventually("a filing with no room", has_failed_to_file)
+    (drive / "other").unlink()
+    account.send(39, seed=1)
+    eventually("the filing", lambda: bool(latest(cluster)["window_start"] > time_of(39)))
+    account.check()
