@@ -3,9 +3,9 @@
 import json
 import re
 import resource
+import select
 import socket
 import ssl
-import struct
 import subprocess
 import threading
 from contextlib import suppress
@@ -125,19 +125,18 @@ def test_a_syslog_server_that_always_closes_late_gets_later_events(feed: Feed, p
         assert "198.51.100.2" in lines.readline()
 
 
-def test_a_syslog_server_may_close_with_a_reset(feed: Feed, plant: Plant) -> None:
-    received: list[bytes] = []
-
-    class Handler(BaseHTTPRequestHandler):
-        def handle(self) -> None:
-            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            received.append(self.rfile.read())
-            self.connection.close()
-
-    plant.forward(feed.cluster, "--syslog", urlsplit(serve(plant, Handler)).netloc)
+def test_a_relay_that_reads_nothing_loses_no_event(feed: Feed, plant: Plant) -> None:
+    server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    server.settimeout(120)
+    plant.forward(feed.cluster, "--syslog", f"127.0.0.1:{server.getsockname()[1]}")
     scan(feed, 1)
-    await_bookmark(plant, 1)
-    assert len(received) >= 2, "the first reset might be the server's death"
+    for _ in range(2):
+        with server.accept()[0] as connection:
+            (watch := select.poll()).register(connection, select.POLLRDHUP)
+            assert watch.poll(120_000)
+    scan(feed, 2)
+    with server.accept()[0] as connection, connection.makefile() as lines:
+        assert "198.51.100.1" in lines.readline()
 
 
 def test_a_line_that_syslog_never_confirms_holds_up_no_other(feed: Feed, plant: Plant) -> None:

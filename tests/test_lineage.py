@@ -12,7 +12,7 @@ from plant import Kafka, await_cells, consumer_command
 from promises.nemesis import Cluster, eventually, kill, start
 from sensor import HEADER, Site
 from test_delivery import await_bookmark, feed, scan, types_of
-from test_events import START, Feed
+from test_events import START, Feed, port_scan
 from test_forward import Plant, await_alerts, plant
 from test_ingest_restores import back_up, restoring, teeing
 from test_kafka import calls
@@ -36,11 +36,11 @@ def copy_of(original: Feed, start_cluster: StartCluster) -> Feed:
     return copy
 
 
-def found_anew(cluster: Cluster) -> None:
+def found_anew(cluster: Cluster, name: str = "anew") -> None:
     """Puts an empty cluster at the same URL."""
     (node,) = cluster.nodes
     kill([node])
-    node.set_flag("--dir", node.folder.with_name("anew"))
+    node.set_flag("--dir", node.folder.with_name(name))
     start([node])
     url = f"{node.url}/v1/cluster/init"
     eventually("a founding", lambda: cluster.transport.request("POST", url).status in (200, 409))
@@ -343,6 +343,87 @@ def test_a_webhook_hears_what_a_restore_undoes(feed: Feed, plant: Plant, restart
     types = [types_of(hook.events, f"198.51.100.{it}") for it in (1, 2, 3, 4)]
     assert types == [["opened"], ["opened", "ended", "opened"], ["opened", "ended"], ["opened"]]
     assert len({it["id"] for it in hook.events}) == len(hook.events)
+
+
+def has_bookmark(plant: Plant, cluster: Cluster) -> bool:
+    return any(not it.suffix for it in plant.folder.glob(f"state/{cluster.describe()['ids'][-1]}-*"))
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["empty", "restored"])
+def test_an_outage_does_not_turn_a_forwarder_to_a_trial(
+    feed: Feed, start_cluster: StartCluster, plant: Plant, is_restored: bool
+) -> None:
+    hook, trial = plant.webhook(), start_cluster(1, rank=2)
+    flags = ["--url", ",".join(feed.cluster.urls + trial.urls), "--state", plant.folder / "state"]
+    kill(trial.nodes, signal.SIGTERM)
+    forwarder = plant.start("forward", TIDECP, "forward", *flags, "--webhook", hook.url)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    transfer("backup", feed, plant.folder / "backup")
+    start(trial.nodes)
+    if is_restored:
+        transfer("restore", Feed(trial), plant.folder / "backup")
+    scan(feed, 2)
+    await_bookmark(plant, 2)
+    kill(feed.cluster.nodes)
+    forwarder.await_output("waiting for the cluster")
+    enough = refusals(trial, trial.urls[0]) + 50
+    eventually("a new search", lambda: has_bookmark(plant, trial) or refusals(trial, trial.urls[0]) > enough)
+    assert not has_bookmark(plant, trial)
+    start(feed.cluster.nodes)
+    scan(feed, 3)
+    hook.await_source("198.51.100.3")
+    assert [it["type"] for it in hook.events] == ["opened"] * 3
+
+
+def test_a_copy_keeps_its_name_when_its_forwarder_restarts(
+    feed: Feed, start_cluster: StartCluster, plant: Plant
+) -> None:
+    hook, copy = plant.webhook(), copy_of(feed, start_cluster)
+    for number in 1, 2:
+        forwarder = plant.forward(copy.cluster, "--webhook", hook.url)
+        scan(copy, number)
+        await_bookmark(plant, hook.await_source(f"198.51.100.{number}")["id"])
+        forwarder.stop()
+    assert hook.events[0]["cluster"] == hook.events[1]["cluster"] != feed.cluster.describe()["lineage"][0]
+
+
+@pytest.mark.parametrize("meets_it_empty", [False, True])
+def test_each_restore_of_one_backup_has_ends_of_its_own(feed: Feed, plant: Plant, meets_it_empty: bool) -> None:
+    hook = plant.webhook()
+    plant.forward(feed.cluster, "--webhook", hook.url)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    transfer("backup", feed, plant.folder / "backup")
+    for number in 2, 3:
+        scan(feed, number)
+        await_bookmark(plant, hook.await_source(f"198.51.100.{number}")["id"])
+        found_anew(feed.cluster, f"anew-{number}")
+        if meets_it_empty and number == 3:
+            eventually("the empty cluster's bookmark", lambda: has_bookmark(plant, feed.cluster))
+        transfer("restore", feed, plant.folder / "backup")
+    scan(feed, 4)
+    hook.await_source("198.51.100.4")
+    assert [types_of(hook.events, f"198.51.100.{it}") for it in (2, 3)] == [["opened", "ended"]] * 2
+    assert len({it["id"] for it in hook.events}) == len(hook.events)
+
+
+def test_an_undone_end_reopens_a_finding_that_has_grown_since(feed: Feed, plant: Plant) -> None:
+    hook = plant.webhook()
+    forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    transfer("backup", feed, plant.folder / "backup")
+    tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.1")
+    await_bookmark(plant, 2)
+    forwarder.stop()
+    found_anew(feed.cluster)
+    transfer("restore", feed, plant.folder / "backup")
+    feed.send(port_scan("198.51.100.1", "10.0.1.2"))
+    feed.events(0, 2)
+    forwarder.start()
+    eventually("the growth", lambda: "grew" in types_of(hook.events, "198.51.100.1"))
+    assert types_of(hook.events, "198.51.100.1") == ["opened", "ended", "opened", "grew"]
 
 
 def test_alerts_and_a_pipe_go_on_through_a_restore(feed: Feed, plant: Plant) -> None:

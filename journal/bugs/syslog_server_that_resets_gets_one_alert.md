@@ -6,10 +6,10 @@
 
 **Cause:** Only a plain close confirmed lines, and later lines waited for that.
 
-**Fix:** The second reset in a row that answers our close confirms, since a server dies only once. After any failure, new lines go along with the repeated ones.
+**Fix, in part:** After any failure, new lines go along with the repeated ones.
 
-**Cost:** A server that resets gets its first lines twice.
+**Tried and undone:** taking the second reset in a row for delivery. It [lost events](resetting_relay_loses_alerts.md).
 
-**Test:** `test_a_syslog_server_may_close_with_a_reset` and `test_a_line_that_syslog_never_confirms_holds_up_no_other` in `tests/test_delivery.py`
+**Test:** `test_a_line_that_syslog_never_confirms_holds_up_no_other` in `tests/test_delivery.py`
 
-**What stays:** A server that always closes first, or never, confirms nothing. It gets every line again with each connection, and no new ones after 16 MiB.
+**Still open:** A server that always closes with a reset, or first, or never, confirms nothing. It gets every line again with each connection, and no new ones after 16 MiB. `test_a_syslog_server_may_close_with_a_reset` in `tests/known_issues/test_lost_alerts.py` is expected to fail.

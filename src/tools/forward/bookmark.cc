@@ -64,9 +64,22 @@ std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
   return found;
 }
 
+// A cluster is a stranger until its restore. It then goes on as if it had not been met before.
+void Bookmark::skip_empty_cluster(const Lineage& next) {
+  if (progress_.after > 0) {
+    if (kinship(lineage_, next) == Kinship::kForeign) left_ = {lineage_, progress_};
+  } else if (left_ && kinship(left_->lineage, next) != Kinship::kForeign) {
+    lineage_ = std::move(left_->lineage);
+    progress_ = std::move(left_->progress);
+    left_.reset();
+  }
+}
+
 void Bookmark::turn_to(const Lineage& lineage) {
+  skip_empty_cluster(lineage);
   outlines_.emplace(outlines_of(lineage.back()));
-  const Kinship kin = read(file_of(lineage.back())) ? Kinship::kSame : kinship(lineage_, lineage);
+  const std::optional<Progress> own = read(file_of(lineage.back()));
+  const Kinship kin = own && own->after > 0 ? Kinship::kSame : kinship(lineage_, lineage);
   if (kin == Kinship::kDescendant) {
     progress_.is_own = false;  // It may be ahead of every file.
   } else {
@@ -141,8 +154,9 @@ void Bookmark::save() {
   if (is_saved_) return;
   std::string text = fmt::format("{}\n", progress_.after);
   if (const auto& open = progress_.open) {
-    text += fmt::format("{} {}\n", open->size(), fmt::join(*open, " "));
+    text += fmt::format("{} {}", open->size(), fmt::join(*open, " "));
   }
+  text += fmt::format("\n{}\n", progress_.cluster);
   const std::filesystem::path file = file_of(lineage_.back());
   const std::string draft = fmt::format("{}.{}", file.string(), gettid());
   try {

@@ -36,9 +36,15 @@ class Bookmark {
   void save();
 
  private:
+  struct Place {
+    Lineage lineage;
+    Progress progress;
+  };
+
   std::filesystem::path file_of(ClusterId id) const;
   std::filesystem::path outlines_of(ClusterId id) const;
   std::optional<Progress> load(const Lineage& lineage) const;
+  void skip_empty_cluster(const Lineage& next);
   void note(const Event& event);
 
   const std::filesystem::path folder_;
@@ -46,6 +52,7 @@ class Bookmark {
   uint64_t first_;
   Lineage lineage_;
   Progress progress_;
+  std::optional<Place> left_;  // Where it was before it turned to a stranger.
   std::optional<Outlines> outlines_;
   std::set<ClusterId> met_;  // The ids of every lineage so far. Their outlines may be needed.
   bool is_saved_ = true;

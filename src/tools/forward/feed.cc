@@ -13,24 +13,57 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::string_view kBrief = "&top=1";
-constexpr uint64_t kHalfJump = 500'000'000;  // Ids jump by at least twice this in a restore.
+constexpr Duration kDiscoveryLimit = 2s;
+constexpr uint64_t kLeastJump = 1'000'000'000;  // Of the ids, in a restore.
 
 uint64_t number(const json::value& document, std::string_view name) {
   return document.at(name).to_number<uint64_t>();
+}
+
+bool try_discover(client::Cluster& cluster) try {
+  cluster.discover(true, kDiscoveryLimit);
+  return true;
+} catch (const Error& error) {
+  if (error.code() != Code::kUnavailable) throw;
+  return false;
+}
+
+bool is_at_most_of(const std::vector<std::string>& urls, const client::Cluster& cluster) {
+  const size_t count = std::ranges::count_if(urls, [&](const std::string& url) {
+    try {
+      client::Connection node(url, cluster.credentials(), kDiscoveryLimit);
+      return node.get("/v1/cluster").status == 200;
+    } catch (const Error&) {
+      return false;
+    }
+  });
+  return 2 * count > urls.size();
 }
 
 }  // namespace
 
 Feed::Feed(Selection selection) : selection_(std::move(selection)) {}
 
-void Feed::connect() try {
-  auto cluster = std::make_unique<client::Cluster>(selection_.urls, selection_.credentials);
-  cluster->discover(true, 2s);
-  if (cluster->lineage().empty()) throw Error(Code::kNotFound, "its release has no events");
-  cluster_ = std::move(cluster);
+void Feed::connect() {
+  if (!cluster_ || !try_discover(*cluster_)) {
+    auto other = std::make_unique<client::Cluster>(selection_.urls, selection_.credentials);
+    if (!cluster_) {
+      other->discover(true, kDiscoveryLimit);
+    } else if (!is_replacement(*other)) {
+      return;
+    }
+    if (other->lineage().empty()) throw Error(Code::kNotFound, "its release has no events");
+    cluster_ = std::move(other);
+  }
   lineage_ = cluster_->lineage();
-} catch (const Error& error) {
-  if (!cluster_ || error.code() != Code::kUnavailable) throw;
+}
+
+// A restore or a copy is left to the known client, which follows it unless it is a trial.
+bool Feed::is_replacement(client::Cluster& other) const {
+  const std::vector<std::string> given = other.urls();
+  if (!try_discover(other)) return false;
+  const Kinship kin = kinship(cluster_->credentials().cluster, other.lineage());
+  return (kin == Kinship::kForeign || kin == Kinship::kAncestor) && is_at_most_of(given, other);
 }
 
 // Nothing if the next are forgotten.
@@ -83,8 +116,9 @@ Feed::Outcome Feed::outcome_after(uint64_t event) {
     if (!reply) continue;
     for (const json::value& value : reply->at("events").as_array()) {
       const Event& it = value.as_object();
-      if (id_of(it) > event) outcome.unsettled.insert(finding_id(it));
-      if (id_of(it) > event || is_end(it)) {
+      const bool is_later = id_of(it) > event;
+      if (is_later && !outcome.unsettled.insert(finding_id(it)).second) continue;
+      if (is_later ? it.at("type") != "grew" : is_end(it)) {
         outcome.open.erase(finding_id(it));
       } else {
         outcome.open.insert(finding_id(it));
@@ -121,7 +155,9 @@ Feed::Page Feed::amends(const Progress& progress, uint64_t last) {
     if (outcome.open.contains(id) && !progress.open->contains(id))
       page.events.push_back(std::move(event));
   }
-  for (uint64_t id = progress.after + kHalfJump; Event & event : page.events) event["id"] = id++;
+  // Two restores may go on from one bookmark, so each takes its ids from another place in the jump.
+  const uint64_t first = progress.after + kLeastJump / 4 + lineage_.back() % (kLeastJump / 2);
+  for (uint64_t id = first; Event & event : page.events) event["id"] = id++;
   return page;
 }
 

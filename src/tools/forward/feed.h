@@ -43,8 +43,8 @@ class Feed {
 
   explicit Feed(Selection selection);
 
-  // Finds out which cluster is at the URLs now. If they fail, it keeps to the other nodes of the
-  // cluster that it knew.
+  // Finds the cluster. It keeps to the one that it knew, unless that is silent and another has most
+  // of the URLs.
   void connect();
 
   // Of the cluster that answered last.
@@ -64,12 +64,13 @@ class Feed {
   Listing list() { return list(selection_.filters); }
 
  private:
-  // What holds after an event, of the findings that no later event is about. No filter applies.
+  // What holds after an event. No filter applies.
   struct Outcome {
-    std::set<uint64_t> open;
-    std::set<uint64_t> unsettled;  // The others.
+    std::set<uint64_t> open;       // Without those whose next event opens or ends them.
+    std::set<uint64_t> unsettled;  // The findings that a later event is about.
   };
 
+  bool is_replacement(client::Cluster& other) const;
   std::optional<boost::json::value> events_after(uint64_t after, std::string_view arguments);
   bool has_event(uint64_t id);
   Outcome outcome_after(uint64_t event);

@@ -92,10 +92,8 @@ class Syslog final : public Receiver {
     if (error) fail(error.message());
     stream_->expires_after(kPolicy.timeout);
     stream_->ignore(std::numeric_limits<std::streamsize>::max());
-    // Some servers close each connection with a reset. One that dies does so only once.
-    const bool was_reset =
-        std::exchange(is_reset_, stream_->error() == boost::asio::error::connection_reset);
-    const bool has_closed = stream_->error() == boost::asio::error::eof || (was_reset && is_reset_);
+    // A reset confirms nothing: it also comes from a peer that has not read a byte.
+    const bool has_closed = stream_->error() == boost::asio::error::eof;
     const Duration took = Clock::now() - began;
     const Duration age = began - (trial_end_ - kPolicy.syslog_trial);
     // A timeout that had closed the last connection would have closed this one by now.
@@ -123,8 +121,7 @@ class Syslog final : public Receiver {
   std::string unconfirmed_;
   Time trial_end_;
   Time written_at_;
-  bool is_reset_ = false;  // Whether the server answered our last close with a reset.
-  Duration quiet_ = 0s;    // A pause before closing, in which a slow server can catch up.
+  Duration quiet_ = 0s;  // A pause before closing, in which a slow server can catch up.
   Duration prompt_close_ = kPolicy.syslog_prompt_close;  // It allows for this server's delay.
   std::optional<Duration> late_close_;  // The age of the last connection, if it was closed late.
 };

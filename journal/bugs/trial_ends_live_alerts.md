@@ -1,0 +1,15 @@
+# trial_ends_live_alerts
+
+**Found by:** a model testing the forwarder's fixes
+
+**Showed:** In an outage, the forwarder turned to a trial restore on a removed machine. It ended live findings under the live name, and stayed there.
+
+**Cause:** After any failure it made a new client, which knew no lineage and took whoever answered.
+
+**Fix:** It keeps its client, which follows a restore [as a sender does](../lineage.md). A new client takes over only for a stranger or an ancestor that answers at most of the given URLs.
+
+**Cost:** After a restore onto half of its URLs or fewer, the forwarder logs that and waits until it is restarted.
+
+**Test:** `test_an_outage_does_not_turn_a_forwarder_to_a_trial` in `tests/test_lineage.py`
+
+**What stays:** A forwarder that starts takes the first URL that answers. If that is a trial's, it looks like a move.
