@@ -12,4 +12,4 @@
 
 **Test:** `test_an_outage_does_not_turn_a_forwarder_to_a_trial` in `tests/test_lineage.py`
 
-**What stays:** A forwarder that starts takes the first URL that answers. If that is a trial's, it looks like a move.
+**What stays:** A forwarder that starts takes the first URL that answers. If that is a trial's, it looks like a move. `test_a_forwarder_does_not_start_at_a_trial` in `tests/known_issues/test_lost_alerts.py` is expected to fail.
