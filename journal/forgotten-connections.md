@@ -29,7 +29,7 @@ Twelve scripts showed it. In eleven a long connection counted again and again, w
 
 Two kinds of record cannot show that another log has counted their connection: the next of a flow with no flags, and the beginning of a session that was counted at its end. So a log names those connections in pages (`ingest/shelf`), which are cursors with no rows. A restore takes them back with the rows, and the cluster needs no new format.
 
-Pages belong to a sensor's day, and not to a log. A page for each log would add up to 565 cursors every five minutes, while a day's pages are rewritten in place. They are written after the rows, so a crash between the two leaves them to the rerun. Keys have 48 bits, since the cursor's 28 would take one new flow in 8,000 for one of 32,768 old ones.
+Pages belong to a sensor's day, and not to a log. A page for each log would add up to 565 cursors every five minutes, while a day's pages are rewritten in place. They are written after the rows, so a crash between the two leaves them to the rerun. Keys have 47 bits, since the cursor's 28 would take one new flow in 8,000 for one of 32,768 old ones.
 
 To count a backfill's sessions only at their ends would need no pages, but loses every session of a rule that logs only beginnings.
 

@@ -486,6 +486,32 @@ def test_writes_just_after_the_truncation_are_no_loss(site: Site) -> None:
         site.await_rows(range(1, 5))
 
 
+def test_a_rotator_may_write_the_new_header(site: Site) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log):
+        site.await_rows([1])
+        with site.between_two_looks():
+            site.append(log, site.rows([2]))
+            with log.open("r+b", buffering=0) as held:
+                (site.folder / "flows.csv.1").write_bytes(held.read())
+                held.truncate(held.seek(0))
+                held.write(HEADER.encode())
+        site.await_rows([1, 2])
+
+
+@pytest.mark.xfail(reason="sound_rotation_fails_follower: its events are those of a write and a truncation")
+def test_a_log_may_be_touched_just_after_its_truncation(site: Site) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log):
+        site.await_rows([1])
+        with site.between_two_looks():
+            site.append(log, site.rows([2]))
+            shutil.copy(log, site.folder / "flows.csv.1")
+            os.truncate(log, 0)
+            subprocess.run(["touch", "-m", log], check=True)
+        site.await_rows([1, 2])
+
+
 @pytest.mark.parametrize("start", ["", HEADER], ids=["empty", "header"])
 def test_a_log_is_filled_and_copied_to_an_unrelated_name(site: Site, tmp_path: Path, start: str) -> None:
     log = site.write("flows.csv", start)

@@ -203,13 +203,31 @@ def write_at(path: Path, day: str, port: int, written: str | None = None) -> Non
 
 @pytest.mark.parametrize(
     ("names", "written"),
-    [("fw.log.2 fw.log.1 fw.log", "2026-06-0{}"), ("b/fw.log a/fw.log c/fw.log", None)],
-    ids=["rotated", "in folders"],
+    [
+        ("fw.log.2 fw.log.1 fw.log", "2026-06-0{}"),
+        ("b/fw.log a/fw.log c/fw.log", None),
+        ("fw.log.10 fw.log.9 fw.log.8", "2026-06-0{}"),
+    ],
+    ids=["rotated", "in folders", "rotated ten times"],
 )
 def test_the_year_goes_on_from_file_to_file(tmp_path: Path, names: str, written: str | None) -> None:
     for port, (name, day) in enumerate(zip(names.split(), ["2025-12-31", "2026-01-01", "2026-01-02"], strict=True)):
         write_at(tmp_path / name, day, port, written and written.format(port + 1))
     assert entries("--year", 2025, tmp_path) == [cell(0, -24), cell(1), cell(2, 24)]
+
+
+@pytest.mark.parametrize("stray", ["2026-01-01", "2026-03-01"])
+def test_a_stray_last_line_does_not_move_the_next_file(tmp_path: Path, stray: str) -> None:
+    write_at(tmp_path / "fw.log.1", "2025-12-29", 0)
+    write_at(tmp_path / "fw.log.1", stray, 1, "2025-12-29")
+    write_at(tmp_path / "fw.log", "2025-12-30", 2)
+    assert cell(2, -48) in entries("--year", 2025, tmp_path)
+
+
+def test_a_file_that_was_unpacked_a_year_later_keeps_its_year(tmp_path: Path) -> None:
+    write_at(tmp_path / "first", "2025-01-02", 1, "2026-01-09")
+    write_at(tmp_path / "october", "2025-10-07", 2)
+    assert cell(1, -364 * 24) in entries("--year", 2025, tmp_path)
 
 
 def test_a_file_that_may_be_of_either_year_fails(tmp_path: Path) -> None:

@@ -29,6 +29,9 @@ void Atlas::renew() {
 void Atlas::flag(std::span<Record> records) {
   const auto timed = std::ranges::find_if(records, &Record::seconds);
   const std::lock_guard lock(mutex_);
+  for (const auto& [producer, trail] : catalog_.take_trails()) {
+    if (!trails_.contains(producer)) add(producer, trail);
+  }
   if (timed != records.end()) list(timed->seconds / kDaySeconds);
   for (Record& record : records) record.may_be_landmark = producers_.contains(record.mark());
 }
@@ -36,6 +39,12 @@ void Atlas::flag(std::span<Record> records) {
 void Atlas::note(const std::string& producer, const Trail& trail) {
   const std::lock_guard lock(mutex_);
   add(producer, trail);
+}
+
+void Atlas::retract(const std::string& producer) {
+  const std::lock_guard lock(mutex_);
+  remove(producer);
+  days_.clear();
 }
 
 std::vector<Atlas::Entry> Atlas::beginning(Records records) {
@@ -48,7 +57,11 @@ std::vector<Atlas::Entry> Atlas::beginning(Records records) {
     for (const Landmark& landmark : trail.landmarks) {
       if (!landmark.begins(records)) continue;
       const uint64_t below = trail.landmarks.back().end() - landmark.records;
-      found.push_back({producer, landmark, trail.lead_of(landmark), {trail.last_seconds, below}});
+      found.push_back({producer,
+                       landmark,
+                       trail.lead_of(landmark),
+                       {trail.last_seconds, below},
+                       landmark.records == trail.inherited});
     }
   }
   std::ranges::sort(found, std::greater(), &Entry::reach);
@@ -87,12 +100,19 @@ void Atlas::list(uint64_t day) {
 
 void Atlas::add(const std::string& producer, const Trail& trail) {
   if (trail.landmarks.empty()) return;
-  for (const Landmark& old : std::exchange(trails_[producer], trail).landmarks) {
+  remove(producer);
+  trails_[producer] = trail;
+  for (const Landmark& landmark : trail.landmarks) producers_[landmark.mark].push_back(producer);
+}
+
+void Atlas::remove(const std::string& producer) {
+  const auto known = trails_.extract(producer);
+  if (!known) return;
+  for (const Landmark& old : known.mapped().landmarks) {
     std::vector<std::string>& alike = producers_[old.mark];
     std::erase(alike, producer);
     if (alike.empty()) producers_.erase(old.mark);
   }
-  for (const Landmark& landmark : trail.landmarks) producers_[landmark.mark].push_back(producer);
 }
 
 }  // namespace tidecp::ingest

@@ -16,6 +16,7 @@ class Atlas {
     Landmark landmark;
     uint64_t lead = 0;                    // As Trail::lead_of() gives it.
     std::pair<uint64_t, uint64_t> reach;  // About as Echo::reach() would give it there.
+    bool is_own_start = false;            // The rows above it had been sent with another log.
   };
 
   // How far some rows must be read to see whether they begin a piece.
@@ -35,6 +36,9 @@ class Atlas {
   // Makes known a trail that this run has sent.
   void note(const std::string& producer, const Trail& trail);
 
+  // Takes that back, since the batch may have failed. The producer may be another log's by now.
+  void retract(const std::string& producer);
+
   // The landmarks that the records begin with.
   std::vector<Entry> beginning(Records records);
 
@@ -44,6 +48,7 @@ class Atlas {
  private:
   void list(uint64_t day);
   void add(const std::string& producer, const Trail& trail);
+  void remove(const std::string& producer);
 
   Catalog& catalog_;
   std::mutex mutex_;

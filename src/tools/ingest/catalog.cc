@@ -156,6 +156,11 @@ void Catalog::flag(std::span<Record> records) {
   for (Record& record : records) record.may_be_known = first_marks_.contains(record.mark());
 }
 
+absl::flat_hash_map<std::string, Trail> Catalog::take_trails() {
+  const std::lock_guard lock(marks_mutex_);
+  return std::exchange(trails_, {});
+}
+
 std::vector<Cursor> Catalog::beginning_with_flows(Records records, const Cursor& own) {
   const std::lock_guard lock(marks_mutex_);
   std::vector<Cursor> found;
@@ -192,6 +197,7 @@ void Catalog::list(std::span<const uint64_t> hours) {
                        since == 0 ? std::nullopt : std::optional(since)});
   for (const auto& [slot, cursor] : logs_of(found)) {
     note(cursor);
+    trails_[slot.producer] = cursor.trail;
     ties_[cursor.opening.marks.front()] =
         cursor.extent ? Tie{cursor.extent->follows, !cursor.extent->has_midway} : Tie();
   }

@@ -57,6 +57,9 @@ class Catalog {
   // Sets `may_be_known`. It asks only for the logs that begin in the hours of these records.
   void flag(std::span<Record> records);
 
+  // Those of the logs that flag() has met since the last call, by producer.
+  absl::flat_hash_map<std::string, Trail> take_trails();
+
   // The logs whose first flow is that of one of the records, which must have been flagged. Those
   // are the cluster's, and the ones that this was called for: `own` is about to be sent, and is
   // known from now on.
@@ -98,6 +101,7 @@ class Catalog {
   std::map<uint64_t, Listed> hours_;
   absl::flat_hash_set<uint32_t> first_marks_;
   absl::flat_hash_map<uint32_t, Tie> ties_;
+  absl::flat_hash_map<std::string, Trail> trails_;
   absl::flat_hash_map<uint32_t, std::vector<Cursor>> by_first_flow_;
 
   std::mutex leases_mutex_;

@@ -15,6 +15,9 @@ constexpr uint64_t kDayHours = 26;  // With a margin, for a daily rotation.
 // The log before is looked for among those that began so many hours earlier, in turn.
 constexpr uint64_t kHoursBack[] = {2, kDayHours, 32 * 24};
 
+// A pause in which so many rows were due is no silence.
+constexpr int64_t kRowsOfOutage = 32;
+
 // Whether the log ends about where one begins that has this first record.
 bool leads_up_to(const Extent& log, const parsers::Sighting& record) {
   const int64_t first = std::max(log.first, record.end);
@@ -23,6 +26,20 @@ bool leads_up_to(const Extent& log, const parsers::Sighting& record) {
   const int64_t pause = may_be_silent ? parsers::kMaxSilence : parsers::kMaxReportGap;
   return log.first <= record.end + kMaxDisorder && record.start <= log.last_end + pause &&
          !are_concurrent({log.first, log.last}, {first, first + parsers::kMaxSilence});
+}
+
+// The log must lead up to the record.
+std::optional<parsers::Gap> gap_after(const Cursor& cursor, const parsers::Sighting& record) {
+  const Extent& log = *cursor.extent;
+  const int64_t pause = record.end - log.last_end;
+  if (log.prelude.has_begins != true || pause <= parsers::kMaxCutGap) return {};
+  const int64_t pace = std::max(log.last_end - log.first, parsers::kMaxReportGap) /
+                       static_cast<int64_t>(cursor.place.records);
+  const bool is_outage = pause > kRowsOfOutage * pace;
+  // An exporter of flows may have kept its records back for that long.
+  const bool may_be_whole = !is_outage || record.unit == parsers::Unit::kFlow;
+  if (may_be_whole && pause <= parsers::kMaxReportGap) return {};
+  return parsers::Gap{log.last_end, record.end, is_outage};
 }
 
 }  // namespace
@@ -114,6 +131,7 @@ std::optional<Prelude> Forerunners::choose(const Known& known, const parsers::Sp
   }
   std::optional<Prelude> prelude;
   int64_t reached = INT64_MAX;
+  const Cursor* latest = nullptr;
   uint64_t observers = 0;
   std::vector<uint64_t> lasting;
   for (const auto& [name, cursor] : known.by_name) {
@@ -122,6 +140,7 @@ std::optional<Prelude> Forerunners::choose(const Known& known, const parsers::Sp
     std::ranges::copy(log.prelude.lasting, std::back_inserter(lasting));
     if (followed.contains(name)) continue;
     observers |= log.prelude.observers;
+    if (latest == nullptr || log.last_end > latest->extent->last_end) latest = &cursor;
     if (log.last_end >= reached) continue;
     reached = log.last_end;
     prelude = log.prelude;
@@ -130,6 +149,10 @@ std::optional<Prelude> Forerunners::choose(const Known& known, const parsers::Sp
   if (!prelude) return {};
   prelude->observers = observers;
   prelude->lasting = std::move(lasting);
+  if (const std::optional<parsers::Gap> gap = gap_after(*latest, record)) {
+    prelude->since = prelude->unbroken_since();
+    prelude->gap = gap;
+  }
   return prelude;
 }
 

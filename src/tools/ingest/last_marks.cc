@@ -66,7 +66,8 @@ void LastMarks::catch_up() {
     const std::set<int> due = read_events();
     for (const int watch : std::exchange(suspects, {})) {
       File& file = files_.at(watch);
-      file.life.has_unseen_write |= !file.events.news.has_copy;
+      const bool was_begun_by_rotator = file.is_over && file.events.ends_in_overrun;
+      file.life.has_unseen_write |= !file.events.news.has_copy && !was_begun_by_rotator;
     }
     for (const int watch : due) {
       if (look(watch)) suspects.push_back(watch);
@@ -110,12 +111,13 @@ void LastMarks::Events::add(uint32_t mask) {
   if ((mask & IN_MODIFY) != 0) {
     news.was_refilled |= was_copied && news.has_changed;
     news.has_changed = true;
+    ends_in_overrun = false;
     changes = std::exchange(was_copied, false) ? 1 : std::min(changes + 1, 2);
     if (held_changes >= 0) held_changes = std::min(held_changes + 1, 2);
   } else if ((mask & IN_ACCESS) != 0) {
     was_copied = was_read = true;
   } else {
-    news.was_overrun |= (mask & IN_CLOSE_WRITE) != 0 && held_changes > 1;
+    if ((mask & IN_CLOSE_WRITE) != 0 && held_changes > 1) news.was_overrun = ends_in_overrun = true;
     held_changes = -1;
     was_read = false;
     is_open = (mask & IN_OPEN) != 0;

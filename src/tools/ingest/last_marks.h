@@ -39,6 +39,7 @@ class LastMarks {
     bool was_read = false;    // Since then.
 
     bool has_had_copy = false;
+    bool ends_in_overrun = false;  // No change has come since `was_overrun` was set.
 
     // These are of the events since the last look.
     struct {

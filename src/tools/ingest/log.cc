@@ -234,7 +234,9 @@ void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
         "them under another --sensor",
         line, records[Landmark::kRecords - 1].line, Landmark::kRecords));
   }
-  if (other.spans(last_seconds_) && new_records_ > (is_piece ? unsent_.size() : 0) && !is_astray_) {
+  const bool has_sent_above = echo.place().records != other.inherited;
+  if (has_sent_above && other.spans(last_seconds_) &&
+      new_records_ > (is_piece ? unsent_.size() : 0) && !is_astray_) {
     listener_.fail(fmt::format(
         "line {} lies in a piece of a log that was sent. Rows just above it may have counted again",
         records.front().line));
@@ -340,7 +342,7 @@ void Log::spot_setback(Records records) {
 void Log::spot_replay(Records records) {
   const std::optional<uint64_t> above =
       echo_ ? std::nullopt : replays_.spot(records, cursor_.trail);
-  if (!above) return;
+  if (!above || state_ == State::kChecking) return;
   listener_.note(fmt::format("around line {} it repeats some of its rows, which {}",
                              records.front().line,
                              *above > unsent_.size() ? "count once from there on" : "count once"));

@@ -79,6 +79,9 @@ void LogFile::measure_dates(const parsers::Options& options) {
     if (dates.first_seconds == 0 && timed != output.records.end()) {
       dates.first_seconds = timed->seconds;
     }
+    for (const parsers::Record& record : output.records) {
+      if (record.seconds != 0) dates.last_seconds = record.seconds;
+    }
     return dates.first_seconds == 0 || reader.format().date();
   });
   dates.last = reader.format().date();
@@ -132,8 +135,9 @@ bool is_rotated_before(const Watched& file, const Watched& next) {
   if (next.is_live) return true;
   const std::string_view name = unpacked(file.path);
   const std::string_view next_name = unpacked(next.path);
-  return name.size() == next_name.size() &&
-         (is_dated(file.path) ? name < next_name : name > next_name);
+  if (is_dated(file.path)) return name.size() == next_name.size() && name < next_name;
+  return !is_dated(next.path) &&
+         std::pair(name.size(), name) > std::pair(next_name.size(), next_name);
 }
 
 }  // namespace tidecp::ingest

@@ -29,8 +29,9 @@ struct LogFile {
   // For syslog whose dates name no year.
   struct Dates {
     std::optional<parsers::LogDate> before;  // What they go on from.
-    std::optional<parsers::LogDate> last;    // This and the next are as of measure_dates().
+    std::optional<parsers::LogDate> last;    // This and the next two are as of measure_dates().
     uint64_t first_seconds = 0;
+    uint64_t last_seconds = 0;
     bool is_settled = false;  // `before` will not change, or the log has no such dates.
     bool is_in_doubt = false;
     std::optional<Stamp> measured_at;

@@ -29,10 +29,10 @@ bool is_of_own_rotation(const Cursor& sent, const LogFile* file, const Run& run)
 
 bool find_piece(Records records, bool is_piece, Log& log, const LogFile* file, Run& run) {
   const Cursor& own = log.cursor();
-  for (const auto& [producer, landmark, lead, reach] : run.atlas.beginning(records)) {
+  for (const auto& [producer, landmark, lead, reach, is_own_start] : run.atlas.beginning(records)) {
     const bool may_be_chance = !landmark.spans_times;
     if (producer == log.producer() || !log.would_hear(producer, landmark, reach) ||
-        (may_be_chance && own.place.records > lead && !log.began_as_piece())) {
+        (may_be_chance && own.place.records > lead && !is_own_start && !log.began_as_piece())) {
       continue;
     }
     const std::optional<SentLog> sent = run.catalog.find(producer);
@@ -51,9 +51,10 @@ bool find_piece(Records records, bool is_piece, Log& log, const LogFile* file, R
 }
 
 void find_sequel(Records records, Log& log, Run& run) {
-  if (!spans_times(within_log(records, Opening::kVaried))) return;
+  const bool may_be_chance = !spans_times(within_log(records, Opening::kVaried));
   for (SentLog& sent : run.catalog.family(records.front().key).logs) {
     const Cursor& cursor = sent.cursor;
+    if (may_be_chance && cursor.trail.inherited == 0) continue;
     if (sent.slot.producer != log.producer() && !cursor.trail.landmarks.empty() &&
         cursor.opening.shared_with(records) == cursor.opening.size() &&
         may_be_same(log.cursor().scope, cursor.scope)) {

@@ -29,6 +29,16 @@ class PieceTest : public OnceTest {
     plan_.paths = {folder_};
     return run(cluster_).failed_files == 0;
   }
+
+  // While another run is under way.
+  void run_beside(const std::string& name, Destination& destination) {
+    Plan plan = plan_;
+    plan.paths = {folder_ / name};
+    plan.follow = false;
+    Report report(stderr, false);
+    Watcher watcher(plan, report);
+    ingest(plan, watcher, destination, report, stop_);
+  }
 };
 
 TEST_F(PieceTest, APieceIsNamedAndNotSentAgain) {
@@ -132,6 +142,78 @@ TEST_F(PieceTest, ALogGoesOnBelowWhatItsTailHasSent) {
   send(rows(990, 4000));
   EXPECT_TRUE(send(rows(0, 4500))) << messages_;
   EXPECT_EQ(held(), ports({{0, 4500}}));
+}
+
+TEST_F(PieceTest, ABusyLogGoesOnBelowWhatItsTailHasSent) {
+  for (const int end : {1003, 2000}) {
+    cluster_.clear();
+    send(rows(0, 1000, 100));
+    send(rows(900, end, 100));
+    EXPECT_TRUE(send(rows(0, 2500, 100))) << messages_;
+    EXPECT_EQ(held(), ports({{0, 2500}}));
+  }
+}
+
+TEST_F(PieceTest, ALogAndItsTailMayBeSentInTurn) {
+  for (int end = 300; end < 360; end += 6) {
+    send(rows(0, end, 100));
+    send(rows(end - 97, end + 3, 100));
+    ASSERT_EQ(held().size(), end + 3) << messages_;
+  }
+}
+
+TEST_F(PieceTest, AFollowerLeavesOutWhatItsTailHasSent) {
+  write("log.csv", kHeader + rows(0, 1000, 100));
+  plan_.follow = true;
+  plan_.poll = 1ms;
+  std::jthread follower([&] { EXPECT_EQ(run(cluster_).failed_files, 0) << messages_; });
+  await(1000);
+  write(".tail", kHeader + rows(900, 1500, 100));
+  run_beside(".tail", cluster_);
+  append("log.csv", rows(1000, 1501, 100));
+  await(1501);
+  stop_ = true;
+  follower.join();
+  EXPECT_EQ(held(), ports({{0, 1501}}));
+}
+
+// Lets another run in just before the first batch.
+struct Racing : FakeCluster {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
+    if (!entries.empty() && rival) std::exchange(rival, {})();
+    return FakeCluster::put(slot, cursor, time, entries, can_split);
+  }
+  std::function<void()> rival;
+};
+
+TEST_F(PieceTest, TheLoserOfARaceIsNoPieceOfItself) {
+  Racing cluster;
+  plan_.batch_entries = 5000;
+  write("log.csv", kHeader + rows(0, 500));
+  write(".rival", kHeader + rows(0, 1) + rows(kFeedRows + 1, kFeedRows + 600));
+  cluster.rival = [&] { run_beside(".rival", cluster); };
+  EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
+  EXPECT_EQ(cluster.all().size(), 1100);
+}
+
+// Known issue: the two move different cursors, so neither batch is refused.
+TEST_F(PieceTest, DISABLED_ALogAndItsTailMayBeSentAtOnce) {
+  Racing cluster;
+  write("log.csv", kHeader + rows(0, 500));
+  run(cluster);
+  append("log.csv", rows(500, 600));
+  write(".tail", kHeader + rows(400, 600));
+  cluster.rival = [&] { run_beside(".tail", cluster); };
+  run(cluster);
+  EXPECT_EQ(cluster.all().size(), 600);
+}
+
+TEST_F(PieceTest, ARunMayEndInsideAReplay) {
+  plan_.batch_entries = 5000;
+  send(rows(0, 1000) + rows(800, 950));
+  EXPECT_TRUE(send(rows(0, 1000) + rows(800, 1500))) << messages_;
+  EXPECT_EQ(held(), ports({{0, 1500}}));
 }
 
 TEST_F(PieceTest, AFolderThatExpiresAFileForEachRunPassesOnceItHasTurnedOver) {

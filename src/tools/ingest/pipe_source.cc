@@ -18,6 +18,7 @@ bool PipeSource::is_due() {
     feed_.emplace(run_, nullptr, [this] { return Input(spool_); }, pipe_->path());
   }
   if (!feed_ || is_abandoned_) return false;
+  if (feed_->is_overdue()) return true;
   const uint64_t read =
       feed_->stream() != nullptr ? feed_->stream()->scanner().lines().offset() : 0;
   return spool_->size() > read || spool_->state() != Spool::State::kOpen;

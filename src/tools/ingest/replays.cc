@@ -13,7 +13,8 @@ std::optional<uint64_t> Replays::spot(Records records, const Trail& trail) {
   if (distance_ > 0 && marks_.end()[-distance_] == records.front().mark()) return {};
   for (const Landmark& landmark : trail.landmarks) {
     if (landmark.mark != records.front().mark() || !landmark.spans_times ||
-        records_ - landmark.records > marks_.size() || !landmark.begins(records)) {
+        landmark.records >= records_ || records_ - landmark.records > marks_.size() ||
+        !landmark.begins(records)) {
       continue;
     }
     distance_ = records_ - landmark.records;

@@ -11,6 +11,8 @@ namespace {
 
 using parsers::Row;
 
+constexpr std::chrono::seconds kQuiet(parsers::kMaxSkew / parsers::kSecond);
+
 bool is_usual_time(uint64_t seconds) { return seconds >= 1'000'000'000 && seconds <= UINT32_MAX; }
 
 bool starts_with_time(const parsers::Record& record) {
@@ -43,6 +45,11 @@ bool Scanner::read(End end) {
   }
   records_.shrink_to_fit();
   output_ = {};
+  if (is_overdue()) {
+    reader_.connections().note_quiet(output_.flows);
+    if (old_reader_) old_reader_->connections().note_quiet(old_output_.flows);
+    collect();
+  }
   if (end == End::kPause || input_.was_rewritten()) return false;
   const Writer writer = input_.writer();
   const bool is_open = writer == Writer::kLikely;
@@ -66,6 +73,11 @@ std::span<Record> Scanner::window() {
   return std::span(records_).first(end).subspan(std::min(end, first_ - base_));
 }
 
+bool Scanner::is_overdue() {
+  return reader_.connections().awaits_quiet() &&
+         std::chrono::steady_clock::now() > parsed_at_ + kQuiet;
+}
+
 void Scanner::require_a_row() {
   if (!has_ended_ && reader_.tally().broken == reader_.tally().rows()) reader_.finish(output_);
 }
@@ -81,6 +93,7 @@ parsers::Tally Scanner::tally() const {
 void Scanner::parse(std::string_view text) {
   if (std::exchange(skips_line_, false)) text.remove_prefix(text.find_first_of("\r\n"));
   lines_left_ = 0;
+  parsed_at_ = std::chrono::steady_clock::now();
   reader_.read(text, output_);
   if (old_reader_) old_reader_->read(text, old_output_);
   collect();

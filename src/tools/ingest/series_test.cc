@@ -381,11 +381,61 @@ TEST(RoutersTest, DISABLED_ACopyOfAForgottenFlowCountsOnce) {
   EXPECT_EQ(output.flows.size(), 1000);
 }
 
+TEST_F(SeriesTest, TwoRoutersHourlyFilesKeepEachOthersLastingFlows) {
+  for (int hour = 0; hour < 3; ++hour) {
+    for (const int host : {1, 2}) {
+      write("a", kHeader);
+      for (int start = 3600 * hour; start < 3600 * (hour + 1); start += 300) {
+        append("a", Rows{start, 299, "UDP,", host, fmt::format("::{}", host), 100}.text());
+      }
+      send();
+    }
+  }
+  EXPECT_EQ(cluster_.all().size(), 200);
+}
+
+TEST_F(SeriesTest, LastingFlowsOutlastARunOnAHalfWrittenFile) {
+  for (const auto [start, count] : {std::pair(0, 200), {300, 100}, {300, 200}}) {
+    add("a", {.start = start, .kind = "UDP,", .count = count});
+    EXPECT_EQ(send(), 200);
+  }
+}
+
+const std::string kSizedHeader = "ts,sa,da,sp,dp,pr,ipkt,ibyt\n";
+
+std::string datagrams(int start, int src_port, int first_port, int count) {
+  std::string text;
+  for (int port = first_port; port < first_port + count; ++port) {
+    text += fmt::format("{},::1,::2,{},{},UDP,1,70\n", kStart + start, src_port, port);
+  }
+  return text;
+}
+
+TEST_F(SeriesTest, AScanCountsIfTheNextRowBeginsAnother) {
+  write("a", kSizedHeader + datagrams(0, 53, 2000, 50) + datagrams(400, 53, 3000, 50));
+  EXPECT_EQ(send(), 100);
+}
+
+// Known issue: the cursor has passed the first probes when the rest shows what they were.
+TEST_F(SeriesTest, DISABLED_ARunMayEndAmongAScansFirstProbes) {
+  write("a", kSizedHeader + datagrams(0, 40000, 443, 1) + datagrams(0, 53, 2000, 14));
+  send();
+  append("a", datagrams(0, 53, 2014, 36));
+  EXPECT_EQ(send(), 51);
+}
+
+TEST_F(SeriesTest, AnUnpairedAnswerDoesNotHoldUpAQuietLog) {
+  write("a", kSizedHeader + datagrams(0, 53, 50000, 1) + datagrams(0, 40000, 100, 20));
+  const std::jthread follower = follow();
+  for (int i = 0; i < 3000 && cluster_.all().size() < 20; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(cluster_.all().size(), 20);
+}
+
 // Session i begins in hour i, and ends in the next.
 class SessionTest : public SeriesTest, public testing::WithParamInterface<std::string> {
  protected:
-  static std::string event(int session, bool is_end) {
-    const int64_t time = kStart + 3600 * session + (is_end ? 3600 : 600);
+  static std::string event(int session, bool is_end, int pace = 3600) {
+    const int64_t time = kStart + pace * session + (is_end ? 3600 : 600);
     if (GetParam() == "nsel") {
       return fmt::format(R"({{"first":{},"proto":6,"src4_addr":"10.0.0.1","dst4_addr":"10.0.0.2",)"
                          R"("src_port":50000,"dst_port":{},"connect_id":"{}","event":"{}"}})"
@@ -398,6 +448,22 @@ class SessionTest : public SeriesTest, public testing::WithParamInterface<std::s
         "protocol-id=\"6\" session-id-32=\"{}\"{}]\n",
         flows::format_timestamp(time), is_end ? "CLOSE" : "CREATE", 100 + session, 100 + session,
         is_end ? " elapsed-time=\"3000\"" : "");
+  }
+
+  // A session begins at each step, and the steps are `pace` seconds apart.
+  size_t send_steps(int first, int end, int pace = 30) {
+    const int open = 3000 / pace;
+    std::string text;
+    for (int i = first; i < end; ++i) {
+      text += event(i, false, pace) + (i >= open ? event(i - open, true, pace) : "");
+    }
+    write("a", text);
+    return send();
+  }
+
+  size_t send_around_short_gap() {
+    send_steps(0, 1000, 5);
+    return send_steps(1200, 2200, 5);
   }
 };
 
@@ -437,6 +503,31 @@ TEST_F(SeriesTest, DISABLED_ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
     append("a", event(60 * hour + 59, 1000 + hour, 0));
     EXPECT_EQ(send(), 58 * (hour + 1));
   }
+}
+
+TEST_P(SessionTest, CountsIfItBeganInAGapBetweenTwoFiles) {
+  EXPECT_EQ(send_steps(0, 200), 200);
+  EXPECT_EQ(send_steps(500, 700), 500);
+  EXPECT_EQ(send_steps(700, 900), 700);
+  EXPECT_EQ(send_steps(200, 500), 900);
+}
+
+TEST_P(SessionTest, CountsIfItBeganInAShortGapOfSyslog) {
+  if (GetParam() != "srx") GTEST_SKIP();
+  EXPECT_EQ(send_around_short_gap(), 2200);
+}
+
+// Known issue: NSEL's ends may tell no start, and a short gap is taken for a late file.
+TEST_P(SessionTest, DISABLED_CountsIfItBeganInAnyShortGap) {
+  EXPECT_EQ(send_around_short_gap(), 2200);
+}
+
+TEST_P(SessionTest, ALogThatBeginsAmidVeryManyMayBeRunAgain) {
+  std::string text;
+  for (int i = 0; i < 34'000; ++i) text += event(i, true, 0);
+  write("a", event(34'000, false, 0) + text);
+  EXPECT_EQ(send(), 34'001);
+  EXPECT_EQ(send(), 34'001);
 }
 
 INSTANTIATE_TEST_SUITE_P(Firewalls, SessionTest, testing::Values("srx", "nsel"));

@@ -17,6 +17,8 @@ using parsers::kSecond;
 
 constexpr uint32_t kFormat = 1;
 constexpr size_t kPageSize = 58;  // Of up to 13 bytes each.
+// An old entry may be of a device whose logs come later, so none expires in fewer pages than this.
+constexpr size_t kRoomyPages = Counted::kMaxInLog / kPageSize;
 constexpr size_t kMaxFlights = 128;
 
 // A stored format.
@@ -82,11 +84,12 @@ void Shelf::forget() {
   lists_.clear();
 }
 
-void Shelf::store(Counted::Kind kind, std::span<const Counted> list, std::string_view header) {
+void Shelf::store(Counted::Kind kind, std::span<const Counted> list, int64_t log_start,
+                  std::string_view header) {
   std::map<int64_t, std::vector<Counted>> days;
   for (const Counted& it : list) days[it.until / Counted::kDay].push_back(it);
   for (const auto& [day, own] : days) {
-    const int64_t earliest = std::ranges::min(own, {}, &Counted::until).until;
+    const int64_t earliest = std::min(log_start, std::ranges::min(own, {}, &Counted::until).until);
     const int64_t expired = kind == Counted::Kind::kLasting ? earliest - parsers::kMaxReportGap : 0;
     // Each conflict means that another run has stored a page.
     while (!merge(prefix_of(kind, day, header), day, own, expired)) {
@@ -116,6 +119,7 @@ bool Shelf::merge(const std::string& prefix, int64_t day, std::span<const Counte
                  std::max(old.until, own.until)};
       }
     }
+    if (found.slots.size() < kRoomyPages) continue;
     std::erase_if(pages.back(), [&](const Counted& it) { return it.until < expired; });
   }
 

@@ -21,7 +21,8 @@ class Shelf {
   parsers::CountedList look_up(Counted::Kind kind, int64_t day, std::string_view header);
 
   // Their flows must be stored.
-  void store(Counted::Kind kind, std::span<const Counted> list, std::string_view header);
+  void store(Counted::Kind kind, std::span<const Counted> list, int64_t log_start,
+             std::string_view header);
 
   // The next look_up() sees the pages as they are then.
   void forget();

@@ -74,6 +74,7 @@ bool Source::is_complete() const {
 // A complete file that is still open waits only for its writer to close it.
 bool Source::is_due() const {
   if (!is_ready() || is_closed()) return false;
+  if (feed_->is_overdue()) return true;
   return !is_caught_up() || closed_at_ ||
          (is_complete() && !(was_complete_ && file().has_writer()));
 }

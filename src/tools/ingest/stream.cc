@@ -50,7 +50,7 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
   if (file != nullptr && run.plan.follow) scanner_.reader().connections().share_starts();
 }
 
-void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
+void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
   joins_.forget_answers();
   if (file_ != nullptr) resume_memory();
   const bool is_small = file_ != nullptr && file_->file.text_bytes <= kSmallBytes;
@@ -85,6 +85,10 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) {
   flush();
   if (file_ != nullptr) tell_stored_starts();
   shelve();
+} catch (const Error& error) {
+  if (error.code() == Code::kInvalid) throw;
+  for (const Part& part : parts_) run_.atlas.retract(part.producer);
+  throw;
 }
 
 bool Stream::must_await_rows(int& pauses) const {
@@ -98,7 +102,7 @@ void Stream::take_stock() {
   extent_ = Extent::of(scanner_.reader());
   const bool is_last = file_ == nullptr || (!run_.plan.follow && !run_.series.has_next(*file_));
   if (scanner_.has_ended() && is_last && scanner_.reader().past()) {
-    lasting_ = scanner_.reader().past()->other_lasting();
+    lasting_ = scanner_.reader().past()->all_lasting();
   }
 }
 
@@ -106,8 +110,8 @@ void Stream::shelve() {
   using Kind = parsers::Counted::Kind;
   parsers::Reader& reader = scanner_.reader();
   if (has_refused_ || is_refused() || run_.plan.options.all_records) return;
-  run_.shelf.store(Kind::kEnded, reader.connections().take_ended(), reader.header());
-  run_.shelf.store(Kind::kLasting, std::exchange(lasting_, {}), reader.header());
+  run_.shelf.store(Kind::kEnded, reader.connections().take_ended(), extent_.first, reader.header());
+  run_.shelf.store(Kind::kLasting, std::exchange(lasting_, {}), extent_.first, reader.header());
 }
 
 void Stream::tell_extent() {
@@ -264,6 +268,7 @@ void Stream::follow_landmark(Records records, uint64_t position) {
       log_->cursor().place.records > 0) {
     find_sequel(records, *log_, run_);
   }
+  if (log_->state() == Log::State::kChecking) log_->spot_replay(records);
   if (log_->state() != Log::State::kSending) return;
   if (!breaks_.empty() && breaks_.back().landmark.begins(records)) {
     const Atlas::Entry entry = std::move(breaks_.back());

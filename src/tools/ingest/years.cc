@@ -27,6 +27,13 @@ bool was_written_in(const LogFile& file, Month month) {
   return month_of(time - absl::Hours(24)) <= month && month <= month_of(time + absl::Hours(24));
 }
 
+// By its month alone, any copy that is made a year later would seem so.
+bool was_written_a_year_later(const LogFile& file) {
+  const absl::Duration delay =
+      absl::FromChrono(file.file.stamp.written) - absl::FromUnixSeconds(file.dates.last_seconds);
+  return delay >= absl::Hours(364 * 24) && delay <= absl::Hours(368 * 24);
+}
+
 // The time at which the file began when it was sent. It is 0 if its cursor does not say, or was
 // made with other flags.
 std::optional<uint64_t> start_as_sent(const LogFile& file, const Plan& plan, Catalog& catalog) {
@@ -43,7 +50,7 @@ std::optional<uint64_t> start_as_sent(const LogFile& file, const Plan& plan, Cat
 const LogFile* file_before(const LogFile& file, Files earlier) {
   const auto is_rotated = [&](const LogFile* it) { return is_rotated_before(it->file, file.file); };
   const auto was_written_before = [&](const LogFile* it) {
-    return was_written_in(*it, last_month(*it)) && was_written_in(file, last_month(file) + 12);
+    return was_written_in(*it, last_month(*it)) && was_written_a_year_later(file);
   };
   const auto latest_first = std::views::reverse(earlier);
   auto found = std::ranges::find_if(latest_first, is_rotated);

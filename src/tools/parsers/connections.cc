@@ -112,7 +112,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   if (doubt == Doubt::kNone && queue_.empty()) {
     ++tally_.entries;
     out.push_back(flow);
-    if (ended) append(ended_, *ended);
+    if (ended) append(ended_, *ended, past_->stretch());
     return;
   }
   if (doubt) {
@@ -128,6 +128,15 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
 }
 
 void Connections::finish(std::vector<Flow>& out) { release(/*hurry=*/true, out); }
+
+bool Connections::ends_in_quiet(const Waiting& waiting) const {
+  return waiting.doubt == Doubt::kVolley && !past_->volleys().is_rising(waiting.volley);
+}
+
+void Connections::note_quiet(std::vector<Flow>& out) {
+  quiet_at_ = entries_;
+  release(/*hurry=*/false, out);
+}
 
 void Connections::drop_bare(std::vector<Flow>& out) {
   const size_t dropped =
@@ -157,8 +166,8 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
          std::ranges::equal_range(list, Counted::key_of(hash), {}, &Counted::key)) {
       if (it.covers(start)) return &it;
     }
-    for (auto it = list.begin(); it != list.end() && it->key == Counted::kAny; ++it) {
-      may_lack_it |= it->covers(start);
+    for (auto it = list.begin(); it != list.end() && it->key < Counted::kLeastKey; ++it) {
+      may_lack_it |= it->covers(start) && (it->key == 0 || it->key != past_->stretch());
     }
   }
   may_have_recounted_ |= may_lack_it;
@@ -413,7 +422,7 @@ uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const 
   const Connection* const known = past_->find(ends.key);
   if (known != nullptr && known->client_is_first != ends.src_is_first) return 0;
   if (record.names_observer && past_->has_aside(ends.key, ends.src_is_first, record)) return 0;
-  const uint64_t volley = past_->volleys().add(record, flow.cell);
+  const uint64_t volley = past_->volleys().add(record, flow.cell, past_->rows());
   if (volley != 0 && record.names_observer) {
     past_->set_aside({ends.key, record.start, record.observer, ends.src_is_first});
   }
@@ -427,7 +436,8 @@ bool Connections::has_opposite(const Waiting& waiting) const {
 }
 
 bool Connections::is_probe(const Waiting& waiting) {
-  return waiting.volley != 0 && past_->volleys().settle(waiting.volley, has_opposite(waiting));
+  return waiting.volley != 0 &&
+         past_->volleys().settle(waiting.volley, waiting.row, has_opposite(waiting));
 }
 
 bool Connections::is_settled(const Waiting& waiting) const {
@@ -449,7 +459,7 @@ bool Connections::is_settled(const Waiting& waiting) const {
       return entries_ >= waiting.position + kRowsOfDoubt;
     case Doubt::kVolley:
       return entries_ >= waiting.position + kRowsOfUnknown || past_->now() > waiting.until ||
-             has_opposite(waiting);
+             has_opposite(waiting) || (waiting.position <= quiet_at_ && ends_in_quiet(waiting));
     case Doubt::kExporter:
       return entries_ >= waiting.position + kRowsOfUnknown ||
              last_seconds_ > waiting.flow.seconds + kSecondsOfUnknown;
@@ -480,7 +490,7 @@ void Connections::release(bool hurry, std::vector<Flow>& out) {
     }
     ++tally_.entries;
     out.push_back(waiting.flow);
-    if (waiting.ended) append(ended_, *waiting.ended);
+    if (waiting.ended) append(ended_, *waiting.ended, past_->stretch());
   }
 }
 

@@ -50,6 +50,11 @@ class Connections {
   // Appends the flows that still wait.
   void finish(std::vector<Flow>& out);
 
+  // Whether the first flow waits only for the rows of the next few seconds. If the log is quiet
+  // for as long, note_quiet() ends that wait.
+  bool awaits_quiet() const { return !queue_.empty() && ends_in_quiet(queue_.front()); }
+  void note_quiet(std::vector<Flow>& out);
+
   // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
   // another log. This counts those as other records.
   void drop_bare(std::vector<Flow>& out);
@@ -133,6 +138,7 @@ class Connections {
   uint64_t volley_of(const Sighting& record, const Ends& ends, const Flow& flow);
   bool is_probe(const Waiting& waiting);
   bool has_opposite(const Waiting& waiting) const;
+  bool ends_in_quiet(const Waiting& waiting) const;
   bool is_settled(const Waiting& waiting) const;
   void release(bool hurry, std::vector<Flow>& out);
 
@@ -148,6 +154,7 @@ class Connections {
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;
+  uint64_t quiet_at_ = 0;  // `entries_` at the last note_quiet().
   uint64_t last_seconds_ = 0;
   bool may_have_recounted_ = false;
   bool gave_reply_ = false;

@@ -17,13 +17,14 @@ struct Counted {
     kEnded,    // A firewall's later event was counted, and an earlier log may have the first.
   };
 
-  // One log gives at most so many of a kind. One more with the key kAny stands for the rest.
+  // One log gives at most so many of a kind. One more stands for the rest. Its key is below
+  // kLeastKey, and is the Past::stretch() of the logs that it does not concern, or 0.
   static constexpr size_t kMaxInLog = 1 << 15;
-  static constexpr uint64_t kAny = 0;
+  static constexpr uint64_t kLeastKey = uint64_t{1} << 32;
 
   static constexpr int64_t kDay = 86400 * kSecond;
 
-  static uint64_t key_of(uint64_t hash) { return hash >> 16; }
+  static uint64_t key_of(uint64_t hash) { return hash >> 16 | kLeastKey; }
 
   uint64_t key = 0;
   bool client_is_first = false;
@@ -35,10 +36,10 @@ struct Counted {
 };
 
 // Keeps to kMaxInLog.
-inline void append(std::vector<Counted>& list, const Counted& counted) {
+inline void append(std::vector<Counted>& list, const Counted& counted, uint32_t stretch) {
   if (list.size() <= Counted::kMaxInLog) list.push_back(counted);
   if (list.size() <= Counted::kMaxInLog) return;
-  list.back() = {Counted::kAny, false, std::min(list.back().from, counted.from),
+  list.back() = {stretch, false, std::min(list.back().from, counted.from),
                  std::max(list.back().until, counted.until)};
 }
 

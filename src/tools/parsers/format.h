@@ -82,6 +82,8 @@ struct LogDate {
   uint32_t year = 0;
   int month = 0;
   bool is_new_year = false;  // January 1.
+  uint32_t year_before = 0;  // These two are of the last date in another month.
+  int month_before = 0;
 };
 
 // Reads one log's lines, in order. Borrows its Options.

@@ -55,7 +55,14 @@ void Past::next_row(const Sighting& record) {
   begins_ += record.phase == Phase::kBegin;
 }
 
-bool Past::began_before_feed(const Sighting& end) const { return end.start < feed_.since; }
+// Or in its gap. Where ends tell no start, the log after an outage is read as a feed's first.
+bool Past::began_before_feed(const Sighting& end) const {
+  const std::optional<Gap>& gap = feed_.gap;
+  return end.start < feed_.since ||
+         (gap && (tells_start(end) ? gap->covers(end.start)
+                                   : gap->is_outage && gap->until == first_ &&
+                                         end.start <= first_ + kMaxSilence));
+}
 
 bool Past::has_only_ends() const {
   return !has_begins() && (lone_ends_ + early_ends_ > 0 || rows_ > kRowsWithoutBegins);
@@ -78,23 +85,21 @@ void Past::count_lone_end(const Sighting& end) {
 
 bool Past::may_begin_before_feed(const Sighting& event) const {
   const bool may_be_long = !tells_start(event) && (begins_ > 0 || rows_ <= kRowsWithoutBegins);
-  return event.start <= feed_.since + (may_be_long ? kMaxSilence : kMaxSkew);
+  return event.start <= feed_.since + (may_be_long ? kMaxSilence : kMaxSkew) ||
+         began_before_feed(event);
 }
 
 // A record that is far shorter than the longest has ended by itself.
-std::vector<Counted> Past::other_lasting() const {
+std::vector<Counted> Past::all_lasting() const {
   const bool has_some_begins = begins_ > 0 && !has_begins();
   if (longest_cut_ == 0 && !has_some_begins) return {};
-  Lasting packed;
-  packed.recall(lasting_.pack(now_));
   std::vector<Counted> all;
   for (const auto& [ends, it] : connections_) {
     const int64_t due = it.end() + it.cut_gap * kSecond;
     const int64_t lasted = it.end() - it.start;
     if (it.cut_gap > 0 && is_cut_blindly(it) && due + cut_interval() >= now_ &&
         (2 * lasted >= std::min(longest_cut_, 60 * kSecond) ||
-         it.cut_gap * kSecond == kMaxCutGap) &&
-        !packed.find(ends, it.end())) {
+         it.cut_gap * kSecond == kMaxCutGap)) {
       all.push_back({Counted::key_of(ends), it.client_is_first, it.start + 2 * kSecond, due});
     } else if (has_some_begins && it.phase == Phase::kBegin && it.start + kMaxSilence > now_) {
       all.push_back({Counted::key_of(~ends), false, it.start - kMaxSkew,
@@ -104,7 +109,7 @@ std::vector<Counted> Past::other_lasting() const {
   std::ranges::sort(all, {},
                     [](const Counted& it) { return std::pair(it.from - it.until, it.key); });
   std::vector<Counted> longest;
-  for (const Counted& flow : all) append(longest, flow);
+  for (const Counted& flow : all) append(longest, flow, 0);
   return longest;
 }
 

@@ -41,6 +41,17 @@ struct Connection {
   bool is_closed() const { return phase == Phase::kEnd || (flags & (kFin | kRst)) != 0; }
 };
 
+// A time between two logs of a feed, of which rows may be missing.
+struct Gap {
+  int64_t from = 0;
+  int64_t until = 0;
+  bool is_outage = false;  // The feed was too busy to have been silent for so long.
+
+  bool covers(int64_t time) const {
+    return time > from + (is_outage ? 0 : kMaxSkew) && time <= until + kMaxSkew;
+  }
+};
+
 // What is known of a feed up to some log, without its rows. Cursors store it.
 struct Prelude {
   int64_t since = 0;               // The end of the feed's first record.
@@ -48,6 +59,9 @@ struct Prelude {
   std::optional<bool> has_begins;  // As Past::has_begins(), if that is known.
   uint32_t last_log = 0;           // As Span::name() gives it.
   std::vector<uint64_t> lasting;   // As Lasting packs them.
+  std::optional<Gap> gap;          // The last one. `since` lies after any other.
+
+  int64_t unbroken_since() const { return gap ? gap->until : since; }
 };
 
 // When some observer saw a connection begin.
@@ -78,6 +92,9 @@ class Past {
   // Says that the rows before its first one were counted.
   void follow(const Prelude& prelude);
   Prelude prelude() const;
+
+  // A name for the logs that follow each other with no gap, up to the one in hand.
+  uint32_t stretch() const { return static_cast<uint32_t>(feed_.unbroken_since() / kSecond); }
 
   // Notes the name of the log whose rows come next, and returns that of the one before, or 0.
   uint32_t begin_log(uint32_t name) { return std::exchange(feed_.last_log, name); }
@@ -140,8 +157,9 @@ class Past {
   // To be called for each record that has become a connection's last.
   void note(uint64_t ends, Connection& connection, const Sighting& record);
 
-  // The connections that are due for another record, which prelude() would not show to be that.
-  std::vector<Counted> other_lasting() const;
+  // The connections that are due for another record, which would not show that it is one. Those in
+  // prelude() are among them, since the next log's cursor may have no room for those.
+  std::vector<Counted> all_lasting() const;
 
   // An unknown exporter logs replies if most flows from a service's port have an opposite. A few
   // pairs show nothing, since a log of whole connections has some too.

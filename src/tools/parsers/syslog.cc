@@ -101,10 +101,13 @@ void SyslogClock::go_on_from(LogDate date) {
   year_ = date.year;
   month_ = date.month;
   is_new_year_ = date.is_new_year;
+  year_before_ = date.year_before;
+  month_before_ = date.month_before;
 }
 
 std::optional<LogDate> SyslogClock::date() const {
-  return has_turned_ ? std::optional<LogDate>({year_, month_, is_new_year_}) : std::nullopt;
+  if (!has_turned_) return {};
+  return LogDate{year_, month_, is_new_year_, year_before_, month_before_};
 }
 
 std::optional<SyslogClock::Spelling> SyslogClock::spell(std::string_view time) {

@@ -11,6 +11,7 @@ namespace {
 // Each record that fits a scan scores 1. Equal answers to random ports reach kScan about once in a
 // million.
 constexpr int kScan = 20;
+constexpr int kSuspect = 5;
 constexpr int kPenalty = 8;
 constexpr int kMaxScore = 4 * kScan;
 
@@ -29,14 +30,14 @@ bool Volleys::may_take(const Sighting& record, std::span<const Key> cell) {
          !is_time_packet(record, cell[flows::kSrc]);
 }
 
-uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell) {
+uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell, uint64_t row) {
   const uint64_t port = cell[flows::kPort].low;
   if (volleys_.size() == kMaxSources) volleys_.clear();
   const uint64_t source = hash(cell[flows::kSrc], record.src_port) | 1;
   Volley& volley = volleys_[source];
   const uint64_t size = record.bytes / record.packets;
   if (std::abs(record.start - std::exchange(volley.time, record.start)) > kMaxCutGap) {
-    volley = {record.start, port, size};
+    volley = {record.start, port, size, volley.score >= kScan ? row : volley.scan_row};
   }
   const bool is_alike = std::exchange(volley.size, size) == size;
   const bool keeps_port = std::exchange(volley.port, port) == port;
@@ -51,12 +52,19 @@ uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell) {
   return fits || volley.score >= kScan ? source : 0;
 }
 
-bool Volleys::settle(uint64_t source, bool has_opposite) {
+bool Volleys::settle(uint64_t source, uint64_t row, bool has_opposite) {
   const auto volley = volleys_.find(source);
   if (volley == volleys_.end()) return false;
+  if (row < volley->second.scan_row) return !has_opposite;
   int& score = volley->second.score;
   if (has_opposite) score = std::max(score - 1, 0);
   return !has_opposite && score >= kScan;
+}
+
+bool Volleys::is_rising(uint64_t source) const {
+  const auto volley = volleys_.find(source);
+  return volley != volleys_.end() && volley->second.score >= kSuspect &&
+         volley->second.score < kScan;
 }
 
 }  // namespace tidecp::parsers

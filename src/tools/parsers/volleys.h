@@ -20,17 +20,21 @@ class Volleys {
   static bool may_take(const Sighting& record, std::span<const Key> cell);
 
   // Takes such a record that has had no opposite. Returns the key of its source if it may be a
-  // probe, and otherwise 0.
-  uint64_t add(const Sighting& record, std::span<const Key> cell);
+  // probe, and otherwise 0. The numbers of the rows must rise.
+  uint64_t add(const Sighting& record, std::span<const Key> cell, uint64_t row);
 
   // Whether such a record was a probe, as the rows so far show.
-  bool settle(uint64_t source, bool has_opposite);
+  bool settle(uint64_t source, uint64_t row, bool has_opposite);
+
+  // Whether its last records seem the start of a scan, and are too few to tell.
+  bool is_rising(uint64_t source) const;
 
  private:
   struct Volley {
     int64_t time = 0;  // This and the next two are of the source's last record.
     uint64_t port = 0;
     uint64_t size = 0;
+    uint64_t scan_row = 0;     // The source's last scan that is over lay above this row.
     std::bitset<256> targets;  // By their hashes, since the score was last at a bound.
     int score = 0;
     bool has_hit_service = false;  // It has gone to a port that no client calls from.

@@ -1,0 +1,13 @@
+# sound_rotation_fails_follower
+
+**Found by:** a model testing recent fixes to `ingest`.
+
+**How it showed:** A follower said that rows may be missing, and exited with 1, after a program had copied its log, truncated it and written a header. So it did after `cp`, `: >` and `touch -m`. No row was lost.
+
+**Cause:** Two changes after the copy are [taken for a write and the truncation](unseen_writes_are_lost.md).
+
+**Fix:** If the file has text, and has not changed since its rotator closed it, the truncation was not the last change.
+
+**Still open:** The `touch`, or a header and then a row, before the follower has looked. Their events equal those of a real loss, and a false alarm is the lesser harm.
+
+**Test:** `test_a_rotator_may_write_the_new_header` in `tests/test_ingest_watching.py`, and the expected failure below it.
