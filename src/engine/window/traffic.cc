@@ -24,7 +24,8 @@ constexpr double kMostIdleBins = 1;  // More are a gap.
 constexpr double kLeastShareToResume = 0.5;
 constexpr double kWeightAfterGap = 8;
 
-// A lighter feed after a gap needs more than so many bins for each that would leave.
+// A lighter feed after a gap needs more than so many bins for each that would leave, or for each
+// that was idle.
 constexpr double kLightBinsPerBin = 2;
 
 constexpr uint64_t kMostSkewSeconds = 60;
@@ -164,10 +165,11 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
     if (std::max(cells, newer.cells * (is_light ? kWeightIfLight : kWeightIfReal)) < older.cells)
       continue;
 
-    const bool has_gap = (newer.bins + kMostIdleBins) * traffic.bin_seconds < next - end;
+    const double idle_bins = static_cast<double>(next - end) / traffic.bin_seconds - newer.bins;
+    const bool has_gap = idle_bins > kMostIdleBins;
     const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * older.mean());
     if (!has_gap || std::max(cells, kWeightAfterGap * resumed.cells) >= older.cells ||
-        newer.bins > kLightBinsPerBin * older.bins) {
+        newer.bins > kLightBinsPerBin * std::min(older.bins, idle_bins)) {
       end = next;
     } else if (resumed.bins > 1) {
       // Meanwhile each whole bin of a resumed feed replaces one, so that it needs no more room.

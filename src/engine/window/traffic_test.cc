@@ -90,6 +90,12 @@ TEST(Retention, AWholeHourWithAWrongDateDeletesNothing) {
   EXPECT_EQ(last_stored({{54, 400}}), 50);
 }
 
+TEST(Retention, ALighterFeedSoonGoesOnAfterAShortOutage) {
+  EXPECT_EQ(last_stored(with_run({}, 53, 57, 450)), 50);
+  EXPECT_EQ(last_stored(with_run({}, 53, 58, 450)), 57);
+  EXPECT_EQ(last_stored(with_run({}, 900, 905, 450)), 50);
+}
+
 TEST(Retention, TheSameStraysDoNotPayForOneBinAfterAnother) {
   EXPECT_EQ(last_stored(with_run({}, 51, 5000, 1)), 50);
   EXPECT_EQ(window(with_run(with_run({}, 48, 51, 10'000), 51, 71, 10)), 48);

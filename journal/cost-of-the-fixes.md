@@ -1,0 +1,13 @@
+# What the fixes since 0.6.0 cost
+
+Each comparison ran 64f563a4 and the candidate in turn, three times each, on an otherwise idle machine with 32 cores. The command was `tidecp bench --nodes N --seed S --preload 10M --rate 1M --seconds T`. Nothing was tuned on these seeds.
+
+| Candidate | N, S, T | Thousands of flows a core-second, before | After | p99 in seconds, before | After |
+|---|---|---|---|---|---|
+| 875b0980 | 1, 738291, 28 | 151 to 175 | 149 to 159 | 2.2 to 4.4 | 3.5 to 4.4 |
+| f4edde9f | 1, 551907, 25 | 155, 140, 151 | 146, 100, 153 | 4.4, 5.2, 5.6 | 8.5, 15.8, 5.2 |
+| f4edde9f | 9, 551907, 25 | 73, 72, 83 | 62, 40, 55 | 1.7, 2.3, 1.4 | 4.1, 19.3, 7.8 |
+
+On one node f4edde9f also raised the median of p50 from 0.7 s to 4.6 s. Its second run on nine nodes had refusals, and reached 601,000 flows a second. All twelve audits of those runs passed.
+
+The cause was not traced. Background work rose from 64 to 71% of the processor time to 73 to 80% in five of six runs. That points to [inventories](inventory.md), which a replay showed to make looks 3.7 times as dear.
