@@ -23,6 +23,11 @@ So was trusting rows that are dated now, since that is what a wrong date among o
 0.6.0 moved a full cluster's window by the clock. That was right but for the deletion. Now the bins are filed, even where no history was asked for, and stay until traffic expires them.
 The waiting batch then goes in as late rows. It happens only while batches are refused, and the window never starts after the traffic's end, which is what the earlier try at this lacked.
 
+## Tests that changed
+
+Three tests of 0.6.0 ended their findings by a few rows after a gap, which is the very input that must now delete nothing: 23 cells expired 300, and 200 expired 2,300.
+They now send a whole bin, and demand the same. They are `test_findings_keep_their_ids_through_a_lost_disk…`, `test_updates_keep_the_readers_place…` and `test_a_hosts_page_shows…`.
+
 ## What is left
 
 - Enough rows with a wrong past date are the same input as newer logs, which may be loaded in any order. One collector of several passes for the feed if it has a third of the traffic, or has been wrong for twice the history's length. On a live feed the nodes' clocks stop it.

@@ -76,7 +76,7 @@ def test_a_worm_at_the_limit_of_findings_is_one_campaign(feed: Feed) -> None:
         for i in range(9900)
         for row in sweep(f"10.9.{i >> 8}.{i & 255}", "10.3.0", draw.sample(range(140), 100), 22)
     )
-    model = feed.client.decompose(findings=True, min_version=feed.surveyed()["version"])
+    model = feed.client.decompose(findings=True, rank=1, min_version=feed.surveyed()["version"])
     assert [len(it["findings"]) for it in model["components"]] == [9900]
 
 

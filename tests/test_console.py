@@ -152,6 +152,11 @@ def test_updates_keep_the_readers_place_and_links_last(browser: Browser, tmp_pat
         assert browser.run("return document.querySelector('[name=host]').value") == "198.51.100.0/24"
 
         tidecp("ingest", "--url", url, scans(range(100, 105), 200, hour=10))
+        hosts = [f"{i >> 8}.{i & 255}" for i in range(15_000)]  # After a gap, only a whole feed moves the window.
+        (feed := tmp_path / "feed.csv").write_text(
+            "src,dst,port,ts\n" + "".join(f"10.7.{it},10.8.{it},443,{START + 36_000}\n" for it in hosts)
+        )
+        tidecp("ingest", "--url", url, feed)
         browser.open(address)
         browser.wait_for("dd", "Ended in version")
         browser.wait_for(".hosts", "198.51.100.19")
@@ -347,7 +352,7 @@ def test_a_hosts_page_shows_what_it_received_and_its_ended_findings(
     browser.wait_for("h2", "Findings that name it")
     calls = [("10.0.0.1", 443, 10, 7), ("10.0.0.1", 443, 11, 5), ("10.0.0.2", 22, 11, 3)]
     put(cluster, "p/1", 200 * "".join(f"{src},2001:db8::2,{p},{START + 3600 * h},{n}\n" for src, p, h, n in calls))
-    put(cluster, "p/2", "".join(f"10.7.0.{i},10.8.0.1,80,{START + 11 * 3600},1\n" for i in range(20)))
+    put(cluster, "p/2", "".join(f"10.7.0.{i},10.8.0.1,80,{START + 11 * 3600},1\n" for i in range(200)))
     browser.wait_for("h2", "Findings that have ended")
 
     def sources_of(wanted: str) -> list[str]:

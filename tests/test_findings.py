@@ -66,7 +66,11 @@ def test_findings_keep_their_ids_through_a_lost_disk_and_outlast_their_cells(
     eventually("the new counts", lambda: counts() == expected)
     assert [get(f"/v1/versions/{version}/findings", node) for node in cluster.urls] == [pinned] * 3
 
-    send(url, tmp_path / "later.csv", [f"10.2.0.{i},10.3.0.{i},443,{START + 3600 * 20},1" for i in range(200)])
+    send(
+        url,
+        tmp_path / "later.csv",
+        [f"10.2.{n}.{i},10.3.{n}.{i},443,{START + 3600 * 20},1" for n in range(3) for i in range(200)],
+    )
     eventually("their end", lambda: counts() == {})
     kill(cluster.nodes)
     start(cluster.nodes)

@@ -199,3 +199,14 @@ def test_false_does_not_cover_other_ports(has_ended: bool, start_cluster: StartC
     feed.send(("198.51.100.1", "10.0.0.1" if has_ended else "10.0.0.2", port, 13, 1) for port in range(500, 800))
     (found,) = feed.surveyed()["findings"]
     assert (found["id"], found["status"]) == (audit, "new")
+
+
+def test_false_does_not_cover_a_sweep_that_is_added_to_a_held_scan(start_cluster: StartCluster) -> None:
+    feed = Feed(start_cluster(1, rank=2))
+
+    def sweep(network: str, hour: int, flows: int) -> Json:
+        feed.send(("10.9.0.1", f"{network}.{i}", 9102, hour, flows) for i in range(1, 101))
+        return dict(feed.surveyed()["findings"][0])
+
+    feed.client.triage(sweep("10.2.0", 0, 1)["id"], status="false")
+    assert [sweep("10.2.0", 0, 30)["status"], sweep("10.50.0", 8, 1)["status"]] == ["false", "new"]

@@ -113,7 +113,8 @@ void TriageBook::reopen(const findings::Book& book, const findings::Update& upda
     const findings::Revision* last = book.history().find(finding.id);
     const Case& old = cases->of(case_key(finding));
     if (last == nullptr || old.status != findings::Status::kFalse) continue;
-    const auto differs = last->is_current() ? turns_elsewhere : is_another_attack;
+    const bool is_running = last->is_current() && !last->finding.unpack().standing.matched_bin;
+    const auto differs = is_running ? turns_elsewhere : is_another_attack;
     if (differs(last->finding.unpack(), finding.unpack())) {
       doubted.push_back(&finding);
     } else if (old.changed == kTimeOfCopy && !growth.empty()) {
