@@ -137,6 +137,13 @@ TEST_F(PieceTest, TwoLogsGoOnBelowABurstThatBothHave) {
   EXPECT_EQ(held(), ports({{0, 300}, {kFeedRows, kFeedRows + 300}}));
 }
 
+// Known issue: so near its top, the burst makes the log seem an edited piece of the other.
+TEST_F(PieceTest, DISABLED_ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop) {
+  send(rows(0, 1100));
+  send(rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + 1030));
+  EXPECT_GE(held().size(), 1705);
+}
+
 TEST_F(PieceTest, ALogGoesOnBelowWhatItsTailHasSent) {
   send(rows(0, 1000));
   send(rows(990, 4000));
