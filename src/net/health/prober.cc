@@ -181,7 +181,11 @@ std::vector<NodeId> Prober::stalled() const {
 // Connections to a deaf machine soon time out, and the evidence goes with them.
 std::vector<NodeId> Prober::find_deaf() {
   std::vector<NodeId> peers;
-  if (rpc_.topology().is_sparse(company_.members.size())) return peers;
+  if (rpc_.topology().is_sparse(company_.members.size())) {
+    cut_off_from_.clear();  // The cluster may have grown while this node was cut off.
+    rpc_.set_cut_off(false);
+    return peers;
+  }
   const Time since = rpc_.env().now() - kDeafness;
   std::ranges::copy_if(company_.members, std::back_inserter(peers), [&](NodeId peer) {
     return peer != rpc_.self() && rpc_.last_heard(peer) < since &&
