@@ -18,6 +18,7 @@ struct Scene {
   bool calls;           // Whether it has called the first victim on that port in each earlier hour.
   uint64_t cells;       // The energy of each such pattern.
   uint64_t decoys = 0;  // Sweeps that cross nothing, and are stronger.
+  uint64_t hours = 1;   // Of each scan. Longer ones of each kind start an hour apart.
 
   uint64_t patterns() const { return 2 * victims + sweeps + calls; }
   uint64_t columns() const { return victims + 1; }
@@ -48,8 +49,9 @@ tensor::Entries attacks(const Scene& scene) {
   uint64_t unused = 1'000'000;
   const auto scan = [&](std::array<uint64_t, 3> labels, int mode, uint64_t cells) {
     for (uint64_t i = 0; i < cells; ++i) {
-      labels[mode] = ++unused;
-      flows.append({key(labels[0]), key(labels[1]), key(labels[2]), key(kHours - 1)}, 1);
+      if (i % scene.hours == 0) labels[mode] = ++unused;
+      const uint64_t hour = kHours - 1 - i % scene.hours - (scene.hours > 1 ? mode : 0);
+      flows.append({key(labels[0]), key(labels[1]), key(labels[2]), key(hour)}, 1);
     }
   };
   for (uint64_t i = 0; i < scene.attackers(); ++i) {
@@ -97,6 +99,14 @@ TEST_P(CrossingPatternsTest, TheFirstVersionThatCoversThemKeepsThePromise) {
   const Scene& scene = GetParam();
   const double planted = kLargeCells + scene.attackers() * scene.patterns() * scene.cells +
                          (kRank - 1) % scene.columns() * kSmallCells;
+  EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio);
+}
+
+// Two components hold four fifths of three such scans.
+TEST(CrossingPatterns, NeedNotStartTogether) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  const Scene scene{"", 1, true, false, 384, 0, 6};
+  const double planted = kLargeCells + scene.attackers() * 2.4 * scene.cells + kSmallCells;
   EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio);
 }
 

@@ -15,7 +15,19 @@ namespace tidecp::cp {
 namespace {
 
 // The moves that have a budget.
-enum Move : uint8_t { kUnfolding, kCrossing, kEscape, kShake, kRestart, kRebuilding, kMoves };
+enum Move : uint8_t {
+  kUnfolding,
+  kCrossing,
+  kEscape,
+  kShake,
+  kRestart,
+  kRebuilding,
+  kInventory,
+  kMoves
+};
+
+// The draws of luck before this one start the budgets. That of inventories needs none.
+constexpr size_t kFirstDraw = kInventory;
 
 // How long one move is repeated.
 struct Series {
@@ -45,7 +57,7 @@ class Chooser {
     const bool roomy = search_.has_room();
     if (roomy) {
       unfold();
-      gain += hold_folding_contests();
+      gain += hold_folding_contests(gain);
       gain += cross(gain);
       gain += split();
     }
@@ -89,7 +101,7 @@ class Chooser {
   // Whether enough is new to matter, even if it is in patterns so light that few seeds fall on
   // them.
   bool has_changed() const {
-    return fit() > 0 && unsearched() / search_.allowance() + luck(kMoves) >= 1;
+    return fit() > 0 && unsearched() / search_.allowance() + luck(kFirstDraw) >= 1;
   }
   bool may_hide_patterns() const {
     return has_changed() &&
@@ -130,7 +142,7 @@ class Chooser {
   // What the free work buys of a move. Work that is too little for a try buys one now and then.
   int free_tries(const MovePolicy& terms) const {
     if (terms.sweeps == 0 || sweeps_ < policy_.small_sweeps) return 0;
-    return std::min<double>(sweeps_ / terms.sweeps + luck(kMoves + 1), terms.most_plays);
+    return std::min<double>(sweeps_ / terms.sweeps + luck(kFirstDraw + 1), terms.most_plays);
   }
 
   // Plays a move as often as its budget, the free work or `granted` allows, whichever is most.
@@ -193,15 +205,28 @@ class Chooser {
     });
   }
 
+  // A barren inventory leaves a debt of one try. It is paid off once the best patterns that probes
+  // have found since add up to one that it would list, or at once by changes that no probe has
+  // seen.
+  bool earn_inventory(double gained) {
+    double& tries = budgets_[kInventory].tries;
+    const bool is_steady = effort_.is_probed && gained < policy_.promising * search_.allowance();
+    if (tries < 0) tries += is_steady ? effort_.sudden / least_useful(search_.standing()) : 1;
+    return !(tries < 0);
+  }
+
   // Finds are a sample, so there may be as many like the best as could share all components.
-  double hold_folding_contests() {
+  double hold_folding_contests(double gained) {
     const PerMode& grams = search_.incumbent().grams;
     const std::vector finds((grams.size() - 1) * grams[0].cols(), best_left_out());
     const bool due =
-        has_changed() && fit() < kPromisedRatio &&
+        earn_inventory(gained) && has_changed() && fit() < kPromisedRatio &&
         most_gain_by_sharing(search_.standing(), finds) > policy_.promising * search_.allowance();
-    return repeat({due, policy_.most_folding_contests},
-                  [&](int, bool) { return search_.folding_contest(); });
+    return repeat({due, policy_.most_folding_contests}, [&](int, bool) {
+      const double gain = search_.folding_contest();
+      budgets_[kInventory].tries = search_.is_barren() ? -1 : 0;
+      return gain;
+    });
   }
 
   // It gains no fit, so a try that has made the model more readable is paid back.
@@ -252,7 +277,7 @@ class Chooser {
     terms.most_plays = std::max<int>(bought, 1 + unsearched() / als_.energy() * terms.most_saved);
     const int length = agree<int>(std::min(sweeps_ / std::max(bought, 1) / 2, policy_.long_run));
     const bool may_start_anew = agree(effort_.small && sweeps_ >= policy_.sweeps_from_nothing);
-    const bool crosses = agree(bought > 0 || luck(kMoves + 2) < policy_.crossed_escapes);
+    const bool crosses = agree(bought > 0 || luck(kFirstDraw + 2) < policy_.crossed_escapes);
     return spend(kEscape, terms, 0, [&](int number, bool) {
       return search_.escape(
           {.from_nothing = may_start_anew && (number == 0 || (restarts && number % 3 == 0)),

@@ -11,6 +11,7 @@ struct Effort {
   double unsearched = 0;  // The energy that has changed since the last full refresh, if known.
   double pace = 0;        // What full refreshes have lately gained for each unit of that.
   double sudden = 0;      // The energy of the best pattern that a probe has found in those changes.
+  bool is_probed = false;  // Whether probes have scouted all of them.
   // The *free work*, which may be spent without regard to gain, in sweeps. It is a fixed amount, so
   // for a large tensor it is a small fraction of one sweep.
   double sweeps = 0;

@@ -69,5 +69,32 @@ TEST(Effort, RefitsThatGainNothingBackOff) {
             1.5 * sweeps_of_a_steady_stream({.least_decisive_cells = HUGE_VAL}));
 }
 
+// Whether a search after this change takes an inventory of 400 services, as the one before it has.
+bool takes_another_inventory(Effort change) {
+  tensor::Entries flows(4);
+  for (uint64_t i = 0; i < 400 * 120; ++i)
+    flows.append({key(i / 12), key(i / 120 * 3 + i % 3), key(443), key(i % 4)}, 1);
+  tensor::CellStore store(4, tensor::Values::kBinary);
+  store.apply(flows);
+  bool has_taken = false;
+  study::run_team(1, [&](Team& team) {
+    const partition::Placement placement;
+    Als als({team, placement, {.rank = 8}}, store.cells());
+    std::vector<MoveBudget> budgets;
+    Search first(als, als.zeros(8), 0);
+    improve(als, first, {.growth = 1}, budgets);
+    Search second(als, std::move(first.incumbent()), 1);
+    improve(als, second, change, budgets);
+    has_taken = second.is_barren();
+  });
+  return has_taken;
+}
+
+TEST(Effort, ABarrenInventoryStandsWhileProbesFindNothingNew) {
+  EXPECT_FALSE(takes_another_inventory({.growth = 0.01, .sudden = 2, .is_probed = true}));
+  EXPECT_TRUE(takes_another_inventory({.growth = 0.01, .sudden = 60, .is_probed = true}));
+  EXPECT_TRUE(takes_another_inventory({.growth = 0.01, .sudden = 2}));
+}
+
 }  // namespace
 }  // namespace tidecp::cp

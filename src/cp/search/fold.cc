@@ -232,8 +232,8 @@ double forgone(const PerMode& grams, double rival, double allowance) {
   Terms components(grams[0].cols());
   std::iota(components.begin(), components.end(), 0);
   const std::vector<double> worth(components.size());
-  return crossing_groups(cosines_of(grams), worth, components, components.size(), 2).empty() ? 0
-                                                                                             : lead;
+  const auto groups = crossing_groups(cosines_of(grams), worth, components, components.size(), 2);
+  return std::ranges::all_of(groups, &Group::is_loose) ? 0 : lead;
 }
 
 std::vector<double> prices(const PerMode& grams) {

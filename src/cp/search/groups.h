@@ -17,8 +17,9 @@ namespace tidecp::cp {
 using Terms = std::vector<Eigen::Index>;
 
 struct Group {
-  Terms terms;     // Ascending.
-  size_t columns;  // The fewest components that could hold them.
+  Terms terms;            // Ascending.
+  size_t columns;         // The fewest components that could hold them.
+  bool is_loose = false;  // Whether times that only overlap count as one direction.
 
   auto operator<=>(const Group&) const = default;
 };
@@ -27,7 +28,8 @@ PerMode cosines_of(const PerMode& grams);
 
 double worth_of(std::span<const Eigen::Index> terms, std::span<const double> worth);
 
-// Groups that cross `among` those terms, the most worth for a column first. They may overlap. The
+// Groups that cross `among` those terms, the most worth for a column first, but loose ones last.
+// They may overlap. The
 // terms before `rank` are components. Those of two columns come whatever `most_columns` is.
 std::vector<Group> crossing_groups(const PerMode& cosines, std::span<const double> worth,
                                    std::span<const Eigen::Index> among, Eigen::Index rank,

@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kSeedsOfAKind = 16;  // In one party.
 constexpr int kMostParties = 32;
+constexpr size_t kManyPatterns = 200;
 constexpr size_t kMostChosen = 64;
 constexpr double kSampleCells = 50'000;  // On each member.
 constexpr double kFewCells = 16;         // A pattern with no more in the sample may go unseen.
@@ -27,12 +28,6 @@ constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 // A column's *sketch* is its product with so many vectors of random signs. Sketches have about the
 // cosines that their columns have, so no rows need be kept.
 constexpr int kSketchSize = 64;
-
-// Components that cancel hold fewer patterns each than there are modes but one.
-double least_useful(const Standing& model) {
-  return std::max(losses(model.grams).front() / (model.grams.size() - 1),
-                  model.settings.search->least_decisive_cells * model.mean_energy);
-}
 
 // Methods are collective.
 class Inventory {
@@ -70,9 +65,11 @@ class Inventory {
   }
 
   // Scouts do not see one another, so each finds again what it found before.
-  Scouts scout_groups() const {
+  Crossings scout_groups() {
     Team& team = layout_.team();
-    return send(team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>()));
+    const std::vector<Seed> seeds =
+        team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>());
+    return {send(seeds), team.agree(!has_groups_ && seeds_.size() > kManyPatterns)};
   }
 
  private:
@@ -122,7 +119,7 @@ class Inventory {
     seeds_.push_back(seed);
   }
 
-  std::vector<Seed> seeds_of_groups() const {
+  std::vector<Seed> seeds_of_groups() {
     PerMode grams;
     for (const Small& sketch : sketches_) grams.emplace_back(sketch.transpose() * sketch);
     Terms all(worth_.size());
@@ -137,10 +134,11 @@ class Inventory {
         chosen.push_back(seeds_[term - rank_]);
     };
     size_t freed = 0;
-    for (const auto& [terms, columns] :
+    for (const auto& [terms, columns, is_loose] :
          crossing_groups(cosines_of(grams), worth, all, rank_,
                          Widths::up_to(kLargestFold, model_.settings).most)) {
-      if (worth_of(terms, worth) <= columns * weakest) break;
+      has_groups_ = true;
+      if (worth_of(terms, worth) <= columns * weakest) continue;
       if (chosen.size() + terms.size() > kMostChosen) continue;
       std::ranges::for_each(terms, choose);
       freed += std::lower_bound(terms.begin() + 1, terms.end(), rank_) - (terms.begin() + 1);
@@ -164,9 +162,16 @@ class Inventory {
   PerMode sketches_;                     // A column for each term. Those of finds have unit norms.
   std::vector<double> worth_;            // Of each term.
   std::vector<Seed> seeds_;              // Of each find.
+  bool has_groups_ = false;              // However weak. Only the root knows.
 };
 
 }  // namespace
+
+// Components that cancel hold fewer patterns each than there are modes but one.
+double least_useful(const Standing& model) {
+  return std::max(losses(model.grams).front() / (model.grams.size() - 1),
+                  model.settings.search->least_decisive_cells * model.mean_energy);
+}
 
 double most_gain_by_sharing(const Standing& model, std::span<const double> energies) {
   const double least = least_useful(model);
@@ -175,7 +180,7 @@ double most_gain_by_sharing(const Standing& model, std::span<const double> energ
   return gain;
 }
 
-Scouts scout_crossings(const Standing& model, const Residual& residual) {
+Crossings scout_crossings(const Standing& model, const Residual& residual) {
   Inventory inventory(model, residual);
   for (int sent = 0; sent < kMostParties && inventory.extend();) ++sent;
   return inventory.scout_groups();

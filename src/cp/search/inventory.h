@@ -23,11 +23,18 @@ struct Standing {
   double mean_energy;  // Of a cell.
 };
 
+// The energy of the weakest pattern that an inventory lists.
+double least_useful(const Standing& model);
+
 // The most that finds with these energies could gain by sharing the places of weak components.
 double most_gain_by_sharing(const Standing& model, std::span<const double> energies);
 
-// Takes an inventory, and returns scouts of the patterns in its best groups. There are none unless
-// some group may be worth its components. Collective.
-Scouts scout_crossings(const Standing& model, const Residual& residual);
+struct Crossings {
+  Scouts scouts;   // Of the patterns in the best groups, if any may be worth its components.
+  bool is_barren;  // Whether the inventory was long, and nothing in it crosses.
+};
+
+// Takes an inventory. Collective.
+Crossings scout_crossings(const Standing& model, const Residual& residual);
 
 }  // namespace tidecp::cp

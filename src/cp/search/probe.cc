@@ -286,7 +286,7 @@ std::vector<double> gauge(Context context, const Summary& summary, const Watch& 
   };
   add_fold(scouts, Widths::up_to(2, settings));
   if (context.team.agree(takes_inventory))
-    add_fold(scout_crossings(model, residual), Widths::up_to(kLargestFold, settings));
+    add_fold(scout_crossings(model, residual).scouts, Widths::up_to(kLargestFold, settings));
   std::ranges::sort(energies, std::greater());
   return energies;
 }

@@ -159,7 +159,12 @@ class Refresher {
   }
 
   void note_sudden() {
-    if (const Watch* watch = audit_.watch()) effort_.sudden = best_unsearched(*watch);
+    const Watch* watch = audit_.watch();
+    if (watch == nullptr) return;
+    effort_.sudden = best_unsearched(*watch);
+    const std::optional<Probes>& probes = watch->probes;
+    effort_.is_probed = probes && probes->through.changed >= summary_.accounts.now.changed &&
+                        probes->lost_lead == 0 && probes->unprobed_lead == 0;
   }
 
   bool is_calm(const Summary& summary, double pace) const {

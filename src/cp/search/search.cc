@@ -581,7 +581,9 @@ Scouts Search::scout_miniature(PerMode& grams) {
 
 Scouts Search::scout(const Shards& explained, int passes) {
   if (seeding_ == Seeding::kInventory) {
-    return scout_crossings(standing(), {scouted(), explained, weights(), ++seed_});
+    Crossings found = scout_crossings(standing(), {scouted(), explained, weights(), ++seed_});
+    is_barren_ = found.is_barren;
+    return std::move(found.scouts);
   }
   const Party party(search_scouts(incumbent_.width(), sample_.values()));
   const std::vector<Seed> seeds =

@@ -53,6 +53,7 @@ class Search {
 
   // A contest for the groups that cross in an inventory. It follows another.
   double folding_contest();
+  bool is_barren() const { return is_barren_; }  // Its inventory, as in Crossings.
 
   // A contest for components whose members drift: each becomes two, one before a time and one from
   // it on. Only those that promise clearly more than the weakest component holds are tried.
@@ -168,6 +169,7 @@ class Search {
   std::vector<double> all_finds_;  // Their energies. An escape's are not among them.
   std::vector<Holes> holes_;
   bool regrowing_ = false;
+  bool is_barren_ = false;
   Seeding seeding_ = Seeding::kUsual;
   // Whether the next quick challenger may be a fold, as in fold.h, and then whether it is one.
   bool folding_ = false;
