@@ -12,4 +12,6 @@ A plain back-off, as refits have, was rejected on paper: it would be blind to an
 
 **Cost.** While such an inventory stands, a new pattern of under a third of the weakest component is not folded, as it would not be listed either. But one that was just too weak to list, and then grows, is listed late.
 
+**Still open in part.** In the tester's scene, inventories fell from 16 to about 4, and the stream keeps its pace. But each still takes about 3 s on a busy machine, and a batch may wait for it. A profile showed no single cause. `tests/known_issues/fit/inventories_hold_up_a_steady_stream.py` shows those waits.
+
 **Test.** `Effort.ABarrenInventoryStandsWhileProbesFindNothingNew`.

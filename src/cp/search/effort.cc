@@ -26,7 +26,7 @@ enum Move : uint8_t {
   kMoves
 };
 
-// The draws of luck before this one start the budgets. That of inventories needs none.
+// Draws of luck start the budgets. has_changed() shares that of inventories, as it asks the same.
 constexpr size_t kFirstDraw = kInventory;
 
 // How long one move is repeated.
@@ -205,14 +205,19 @@ class Chooser {
     });
   }
 
-  // A barren inventory leaves a debt of one try. It is paid off once the best patterns that probes
-  // have found since add up to one that it would list, or at once by changes that no probe has
-  // seen.
+  // A change of one allowance earns an inventory. After a barren one, the best patterns that probes
+  // have found since must add up to one that it would list, unless some changes are unprobed.
   bool earn_inventory(double gained) {
     double& tries = budgets_[kInventory].tries;
-    const bool is_steady = effort_.is_probed && gained < policy_.promising * search_.allowance();
-    if (tries < 0) tries += is_steady ? effort_.sudden / least_useful(search_.standing()) : 1;
-    return !(tries < 0);
+    if (!(fit() > 0)) return false;
+    if (tries >= 0) {
+      tries += unsearched() / search_.allowance();
+    } else {
+      const bool is_steady = effort_.is_probed && gained < policy_.promising * search_.allowance();
+      tries += is_steady ? effort_.sudden / least_useful(search_.standing()) : 1;
+      if (!(tries < 0)) tries = 1;
+    }
+    return tries >= 1;
   }
 
   // Finds are a sample, so there may be as many like the best as could share all components.
@@ -220,7 +225,7 @@ class Chooser {
     const PerMode& grams = search_.incumbent().grams;
     const std::vector finds((grams.size() - 1) * grams[0].cols(), best_left_out());
     const bool due =
-        earn_inventory(gained) && has_changed() && fit() < kPromisedRatio &&
+        earn_inventory(gained) && fit() < kPromisedRatio &&
         most_gain_by_sharing(search_.standing(), finds) > policy_.promising * search_.allowance();
     return repeat({due, policy_.most_folding_contests}, [&](int, bool) {
       const double gain = search_.folding_contest();

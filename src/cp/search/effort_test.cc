@@ -92,8 +92,11 @@ bool takes_another_inventory(Effort change) {
 
 TEST(Effort, ABarrenInventoryStandsWhileProbesFindNothingNew) {
   EXPECT_FALSE(takes_another_inventory({.growth = 0.01, .sudden = 2, .is_probed = true}));
-  EXPECT_TRUE(takes_another_inventory({.growth = 0.01, .sudden = 60, .is_probed = true}));
   EXPECT_TRUE(takes_another_inventory({.growth = 0.01, .sudden = 2}));
+}
+
+TEST(Effort, AnInventoryThatIsOwedIsNotLeftToLuck) {
+  EXPECT_TRUE(takes_another_inventory({.growth = 1e-9, .sudden = 60, .is_probed = true}));
 }
 
 }  // namespace
