@@ -11,3 +11,5 @@ Each comparison ran 64f563a4 and the candidate in turn, three times each, on an 
 On one node f4edde9f also raised the median of p50 from 0.7 s to 4.6 s. Its second run on nine nodes had refusals, and reached 601,000 flows a second. All twelve audits of those runs passed.
 
 The cause was not traced. Background work rose from 64 to 71% of the processor time to 73 to 80% in five of six runs. That points to [inventories](inventory.md), which a replay showed to make looks 3.7 times as dear.
+
+`test_batch_traffic.py` twice waited over 120 s for the first version of 2.5 million entries, at a load average over 130. It passed in 64 s at about 60. `./dev test` now runs that file after the C++ tests, with its limits unchanged.
