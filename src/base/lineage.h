@@ -35,9 +35,6 @@ Kinship kinship(const Lineage& known, const Lineage& met);
 // In a request it names the cluster that is meant, and in a reply the one that answered.
 inline constexpr const char* kLineageHeader = "Tidecp-Cluster";
 
-// The same for its branch, which tells a resume in place from one at other addresses.
-inline constexpr const char* kBranchHeader = "Tidecp-Branch";
-
 // A lineage as HTTP carries it: hexadecimal ids, in a list or between commas. A malformed id is
 // read as 0, which no cluster has.
 std::vector<std::string> lineage_names(const Lineage& lineage);

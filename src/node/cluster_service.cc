@@ -51,15 +51,22 @@ serve::Settings ClusterService::settings() {
   });
 }
 
-Lineage ClusterService::lineage() {
-  return locked(env_, [this]() LOCKED {
-    if (ledger_.consensus().lineage().empty()) readiness_.await_arrival();
-    return ledger_.state().lineage.whole(ledger_.state(), ledger_.consensus().lineage());
+serve::Identity ClusterService::identity(bool caught_up) {
+  return locked(env_, [&]() LOCKED {
+    if (caught_up || ledger_.consensus().lineage().empty()) readiness_.await_arrival();
+    const ledger::State& state = ledger_.state();
+    const Lineage ids = ledger_.consensus().lineage();
+    const std::vector<std::string>& left = state.lineage.originals_urls;
+    serve::Identity identity{.lineage = state.lineage.whole(state, ids),
+                             .since_founding = ids,
+                             .branch = state.lineage.branch,
+                             .originals_urls = {left.begin(), left.end()}};
+    for (const ledger::Member& member : std::views::values(state.roster.members)) {
+      identity.machines.insert(machine_at(member.address));
+      identity.originals_urls.erase(member.url);
+    }
+    return identity;
   });
-}
-
-uint32_t ClusterService::branch() {
-  return locked(env_, [this]() LOCKED { return ledger_.state().lineage.branch; });
 }
 
 serve::ClusterStatus ClusterService::status() {

@@ -21,8 +21,7 @@ class ClusterService final : public serve::ClusterService {
   serve::NodeMetrics metrics() override;
   serve::HistoryStatus history() override;
   bool is_ready() override;
-  Lineage lineage() override;
-  uint32_t branch() override;
+  serve::Identity identity(bool caught_up) override;
   serve::Verification verify(uint64_t seed) override;
   serve::VerificationProgress verification_progress() override;
   void found() override;

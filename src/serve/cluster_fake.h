@@ -18,8 +18,7 @@ class FakeCluster final : public ClusterService {
     return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
   }
 
-  Lineage lineage() override { return {1}; }
-  uint32_t branch() override { return 0; }
+  Identity identity(bool /*caught_up*/) override { return {{1}, {1}}; }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   VerificationProgress verification_progress() override { return {}; }

@@ -36,8 +36,9 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"zone_warning", status.zone_warning}};
   add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   document["ids"] = json::value_from(lineage_names(status.lineage));
-  document["lineage"] = json::value_from(lineage_names(services.cluster.lineage()));
-  if (const uint32_t branch = services.cluster.branch()) document["branch"] = branch;
+  const Identity identity = services.cluster.identity(false);
+  document["lineage"] = json::value_from(lineage_names(identity.lineage));
+  if (identity.branch != 0) document["branch"] = identity.branch;
   if (certificate_expiry) {
     document["certificate"] = {{"expires", *certificate_expiry},
                                {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};

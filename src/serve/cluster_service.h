@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/machines.h"
 #include "base/types.h"
 #include "cluster/ledger/records.h"
 #include "consensus/quorum.h"
@@ -74,6 +75,15 @@ struct HistoryStatus {
   uint64_t unreadable_bytes = 0;  // Of all that is stored, also in the window and for pins.
 };
 
+// What tells a cluster from its copies and restores.
+struct Identity {
+  Lineage lineage;
+  Lineage since_founding;  // Without the ids that came with a backup.
+  uint32_t branch = 0;     // It changes when the cluster goes on at other addresses.
+  Machines machines;
+  std::set<std::string> originals_urls;  // Of its original, and not its own.
+};
+
 struct ClusterStatus {
   Settings settings;
   std::optional<NodeId> leader;
@@ -111,11 +121,9 @@ class ClusterService {
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
-  // The ids that the node's cluster has had. Throws kUnavailable until it knows them.
-  virtual Lineage lineage() = 0;
-
-  // It changes when the cluster goes on at other addresses, where it may be a copy.
-  virtual uint32_t branch() = 0;
+  // Throws kUnavailable until the node knows it. With `caught_up`, it also waits until the node has
+  // caught up, before which a resume may still make it another cluster's.
+  virtual Identity identity(bool caught_up) = 0;
 
   virtual ClusterStatus status() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;   // This node's.

@@ -187,9 +187,10 @@ void get_events(const Services& services, Call& call) {
                      {"after", next},
                      {"last", events.last()},
                      {"forgotten", events.forgotten()}};
-  if (const uint32_t branch = services.cluster.branch()) reply["branch"] = branch;
+  const Identity identity = services.cluster.identity(false);
+  if (identity.branch != 0) reply["branch"] = identity.branch;
   if (other_ends.size() > 0) reply["other_ends"] = other_ends.take();
-  call.exchange().set_header(kLineageHeader, lineage_text(services.cluster.lineage()));
+  call.exchange().set_header(kLineageHeader, lineage_text(identity.lineage));
   view ? call.reply(*view, reply) : call.reply(reply);
 }
 

@@ -127,32 +127,34 @@ class Server::Impl {
 
   // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
   // which shares no id, or the original of a copy, whose newest id the copy has left behind. A
-  // restore may be a trial, and a moved cluster a copy, so a client must choose either, by the
-  // lineage in the reply.
-  void insist_on_cluster(Exchange& exchange) {
+  // restore may be a trial, and a resumed cluster that lacks a machine may be a copy, so a client
+  // must choose either, by the headers of the reply. See journal/lineage.md.
+  void insist_on_cluster(Exchange& exchange) const {
     const Lineage meant = parse_lineage(exchange.header(kLineageHeader));
-    if (meant.empty() && exchange.header("Tidecp-Want-Cluster").empty()) return;
-    const Lineage own = services_.cluster.lineage();
-    exchange.set_header(kLineageHeader, lineage_text(own));
-    const Kinship kin = kinship(meant, own);
-    if (kin == Kinship::kSame) return;
-    const std::string branch = std::to_string(services_.cluster.branch());
-    exchange.set_header(kBranchHeader, branch);
-    if (meant.empty()) return;
-    const auto meant_branch = exchange.header(kBranchHeader);
-    if (kin == Kinship::kAncestor || (!meant_branch.empty() && meant_branch != branch) ||
-        kinship(meant, since_founding(own)) == Kinship::kForeign) {
+    if (meant.empty() && exchange.header("Tidecp-Want-Cluster").empty() &&
+        exchange.header(kUrlsHeader).empty()) {
+      return;
+    }
+    const Machines known = parse_machines(exchange.header(kMachinesHeader));
+    Identity own = services_.cluster.identity(false);
+    const auto is_meant = [&] {
+      const Kinship kin = kinship(meant, own.since_founding);
+      return kin == Kinship::kSame || (kin != Kinship::kAncestor && kin != Kinship::kForeign &&
+                                       std::ranges::includes(own.machines, known));
+    };
+    // A copy has its original's id until its resume, and its addresses a moment longer.
+    if (is_meant() && (meant.back() != own.lineage.back() || !std::ranges::includes(own.machines, known))) {
+      own = services_.cluster.identity(true);
+    }
+    exchange.set_header(kLineageHeader, lineage_text(own.lineage));
+    exchange.set_header(kMachinesHeader, machines_text(own.machines));
+    if (!meant.empty() && !is_meant()) {
       throw Rejection(421, "this node belongs to another cluster than the one that was meant");
     }
-  }
-
-  // Leaves out the ids that came with a backup. The status costs too much to ask for each batch.
-  Lineage since_founding(const Lineage& own) {
-    if (std::ranges::count(own, founding_id_.load()) == 0) {
-      const Lineage ids = services_.cluster.status().lineage;
-      if (!ids.empty()) founding_id_ = ids.front();
+    for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {
+      if (!own.originals_urls.contains(url)) continue;
+      throw Rejection(421, fmt::format("this cluster is a copy or a restore of the one at {}: give the URLs of only one of the two", url));
     }
-    return {std::ranges::find(own, founding_id_.load()), own.end()};
   }
 
   // Only a version can be gone for good. `latest` will name the next one.
@@ -187,7 +189,6 @@ class Server::Impl {
   Metrics metrics_;
   std::optional<Access> access_;
   std::optional<boost::asio::ssl::context> tls_;
-  std::atomic<ClusterId> founding_id_ = 0;
   Listener listener_;  // Last, so that its threads end before what they use.
 };
 

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 _RETRIED = (None, 408, 421, 429, 503)
 _LEAST_SECONDS = 12  # For the last attempt, since a node may need nearly that long to say why it cannot serve.
 _SURVIVOR_SECONDS = 5  # For a node to show that its cluster is not lost.
+_URLS_IN_HEADER = 64
 # A timeout is for a whole piece. The kernel holds no more unsent, or a slow link would look like silence.
 _PIECE_BYTES = 64 << 10
 
@@ -48,7 +49,9 @@ class Transport:
         self._stride = next(step for step in itertools.count(int(0.382 * len(urls))) if math.gcd(step, len(urls)) == 1)
         self._current = random.randrange(len(urls))
         self._lineage = ""  # Of the cluster that answered first. Any other answers 421 from then on.
-        self._branch = ""
+        self._machines = ""  # Where it last ran, as a hash of each member's address.
+        self._ever: set[str] = set()
+        self._urls = [url.rstrip("/") for url in urls]
 
     def request(self, method: str, target: str, deadline: float | None, body: bytes | None = None) -> bytes:
         """Returns the body of a 200. `deadline` is by time.monotonic(), or None for a single attempt."""
@@ -67,7 +70,7 @@ class Transport:
             pause = min(0.01 * 2 ** min(attempt, 7), 1.0)
             meant = self._lineage
             try:
-                response, reply = self._attempt(node, timeout, method, target, body)
+                response, reply = self._attempt(node, timeout, method, target, body, self._meant())
             except ssl.SSLCertVerificationError as error:
                 failure = Error(None, f"{self._nodes[node].geturl()} is not trusted: {error.verify_message}")
                 untrusted.add(node)
@@ -77,11 +80,11 @@ class Transport:
                 failure = Error(None, f"{self._nodes[node].geturl()} did not answer: {error!r}")
             else:
                 if response.status == 200:
-                    if not self._lineage:
+                    if self._lineage == meant and response.getheader("Tidecp-Cluster"):
                         self._keep_to(response)
                     break
                 if response.status == 421:
-                    if self._follow_restore(meant, response):
+                    if self._follow_restore(node, meant, response):
                         continue
                     if not target.startswith("/v1/batches/"):  # A sender waits for a restore.
                         foreign.add(node)
@@ -98,22 +101,41 @@ class Transport:
         return response, reply
 
     def _keep_to(self, response: http.client.HTTPResponse) -> None:
-        self._branch = response.getheader("Tidecp-Branch", "0")
+        self._machines = response.getheader("Tidecp-Machines", "")
+        self._ever.update(_names(self._machines))
         self._lineage = response.getheader("Tidecp-Cluster", "")
 
-    def _follow_restore(self, meant: str, refusal: http.client.HTTPResponse) -> bool:
-        """Moves on to a restore of the cluster that was meant, if most URLs lead to it and none to the original."""
+    def _follow_restore(self, node: int, meant: str, refusal: http.client.HTTPResponse) -> bool:
+        """Moves on to a restore in the cluster's place, if most URLs lead to it and none to the original."""
         met = refusal.getheader("Tidecp-Cluster", "")
-        known, ids = meant.split(","), met.split(",")
-        if ids[-1] not in known and not set(known).isdisjoint(ids):
-            answers = [self._identify(node) for node in range(len(self._nodes))]
-            if 2 * answers.count((421, met)) > len(answers) and all(status != 200 for status, _ in answers):
+        known, ids = _names(meant), met.split(",")
+        if met and (not known or (ids[-1] not in known and not known.isdisjoint(ids))):
+            answers = [self._identify(other) for other in range(len(self._nodes))]
+            has_urls = 2 * answers.count((421, met)) > len(answers) and all(status != 200 for status, _ in answers)
+            if has_urls and self._is_in_place(node, _names(refusal.getheader("Tidecp-Machines", ""))):
                 self._keep_to(refusal)
         return self._lineage != meant
 
+    def _is_in_place(self, node: int, machines: set[str]) -> bool:
+        """Whether the cluster there has most of the known one's machines, or somebody has turned a proxy to it."""
+        known = _names(self._machines)
+        if not known or 2 * len(known & machines) > len(known):
+            return True
+        with suppress(OSError, http.client.HTTPException, ValueError, KeyError):
+            nodes = json.loads(self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None, {})[1])["nodes"]
+            return machines.isdisjoint(self._ever) and all(it["url"] != self._urls[node] for it in nodes)
+        return False
+
+    def _meant(self) -> dict[str, str]:
+        """The headers that make any other cluster answer 421."""
+        if self._lineage:
+            return {"Tidecp-Cluster": self._lineage, "Tidecp-Machines": self._machines}
+        urls = [url for url in self._urls[:_URLS_IN_HEADER] if url.isascii()]
+        return {"Tidecp-Want-Cluster": "1"} | ({"Tidecp-Urls": ",".join(urls)} if len(urls) > 1 else {})
+
     def _identify(self, node: int) -> tuple[int | None, str]:
         with suppress(OSError, http.client.HTTPException):
-            response = self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None)[0]
+            response = self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None, self._meant())[0]
             return response.status, response.getheader("Tidecp-Cluster", "")
         return None, ""
 
@@ -126,7 +148,7 @@ class Transport:
         return min(self._timeout, left / 2 if is_shared else max(left, _LEAST_SECONDS))
 
     def _attempt(
-        self, node: int, timeout: float, method: str, target: str, body: bytes | None
+        self, node: int, timeout: float, method: str, target: str, body: bytes | None, meant: dict[str, str]
     ) -> tuple[http.client.HTTPResponse, bytes]:
         url = self._nodes[node]
         connection = (
@@ -136,8 +158,7 @@ class Transport:
         )
         headers = self._token_header if url.scheme == "https" else {}  # Anybody on the way could read it.
         if target.startswith("/v1/"):
-            meant = {"Tidecp-Cluster": self._lineage, "Tidecp-Branch": self._branch}
-            headers = headers | (meant if self._lineage else {"Tidecp-Want-Cluster": "1"})
+            headers = headers | meant
         with closing(connection):
             connection.connect()
             pieces = None
@@ -151,6 +172,10 @@ class Transport:
                 connection.request(method, url.path.rstrip("/") + target, pieces, headers)
             response = connection.getresponse()
             return response, response.read()
+
+
+def _names(header: str) -> set[str]:
+    return set(header.split(",")) - {""}
 
 
 def _cause(reply: bytes) -> str:

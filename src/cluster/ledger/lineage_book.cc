@@ -12,6 +12,14 @@ uint32_t next_branch(uint32_t branch, const std::vector<consensus::Member>& memb
   return static_cast<uint32_t>(checksum(text));
 }
 
+std::vector<std::string> urls_of(const Roster& roster) {
+  std::vector<std::string> urls;
+  for (const Member& member : std::views::values(roster.members)) {
+    if (!member.url.empty()) urls.push_back(member.url);
+  }
+  return urls;
+}
+
 }  // namespace
 
 // The first id stays, since alerts are known by it.
@@ -29,8 +37,9 @@ void LineageBook::note_change(const Roster& roster, const std::vector<consensus:
     return before != roster.members.end() && !before->second.address.empty() &&
            before->second.address != member.address;
   });
-  if (2 * moved > roster.members.size() && roster.protocol() >= kLevel7)
-    branch = next_branch(branch, next);
+  if (2 * moved <= roster.members.size() || roster.protocol() < kLevel7) return;
+  branch = next_branch(branch, next);
+  originals_urls = urls_of(roster);
 }
 
 void LineageBook::note_restore(const Roster& backup, const Roster& own) {
@@ -38,8 +47,9 @@ void LineageBook::note_restore(const Roster& backup, const Roster& own) {
   const size_t kept = std::ranges::count_if(backup.members, [&](const auto& it) {
     return std::ranges::count(members, it.second.address, &consensus::Member::address) > 0;
   });
-  if (2 * kept <= backup.members.size() && own.protocol() >= kLevel7)
-    branch = next_branch(branch, members);
+  if (own.protocol() < kLevel7) return;
+  if (2 * kept <= backup.members.size()) branch = next_branch(branch, members);
+  originals_urls = urls_of(backup);
 }
 
 void LineageBook::note_fork(const State& state) {

@@ -32,6 +32,9 @@ struct LineageBook {
   // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
   uint32_t branch = 0;
 
+  // Those of the cluster that it was last copied or restored from.
+  std::vector<std::string> originals_urls;
+
   void apply(const Entry& entry, const Inherit& inherit);
 
   // For the members before and after a change of the configuration.

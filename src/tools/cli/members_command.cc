@@ -51,7 +51,9 @@ client::Cluster with_every_node(client::Cluster& given) {
   for (const json::value& node : document.at("nodes").as_array()) {
     if (!node.at("url").as_string().empty()) urls.emplace_back(node.at("url").as_string());
   }
-  return {urls, given.credentials()};
+  client::Credentials credentials = given.credentials();
+  credentials.urls = urls.front();  // A copy may list a member at its original's URL.
+  return {urls, credentials};
 }
 
 void remove(const MembersOptions& options) {

@@ -55,6 +55,16 @@ Lineage lineage_in(const json::value& document) {
   return {};
 }
 
+Machines machines_in(const json::value& document) {
+  Machines machines;
+  for (const json::value& node : document.at("nodes").as_array()) {
+    if (const json::value* address = node.as_object().if_contains("address")) {
+      machines.insert(machine_at(address->as_string()));
+    }
+  }
+  return parse_machines(machines_text(machines));
+}
+
 bool names_leader(const Response& description) try {
   return !description.json().at("leader").is_null();
 } catch (const std::exception&) {
@@ -68,6 +78,8 @@ Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
   if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
   for (const std::string& url : urls) add(url);
   given_ = nodes_.size();
+  const std::vector<std::string> normal = this->urls();
+  if (given_ > 1 && credentials_.urls.empty()) credentials_.urls = machines_text({normal.begin(), normal.end()});
 }
 
 void Cluster::add(std::string_view url) {
@@ -136,8 +148,8 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   const Settings settings = settings_of(document);
   const std::lock_guard lock(mutex_);
   credentials_.cluster = discovered_ = lineage_in(document);
-  const json::value* branch = document.as_object().if_contains("branch");
-  credentials_.branch = branch != nullptr ? json::serialize(*branch) : "0";
+  credentials_.machines = machines_in(document);  // Release 0.6.0 has no header for them.
+  ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
   if (!credentials_.cluster.empty()) current_id_ = credentials_.cluster.back();
   if (!adopt_nodes) return settings;
 
@@ -159,7 +171,17 @@ Lineage Cluster::lineage() const {
 
 void Cluster::note_answer(const Response& response) {
   const Lineage lineage = response.lineage();
-  if (response.status / 100 == 2 && !lineage.empty()) current_id_ = lineage.back();
+  if (response.status / 100 != 2 || lineage.empty()) return;
+  current_id_ = lineage.back();
+  const std::lock_guard lock(mutex_);
+  const Kinship kin = kinship(credentials_.cluster, lineage);
+  if (kin != Kinship::kForeign && kin != Kinship::kAncestor) keep_to(response);
+}
+
+void Cluster::keep_to(const Response& response) {
+  credentials_.cluster = response.lineage();
+  credentials_.machines = response.machines();
+  ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
 }
 
 std::vector<std::string> Cluster::urls() const {
@@ -231,24 +253,41 @@ Cluster::Census Cluster::take_census(const Lineage& restored) const {
   return census;
 }
 
-// Ids cannot tell a trial from a restore after a disaster. See journal/lineage.md.
+// Whether the cluster there has no node of that URL.
+bool Cluster::is_behind_proxy(const std::string& url) const try {
+  const Credentials own = credentials();
+  const json::value document =
+      Connection(url, {own.token, own.ca_file}, kSurvivorLimit).get("/v1/cluster").json();
+  return std::ranges::none_of(document.at("nodes").as_array(),
+                              [&](const json::value& node) { return node.at("url") == url.c_str(); });
+} catch (const std::exception&) {
+  return false;
+}
+
+// Ids cannot tell a trial from a restore after a disaster, so its place must: it has most of the
+// original's machines, or somebody has turned a proxy to it. See journal/lineage.md.
 bool Cluster::follow_restore(const std::string& url, const Response& refusal) {
   const Lineage met = refusal.lineage();
+  const Machines machines = refusal.machines();
   std::unique_lock lock(mutex_);
   const Kinship kin = kinship(credentials_.cluster, met);
-  if (kin != Kinship::kDescendant && kin != Kinship::kForked) return kin == Kinship::kSame;
+  const bool is_first = credentials_.cluster.empty() && !met.empty();
+  if (!is_first && kin != Kinship::kDescendant && kin != Kinship::kForked) return kin == Kinship::kSame;
   if (std::ranges::count(std::span(nodes_).first(given_), url, &Node::url) == 0 ||
       std::ranges::find_first_of(met, trials_) != met.end()) {
     return false;
   }
+  const bool is_in_place = is_first || has_most_of(machines, credentials_.machines);
+  const bool is_all_new = std::ranges::find_first_of(machines, ever_) == machines.end();
   lock.unlock();
   const Census census = take_census(met);
+  const bool is_heir = !census.has_survivor && 2 * census.given_to_restored > given_ &&
+                       (is_in_place || (is_all_new && is_behind_proxy(url)));
   lock.lock();
   if (credentials_.cluster == met) return true;  // Another thread has followed it.
   if (census.has_leader) trials_.push_back(met.back());
-  if (census.has_survivor || 2 * census.given_to_restored <= given_) return false;
-  credentials_.cluster = met;
-  credentials_.branch = refusal.header(kBranchHeader);
+  if (!is_heir) return false;
+  keep_to(refusal);
   spdlog::warn("going on with the cluster that was restored at {}, since its original is silent",
                url);
   return true;
@@ -265,7 +304,7 @@ void Cluster::report_failure(const std::string& url, const Response& response) {
   if (response.status == 421 && !std::exchange(node->was_foreign, true)) {
     spdlog::warn(
         "{} serves another cluster now, and gets nothing unless that is restored in this one's "
-        "place: to use it as it is, start this command again",
+        "place: to use it as it is, start this command again with only its URLs",
         url);
   }
 }

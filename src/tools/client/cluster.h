@@ -80,7 +80,7 @@ class Cluster {
     Time silent_until;  // After a probe that failed.
   };
 
-  // What the known URLs lead to, once a restore of the cluster has answered at one.
+  // What the known URLs lead to, once a restore or a copy of the cluster has answered at one.
   struct Census {
     size_t given_to_restored = 0;  // So many of the given URLs lead to the restore.
     bool has_survivor = false;     // A node of the original answers,
@@ -89,6 +89,8 @@ class Cluster {
 
   void add(std::string_view url);
   Census take_census(const Lineage& restored) const;
+  bool is_behind_proxy(const std::string& url) const;
+  void keep_to(const Response& response);
   bool follow_restore(const std::string& url, const Response& refusal);
 
   mutable std::mutex mutex_;
@@ -97,6 +99,7 @@ class Cluster {
   std::vector<Node> nodes_;
   size_t given_ = 0;               // The user named so many of the first nodes.
   std::vector<ClusterId> trials_;  // Restores that have run beside the working original.
+  Machines ever_;                  // All that the cluster was seen on.
   size_t next_ = 0;
   std::atomic<ClusterId> current_id_ = 0;
 };

@@ -100,9 +100,12 @@ class Connection::Impl {
     if (!credentials_.token.empty() && tls_context_ != nullptr) {
       request.set(http::field::authorization, "Bearer " + credentials_.token);
     }
-    if (!credentials_.cluster.empty())
+    if (!credentials_.cluster.empty()) {
       request.set(kLineageHeader, lineage_text(credentials_.cluster));
-    if (!credentials_.branch.empty()) request.set(kBranchHeader, credentials_.branch);
+      request.set(kMachinesHeader, machines_text(credentials_.machines));
+    } else if (!credentials_.urls.empty()) {
+      request.set(kUrlsHeader, credentials_.urls);
+    }
     for (const auto& [name, value] : credentials_.headers) request.set(name, value);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/lineage.h"
+#include "base/machines.h"
 
 namespace tidecp::client {
 
@@ -16,7 +17,8 @@ struct Credentials {
   std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
   Lineage cluster;      // Unless this is empty, a foreign cluster or an ancestor answers 421.
-  std::string branch;   // The same for a descendant at other addresses.
+  Machines machines;    // The same for a descendant that lacks one of these.
+  std::string urls;     // Until the cluster is known, a copy of one at these answers 421.
   std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 
@@ -30,6 +32,7 @@ struct Response {
 
   // That of the cluster, or none if the answer does not name it.
   Lineage lineage() const;
+  Machines machines() const { return parse_machines(header(kMachinesHeader)); }
 
   std::string header(const char* name) const;  // Empty if there is none.
 
