@@ -5,7 +5,9 @@ import re
 import resource
 import select
 import socket
+import socketserver
 import ssl
+import struct
 import subprocess
 import threading
 from contextlib import suppress
@@ -43,11 +45,12 @@ def serve(plant: Plant, handler: type[BaseHTTPRequestHandler], tls: ssl.SSLConte
     return f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}"
 
 
-def await_bookmark(plant: Plant, event: int) -> None:
-    def noted() -> list[str]:
-        return [it.read_text().split()[0] for it in plant.folder.glob("state/*") if not it.suffix]
+def bookmarks(plant: Plant) -> list[str]:
+    return [it.read_text().split()[0] for it in plant.folder.glob("state/*") if not it.suffix]
 
-    eventually(f"a bookmark at {event}", lambda: str(event) in noted())
+
+def await_bookmark(plant: Plant, event: int) -> None:
+    eventually(f"a bookmark at {event}", lambda: str(event) in bookmarks(plant))
 
 
 def types_of(events: list[Json], source: str) -> list[str]:
@@ -137,6 +140,62 @@ def test_a_relay_that_reads_nothing_loses_no_event(feed: Feed, plant: Plant) -> 
     scan(feed, 2)
     with server.accept()[0] as connection, connection.makefile() as lines:
         assert "198.51.100.1" in lines.readline()
+
+
+def serve_events(plant: Plant, events: list[Json]) -> str:
+    """A cluster that has these events, whose ids count from 1."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            after = int(parse_qs(urlsplit(self.path).query).get("after", ["0"])[0])
+            page = events[after : after + 100]
+            reply = {"rank": 2, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "ids": ["1"]}
+            reply |= {"nodes": [], "events": page, "after": after + len(page), "last": len(events), "forgotten": 0}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(reply).encode())
+
+    return serve(plant, Handler)
+
+
+@pytest.mark.parametrize("habit", ["resets", "never_closes", "closes_when_idle"])
+def test_a_syslog_server_that_confirms_nothing_gets_every_event(
+    feed: Feed, plant: Plant, request: pytest.FixtureRequest, habit: str
+) -> None:
+    if habit == "never_closes":
+        request.getfixturevalue("at_scale")
+    seen: list[int] = []
+    is_over = threading.Event()
+
+    class Handler(socketserver.StreamRequestHandler):
+        timeout = 1.5 if habit == "closes_when_idle" else None
+
+        def handle(self) -> None:
+            with suppress(OSError, ValueError):
+                for line in self.rfile:
+                    seen.append(json.loads(line[line.index(b"{") :])["id"])
+            if habit == "resets":
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.connection.close()
+            elif habit == "never_closes":
+                is_over.wait()
+
+    server = plant.stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
+    threading.Thread(target=server.serve_forever).start()
+    plant.stack.callback(server.shutdown)
+    plant.stack.callback(is_over.set)
+    scan(feed, 1)
+    events = feed.events(0, 1)
+    flags = ["--url", serve_events(plant, events), "--state", plant.folder / "state"]
+    plant.start("forward", TIDECP, "forward", *flags, "--syslog", f"127.0.0.1:{server.server_address[1]}")
+    eventually("a third connection", lambda: len(seen) >= 3)
+    for number in 2, 3:
+        events.append(events[0] | {"id": number})
+        eventually("the next event", lambda: len(events) in seen)
+    assert habit == "closes_when_idle" or seen == [1, 1, 1, 2, 3]
+    events += [events[0] | {"id": number, "filler": 10_000 * "x"} for number in range(4, 5001)]
+    eventually("50 MB of lines", lambda: set(seen) == set(range(1, 5001)))
+    eventually("a bookmark", lambda: any(map(int, bookmarks(plant))))
 
 
 def test_a_line_that_syslog_never_confirms_holds_up_no_other(feed: Feed, plant: Plant) -> None:

@@ -316,7 +316,7 @@ def test_a_forwarder_that_moves_with_its_cluster_keeps_the_name(
     assert {it["cluster"] for it in hook.events} == {feed.cluster.describe()["lineage"][0]}
 
 
-@pytest.mark.parametrize(("restarts", "resumes"), [(False, False), (True, False), (False, True)])
+@pytest.mark.parametrize(("restarts", "resumes"), [(False, False), (True, False), (False, True), (True, True)])
 def test_a_webhook_hears_what_a_restore_undoes(feed: Feed, plant: Plant, restarts: bool, resumes: bool) -> None:
     hook = plant.webhook()
     forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
@@ -374,6 +374,22 @@ def test_an_outage_does_not_turn_a_forwarder_to_a_trial(
     scan(feed, 3)
     hook.await_source("198.51.100.3")
     assert [it["type"] for it in hook.events] == ["opened"] * 3
+
+
+def test_a_forwarder_does_not_start_at_a_trial(feed: Feed, start_cluster: StartCluster, plant: Plant) -> None:
+    hook, trial = plant.webhook(), start_cluster(1, rank=2)
+    forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
+    scan(feed, 1)
+    await_bookmark(plant, 1)
+    transfer("backup", feed, plant.folder / "backup")
+    transfer("restore", Feed(trial), plant.folder / "backup")
+    scan(feed, 2)
+    await_bookmark(plant, 2)
+    forwarder.stop()
+    flags = ["--url", ",".join(trial.urls + feed.cluster.urls), "--state", plant.folder / "state"]
+    plant.start("again", TIDECP, "forward", *flags, "--webhook", hook.url)
+    scan(feed, 3)
+    assert eventually("a third event", lambda: hook.events[2:])[0]["type"] == "opened"
 
 
 def test_a_copy_keeps_its_name_when_its_forwarder_restarts(

@@ -13,10 +13,13 @@ using Machines = std::set<std::string>;
 // A reply has the cluster's. A request has the last that the client was told.
 inline constexpr const char* kMachinesHeader = "Tidecp-Machines";
 
+// The same for an index of the control log at which the cluster had those machines.
+inline constexpr const char* kIndexHeader = "Tidecp-Index";
+
 // The URLs that a client was given, until it knows a cluster.
 inline constexpr const char* kUrlsHeader = "Tidecp-Urls";
 
-// Either header has only the first so many.
+// A header has only the first so many.
 inline constexpr size_t kMachinesInHeader = 64;
 
 std::string machine_at(std::string_view address);

@@ -60,7 +60,8 @@ serve::Identity ClusterService::identity(bool caught_up) {
     serve::Identity identity{.lineage = state.lineage.whole(state, ids),
                              .since_founding = ids,
                              .branch = state.lineage.branch,
-                             .originals_urls = {left.begin(), left.end()}};
+ .index = ledger_.consensus().applied_index(),
+ .originals_urls = {left.begin(), left.end()}};
     for (const ledger::Member& member : std::views::values(state.roster.members)) {
       identity.machines.insert(machine_at(member.address));
       identity.originals_urls.erase(member.url);

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "serve/audit.h"
+#include "flows/number.h"
 #include "serve/listener.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
@@ -148,8 +149,13 @@ class Server::Impl {
     }
     exchange.set_header(kLineageHeader, lineage_text(own.lineage));
     exchange.set_header(kMachinesHeader, machines_text(own.machines));
+    exchange.set_header(kIndexHeader, std::to_string(own.index));
     if (!meant.empty() && !is_meant()) {
       throw Rejection(421, "this node belongs to another cluster than the one that was meant");
+    }
+    if (!std::ranges::includes(own.machines, known) &&
+        own.index < flows::parse_number<uint64_t>(exchange.header(kIndexHeader))) {
+      throw Error(Code::kUnavailable, "this node has not heard of the cluster's newest members: it lags, or was started from a snapshot");
     }
     for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {
       if (!own.originals_urls.contains(url)) continue;

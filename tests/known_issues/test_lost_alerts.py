@@ -5,12 +5,9 @@ import struct
 
 import pytest
 
-from promises.nemesis import eventually
-from test_delivery import await_bookmark, feed, scan
+from test_delivery import feed, scan
 from test_events import Feed
 from test_forward import Plant, plant
-from test_lineage import transfer
-from trial import TIDECP, StartCluster
 
 __all__ = ["feed", "plant"]
 pytestmark = pytest.mark.xfail(reason="a known issue")
@@ -42,20 +39,3 @@ def test_a_syslog_server_may_close_with_a_reset(feed: Feed, plant: Plant) -> Non
     scan(feed, 2)
     with server.accept()[0] as connection, connection.makefile() as lines:
         assert "198.51.100.2" in lines.readline()
-
-
-def test_a_forwarder_does_not_start_at_a_trial(feed: Feed, start_cluster: StartCluster, plant: Plant) -> None:
-    """trial_ends_live_alerts"""
-    hook, trial = plant.webhook(), start_cluster(1, rank=2)
-    forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
-    scan(feed, 1)
-    await_bookmark(plant, 1)
-    transfer("backup", feed, plant.folder / "backup")
-    transfer("restore", Feed(trial), plant.folder / "backup")
-    scan(feed, 2)
-    await_bookmark(plant, 2)
-    forwarder.stop()
-    flags = ["--url", ",".join(trial.urls + feed.cluster.urls), "--state", plant.folder / "state"]
-    plant.start("again", TIDECP, "forward", *flags, "--webhook", hook.url)
-    scan(feed, 3)
-    assert eventually("a third event", lambda: hook.events[2:])[0]["type"] == "opened"

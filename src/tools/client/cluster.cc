@@ -181,6 +181,7 @@ void Cluster::note_answer(const Response& response) {
 void Cluster::keep_to(const Response& response) {
   credentials_.cluster = response.lineage();
   credentials_.machines = response.machines();
+  credentials_.index = response.header(kIndexHeader);
   ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
 }
 

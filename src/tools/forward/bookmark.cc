@@ -13,22 +13,6 @@
 namespace tidecp::forward {
 namespace {
 
-// A file has a line with the id of an event, one with the number of open findings and their ids,
-// and one with the cluster's name. Release 0.6.0 writes and reads only the first.
-std::optional<Progress> read(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  Progress progress;
-  if (!(file >> progress.after)) return std::nullopt;
-  std::string line;
-  std::getline(file.ignore(), line) >> progress.cluster;
-  std::istringstream ids(line);
-  if (size_t count = 0; ids >> count) {
-    std::set<uint64_t> open(std::istream_iterator<uint64_t>(ids), {});
-    if (open.size() == count) progress.open = std::move(open);
-  }
-  return progress;
-}
-
 Error cannot_write(const std::filesystem::path& path, std::error_code cause) {
   return {Code::kIo, "cannot write {}: {}; --state names another folder", path.string(),
           cause.message()};
@@ -38,6 +22,24 @@ Error cannot_write(const std::filesystem::path& path, std::error_code cause) {
 
 Bookmark::Bookmark(std::filesystem::path folder, std::string suffix, uint64_t first)
     : folder_(std::move(folder)), suffix_(std::move(suffix)), first_(first) {}
+
+// A file has a line with the id of an event, one with the number of open findings and their ids,
+// one with the cluster's name and one with its lineage. Release 0.6.0 knows only the first.
+std::optional<Bookmark::Place> Bookmark::read(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  Progress progress;
+  if (!(file >> progress.after)) return std::nullopt;
+  std::string line;
+  std::getline(file.ignore(), line);
+  std::istringstream ids(line);
+  if (size_t count = 0; ids >> count) {
+    std::set<uint64_t> open(std::istream_iterator<uint64_t>(ids), {});
+    if (open.size() == count) progress.open = std::move(open);
+  }
+  std::string lineage;
+  std::getline(file, progress.cluster) >> lineage;
+  return Place{parse_lineage(lineage), std::move(progress)};
+}
 
 std::filesystem::path Bookmark::file_of(ClusterId id) const {
   return folder_ / fmt::format("{}-{}", lineage_text({id}), suffix_);
@@ -51,9 +53,9 @@ std::filesystem::path Bookmark::outlines_of(ClusterId id) const {
 std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
   std::optional<Progress> found;
   for (const ClusterId id : std::views::reverse(lineage)) {
-    std::optional<Progress> stored = read(file_of(id));
+    std::optional<Place> stored = read(file_of(id));
     if (!stored) continue;
-    found = std::move(stored);
+    found = std::move(stored->progress);
     found->is_own = id == lineage.back();
     if (found->after == 0) continue;
     if (found->cluster.empty()) found->cluster = lineage_text({lineage.front()});
@@ -62,6 +64,27 @@ std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
     break;
   }
   return found;
+}
+
+// Where an earlier forwarder left off, if that was at a cluster which this one's backup knows nothing
+// of, since it was resumed or restored later. A copy has another name, or is still being forwarded.
+std::optional<Bookmark::Place> Bookmark::last_fork(const Lineage& lineage) const {
+  std::string name = load(lineage).value_or(Progress()).cluster;
+  std::optional<Place> last;
+  auto last_time = std::filesystem::file_time_type::min();
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(folder_, ignored)) {
+    std::optional<Place> place = file.path().native().ends_with(suffix_) ? read(file) : std::nullopt;
+    if (!place || kinship(place->lineage, lineage) == Kinship::kForeign ||
+        (!name.empty() && place->progress.cluster != name) || file.last_write_time(ignored) < last_time) {
+      continue;
+    }
+    last = std::move(place);
+    last_time = file.last_write_time(ignored);
+  }
+  const bool is_fork = last && kinship(last->lineage, lineage) == Kinship::kForked &&
+                       !Outlines::is_in_use(outlines_of(last->lineage.back()));
+  return is_fork ? last : std::nullopt;
 }
 
 // A cluster is a stranger until its restore. It then goes on as if it had not been met before.
@@ -77,9 +100,14 @@ void Bookmark::skip_empty_cluster(const Lineage& next) {
 
 void Bookmark::turn_to(const Lineage& lineage) {
   skip_empty_cluster(lineage);
+  if (std::optional<Place> fork = progress_.after == 0 ? last_fork(lineage) : std::nullopt) {
+    lineage_ = std::move(fork->lineage);
+    progress_ = std::move(fork->progress);
+    met_.insert(lineage_.begin(), lineage_.end());
+  }
   outlines_.emplace(outlines_of(lineage.back()));
-  const std::optional<Progress> own = read(file_of(lineage.back()));
-  const Kinship kin = own && own->after > 0 ? Kinship::kSame : kinship(lineage_, lineage);
+  const std::optional<Place> own = read(file_of(lineage.back()));
+  const Kinship kin = own && own->progress.after > 0 ? Kinship::kSame : kinship(lineage_, lineage);
   if (kin == Kinship::kDescendant) {
     progress_.is_own = false;  // It may be ahead of every file.
   } else {
@@ -151,24 +179,30 @@ void Bookmark::insist_on_writable() const {
 }
 
 void Bookmark::save() {
-  if (is_saved_) return;
+  if (!is_saved_) save(draft());
+  is_saved_ = true;
+}
+
+Bookmark::Draft Bookmark::draft() const {
   std::string text = fmt::format("{}\n", progress_.after);
   if (const auto& open = progress_.open) {
     text += fmt::format("{} {}", open->size(), fmt::join(*open, " "));
   }
-  text += fmt::format("\n{}\n", progress_.cluster);
-  const std::filesystem::path file = file_of(lineage_.back());
-  const std::string draft = fmt::format("{}.{}", file.string(), gettid());
+  text += fmt::format("\n{}\n{}\n", progress_.cluster, lineage_text(lineage_));
+  return {file_of(lineage_.back()), std::move(text)};
+}
+
+void Bookmark::save(const Draft& draft) const {
+  const std::string fresh = fmt::format("{}.{}", draft.file.string(), gettid());
   try {
     std::filesystem::create_directories(folder_);
-    if (!(std::ofstream(draft) << text << std::flush)) {
+    if (!(std::ofstream(fresh) << draft.text << std::flush)) {
       throw std::system_error(errno, std::generic_category());
     }
-    std::filesystem::rename(draft, file);
-    is_saved_ = true;
+    std::filesystem::rename(fresh, draft.file);
   } catch (const std::system_error& error) {
-    unlink(draft.c_str());
-    throw cannot_write(file, error.code());
+    unlink(fresh.c_str());
+    throw cannot_write(draft.file, error.code());
   }
 }
 

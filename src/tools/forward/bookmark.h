@@ -12,6 +12,11 @@ namespace tidecp::forward {
 // No file is synced: if a crash takes one back or empties it, events only arrive again.
 class Bookmark {
  public:
+  struct Draft {
+    std::filesystem::path file;
+    std::string text;
+  };
+
   // The files' names end with `suffix`. If the first cluster has none, it starts after `first`.
   Bookmark(std::filesystem::path folder, std::string suffix, uint64_t first);
 
@@ -35,15 +40,21 @@ class Bookmark {
   // Writes the progress if it has changed. Throws kIo.
   void save();
 
+  // The progress as it is now, to be saved later.
+  Draft draft() const;
+  void save(const Draft& draft) const;
+
  private:
   struct Place {
     Lineage lineage;
     Progress progress;
   };
 
+  static std::optional<Place> read(const std::filesystem::path& path);
   std::filesystem::path file_of(ClusterId id) const;
   std::filesystem::path outlines_of(ClusterId id) const;
   std::optional<Progress> load(const Lineage& lineage) const;
+  std::optional<Place> last_fork(const Lineage& lineage) const;
   void skip_empty_cluster(const Lineage& next);
   void note(const Event& event);
 

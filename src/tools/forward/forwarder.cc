@@ -78,7 +78,9 @@ void Forwarder::deliver(const Feed::Page& page) {
   for (size_t done = 0;;) {
     try {
       if (done < events.size()) {
-        done += target_.receiver->deliver(std::span(events).subspan(done));
+        const size_t count = target_.receiver->deliver(std::span(events).subspan(done));
+        done += count;
+        sent_ += count;
         pause_ = 0s;
       }
       const uint64_t next = done < events.size() ? id_of(events[done]) : UINT64_MAX;
@@ -94,11 +96,19 @@ void Forwarder::deliver(const Feed::Page& page) {
   }
 }
 
-// Alerts must not wait for a disk.
+// Alerts must not wait for a disk. A receiver may never have confirmed all, so an earlier progress
+// is kept until it has confirmed that.
 void Forwarder::save() {
-  if (!target_.receiver->has_all()) return;
+  const uint64_t confirmed = sent_ - target_.receiver->unconfirmed();
   try {
-    bookmark_.save();
+    if (confirmed == sent_) {
+      pending_.reset();
+      bookmark_.save();
+    } else if (!pending_) {
+      pending_ = {sent_, bookmark_.draft()};
+    } else if (pending_->sent <= confirmed) {
+      bookmark_.save(std::exchange(pending_, {})->draft);
+    }
   } catch (const Error& error) {
     warn("a restart will repeat events", error);
   }

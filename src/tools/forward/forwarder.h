@@ -24,6 +24,11 @@ class Forwarder {
   [[noreturn]] void run();
 
  private:
+  struct Pending {
+    uint64_t sent;
+    Bookmark::Draft draft;
+  };
+
   std::optional<Feed::Page> read();
   bool follow_lineage();
   void deliver(const Feed::Page& page);
@@ -35,6 +40,8 @@ class Forwarder {
   Feed feed_;
   const Target target_;
   Bookmark bookmark_;
+  uint64_t sent_ = 0;  // The count of events.
+  std::optional<Pending> pending_;
   bool is_connected_ = false;  // It is not until the cluster is known, nor after a failure.
   bool has_read_ = false;
   Time next_save_;  // In the middle of a page.

@@ -32,9 +32,9 @@ class Receiver {
   // Returns how many of the first events it has sent, which is at least one.
   virtual size_t deliver(std::span<const Event> events) = 0;
 
-  // Whether all that were sent are known to have arrived. If that shows only later, the receiver
-  // keeps them, and its later calls send them again where needed.
-  virtual bool has_all() const { return true; }
+  // How many of the last events are not yet known to have arrived. The receiver keeps them, and its
+  // later calls send them again where needed.
+  virtual size_t unconfirmed() const { return 0; }
 
   // Another cluster answers from now on, whose versions say nothing about the earlier events.
   virtual void note_other_cluster() {}

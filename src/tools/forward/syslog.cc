@@ -1,9 +1,13 @@
+#include <absl/strings/str_join.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/json.hpp>
 #include <boost/url/authority_view.hpp>
+#include <deque>
+#include <thread>
 
 #include "base/error.h"
 #include "tools/forward/policy.h"
@@ -32,43 +36,88 @@ std::string line_of(Event event) {
 // ours, and one that dies with unread bytes resets the connection. A balancer with no server closes
 // too, though at a time of its own. So lines have arrived once their connection has outlasted a
 // trial, and is then closed in answer to our side. See journal/forwarding.md.
+//
+// Some servers never close so. Their connections are held open for new lines, for longer each time,
+// and a line has arrived once more bytes have followed it than any buffer holds.
 class Syslog final : public Receiver {
  public:
   Syslog(std::string host, std::string port) : host_(std::move(host)), port_(std::move(port)) {}
 
   size_t deliver(std::span<const Event> events) override {
-    std::string lines;
-    for (const Event& event : events) lines += line_of(event);
-    // A relay may not tell that its server has gone, so a connection takes lines only while they
-    // come without a pause. After a failure, new lines go along with those that are sent again.
-    if ((stream_ && Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval)) ||
-        unconfirmed_.size() > kPolicy.syslog_unconfirmed_bytes) {
+    // A relay may not tell that its server has gone, so a close confirms only the lines that came
+    // without a pause. After a failure, new lines go along with those that are sent again.
+    if (stream_ && is_held()) {
+      insist_on_open_for(0s);
+      if (!early_lines_) early_lines_ = lines_.size();
+    } else if (stream_ &&
+               (is_full() || Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
       confirm();
     }
     if (!stream_) connect();
-    write(lines);
-    unconfirmed_ += lines;
+    std::vector<std::string> lines(events.size());
+    std::ranges::transform(events, lines.begin(), line_of);
+    write(absl::StrJoin(lines, ""));
+    for (std::string& line : lines) bytes_ += lines_.emplace_back(std::move(line)).size();
+    if (Clock::now() >= trial_end_) forget_read_lines();
     return events.size();
   }
 
-  bool has_all() const override { return unconfirmed_.empty(); }
+  size_t unconfirmed() const override { return lines_.size(); }
 
-  void rest(absl::FunctionRef<std::optional<Listing>()> /*list*/) override { confirm(); }
+  void rest(absl::FunctionRef<std::optional<Listing>()> /*list*/) override {
+    if (lines_.empty() || (!stream_ && Clock::now() < next_repeat_)) return;
+    if (!stream_) connect();
+    is_held() ? insist_on_open_for(0s) : confirm();
+  }
 
  private:
+  bool is_held() const { return Clock::now() < hold_end_; }
+  bool is_full() const { return bytes_ > kPolicy.syslog_unconfirmed_bytes; }
+
   void confirm() {
-    if (unconfirmed_.empty()) return;
-    if (!stream_) connect();
     insist_on_open_for(std::max<Duration>(trial_end_ - Clock::now(), quiet_));
     close();
-    unconfirmed_.clear();
+    for (size_t count = early_lines_.value_or(lines_.size()); count > 0; --count) forget_first();
+    failures_ = 0;
+    first_sent_.reset();
+  }
+
+  // It stays full, so that the next connection is paced too.
+  void forget_read_lines() {
+    while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) forget_first();
+  }
+
+  void forget_first() {
+    bytes_ -= lines_.front().size();
+    lines_.pop_front();
+    if (early_lines_ > size_t{0}) --*early_lines_;
   }
 
   void connect() {
     stream_.emplace().expires_after(kPolicy.timeout);
     stream_->connect(host_, port_);
-    write(unconfirmed_);
-    trial_end_ = Clock::now() + kPolicy.syslog_trial;
+    if (!*stream_) give_up(stream_->error().message());
+    const int limit = kPolicy.syslog_longest_quiet / 1ms;  // A firewall may forget a connection.
+    setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
+    const Time now = Clock::now();
+    if (!first_sent_) first_sent_ = now;
+    trial_end_ = now + kPolicy.syslog_trial;
+    early_lines_.reset();
+    hold_end_ = failures_ < 2 ? now : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
+    if (is_held()) quiet_ = 0s;
+    repeat();
+  }
+
+  // A full backlog is spread over the trial, which an idle timeout would otherwise cut short.
+  void repeat() {
+    const Time began = Clock::now();
+    size_t sent = 0;
+    for (const std::string& line : lines_) {
+      write(line);
+      sent += line.size();
+      if (is_full()) std::this_thread::sleep_until(began + kPolicy.syslog_trial * (1.0 * sent / bytes_));
+    }
+    trial_end_ = (is_full() ? began : Clock::now()) + kPolicy.syslog_trial;
   }
 
   void write(std::string_view lines) {
@@ -110,15 +159,30 @@ class Syslog final : public Receiver {
     prompt_close_ = kPolicy.syslog_prompt_close + took;
   }
 
+  // The server may have the lines, so it gets them again ever more rarely.
   [[noreturn]] void fail(const std::string& cause) {
+    const Time now = Clock::now();
+    failures_ += now >= trial_end_;
+    next_repeat_ = trial_end_ - kPolicy.syslog_trial +
+                   std::min<Duration>((now - *first_sent_) / 4, kPolicy.syslog_longest_gap);
+    give_up(cause);
+  }
+
+  [[noreturn]] void give_up(const std::string& cause) {
     stream_.reset();
     throw Error(Code::kUnavailable, "{}", cause);
   }
 
   const std::string host_;
   const std::string port_;
-  std::optional<tcp::iostream> stream_;  // It has been given all of `unconfirmed_`.
-  std::string unconfirmed_;
+  std::optional<tcp::iostream> stream_;  // It has been given all of `lines_`.
+  std::deque<std::string> lines_;  // Not confirmed yet.
+  size_t bytes_ = 0;
+  std::optional<size_t> early_lines_;  // So many came before the stream took more in its hold.
+  std::optional<Time> first_sent_;  // The first connection since lines were confirmed,
+  size_t failures_ = 0;  // and how many have failed after their trial.
+  Time next_repeat_;
+  Time hold_end_;
   Time trial_end_;
   Time written_at_;
   Duration quiet_ = 0s;  // A pause before closing, in which a slow server can catch up.
