@@ -13,8 +13,8 @@ using Machines = std::set<std::string>;
 // A reply has the cluster's. A request has the last that the client was told.
 inline constexpr const char* kMachinesHeader = "Tidecp-Machines";
 
-// The same for an index of the control log at which the cluster had those machines.
-inline constexpr const char* kIndexHeader = "Tidecp-Index";
+// The same for the number of times that the machines had changed.
+inline constexpr const char* kGenerationHeader = "Tidecp-Generation";
 
 // The URLs that a client was given, until it knows a cluster.
 inline constexpr const char* kUrlsHeader = "Tidecp-Urls";

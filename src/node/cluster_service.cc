@@ -60,7 +60,7 @@ serve::Identity ClusterService::identity(bool caught_up) {
     serve::Identity identity{.lineage = state.lineage.whole(state, ids),
                              .since_founding = ids,
                              .branch = state.lineage.branch,
- .index = ledger_.consensus().applied_index(),
+ .generation = state.lineage.generation,
  .originals_urls = {left.begin(), left.end()}};
     for (const ledger::Member& member : std::views::values(state.roster.members)) {
       identity.machines.insert(machine_at(member.address));

@@ -149,12 +149,12 @@ class Server::Impl {
     }
     exchange.set_header(kLineageHeader, lineage_text(own.lineage));
     exchange.set_header(kMachinesHeader, machines_text(own.machines));
-    exchange.set_header(kIndexHeader, std::to_string(own.index));
+    exchange.set_header(kGenerationHeader, std::to_string(own.generation));
     if (!meant.empty() && !is_meant()) {
       throw Rejection(421, "this node belongs to another cluster than the one that was meant");
     }
     if (!std::ranges::includes(own.machines, known) &&
-        own.index < flows::parse_number<uint64_t>(exchange.header(kIndexHeader))) {
+        own.generation < flows::parse_number<uint64_t>(exchange.header(kGenerationHeader))) {
       throw Error(Code::kUnavailable, "this node has not heard of the cluster's newest members: it lags, or was started from a snapshot");
     }
     for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {

@@ -50,7 +50,7 @@ class Transport:
         self._current = random.randrange(len(urls))
         self._lineage = ""  # Of the cluster that answered first. Any other answers 421 from then on.
         self._machines = ""  # Where it last ran, as a hash of each member's address.
-        self._index = ""  # Of its control log at that time.
+        self._generation = ""  # How often those had changed.
         self._ever: set[str] = set()
         self._urls = [url.rstrip("/") for url in urls]
 
@@ -103,7 +103,7 @@ class Transport:
 
     def _keep_to(self, response: http.client.HTTPResponse) -> None:
         self._machines = response.getheader("Tidecp-Machines", "")
-        self._index = response.getheader("Tidecp-Index", "")
+        self._generation = response.getheader("Tidecp-Generation", "")
         self._ever.update(_names(self._machines))
         self._lineage = response.getheader("Tidecp-Cluster", "")
 
@@ -131,7 +131,7 @@ class Transport:
     def _meant(self) -> dict[str, str]:
         """The headers that make any other cluster answer 421."""
         if self._lineage:
-            return {"Tidecp-Cluster": self._lineage, "Tidecp-Machines": self._machines, "Tidecp-Index": self._index}
+            return {"Tidecp-Cluster": self._lineage, "Tidecp-Machines": self._machines, "Tidecp-Generation": self._generation}
         urls = [url for url in self._urls[:_URLS_IN_HEADER] if url.isascii()]
         return {"Tidecp-Want-Cluster": "1"} | ({"Tidecp-Urls": ",".join(urls)} if len(urls) > 1 else {})
 

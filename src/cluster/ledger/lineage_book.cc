@@ -37,7 +37,10 @@ void LineageBook::note_change(const Roster& roster, const std::vector<consensus:
     return before != roster.members.end() && !before->second.address.empty() &&
            before->second.address != member.address;
   });
-  if (2 * moved <= roster.members.size() || roster.protocol() < kLevel7) return;
+  if (roster.protocol() < kLevel7) return;
+  const auto address = &consensus::Member::address;
+  generation += !std::ranges::equal(roster.control_members(), next, {}, address, address);
+  if (2 * moved <= roster.members.size()) return;
   branch = next_branch(branch, next);
   originals_urls = urls_of(roster);
 }

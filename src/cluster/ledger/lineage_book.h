@@ -35,6 +35,8 @@ struct LineageBook {
   // Those of the cluster that it was last copied or restored from.
   std::vector<std::string> originals_urls;
 
+  uint64_t generation = 0;  // How often the members' addresses have changed.
+
   void apply(const Entry& entry, const Inherit& inherit);
 
   // For the members before and after a change of the configuration.

@@ -181,7 +181,7 @@ void Cluster::note_answer(const Response& response) {
 void Cluster::keep_to(const Response& response) {
   credentials_.cluster = response.lineage();
   credentials_.machines = response.machines();
-  credentials_.index = response.header(kIndexHeader);
+  credentials_.generation = response.header(kGenerationHeader);
   ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
 }
 

@@ -103,7 +103,7 @@ class Connection::Impl {
     if (!credentials_.cluster.empty()) {
       request.set(kLineageHeader, lineage_text(credentials_.cluster));
       request.set(kMachinesHeader, machines_text(credentials_.machines));
-      request.set(kIndexHeader, credentials_.index);
+      request.set(kGenerationHeader, credentials_.generation);
     } else if (!credentials_.urls.empty()) {
       request.set(kUrlsHeader, credentials_.urls);
     }

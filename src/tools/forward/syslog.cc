@@ -47,7 +47,7 @@ class Syslog final : public Receiver {
     // A relay may not tell that its server has gone, so a close confirms only the lines that came
     // without a pause. After a failure, new lines go along with those that are sent again.
     if (stream_ && is_held()) {
-      insist_on_open_for(0s);
+      insist_on_open_for(is_full() ? std::max<Duration>(trial_end_ - Clock::now(), 0s) : 0s);
       if (!early_lines_) early_lines_ = lines_.size();
     } else if (stream_ &&
                (is_full() || Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
