@@ -19,6 +19,19 @@ A restore may be a trial, so its nodes answer 421 to a client that knows only in
 | Go back when the original returns | Not built. A Python client cannot send its batches again, and a command may have exited with 0. |
 | Most of all members, named or learnt | Not built. A restore behind the one name that the user gave would end a pipe, though a new command would go there. |
 
+## Whose place is it?
+
+URLs were not enough: a trial can have a sender's only one. Nor can a copy judge itself, since it may be the original that has moved. But two clusters cannot run at one address, so each reply names the members' addresses, as hashes, and a client keeps the last that it saw.
+
+| The descendant has | The client |
+|---|---|
+| All of those machines, and was resumed | Is answered at once |
+| Most of them | Follows by the rule above |
+| None that it ever saw, and does not list the URL | The same, since somebody has turned a proxy to it |
+| Anything else | Stays with the original |
+
+A client that starts knows no machines, so it sends its URLs. A restore or a moved copy remembers its original's, and answers 421 if one of them is there and is not its own. The rule above then decides. Asking every URL at the start would also see through other names for a node, but would make each command wait for a dead machine, and not help in an outage. A copy that moved below protocol 7 remembers no URLs.
+
 A Kafka group has the newest id, and a running consumer changes its group when that changes.
 
 ## Whose folder is it?

@@ -93,3 +93,7 @@ The price is that two nodes compare only entries that both have in memory. A nod
 **Cost:** Up to 16 bytes in each of those messages, and one checksum of each entry. It was not timed. The model in `spec/` has no trails.
 
 **Tests:** `RestoredLeaderTest.CommitsNothingByFollowersWhoseLogsAreOnlyAsLongAsItsOwn` and `ALaggardGivesUpWhatItTookFromItUnderTheSameIds` in `src/consensus/rollback_test.cc`.
+
+## A third opinion
+
+The table rejects clients as witnesses, since one wrong number would stop a sound cluster. It need only stop that client. [That is built](lone_snapshot_resumes_beside_its_cluster.md#clients-as-witnesses) for the third kind, where the true cluster lives on and takes the rows instead. In the first two kinds the batch is gone before any client speaks, so the count above stands.

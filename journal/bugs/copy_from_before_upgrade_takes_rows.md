@@ -1,7 +1,11 @@
 # copy_from_before_upgrade_takes_rows
 
-Open. Found by a model testing the fixes. A `--moved` trial of folders that were copied under 0.6.0 takes the upgraded cluster's senders, which exit 0.
+**Found by:** a model testing the fixes
 
-- **Cause.** No branch is noted below protocol 7, and the copy reaches that only after its move.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_issues/copies/copy_from_before_upgrade_takes_rows.py`, which is expected to fail.
+**Showed:** A `--moved` trial of folders that were copied under 0.6.0 took the upgraded cluster's senders, which exited 0.
+
+**Cause:** The guard rested on a note in the ledger, which is not kept below protocol 7. The copy reaches that only after its move.
+
+**Fix:** That of [a copy on retired machines](copy_on_retired_machines_takes_rows.md). It compares the members' addresses, which every level has.
+
+**Test:** `test_a_copy_from_before_the_upgrade_gets_no_rows` in `tests/test_trials.py`

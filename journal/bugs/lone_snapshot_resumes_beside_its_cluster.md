@@ -18,3 +18,11 @@ With `--trust-rebooted-disks`, a lone voter first listens as long as a `resume` 
 A cluster that grew before protocol 7 does not know that it was ever alone, and calls only its members.
 
 **Test:** `test_a_snapshot_of_a_lone_node_does_not_go_on_beside_its_cluster` in `tests/test_second_history.py`. It replaces one that asserted the fork.
+
+## Clients as witnesses
+
+A running client knows what the snapshot has forgotten. The ledger counts the changes of the members' addresses, and a client sends back the last count and machines that it was told. A node that lacks one of those, and has a lower count, answers 503. So no running sender gives rows to a snapshot of an earlier membership, of any size, even if nobody can call it. A wrong number stops only the client that sends it.
+
+**What failed:** The first version compared indexes of the control log, which a snapshot can overtake by writing records of its own. It failed the test.
+
+**Test:** `test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows` in `tests/test_trials.py`. A client that starts at the snapshot knows nothing, so for it the bug stays.

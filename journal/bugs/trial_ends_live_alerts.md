@@ -12,4 +12,6 @@
 
 **Test:** `test_an_outage_does_not_turn_a_forwarder_to_a_trial` in `tests/test_lineage.py`
 
-**What stays:** A forwarder that starts takes the first URL that answers. If that is a trial's, it looks like a move. `test_a_forwarder_does_not_start_at_a_trial` in `tests/known_issues/test_lost_alerts.py` is expected to fail.
+**A second cause:** A forwarder that started took the first URL that answered. A trial now [refuses a client that also names its original](../lineage.md#whose-place-is-it), whether or not that is up. `test_a_forwarder_does_not_start_at_a_trial` shows it.
+
+**What stays** is [what stays for any client](trial_gets_senders_during_outage.md).

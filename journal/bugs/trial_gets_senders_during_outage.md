@@ -12,4 +12,10 @@
 
 **Test:** `test_a_trial_gets_no_rows_while_the_original_is_down` in `tests/test_lineage.py`
 
-**What cannot be told:** a trial at most of a sender's URLs, which it first meets while the original is silent, gives every answer that a real restore gives. A sender that was started anew would go there too.
+**A second fix.** We had written that a trial at most of a sender's URLs gives every answer that a real restore gives. That overlooked its members. A restore now also needs [most of the original's machines](../lineage.md#whose-place-is-it), and a client that starts is refused if it names one of the original's other URLs. That also stops a nightly `backup` from exiting 0 at the trial.
+
+**Its cost:** After a real restore on some, but not most, of the old machines, senders must be restarted, without the lost URLs.
+
+**Its tests:** `test_a_trial_at_a_senders_only_url_gets_no_rows_in_an_outage` and `test_no_client_starts_at_a_trial_if_it_names_the_original_too` in `tests/test_trials.py`
+
+**Still open:** a trial at most of a client's URLs, if the original answers at none that it knows, and the client is new or has been idle since the trial's machines were most of the cluster. Take the run in which the cluster was lost just after that client's last answer, and was restored there. The backup, the trial and the client have the same state in both, and the client must go on in that one. `tests/known_issues/test_idle_senders.py` is expected to fail.

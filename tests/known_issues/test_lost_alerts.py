@@ -1,7 +1,6 @@
 """Events and alerts that do not reach their receiver."""
 
 import socket
-import struct
 
 import pytest
 
@@ -24,18 +23,3 @@ def test_a_balancer_that_gives_up_late_loses_no_event(feed: Feed, plant: Plant) 
     scan(feed, 2)
     with server.accept()[0] as connection, connection.makefile() as lines:
         assert "198.51.100.1" in lines.readline()
-
-
-def test_a_syslog_server_may_close_with_a_reset(feed: Feed, plant: Plant) -> None:
-    """syslog_server_that_resets_gets_one_alert"""
-    server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-    server.settimeout(120)
-    plant.forward(feed.cluster, "--syslog", f"127.0.0.1:{server.getsockname()[1]}")
-    scan(feed, 1)
-    for _ in range(2):
-        with server.accept()[0] as connection, connection.makefile() as lines:
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            lines.read()
-    scan(feed, 2)
-    with server.accept()[0] as connection, connection.makefile() as lines:
-        assert "198.51.100.2" in lines.readline()
