@@ -148,7 +148,8 @@ def test_no_client_starts_at_a_trial_if_it_names_the_original_too(machines: Mach
     assert set(backup.iterdir()) != before
     kill([live], signal.SIGTERM)
     assert run("backup", "--url", both, backup).returncode != 0
-    assert (senders := Senders(machines, plant, both)).are_refused_by(trial)
+    senders = Senders(machines, plant, both)
+    assert senders.are_refused_by(trial)
     live.start()
     senders.send(live)
 

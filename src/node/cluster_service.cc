@@ -60,8 +60,8 @@ serve::Identity ClusterService::identity(bool caught_up) {
     serve::Identity identity{.lineage = state.lineage.whole(state, ids),
                              .since_founding = ids,
                              .branch = state.lineage.branch,
- .generation = state.lineage.generation,
- .originals_urls = {left.begin(), left.end()}};
+                             .generation = state.lineage.generation,
+                             .originals_urls = {left.begin(), left.end()}};
     for (const ledger::Member& member : std::views::values(state.roster.members)) {
       identity.machines.insert(machine_at(member.address));
       identity.originals_urls.erase(member.url);

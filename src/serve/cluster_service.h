@@ -81,7 +81,7 @@ struct Identity {
   Lineage since_founding;  // Without the ids that came with a backup.
   uint32_t branch = 0;     // It changes when the cluster goes on at other addresses.
   Machines machines;
-  uint64_t generation = 0;  // It rises whenever the machines change.
+  uint64_t generation = 0;               // It rises whenever the machines change.
   std::set<std::string> originals_urls;  // Of its original, and not its own.
 };
 

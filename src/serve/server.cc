@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "serve/audit.h"
 #include "flows/number.h"
+#include "serve/audit.h"
 #include "serve/listener.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
@@ -144,7 +144,8 @@ class Server::Impl {
                                        std::ranges::includes(own.machines, known));
     };
     // A copy has its original's id until its resume, and its addresses a moment longer.
-    if (is_meant() && (meant.back() != own.lineage.back() || !std::ranges::includes(own.machines, known))) {
+    if (is_meant() &&
+        (meant.back() != own.lineage.back() || !std::ranges::includes(own.machines, known))) {
       own = services_.cluster.identity(true);
     }
     exchange.set_header(kLineageHeader, lineage_text(own.lineage));
@@ -155,11 +156,15 @@ class Server::Impl {
     }
     if (!std::ranges::includes(own.machines, known) &&
         own.generation < flows::parse_number<uint64_t>(exchange.header(kGenerationHeader))) {
-      throw Error(Code::kUnavailable, "this node has not heard of the cluster's newest members: it lags, or was started from a snapshot");
+      throw Error(Code::kUnavailable,
+                  "this node has not heard of the cluster's newest members: it lags, or was "
+                  "started from a snapshot");
     }
     for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {
       if (!own.originals_urls.contains(url)) continue;
-      throw Rejection(421, fmt::format("this cluster is a copy or a restore of the one at {}: give the URLs of only one of the two", url));
+      throw Rejection(421, fmt::format("this cluster is a copy or a restore of the one at {}: give "
+                                       "the URLs of only one of the two",
+                                       url));
     }
   }
 

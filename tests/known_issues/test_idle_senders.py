@@ -1,20 +1,21 @@
-"""A client that has missed a whole migration cannot tell a trial from a restore."""
+"""A client that has not seen where its cluster went takes what runs in the old place."""
 
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from machines import Machines
+from machines import Machines, reboot
+from promises.nemesis import kill
 from test_lineage import ROW
 from test_trials import machines, restore_alone, retire
 from tidecp import Client, Error
 from trial import tidecp
 
 __all__ = ["machines"]
+pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 def test_a_trial_on_all_known_machines_gets_no_rows(machines: Machines, tmp_path: Path) -> None:
     """trial_gets_senders_during_outage"""
     nodes = machines.found(1)
@@ -27,3 +28,19 @@ def test_a_trial_on_all_known_machines_gets_no_rows(machines: Machines, tmp_path
     with suppress(Error):
         client.send("late", 0, ROW)
     assert "late" not in machines.publish(old, "trial")
+
+
+def test_a_lone_snapshot_takes_no_new_clients_batch(machines: Machines) -> None:
+    """lone_snapshot_resumes_beside_its_cluster"""
+    nodes = machines.found(1)
+    (founder,) = nodes
+    founder.back_up()
+    machines.grow(nodes)
+    retire(machines, nodes, founder)
+    kill(nodes)
+    reboot([founder])
+    founder.roll_back()
+    founder.argv.append("--trust-rebooted-disks")
+    founder.start()
+    with suppress(Error):
+        assert not Client(founder.url, patience=30).send("late", 0, ROW)

@@ -131,7 +131,11 @@ class Transport:
     def _meant(self) -> dict[str, str]:
         """The headers that make any other cluster answer 421."""
         if self._lineage:
-            return {"Tidecp-Cluster": self._lineage, "Tidecp-Machines": self._machines, "Tidecp-Generation": self._generation}
+            return {
+                "Tidecp-Cluster": self._lineage,
+                "Tidecp-Machines": self._machines,
+                "Tidecp-Generation": self._generation,
+            }
         urls = [url for url in self._urls[:_URLS_IN_HEADER] if url.isascii()]
         return {"Tidecp-Want-Cluster": "1"} | ({"Tidecp-Urls": ",".join(urls)} if len(urls) > 1 else {})
 

@@ -79,7 +79,8 @@ Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
   for (const std::string& url : urls) add(url);
   given_ = nodes_.size();
   const std::vector<std::string> normal = this->urls();
-  if (given_ > 1 && credentials_.urls.empty()) credentials_.urls = machines_text({normal.begin(), normal.end()});
+  if (given_ > 1 && credentials_.urls.empty())
+    credentials_.urls = machines_text({normal.begin(), normal.end()});
 }
 
 void Cluster::add(std::string_view url) {
@@ -259,8 +260,9 @@ bool Cluster::is_behind_proxy(const std::string& url) const try {
   const Credentials own = credentials();
   const json::value document =
       Connection(url, {own.token, own.ca_file}, kSurvivorLimit).get("/v1/cluster").json();
-  return std::ranges::none_of(document.at("nodes").as_array(),
-                              [&](const json::value& node) { return node.at("url") == url.c_str(); });
+  return std::ranges::none_of(document.at("nodes").as_array(), [&](const json::value& node) {
+    return node.at("url") == url.c_str();
+  });
 } catch (const std::exception&) {
   return false;
 }
@@ -273,7 +275,8 @@ bool Cluster::follow_restore(const std::string& url, const Response& refusal) {
   std::unique_lock lock(mutex_);
   const Kinship kin = kinship(credentials_.cluster, met);
   const bool is_first = credentials_.cluster.empty() && !met.empty();
-  if (!is_first && kin != Kinship::kDescendant && kin != Kinship::kForked) return kin == Kinship::kSame;
+  if (!is_first && kin != Kinship::kDescendant && kin != Kinship::kForked)
+    return kin == Kinship::kSame;
   if (std::ranges::count(std::span(nodes_).first(given_), url, &Node::url) == 0 ||
       std::ranges::find_first_of(met, trials_) != met.end()) {
     return false;

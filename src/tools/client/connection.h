@@ -19,7 +19,7 @@ struct Credentials {
   Lineage cluster;      // Unless this is empty, a foreign cluster or an ancestor answers 421.
   Machines machines;    // The same for a descendant that lacks one of these.
   std::string generation;  // Of those. A node that has not reached it answers 503.
-  std::string urls;     // Until the cluster is known, a copy of one at these answers 421.
+  std::string urls;        // Until the cluster is known, a copy of one at these answers 421.
   std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 

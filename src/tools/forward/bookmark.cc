@@ -66,17 +66,20 @@ std::optional<Progress> Bookmark::load(const Lineage& lineage) const {
   return found;
 }
 
-// Where an earlier forwarder left off, if that was at a cluster which this one's backup knows nothing
-// of, since it was resumed or restored later. A copy has another name, or is still being forwarded.
+// Where an earlier forwarder left off, if that was at a cluster which this one's backup knows
+// nothing of, since it was resumed or restored later. A copy has another name, or is still being
+// forwarded.
 std::optional<Bookmark::Place> Bookmark::last_fork(const Lineage& lineage) const {
   std::string name = load(lineage).value_or(Progress()).cluster;
   std::optional<Place> last;
   auto last_time = std::filesystem::file_time_type::min();
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(folder_, ignored)) {
-    std::optional<Place> place = file.path().native().ends_with(suffix_) ? read(file) : std::nullopt;
+    std::optional<Place> place =
+        file.path().native().ends_with(suffix_) ? read(file) : std::nullopt;
     if (!place || kinship(place->lineage, lineage) == Kinship::kForeign ||
-        (!name.empty() && place->progress.cluster != name) || file.last_write_time(ignored) < last_time) {
+        (!name.empty() && place->progress.cluster != name) ||
+        file.last_write_time(ignored) < last_time) {
       continue;
     }
     last = std::move(place);

@@ -27,8 +27,8 @@ struct Policy {
   Duration syslog_trial = 6500ms;
   Duration syslog_prompt_close = 1s;  // A later close may be no answer to ours.
   Duration syslog_longest_quiet = 2min;
-  Duration syslog_least_hold = 1min;    // Of a connection to a server that confirms nothing.
-  Duration syslog_longest_gap = 10min;  // Between two repeats, if that closes first.
+  Duration syslog_least_hold = 1min;           // Of a connection to a server that confirms nothing.
+  Duration syslog_longest_gap = 10min;         // Between two repeats, if that closes first.
   size_t syslog_unconfirmed_bytes = 16 << 20;  // Linux buffers up to 10 MiB at the two ends.
 };
 

@@ -50,7 +50,8 @@ class Syslog final : public Receiver {
       insist_on_open_for(is_full() ? std::max<Duration>(trial_end_ - Clock::now(), 0s) : 0s);
       if (!early_lines_) early_lines_ = lines_.size();
     } else if (stream_ &&
-               (is_full() || Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
+               (is_full() ||
+                Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
       confirm();
     }
     if (!stream_) connect();
@@ -98,12 +99,15 @@ class Syslog final : public Receiver {
     stream_->connect(host_, port_);
     if (!*stream_) give_up(stream_->error().message());
     const int limit = kPolicy.syslog_longest_quiet / 1ms;  // A firewall may forget a connection.
-    setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit, sizeof limit);
+    setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit,
+               sizeof limit);
     const Time now = Clock::now();
     if (!first_sent_) first_sent_ = now;
     trial_end_ = now + kPolicy.syslog_trial;
     early_lines_.reset();
-    hold_end_ = failures_ < 2 ? now : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
+    hold_end_ = failures_ < 2
+                    ? now
+                    : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
     if (is_held()) quiet_ = 0s;
     repeat();
   }
@@ -115,7 +119,8 @@ class Syslog final : public Receiver {
     for (const std::string& line : lines_) {
       write(line);
       sent += line.size();
-      if (is_full()) std::this_thread::sleep_until(began + kPolicy.syslog_trial * (1.0 * sent / bytes_));
+      if (is_full())
+        std::this_thread::sleep_until(began + kPolicy.syslog_trial * (1.0 * sent / bytes_));
     }
     trial_end_ = (is_full() ? began : Clock::now()) + kPolicy.syslog_trial;
   }
@@ -176,11 +181,11 @@ class Syslog final : public Receiver {
   const std::string host_;
   const std::string port_;
   std::optional<tcp::iostream> stream_;  // It has been given all of `lines_`.
-  std::deque<std::string> lines_;  // Not confirmed yet.
+  std::deque<std::string> lines_;        // Not confirmed yet.
   size_t bytes_ = 0;
   std::optional<size_t> early_lines_;  // So many came before the stream took more in its hold.
-  std::optional<Time> first_sent_;  // The first connection since lines were confirmed,
-  size_t failures_ = 0;  // and how many have failed after their trial.
+  std::optional<Time> first_sent_;     // The first connection since lines were confirmed,
+  size_t failures_ = 0;                // and how many have failed after their trial.
   Time next_repeat_;
   Time hold_end_;
   Time trial_end_;
