@@ -30,7 +30,7 @@ URLs were not enough: a trial can have a sender's only one. Nor can a copy judge
 | None that it ever saw, and does not list the URL | The same, since somebody has turned a proxy to it |
 | Anything else | Stays with the original |
 
-A client that starts knows no machines, so it sends its URLs. A restore or a moved copy remembers its original's, and answers 421 if one of them is there and is not its own. The rule above then decides. Asking every URL at the start would also see through other names for a node, but would make each command wait for a dead machine, and not help in an outage. A copy that moved below protocol 7 remembers no URLs.
+A client that starts knows no machines, so it sends its URLs. A restore or a moved copy remembers its original's, and answers 421 if one of them is there and is not its own. The rule above then decides. That works in an outage too, but not for other names of a node, nor for a copy that moved below protocol 7. So a command that meets a descendant also asks the given URLs that this does not list, for up to 1.5 s, and prefers an original that answers there. The Python client does not, since its first request may be a batch.
 
 A Kafka group has the newest id, and a running consumer changes its group when that changes.
 

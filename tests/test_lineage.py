@@ -376,7 +376,10 @@ def test_an_outage_does_not_turn_a_forwarder_to_a_trial(
     assert [it["type"] for it in hook.events] == ["opened"] * 3
 
 
-def test_a_forwarder_does_not_start_at_a_trial(feed: Feed, start_cluster: StartCluster, plant: Plant) -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_forwarder_does_not_start_at_a_trial(
+    feed: Feed, start_cluster: StartCluster, plant: Plant, host: str
+) -> None:
     hook, trial = plant.webhook(), start_cluster(1, rank=2)
     forwarder = plant.forward(feed.cluster, "--webhook", hook.url)
     scan(feed, 1)
@@ -386,7 +389,8 @@ def test_a_forwarder_does_not_start_at_a_trial(feed: Feed, start_cluster: StartC
     scan(feed, 2)
     await_bookmark(plant, 2)
     forwarder.stop()
-    flags = ["--url", ",".join(trial.urls + feed.cluster.urls), "--state", plant.folder / "state"]
+    urls = ",".join(trial.urls + feed.cluster.urls).replace("127.0.0.1", host)
+    flags = ["--url", urls, "--state", plant.folder / "state"]
     plant.start("again", TIDECP, "forward", *flags, "--webhook", hook.url)
     scan(feed, 3)
     assert eventually("a third event", lambda: hook.events[2:])[0]["type"] == "opened"

@@ -50,6 +50,7 @@ class Senders:
         return True
 
     def stored(self, node: Node) -> int:
+        eventually("a version", lambda: self.machines.transport.get(f"{node.url}/v1/versions/latest").status == 200)
         return len(Client(node.url).query(src=["10.9.9.9"]))
 
     def send(self, node: Node) -> None:

@@ -17,6 +17,6 @@ The stall came from waiting for a close at 16 MiB. A peer that reads nothing tak
 
 **Not built:** empty lines against an idle timeout. They would carry a relay with no server through the trial too, and its events would be lost.
 
-**Cost:** A server that closes first still gets its unconfirmed lines with each new one, and otherwise every ten minutes in the end, since a balancer with no server does just the same. After such a balancer's outage, old lines wait up to a quarter of its length, unless a new one comes. A relay that holds a dead connection delays them by up to its outage's length.
+**Cost:** A server that closes first still gets its unconfirmed lines with each new one, and otherwise every ten minutes in the end, since a balancer with no server does just the same. After such a balancer's outage, old lines wait up to a quarter of its length, unless a new one comes. A relay that holds a dead connection delays them by up to its outage's length. One that reads and drops over 16 MiB, and outlasts the trial, [passes for a server](patient_balancer_passes_for_syslog.md).
 
 **Its test:** `test_a_syslog_server_that_confirms_nothing_gets_every_event` in `tests/test_delivery.py`. It replaces `test_a_syslog_server_may_close_with_a_reset`, which wanted a third connection to leave out the first line. `test_a_relay_that_reads_nothing_loses_no_event` wants the opposite after the same packets, so no program could pass both.

@@ -65,6 +65,31 @@ Machines machines_in(const json::value& document) {
   return parse_machines(machines_text(machines));
 }
 
+bool lists(const json::value& document, const std::string& url) {
+  return std::ranges::any_of(document.at("nodes").as_array(), [&](const json::value& node) {
+    return node.at("url") == url.c_str();
+  });
+}
+
+// Asks all at once. A silent one has the status 0.
+std::vector<Response> describe_all(const std::vector<std::string>& urls,
+                                   const Credentials& credentials, Duration limit) {
+  const auto describe = [&](const std::string& url) {
+    try {
+      return Connection(url, credentials, limit).get("/v1/cluster");
+    } catch (const Error&) {
+      return Response();
+    }
+  };
+  std::vector<std::future<Response>> probes(urls.size());
+  std::ranges::transform(urls, probes.begin(), [&](const std::string& url) {
+    return std::async(std::launch::async, describe, url);
+  });
+  std::vector<Response> responses(urls.size());
+  std::ranges::transform(probes, responses.begin(), [](auto& probe) { return probe.get(); });
+  return responses;
+}
+
 bool names_leader(const Response& description) try {
   return !description.json().at("leader").is_null();
 } catch (const std::exception&) {
@@ -144,8 +169,30 @@ Response Cluster::change(std::string_view method, std::string_view target, const
   }
 }
 
+// A copy refuses a client that names its original, but may not know that by those URLs.
+std::optional<json::value> Cluster::original_of(const json::value& document) const {
+  const Lineage lineage = lineage_in(document);
+  if (!credentials().cluster.empty() || given_ < 2 || lineage.size() < 2) return std::nullopt;
+  std::vector<std::string> others = urls();
+  std::erase_if(others, [&](const std::string& url) { return lists(document, url); });
+  for (const Response& response : describe_all(others, credentials(), kProbeLimit)) {
+    if (response.status != 200) continue;
+    const Kinship kin = kinship(lineage, response.lineage());
+    if (kin != Kinship::kAncestor && kin != Kinship::kForked) continue;
+    json::value other = response.json();
+    const bool has_stayed =
+        document.as_object().contains("branch") && !other.as_object().contains("branch");
+    if ((kin == Kinship::kAncestor || has_stayed) &&
+        !has_most_of(machines_in(document), machines_in(other))) {
+      return other;
+    }
+  }
+  return std::nullopt;
+}
+
 Settings Cluster::discover(bool adopt_nodes, Duration patience) {
-  const json::value document = get_json("/v1/cluster", patience);
+  const json::value first = get_json("/v1/cluster", patience);
+  const json::value document = original_of(first).value_or(first);
   const Settings settings = settings_of(document);
   const std::lock_guard lock(mutex_);
   credentials_.cluster = discovered_ = lineage_in(document);
@@ -231,20 +278,10 @@ bool Cluster::should_leave(const std::string& url, Duration waited) {
 }
 
 Cluster::Census Cluster::take_census(const Lineage& restored) const {
-  const auto describe = [credentials = credentials()](const std::string& url) {
-    try {
-      return Connection(url, credentials, kSurvivorLimit).get("/v1/cluster");
-    } catch (const Error&) {
-      return Response();
-    }
-  };
-  std::vector<std::future<Response>> probes;
-  for (const std::string& url : urls()) {
-    probes.push_back(std::async(std::launch::async, describe, url));
-  }
+  const std::vector<Response> responses = describe_all(urls(), credentials(), kSurvivorLimit);
   Census census;
-  for (size_t node = 0; node < probes.size(); ++node) {
-    const Response response = probes[node].get();
+  for (size_t node = 0; node < responses.size(); ++node) {
+    const Response& response = responses[node];
     if (response.lineage() == restored) {
       census.given_to_restored += node < given_;
     } else if (response.status == 200) {
@@ -260,9 +297,7 @@ bool Cluster::is_behind_proxy(const std::string& url) const try {
   const Credentials own = credentials();
   const json::value document =
       Connection(url, {own.token, own.ca_file}, kSurvivorLimit).get("/v1/cluster").json();
-  return std::ranges::none_of(document.at("nodes").as_array(), [&](const json::value& node) {
-    return node.at("url") == url.c_str();
-  });
+  return !lists(document, url);
 } catch (const std::exception&) {
   return false;
 }

@@ -89,6 +89,7 @@ class Cluster {
 
   void add(std::string_view url);
   Census take_census(const Lineage& restored) const;
+  std::optional<boost::json::value> original_of(const boost::json::value& document) const;
   bool is_behind_proxy(const std::string& url) const;
   void keep_to(const Response& response);
   bool follow_restore(const std::string& url, const Response& refusal);
