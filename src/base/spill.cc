@@ -4,12 +4,16 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <sstream>
+#include <thread>
+#include <utility>
 
 #include "base/error.h"
 
@@ -21,6 +25,17 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::microseconds kBetweenTrims{250};
 constexpr size_t kLeastGainOneIn = 32;  // A trim waits until it can free this part of the memory.
 
+constexpr size_t kMostProgramGrowth = 256 << 10;  // From one trim to the next.
+
+// The thread that trims sleeps for as long as the process needs to reach its limit at this speed.
+constexpr size_t kBytesMappedInMicrosecond = 16 << 10;
+constexpr std::chrono::microseconds kLeastSleep{500};
+
+// Few other blocks start at a multiple of this, so freeing those takes no lock.
+constexpr size_t kAlignment = size_t{2} << 20;
+
+thread_local Scope::Purpose purpose = Scope::kNeeded;
+
 struct Size {
   size_t resident = 0;
   size_t anonymous = 0;
@@ -31,24 +46,35 @@ class Spill {
   Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota)
       : folder_(std::move(folder)),
         is_within_quota_(std::move(is_within_quota)),
-        most_resident_(most_resident),
-        ceiling_(most_resident) {
+        most_resident_(most_resident) {
+    set_ceilings({most_resident, most_resident, most_resident});
     check(statm_ >= 0, "a process can read its own size");
   }
 
-  void set_ceiling(size_t bytes) { ceiling_ = bytes; }
+  void set_ceilings(const Ceilings& ceilings) {
+    ceilings_[kArray] = ceilings.arrays;
+    ceilings_[kOther] = ceilings.others;
+    cold_ceiling_ = ceilings.cold;
+  }
+
   size_t bytes() const { return bytes_; }
 
-  void* allocate(size_t bytes) {
+  void* allocate(size_t bytes, Kind kind) {
     const Size size = process_size();
     make_room(size, bytes);  // Most blocks are filled at once.
-    if (size.anonymous + bytes <= ceiling_) return nullptr;
+    if (size.anonymous + bytes <= (purpose == Scope::kCold ? cold_ceiling_ : ceilings_[kind]))
+      return nullptr;
     bytes_ += bytes;
     void* const block = is_within_quota_() ? map_new_file(bytes) : nullptr;
     if (block == nullptr) {
       bytes_ -= bytes;
+      if (purpose == Scope::kOptional && kind == kArray &&
+          size.anonymous + bytes > ceilings_[kOther]) {
+        throw NoRoom();
+      }
       return nullptr;
     }
+    bytes_.notify_one();
     const std::scoped_lock lock(mutex_);
     blocks_[block] = bytes;
     return block;
@@ -69,6 +95,17 @@ class Spill {
     if (now < next_trim_.load()) return;
     next_trim_ = now + kBetweenTrims;
     make_room(process_size(), 0);
+  }
+
+  [[noreturn]] void trim_forever() {
+    while (true) {
+      bytes_.wait(0);
+      const Size size = process_size();
+      make_room(size, 0);
+      const size_t left = most_resident_ - std::min(size.resident, most_resident_);
+      std::this_thread::sleep_for(kLeastSleep +
+                                  std::chrono::microseconds(left / kBytesMappedInMicrosecond));
+    }
   }
 
  private:
@@ -92,25 +129,44 @@ class Spill {
     const std::scoped_lock lock(mutex_);
     for (const auto& [block, length] : blocks_) madvise(block, length, MADV_DONTNEED);
     const Size after = process_size();
-    program_bytes_ = after.resident - after.anonymous;
+    // Other threads may have mapped spilled pages again meanwhile.
+    program_bytes_ = std::min(after.resident - after.anonymous, program_bytes_ + kMostProgramGrowth);
   }
 
   // The file gets all its room first, since a write to a mapping cannot report a full disk.
   void* map_new_file(size_t bytes) const {
     const int file = open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (file < 0) return nullptr;
-    void* const block = fallocate(file, 0, 0, static_cast<off_t>(bytes)) == 0
-                            ? mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
-                            : MAP_FAILED;
+    void* const block =
+        fallocate(file, 0, 0, static_cast<off_t>(bytes)) == 0 ? map_aligned(file, bytes) : nullptr;
     close(file);
-    return block == MAP_FAILED ? nullptr : block;
+    return block;
+  }
+
+  static void* map_aligned(int file, size_t bytes) {
+    const size_t page = getpagesize();
+    bytes = (bytes + page - 1) / page * page;
+    const size_t reserved = bytes + kAlignment;
+    void* const start = mmap(nullptr, reserved, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (start == MAP_FAILED) return nullptr;
+    void* block = start;
+    size_t left = reserved;
+    std::align(kAlignment, bytes, block, left);
+    if (mmap(block, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file, 0) == MAP_FAILED) {
+      munmap(start, reserved);
+      return nullptr;
+    }
+    if (block != start) munmap(start, reserved - left);
+    munmap(static_cast<std::byte*>(block) + bytes, left - bytes);
+    return block;
   }
 
   const std::string folder_;
   const std::function<bool()> is_within_quota_;
   const size_t most_resident_;
   const int statm_ = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
-  std::atomic<size_t> ceiling_;
+  std::array<std::atomic<size_t>, 2> ceilings_;  // By kind.
+  std::atomic<size_t> cold_ceiling_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> program_bytes_ = 0;  // The mapped pages of files that the last trim left.
   std::atomic<Clock::time_point> next_trim_;
@@ -119,29 +175,42 @@ class Spill {
 };
 
 // It is never destroyed, since threads may outlive main().
-Spill* instance = nullptr;
+std::atomic<Spill*> instance = nullptr;
 
 }  // namespace
 
 void start(const std::string& folder, size_t most_resident_bytes,
            std::function<bool()> is_within_quota) {
+  if (most_resident_bytes == 0) return;
   instance = new Spill(folder, most_resident_bytes, std::move(is_within_quota));
+  std::thread(&Spill::trim_forever, instance.load()).detach();
 }
 
-void set_ceiling(size_t bytes) {
-  if (instance != nullptr) instance->set_ceiling(bytes);
+void set_ceilings(const Ceilings& ceilings) {
+  if (Spill* const it = instance) it->set_ceilings(ceilings);
 }
 
-void* allocate(size_t bytes) {
-  return instance != nullptr && bytes >= kLeastBlockBytes ? instance->allocate(bytes) : nullptr;
+Scope::Scope(Purpose purpose) : outer_(std::exchange(spill::purpose, purpose)) {}
+
+Scope::~Scope() { purpose = outer_; }
+
+void* allocate(size_t bytes, Kind kind) {
+  Spill* const it = instance;
+  return it != nullptr && bytes >= kLeastBlockBytes ? it->allocate(bytes, kind) : nullptr;
 }
 
-bool release(void* block) { return bytes() > 0 && instance->release(block); }
+bool release(void* block) {
+  return block != nullptr && reinterpret_cast<uintptr_t>(block) % kAlignment == 0 && bytes() > 0 &&
+         instance.load()->release(block);
+}
 
 void trim() {
-  if (bytes() > 0) instance->trim();
+  if (bytes() > 0) instance.load()->trim();
 }
 
-size_t bytes() { return instance != nullptr ? instance->bytes() : 0; }
+size_t bytes() {
+  const Spill* const it = instance;
+  return it != nullptr ? it->bytes() : 0;
+}
 
 }  // namespace tidecp::spill

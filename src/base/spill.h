@@ -5,6 +5,7 @@
 // the process. Nothing spills until start() is called. All functions are thread-safe.
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -17,17 +18,46 @@ inline constexpr size_t kLeastBlockBytes = size_t{1} << 20;
 void start(const std::string& folder, size_t most_resident_bytes,
            std::function<bool()> is_within_quota);
 
-// A block spills if it would take the memory that has no file behind it past this.
-void set_ceiling(size_t bytes);
+// Arrays of cells and rows spill first, since they are worked on in order.
+enum Kind : uint8_t { kArray, kOther };
+
+struct Ceilings {
+  // A block spills if it would take the memory that has no file behind it past that of its kind.
+  size_t arrays = SIZE_MAX;
+  size_t others = SIZE_MAX;
+
+  size_t cold = SIZE_MAX;  // Likewise, for those that are cold.
+};
+void set_ceilings(const Ceilings& ceilings);
+
+// Says what the blocks are for that this thread allocates while it lives.
+class Scope {
+ public:
+  enum Purpose : uint8_t {
+    kNeeded,
+    kCold,      // They are kept for long, and seldom read.
+    kOptional,  // For an array that can neither fit nor spill, allocate() throws NoRoom.
+  };
+
+  explicit Scope(Purpose purpose);
+  Scope(const Scope&) = delete;
+  ~Scope();
+
+ private:
+  Purpose outer_;
+};
+
+struct NoRoom : std::exception {};
 
 // Returns null if the block should lie in memory, or must because the disk has no room for it.
-void* allocate(size_t bytes);
+void* allocate(size_t bytes, Kind kind = kArray);
 
 // Returns false if that block did not come from allocate().
 bool release(void* block);
 
 // Hands the spilled pages back to the page cache if the process is too large. They keep their
 // content. It costs nothing unless something has spilled, so call it between small steps of work.
+// A thread of its own calls it during the longer ones.
 void trim();
 
 size_t bytes();  // Of the blocks that have spilled.

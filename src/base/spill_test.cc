@@ -20,9 +20,9 @@ TEST(Spill, ABlockPastTheCeilingLeavesTheProcessAndKeepsItsContent) {
   constexpr size_t kWords = 4 << 20;
   constexpr size_t kBytes = kWords * sizeof(uint64_t);
   spill::start(testing::TempDir(), 1, [] { return spill::bytes() <= kBytes; });
-  spill::set_ceiling(SIZE_MAX);
+  spill::set_ceilings({});
   EXPECT_EQ(spill::allocate(kBytes), nullptr);
-  spill::set_ceiling(0);
+  spill::set_ceilings({.arrays = 0});
   EXPECT_EQ(spill::allocate(spill::kLeastBlockBytes - 1), nullptr);
 
   void* const block = spill::allocate(kBytes);

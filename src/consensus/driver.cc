@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/spill.h"
+
 namespace tidecp::consensus {
 namespace {
 
@@ -217,7 +219,7 @@ bool Driver::wants_snapshot() const {
   if (!applier_.has_records()) return false;
   const Snapshot& snapshot = *raft_->log().snapshot();
   return raft_->log().bytes_between(snapshot.last.index, applied()) >
-         std::max(options_.least_log_bytes, snapshot.state.size());
+         std::max(options_.least_log_bytes, std::min(snapshot.state.size(), options_.most_log_bytes));
 }
 
 bool Driver::is_write_due() const {
@@ -234,7 +236,11 @@ void Driver::write_forever() {
     if (wants_snapshot()) {
       const Index index = applied();
       std::function<Bytes()> encode = machine_.snapshot();
-      Bytes packed = unlocked(env_, [&] { return pack(std::exchange(encode, nullptr)()); });
+      Bytes packed = unlocked(env_, [&] {
+        const Bytes state = std::exchange(encode, nullptr)();
+        const spill::Scope cold(spill::Scope::kCold);
+        return pack(state);
+      });
       raft_->compact(index, std::move(packed));
     }
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||

@@ -37,6 +37,7 @@ struct Options {
   std::shared_ptr<Mark> company;
 
   size_t least_log_bytes = 1 << 20;  // A shorter control log is never worth a snapshot.
+  size_t most_log_bytes = SIZE_MAX;  // A longer one always is. Memory holds up to twice as much.
 
   // Takes a disk that shows no damage for sound after a reboot. A cluster then resumes after a
   // power loss with any majority. It is off because a restored snapshot would then lose

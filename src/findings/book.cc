@@ -14,80 +14,18 @@ bool any_within(std::span<const Version> versions, Version from, Version until) 
   return first != versions.end() && *first < until;
 }
 
-// Revisions and events share their blobs. A snapshot has each once, and later only its number.
-class BlobWriter {
- public:
-  BlobWriter(wire::Writer& writer, size_t expected) : writer_(writer) {
-    numbers_.reserve(expected);
-  }
+void write_revision(wire::Writer& writer, const Revision& it, WrittenBlobs& earlier) {
+  writer.put(std::array{it.from, it.until + 1, it.news - it.id()});
+  writer.put(it.cause);
+  write_finding(writer, it.finding, &earlier);
+}
 
-  template <class Item>
-  void put_all(const Pages<Item>& items) {
-    writer_.varint(items.size());
-    for (const Item& item : items.all()) put(item);
-  }
-
- private:
-  void put(const Revision& it) {
-    writer_.put(std::array{it.from, it.until + 1, it.news - it.id()});
-    writer_.put(it.cause);
-    put(it.finding);
-  }
-
-  void put(const Event& it) {
-    writer_.put(std::array{it.number, it.version});
-    writer_.put(std::pair(it.type, it.cause));
-    put(it.finding);
-    writer_.put(it.growth);
-  }
-
-  void put(const Packed& it) {
-    writer_.put(std::array{it.id, it.born, it.site});
-    writer_.put(std::pair(it.kind, it.score));
-    for (const Blob* blob : {&it.summary, &it.whole}) {
-      const auto [known, is_new] = numbers_.try_emplace(blob->address(), numbers_.size() + 1);
-      writer_.varint(is_new ? 0 : known->second);
-      if (is_new) writer_.put(*blob);
-    }
-  }
-
-  wire::Writer& writer_;
-  absl::flat_hash_map<const void*, size_t> numbers_;
-};
-
-class BlobReader {
- public:
-  explicit BlobReader(wire::Reader& reader) : reader_(reader) {}
-
-  Revision revision() {
-    const auto [from, after, news] = reader_.get<std::array<uint64_t, 3>>();
-    Revision it{from, after - 1, news, reader_.get<Cause>(), finding()};
-    it.news += it.id();
-    return it;
-  }
-
-  Event event() {
-    const auto [number, version] = reader_.get<std::array<uint64_t, 2>>();
-    const auto [type, cause] = reader_.get<std::pair<Event::Type, Cause>>();
-    return {number, type, cause, version, finding(), reader_.get<Blob>()};
-  }
-
- private:
-  Packed finding() {
-    const auto [id, born, site] = reader_.get<std::array<uint64_t, 3>>();
-    const auto [kind, score] = reader_.get<std::pair<Kind, float>>();
-    return {id, born, kind, score, site, blob(), blob()};
-  }
-
-  Blob blob() {
-    const uint64_t number = reader_.varint();
-    if (number > blobs_.size()) throw Error(Code::kCorrupt, "a finding has unknown bytes");
-    return number > 0 ? blobs_[number - 1] : blobs_.emplace_back(reader_.get<Blob>());
-  }
-
-  wire::Reader& reader_;
-  std::vector<Blob> blobs_;
-};
+Revision read_revision(wire::Reader& reader, ReadBlobs& earlier) {
+  const auto [from, after, news] = reader.get<std::array<uint64_t, 3>>();
+  Revision it{from, after - 1, news, reader.get<Cause>(), read_finding(reader, &earlier)};
+  it.news += it.id();
+  return it;
+}
 
 }  // namespace
 
@@ -125,7 +63,7 @@ size_t Book::bytes() const {
   for (const Pages<Revision>* list : {&last_, &older_}) {
     for (const Revision& it : list->all()) bytes += sizeof it + kBlobOverhead + it.finding.bytes();
   }
-  for (const Event& it : events_.kept().all()) bytes += sizeof it + kBlobOverhead + it.bytes();
+  for (const Event& it : events_.kept().newest().all()) bytes += sizeof it + kBlobOverhead + it.bytes();
   return bytes;
 }
 
@@ -204,7 +142,7 @@ void Book::apply(const Update& update, Version from, double share) {
     if (static_cast<size_t>(it.finding.kind) < kKindNames.size()) put(it, from);
   }
   extents_[from] = update.extent;
-  trim_events(share);
+  events_.trim();
   if (!update.ended.empty()) trim_history(share);
 }
 
@@ -292,10 +230,12 @@ void Book::write(wire::Writer& writer) const {
   writer.put(std::array{next_id_, events_.forgotten()});
   writer.put(news_);
   writer.put(extents_);
-  BlobWriter items(writer, last_.size() + older_.size());
-  items.put_all(last_);
-  items.put_all(older_);
-  items.put_all(events_.kept());
+  WrittenBlobs blobs(last_.size() + older_.size());
+  for (const Pages<Revision>* list : {&last_, &older_}) {
+    writer.varint(list->size());
+    for (const Revision& it : list->all()) write_revision(writer, it, blobs);
+  }
+  events_.kept().write(writer);
 }
 
 Book Book::read(wire::Reader& reader) {
@@ -304,13 +244,14 @@ Book Book::read(wire::Reader& reader) {
   book.events_ = Events::after(reader.varint());
   book.news_ = reader.get<ByKind>();
   book.extents_ = reader.get<std::map<Version, Extent>>();
-  BlobReader items(reader);
+  ReadBlobs blobs;
   for (Pages<Revision>* list : {&book.last_, &book.older_}) {
-    for (size_t left = reader.count(); left > 0; --left) list->push_back(items.revision());
+    for (size_t left = reader.count(); left > 0; --left) list->push_back(read_revision(reader, blobs));
   }
   book.current_count_ = std::ranges::count_if(book.last_.all(), &Revision::is_current);
+  blobs.shares_more = false;  // Or all events would be in memory at once.
   for (size_t left = reader.count(); left > 0; --left) {
-    Event event = items.event();
+    Event event = read_event(reader, &blobs);
     if (event.number <= book.events_.last() || event.number >= book.next_id_)
       throw Error(Code::kCorrupt, "the events are out of order");
     book.events_.add(std::move(event));

@@ -91,7 +91,7 @@ class Book {
     return !extents_.empty() && extents_.rbegin()->first > latest;
   }
 
-  // About what it takes in memory. It looks at every finding and event.
+  // About what it takes in memory, but for the cold events. It looks at every finding.
   size_t bytes() const;
 
   // What the book holds only because one of these versions lists it. They ascend.
@@ -100,13 +100,9 @@ class Book {
   // A book that has only the list of one version.
   Book excerpt(Version version) const;
 
-  // Makes the changes for the versions from `from` on. Events and ended findings keep to that share
-  // of Policy's limits on their bytes.
+  // Makes the changes for the versions from `from` on. Ended findings keep to that share of Policy's
+  // limit on their bytes.
   void apply(const Update& update, Version from, double share = 1);
-
-  // For a share that has fallen since.
-  bool has_events_beyond(double share) const { return events_.need_trim(share, wanted_events()); }
-  void trim_events(double share) { events_.trim(share, wanted_events()); }
 
   // Lets go of what none of these versions lists, nor the next. They ascend.
   bool has_lists_beyond(std::span<const Version> readable) const;
@@ -133,7 +129,6 @@ class Book {
   void put(const Update::Put& put, Version from);
   uint64_t announce(Event event);
   void trim_history(double share);
-  size_t wanted_events() const { return 2 * last_.size(); }  // For each finding to open and to end.
 
   Pages<Revision> last_;
   Pages<Revision> older_;  // Those that are no longer current, while a version lists them.

@@ -3,14 +3,6 @@
 #include "findings/policy.h"
 
 namespace tidecp::findings {
-namespace {
-
-bool fit(size_t events, size_t bytes, double share, size_t wanted) {
-  if (events <= wanted) share = 1;
-  return events <= share * kPolicy.most_events && bytes <= share * kPolicy.most_event_bytes;
-}
-
-}  // namespace
 
 Events Events::after(uint64_t forgotten) {
   Events events;
@@ -25,26 +17,28 @@ void Events::add(Event event) {
   kept_.push_back(std::move(event));
 }
 
-bool Events::need_trim(double share, size_t wanted) const {
-  return !fit(kept_.size(), bytes_, share, wanted);
-}
-
-void Events::trim(double share, size_t wanted) {
+void Events::trim() {
   size_t count = 0;
-  for (const Event& event : kept_.all()) {
-    if (fit(kept_.size() - count, bytes_, share, wanted)) break;
+  kept_.visit_from(0, [&](const Event& event) {
+    if (kept_.size() - count <= kPolicy.most_events && bytes_ <= kPolicy.most_event_bytes)
+      return false;
     ++count;
     bytes_ -= event.bytes();
     forgotten_ = event.number;
-  }
+    return true;
+  });
   kept_.drop_first(count);
 }
 
 void Events::renumber(Version last, Version next) {
-  kept_.edit_all([&](Event& event) {
+  EventList renumbered;
+  kept_.visit_from(0, [&](Event event) {
     if (event.version > last) event.version = next;
     if (event.finding.born > last) event.finding.born = next;
+    renumbered.push_back(std::move(event));
+    return true;
   });
+  kept_ = std::move(renumbered);
 }
 
 }  // namespace tidecp::findings

@@ -17,6 +17,9 @@ using flows::kDst;
 using flows::kPort;
 using flows::kSrc;
 
+// Their tallies have every target, on each worker and again on the root.
+constexpr size_t kRecountedAtOnce = 512;
+
 uint64_t matched_bin(const Finding& scan) {
   return scan.standing.matched_bin.value_or(scan.hours.back().low);
 }
@@ -240,19 +243,23 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
   const uint64_t oldest = oldest_bin(team, counter.reader().store);
   std::erase_if(missing,
                 [&](const Missing& it) { return matched_bin(it.listed.unpack()) < oldest; });
-  BySubject held;
-  for (const Missing& it : team.agree(missing)) held[it.listed.subject()] = it;
-  if (held.empty()) return;
   Scans recounted;
   absl::flat_hash_set<Subject> subjects;
-  for (const auto recount : {recount_sources, recount_crews}) {
-    for (const Packed& it : recount(team, counter, held)) {
-      Finding scan = it.unpack();
-      const Finding before = held.at(scan.subject()).listed.unpack();
-      scan.standing = {before.standing.is_provisional, matched_bin(before)};
-      if (scan.first_seen.low > scan.standing.matched_bin) continue;
-      recounted.found.push_back(Packed::of(scan));
-      subjects.insert(scan.subject());
+  for (size_t left = team.agree(missing.size()); left > 0;) {
+    left -= std::min(left, kRecountedAtOnce);
+    std::vector<Missing> some;
+    for (; missing.size() > left; missing.pop_back()) some.push_back(std::move(missing.back()));
+    BySubject held;
+    for (const Missing& it : team.agree(some)) held[it.listed.subject()] = it;
+    for (const auto recount : {recount_sources, recount_crews}) {
+      for (const Packed& it : recount(team, counter, held)) {
+        Finding scan = it.unpack();
+        const Finding before = held.at(scan.subject()).listed.unpack();
+        scan.standing = {before.standing.is_provisional, matched_bin(before)};
+        if (scan.first_seen.low > scan.standing.matched_bin) continue;
+        recounted.found.push_back(Packed::of(scan));
+        subjects.insert(scan.subject());
+      }
     }
   }
   std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });

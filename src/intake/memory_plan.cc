@@ -62,10 +62,15 @@ double MemoryPlan::excess_allowed(double free_disk_bytes) const {
   return policy_.most_excess * std::min(free_disk_bytes / limit_, 1.0);
 }
 
-double MemoryPlan::heap_ceiling(double price) const {
+spill::Ceilings MemoryPlan::ceilings(double price) const {
   const double excess = std::clamp((price / room_ - 1) / policy_.most_excess, 0.0, 1.0);
-  return std::lerp(policy_.heap_share, policy_.heap_share_at_most_excess, excess) *
-         std::max(limit_ - policy_.empty_node_bytes, 0.0);
+  const auto bytes = [&](double share) -> size_t {
+    return share * std::max(limit_ - policy_.empty_node_bytes, 0.0);
+  };
+  const size_t heap = bytes(policy_.heap_share);
+  return {.arrays = bytes(std::lerp(policy_.heap_share, policy_.heap_share_at_most_excess, excess)),
+          .others = bytes(policy_.trimmed_share),
+          .cold = heap - std::min<size_t>(heap, policy_.spare_bytes_for_cold)};
 }
 
 MemoryBudget MemoryPlan::budget(double price, double price_of_dense_rows) const {

@@ -7,6 +7,7 @@
 // its room, and the excess then goes to disk (base/spill.h). See journal/memory-budgets.md.
 
 #include "base/memory_budget.h"
+#include "base/spill.h"
 #include "cluster/ledger/state.h"
 
 namespace tidecp::intake {
@@ -26,6 +27,9 @@ struct MemoryPolicy {
   double heap_share = 0.85;
   double heap_share_at_most_excess = 0.5;
   double trimmed_share = 0.9;  // With those pages too, it is kept to about this.
+
+  // Old events and the ledger's snapshot spill unless the heap may still grow by this.
+  double spare_bytes_for_cold = 1e9;
 
   // A node needs so many times the bytes of its cells and labels, since a merge or a snapshot holds
   // some twice. Its packed rows are also in older versions, and on a team in its peers' copies.
@@ -51,6 +55,7 @@ struct MemoryPolicy {
   // Every node holds all findings, events and cursors, out of its room. They are also in the
   // control log and its last snapshot, and in the next one while that is made.
   double ledger_copies = 3;
+  double control_log_share = 0.04;  // Of the limit, for the records since the last snapshot.
 
   double entry_bytes = 128;  // An entry takes this from its queue until a round has stored it.
 
@@ -111,7 +116,7 @@ class MemoryPlan {
   double excess_allowed(double free_disk_bytes) const;
 
   // The heap above which blocks spill, beside a share of that price.
-  double heap_ceiling(double price) const;
+  spill::Ceilings ceilings(double price) const;
 
   // The budgets beside a share of that price, whose dense rows are the refresh's already.
   MemoryBudget budget(double price, double price_of_dense_rows) const;

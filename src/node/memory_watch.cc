@@ -21,7 +21,9 @@ MemoryWatch::MemoryWatch(const engine::Site& site, engine::Worker& worker, intak
       intake_(intake),
       options_(options),
       plan_(options.memory, options.memory_limit_bytes, options.client_memory_bytes),
-      pages_(options) {}
+      pages_(options) {
+  if (has_limit()) spill::set_ceilings(plan_.ceilings(0));
+}
 
 void MemoryWatch::start() {
   if (!has_limit()) return;
@@ -121,7 +123,7 @@ void MemoryWatch::look() {
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
   price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.cursors.bytes());
-  spill::set_ceiling(plan_.heap_ceiling(price_));
+  spill::set_ceilings(plan_.ceilings(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ = options_.memory_limit_bytes *
                   (tensor / room * plan_.room() + price_of_ledger_ + fixed) /

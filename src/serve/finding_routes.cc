@@ -114,8 +114,8 @@ const Revision& revision_in(const View& view, Call& call) {
   const Book& book = view.findings();
   if (const Revision* revision = book.history().find(id)) return *revision;
   call.stamp(view);
-  const findings::Event* event = book.events().kept().find(id);
-  if (id == 0 || id >= book.next_id() || (event != nullptr && event->finding.id != id))
+  const std::optional event = book.events().kept().find(id);
+  if (id == 0 || id >= book.next_id() || (event && event->finding.id != id))
     throw Error(Code::kNotFound, "there is no finding {}", id);
   throw Error(Code::kGone, "finding {} ended too long ago", id);
 }

@@ -152,9 +152,6 @@ void FindingBook::forget_expired(const State& state) {
   const std::vector<Version> readable(listed.begin(), listed.end());
   if (book->has_lists_beyond(readable))
     change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
-  // After a limit was lowered, the events may fill the cluster, and no survey would then come.
-  if (const double share = share_of_limits(state); book->has_events_beyond(share))
-    change_book([&](findings::Book& next) { next.trim_events(share); });
 }
 
 void FindingBook::renumber(Version last, Version next) {

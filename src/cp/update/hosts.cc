@@ -22,6 +22,9 @@ using tensor::Matrix;
 
 constexpr int kHostModes = 2;
 
+// A comparison holds five dense copies of its rows, so it takes only so many at a time.
+constexpr size_t kPieceBytes = size_t{4} << 20;
+
 // Counts of rows over the team.
 struct Lag {
   double read = 0;     // Those that analysts read,
@@ -44,9 +47,28 @@ class Comparison {
         solver_(context.settings.factors, normal_, unit_) {}
 
   // `sums` are the MTTKRP of all cells of these labels, which this member owns.
-  void add(std::span<const Key> keys, Matrix& sums) {
+  void add(std::span<const Key> keys, const Matrix& sums) {
+    const size_t most = kPieceBytes / (sizeof(float) * std::max(sums.stride(), Matrix::kPadding));
+    Matrix piece;
+    for (size_t first = 0; first < keys.size(); first += most) {
+      piece.reset(std::min(most, keys.size() - first), sums.cols());
+      for_each_row(piece.rows(), [&](size_t i) { std::ranges::copy(sums.row(first + i), piece.row(i).begin()); });
+      add_piece(keys.subspan(first, piece.rows()), piece);
+    }
+  }
+
+  // Collective. Brings the model's summary up to date.
+  Lag finish() {
+    sum_over(team_, {&added_, &figures_});
+    grams_[mode_] += added_;
+    summary_.grams = flattened(grams_);
+    summary_.inner += figures_(3);
+    return {figures_(0), figures_(1), figures_(2)};
+  }
+
+ private:
+  void add_piece(std::span<const Key> keys, Matrix& sums) {
     const auto scales = as_vector(summary_.scales[mode_]);
-    sums.keep_rows(keys.size());
     Matrix rows;
     model_.rows.gather(mode_, keys, rows);
     scale_columns(rows, scales);
@@ -82,16 +104,6 @@ class Comparison {
         model_.rows.with(mode_, keys, best, [&](size_t i) { return changed.contains(i); });
   }
 
-  // Collective. Brings the model's summary up to date.
-  Lag finish() {
-    sum_over(team_, {&added_, &figures_});
-    grams_[mode_] += added_;
-    summary_.grams = flattened(grams_);
-    summary_.inner += figures_(3);
-    return {figures_(0), figures_(1), figures_(2)};
-  }
-
- private:
   std::vector<double> energies(const Matrix& rows) const {
     Matrix weighted;
     tensor::multiply(rows, normal_, weighted);

@@ -1,12 +1,13 @@
 #include "engine/jobs/verifications.h"
 
+#include "base/optional_work.h"
 #include "tensor/loops.h"
 #include "tensor/matrix.h"
 
 namespace tidecp::engine {
 namespace {
 
-// A refit holds about so many dense rows for each label.
+// A refit holds at least so many dense rows for each label. One that needs more is given up then.
 constexpr double kRowCopies = 4;
 
 // Collective. Whether every worker can spill what its budget does not cover.
@@ -25,8 +26,11 @@ bool have_room(const Attempt& attempt, Team& team, const Share& share) {
 
 void Verifications::collect() {
   if (!job_ || !job_->done()) return;
-  const cp::Verification result = std::exchange(job_, {})->take(shop_.attempt);
-  if (shop_.team.is_root() && shop_.progress.verifying) shop_.progress.verifying->result = result;
+  const std::optional result = std::exchange(job_, {})->take(shop_.attempt);
+  if (shop_.team.is_root() && shop_.progress.verifying) {
+    shop_.progress.verifying->result = result;
+    shop_.progress.verifying->lacks_room = !result;
+  }
   shop_.attempt.wake();
 }
 
@@ -53,8 +57,11 @@ bool Verifications::before_round(const Step& step) {
     const auto note = [&](cp::VerifyProgress progress) {
       if (request) attempt.env().locked([&]() LOCKED { request->progress = progress; });
     };
-    return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(), {},
-                      seed, note);
+    cp::Verification result;
+    const bool is_done = run_if_room(team, [&](Team& wary) {
+      result = cp::verify(attempt.context(wary, *share.placement), share.model, share.store.cells(), {}, seed, note);
+    });
+    return is_done ? std::optional(result) : std::nullopt;
   };
   shop_.start(job_, std::move(verify));
   return false;

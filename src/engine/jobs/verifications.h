@@ -17,7 +17,7 @@ class Verifications : public JobKind {
 
  private:
   Workshop& shop_;
-  std::optional<Job<cp::Verification>> job_;
+  std::optional<Job<std::optional<cp::Verification>>> job_;  // It gives none if it lacked room.
 };
 
 }  // namespace tidecp::engine

@@ -220,6 +220,8 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   options.use_large_pages = use_large_pages;
   options.allocator_bytes = allocator_bytes;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
+  if (options.memory_limit_bytes > 0)
+    options.control.most_log_bytes = options.memory.control_log_share * options.memory_limit_bytes;
   options.control.founders = founders(flags, address);
   options.control.address = address;
   options.control.moved = flags.moved;

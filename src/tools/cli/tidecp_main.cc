@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/malloc_conf.h"
+#include "base/spilling_new.h"
 #include "env/os/limits.h"
 
 namespace tidecp::cli {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/team.h"
+
+namespace tidecp {
+
+// Collective. Runs work that may be given up, and returns whether it was finished. All members give
+// it up at their next call of the team, once any has an array that can neither fit nor spill. Each
+// call costs one more sum.
+bool run_if_room(Team& team, absl::FunctionRef<void(Team&)> work);
+
+}  // namespace tidecp

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "findings/event.h"
+#include "findings/pages.h"
+
+namespace tidecp::findings {
+
+// Events by ascending id. All but the newest lie encoded in cold blocks, which a node that is short
+// of memory keeps on its disk (base/spill.h). Copies are cheap.
+class EventList {
+ public:
+  size_t size() const { return size_; }
+
+  // Calls `visit` from the first with that id or a later one, for as long as it returns true.
+  void visit_from(uint64_t id, absl::FunctionRef<bool(const Event&)> visit) const;
+  std::optional<Event> find(uint64_t id) const;
+  std::vector<Event> all() const;
+
+  // Those that are in no block yet.
+  const Pages<Event>& newest() const { return newest_; }
+
+  void push_back(Event event);
+  void drop_first(size_t count);
+
+  // Their number, and each as write_event() has it.
+  void write(wire::Writer& writer) const;
+
+ private:
+  struct Block {
+    std::shared_ptr<const Bytes> bytes;
+    BytesView kept;  // The end of those.
+    uint64_t last = 0;
+  };
+
+  void seal();
+
+  std::vector<Block> blocks_;
+  Pages<Event> newest_;
+  size_t newest_bytes_ = 0;
+  size_t size_ = 0;
+};
+
+}  // namespace tidecp::findings

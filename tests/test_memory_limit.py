@@ -1,0 +1,94 @@
+"""Whatever work a node does, its resident size keeps within its memory limit."""
+
+import itertools
+import random
+from collections.abc import Iterable
+
+import pytest
+
+from promises.cap import MIB, peak_bytes
+from promises.nemesis import Cluster, eventually
+from promises.workload import FIRST_HOUR, host
+from test_history import restart
+from test_history_room import admit, store
+from test_ledger import ask, latest, put
+from test_outage import settled
+from trial import StartCluster
+
+
+def peak_mb(cluster: Cluster) -> float:
+    return max(map(peak_bytes, cluster.nodes)) / MIB
+
+
+def patternless(count: int, hosts: int, ports: int) -> Iterable[str]:
+    for seed in itertools.count():
+        draw = random.Random(seed).randrange
+        yield "".join(f"{host(draw(hosts))},{host(draw(hosts))},{draw(ports)},{FIRST_HOUR},1\n" for _ in range(count))
+
+
+def fill(cluster: Cluster, batches: Iterable[str]) -> None:
+    """Sends them until one is refused although all before it are published."""
+    for seq, lines in enumerate(batches):
+        if put(cluster, f"fill/{seq}", lines).status != 200:
+            return
+        settled(cluster)
+
+
+def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster, pytestconfig: pytest.Config) -> None:
+    limit_mb, batches = (100, 100) if pytestconfig.getoption("issues_at_scale") else (80, 6)
+    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=32)
+    fill(cluster, itertools.islice(patternless(100_000, 20_000, 100), batches))
+    assert settled(cluster)["nonzeros"] > 400_000
+    assert peak_mb(cluster) <= limit_mb
+
+
+@pytest.mark.parametrize(("disk_mb", "answers"), [(140, {200, 429}), (1000, {200})])
+def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, disk_mb: int, answers: set[int]) -> None:
+    cluster, limit_mb = start_cluster(1, rank=32), 130
+    store(cluster, "p/0", "".join(f"{host(i)},{host(i % 40)},443,{FIRST_HOUR},1\n" for i in range(250_000)))
+    restart(cluster, cluster.nodes, {"--memory-limit-mb": limit_mb, "--disk-limit-mb": disk_mb})
+    latest(cluster)
+    reply = ask(cluster, "POST", "/v1/verify")
+    print(reply.text, peak_mb(cluster))
+    assert peak_mb(cluster) <= limit_mb
+    assert reply.status in answers
+    assert reply.status == 200 or "too little memory" in reply.text
+
+
+def test_the_first_flush_after_a_restart(start_cluster: StartCluster) -> None:
+    """It solves the third mode too, which has 210,000 labels here."""
+    cluster, draw = start_cluster(1, "--modes", 4, "--memory-limit-mb", 500, rank=128), random.Random(1).randrange
+
+    def send(hour: int, most: int | None = None) -> int:
+        blocks = enumerate([500] * 4 + [20] * 100)
+        cells = [(2500 * k + i, 100 * k + j, 443) for k, size in blocks for i in range(size) for j in range(10)]
+        cells += [(10**6 + draw(5000), 10**6 + draw(5000), draw(1 << 28)) for _ in range(10_500)]
+        lines = "".join(f"{i},{j},{k},{hour},1\n" for i, j, k in random.sample(cells, most or len(cells)))
+        path, body = f"/v1/batches/p/{hour}", f"mode1,mode2,mode3,mode4,count\n{lines}"
+        return int(eventually("a 200", lambda: ask(cluster, "PUT", path, body).json().get("version")))
+
+    for hour in range(20):
+        send(hour)
+    eventually("a refresh", lambda: bool(settled(cluster)["fit_is_exact"]), patience=600)
+    version = latest(cluster, send(20, 1200))["version"]
+    restart(cluster, cluster.nodes, {})
+    eventually("a refresh", lambda: bool(latest(cluster, version + 1)["fit_is_exact"]), patience=600)
+    assert peak_mb(cluster) <= 500
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_worm_and_all_its_events(start_cluster: StartCluster) -> None:
+    """Each of 20,000 sources tries about 100 hosts an hour."""
+    cluster, draw = start_cluster(3, "--memory-limit-mb", 400, rank=1), random.Random(1).choices
+    sources, targets = [host(i) for i in range(20_000)], [f"11.0.{i // 256}.{i % 256}" for i in range(2500)]
+    for seq in range(120):
+        rest = f"445,{FIRST_HOUR + seq // 5 * 3600},1\n"
+        admit(cluster, f"p/{seq}", "".join(f"{src},{dst},{rest}" for src in sources for dst in draw(targets, k=20)))
+        settled(cluster)
+        assert peak_mb(cluster) <= 400
+    events = ask(cluster, "GET", "/v1/events?limit=1").json()
+    assert events["last"] > 50_000
+    assert events["forgotten"] <= max(events["last"] - 300_000, 0)
+    restart(cluster, cluster.nodes, {})
+    assert ask(cluster, "GET", f"/v1/events?after={events['last'] - 50_000}").json()["events"]
+    assert peak_mb(cluster) <= 400
