@@ -131,6 +131,17 @@ def test_a_surge_leaves_the_window_in_time_though_no_later_row_comes(start_clust
     assert stored["rows"][0]["cells"] == 20_000 * (ack["seq"] + 1)
 
 
+def test_a_higher_limit_lets_in_the_rest_of_a_surge(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 200, rank=2)
+    replies = surge(cluster)
+    next(reply for reply in replies if "memory" in reply.text)
+    kill(cluster.nodes)
+    cluster.nodes[0].set_flag("--memory-limit-mb", 1000)
+    start(cluster.nodes)
+    ack = eventually("room", lambda: reply.json() if (reply := next(replies)).status == 200 else None)
+    assert latest(cluster, ack["version"])["nonzeros"] == 20_000 * (ack["seq"] + 1)
+
+
 def test_covers_can_be_narrowed_and_timestamps_as_seq_reach_a_limit(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, rank=2)
     seqs = [FIRST_HOUR + 10 * i for i in range(10_000)]

@@ -7,13 +7,15 @@ from collections.abc import Iterable
 import pytest
 
 from promises.cap import MIB, peak_bytes
-from promises.nemesis import Cluster, eventually
+from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR, host
 from test_history import restart
 from test_history_room import admit, store
 from test_ledger import ask, latest, put
 from test_outage import settled
-from trial import StartCluster
+from trial import StartCluster, run
+
+AMPLE_DISK_MB = 1000
 
 
 def peak_mb(cluster: Cluster) -> float:
@@ -42,17 +44,21 @@ def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster, py
     assert peak_mb(cluster) <= limit_mb
 
 
-@pytest.mark.parametrize(("disk_mb", "answers"), [(140, {200, 429}), (1000, {200})])
-def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, disk_mb: int, answers: set[int]) -> None:
-    cluster, limit_mb = start_cluster(1, rank=32), 130
-    store(cluster, "p/0", "".join(f"{host(i)},{host(i % 40)},443,{FIRST_HOUR},1\n" for i in range(250_000)))
-    restart(cluster, cluster.nodes, {"--memory-limit-mb": limit_mb, "--disk-limit-mb": disk_mb})
+@pytest.mark.parametrize(("nodes", "disk_mb"), [(1, 120), (1, 140), (1, 160), (3, 140), (1, AMPLE_DISK_MB)])
+def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, nodes: int, disk_mb: int) -> None:
+    """Only the last node is short of disk."""
+    cluster, limit_mb = start_cluster(nodes, rank=32), 150
+    store(cluster, "p/0", "".join(f"{host(i)},{host(i % 4)},443,{FIRST_HOUR},1\n" for i in range(250_000 * nodes)))
+    cluster.nodes[-1].set_flag("--disk-limit-mb", disk_mb)
+    kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.set_flag("--memory-limit-mb", limit_mb)
+    start(cluster.nodes)
     latest(cluster)
-    reply = ask(cluster, "POST", "/v1/verify")
-    print(reply.text, peak_mb(cluster))
+    done = run("verify", "--url", cluster.urls[0])
+    print(done.stderr[-200:], peak_mb(cluster))
     assert peak_mb(cluster) <= limit_mb
-    assert reply.status in answers
-    assert reply.status == 200 or "too little memory" in reply.text
+    assert done.returncode == 0 or (disk_mb < AMPLE_DISK_MB and "too little memory" in done.stderr)
 
 
 def test_the_first_flush_after_a_restart(start_cluster: StartCluster) -> None:
@@ -64,7 +70,7 @@ def test_the_first_flush_after_a_restart(start_cluster: StartCluster) -> None:
         cells = [(2500 * k + i, 100 * k + j, 443) for k, size in blocks for i in range(size) for j in range(10)]
         cells += [(10**6 + draw(5000), 10**6 + draw(5000), draw(1 << 28)) for _ in range(10_500)]
         lines = "".join(f"{i},{j},{k},{hour},1\n" for i, j, k in random.sample(cells, most or len(cells)))
-        path, body = f"/v1/batches/p/{hour}", f"mode1,mode2,mode3,mode4,count\n{lines}"
+        path, body = f"/v1/batches/p/{hour}", f"mode1,mode2,mode3,mode4,value\n{lines}"
         return int(eventually("a 200", lambda: ask(cluster, "PUT", path, body).json().get("version")))
 
     for hour in range(20):

@@ -25,6 +25,8 @@ struct Header {
   uint64_t salt = 0;
 };
 
+constexpr size_t kBytesBesideState = 64 << 10;  // In a usual snapshot, at most.
+
 // A frame is its body, as a string, and then the checksum of all bodies so far.
 void put_frame(wire::Writer& out, uint64_t& chain, const Bytes& body) {
   chain = checksum(body, chain);
@@ -209,10 +211,16 @@ void Storage::start_file(const Write& write) {
   const Header header{generation_ + 1, env_.random()};
   uint64_t chain = 1;
   const Bytes bytes = unlocked(env_, [&] {
+    // Room is made at once, since growing would hold a large snapshot several times more.
+    wire::Writer snapshot;
+    snapshot.reserve(write.snapshot->state.size() + kBytesBesideState);
+    snapshot.put(*write.snapshot);
+    const Bytes update = wire::encode(write.update);
     wire::Writer out;
+    out.reserve(snapshot.size() + update.size() + kBytesBesideState);
     put_frame(out, chain, wire::encode(std::pair(kFormat, header)));
-    put_frame(out, chain, wire::encode(*write.snapshot));
-    put_frame(out, chain, wire::encode(write.update));
+    put_frame(out, chain, snapshot.take());
+    put_frame(out, chain, update);
     return out.take();
   });
   // By its name again, in case the file was removed.

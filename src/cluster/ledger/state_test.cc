@@ -269,7 +269,7 @@ size_t findings_in(const State& state, Version version) {
   return count;
 }
 
-TEST_F(StateTest, TheSmallestMemberBoundsTheEvents) {
+TEST_F(StateTest, ASmallMemberCostsNoEvents) {
   const auto grow = [&] {
     auto survey = std::get<PackedSurvey>(survey_of(state_, false));
     survey.update.put[0].growth = findings::Blob("more");
@@ -283,8 +283,8 @@ TEST_F(StateTest, TheSmallestMemberBoundsTheEvents) {
   publish();
   publish();
   apply(Advance{.expire = {1}});
-  EXPECT_EQ(state_.findings.book->events().kept().size(), 300'000 / 32);
-  EXPECT_EQ(grow(), 300'000 / 32);
+  EXPECT_EQ(state_.findings.book->events().kept().size(), 20'000);
+  EXPECT_EQ(grow(), 40'000);
 }
 
 class AtLevel : public StateTest, public testing::WithParamInterface<uint32_t> {
