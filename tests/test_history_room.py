@@ -141,3 +141,4 @@ def test_a_verification_that_can_neither_fit_nor_spill_is_refused(start_cluster:
     reply = ask(cluster, "POST", "/v1/verify")
     assert reply.status == 429
     assert "too little memory" in reply.text
+    assert peak_bytes(cluster.nodes[0]) < 120 * MIB

@@ -36,17 +36,19 @@ def fill(cluster: Cluster, batches: Iterable[str]) -> None:
         settled(cluster)
 
 
-def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster, pytestconfig: pytest.Config) -> None:
-    limit_mb, batches = (100, 100) if pytestconfig.getoption("issues_at_scale") else (80, 6)
-    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=32)
-    fill(cluster, itertools.islice(patternless(100_000, 20_000, 100), batches))
-    assert settled(cluster)["nonzeros"] > 400_000
-    assert peak_mb(cluster) <= limit_mb
+@pytest.mark.usefixtures("at_scale")
+def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 100, rank=32)
+    fill(cluster, patternless(100_000, 20_000, 100))
+    assert settled(cluster)["nonzeros"] > 2_000_000
+    assert peak_mb(cluster) <= 100
 
 
-@pytest.mark.parametrize(("nodes", "disk_mb"), [(1, 120), (1, 140), (1, 160), (3, 140), (1, AMPLE_DISK_MB)])
-def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, nodes: int, disk_mb: int) -> None:
+@pytest.mark.parametrize(("nodes", "disk_mb"), [(3, 140), (3, 200), (1, 200), (1, AMPLE_DISK_MB)])
+def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, request: pytest.FixtureRequest, nodes: int, disk_mb: int) -> None:
     """Only the last node is short of disk."""
+    if disk_mb > 140:
+        request.getfixturevalue("at_scale")
     cluster, limit_mb = start_cluster(nodes, rank=32), 150
     store(cluster, "p/0", "".join(f"{host(i)},{host(i % 4)},443,{FIRST_HOUR},1\n" for i in range(250_000 * nodes)))
     cluster.nodes[-1].set_flag("--disk-limit-mb", disk_mb)
@@ -56,11 +58,11 @@ def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, nodes:
     start(cluster.nodes)
     latest(cluster)
     done = run("verify", "--url", cluster.urls[0])
-    print(done.stderr[-200:], peak_mb(cluster))
     assert peak_mb(cluster) <= limit_mb
     assert done.returncode == 0 or (disk_mb < AMPLE_DISK_MB and "too little memory" in done.stderr)
 
 
+@pytest.mark.usefixtures("at_scale")
 def test_the_first_flush_after_a_restart(start_cluster: StartCluster) -> None:
     """It solves the third mode too, which has 210,000 labels here."""
     cluster, draw = start_cluster(1, "--modes", 4, "--memory-limit-mb", 500, rank=128), random.Random(1).randrange

@@ -25,6 +25,11 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::microseconds kBetweenTrims{250};
 constexpr size_t kLeastGainOneIn = 32;  // A trim waits until it can free this part of the memory.
 
+// A caller may reserve so many blocks before it fills any. Only the allocator knows of those, and
+// to ask it takes time.
+constexpr size_t kMostUnfilledBlocks = 64;
+
+constexpr size_t kMostHeadroom = 64 << 20;
 constexpr size_t kMostProgramGrowth = 256 << 10;  // From one trim to the next.
 
 // The thread that trims sleeps for as long as the process needs to reach its limit at this speed.
@@ -43,9 +48,10 @@ struct Size {
 
 class Spill {
  public:
-  Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota)
+  Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota, size_t (*heap_bytes)())
       : folder_(std::move(folder)),
         is_within_quota_(std::move(is_within_quota)),
+        heap_bytes_(heap_bytes),
         most_resident_(most_resident) {
     set_ceilings({most_resident, most_resident, most_resident});
     check(statm_ >= 0, "a process can read its own size");
@@ -62,16 +68,21 @@ class Spill {
   void* allocate(size_t bytes, Kind kind) {
     const Size size = process_size();
     make_room(size, bytes);  // Most blocks are filled at once.
-    if (size.anonymous + bytes <= (purpose == Scope::kCold ? cold_ceiling_ : ceilings_[kind]))
-      return nullptr;
-    bytes_ += bytes;
-    void* const block = is_within_quota_() ? map_new_file(bytes) : nullptr;
+    const size_t most = ceiling(bytes, kind);
+    size_t wanted = size.anonymous + bytes;
+    if (heap_bytes_ != nullptr && wanted <= most && wanted + kMostUnfilledBlocks * bytes > most)
+      wanted = std::max(wanted, heap_bytes_() + bytes);
+    if (wanted <= most) return nullptr;
+    // Optional work leaves some of the disk to the blocks that are needed meanwhile.
+    const bool is_optional = purpose == Scope::kOptional && kind == kArray;
+    const size_t slack = is_optional ? std::min(most_resident_ / 4, kMostHeadroom) : 0;
+    bytes_ += bytes + slack;
+    const bool has_disk = is_within_quota_();
+    bytes_ -= slack;
+    void* const block = has_disk ? map_new_file(bytes) : nullptr;
     if (block == nullptr) {
       bytes_ -= bytes;
-      if (purpose == Scope::kOptional && kind == kArray &&
-          size.anonymous + bytes > ceilings_[kOther]) {
-        throw NoRoom();
-      }
+      if (is_optional && wanted > ceilings_[kArray]) throw NoRoom();
       return nullptr;
     }
     bytes_.notify_one();
@@ -109,6 +120,14 @@ class Spill {
   }
 
  private:
+  // Pages are mapped faster than any trim can follow, so arrays leave room for those of the blocks
+  // that have spilled, and of one more like this.
+  size_t ceiling(size_t bytes, Kind kind) const {
+    if (purpose == Scope::kCold) return cold_ceiling_;
+    const size_t most = ceilings_[kind];
+    return kind == kOther ? most : most - std::min({bytes_ + bytes, most / 4, kMostHeadroom});
+  }
+
   Size process_size() const {
     std::array<char, 256> text{};
     check(pread(statm_, text.data(), text.size() - 1, 0) > 0, "a process can read its own size");
@@ -163,6 +182,7 @@ class Spill {
 
   const std::string folder_;
   const std::function<bool()> is_within_quota_;
+  size_t (*const heap_bytes_)();
   const size_t most_resident_;
   const int statm_ = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::array<std::atomic<size_t>, 2> ceilings_;  // By kind.
@@ -180,9 +200,9 @@ std::atomic<Spill*> instance = nullptr;
 }  // namespace
 
 void start(const std::string& folder, size_t most_resident_bytes,
-           std::function<bool()> is_within_quota) {
+           std::function<bool()> is_within_quota, size_t (*heap_bytes)()) {
   if (most_resident_bytes == 0) return;
-  instance = new Spill(folder, most_resident_bytes, std::move(is_within_quota));
+  instance = new Spill(folder, most_resident_bytes, std::move(is_within_quota), heap_bytes);
   std::thread(&Spill::trim_forever, instance.load()).detach();
 }
 

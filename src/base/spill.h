@@ -15,8 +15,9 @@ inline constexpr size_t kLeastBlockBytes = size_t{1} << 20;
 
 // Call it once, before any other thread allocates a large block. The files go in `folder`, as
 // long as `is_within_quota` says that it may hold bytes(). Any thread may ask that, under any lock.
+// `heap_bytes` is what the allocator has given out, of which some may not be resident yet.
 void start(const std::string& folder, size_t most_resident_bytes,
-           std::function<bool()> is_within_quota);
+           std::function<bool()> is_within_quota, size_t (*heap_bytes)() = nullptr);
 
 // Arrays of cells and rows spill first, since they are worked on in order.
 enum Kind : uint8_t { kArray, kOther };

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <span>
 
+#include "base/optional_work.h"
+
 namespace tidecp {
 namespace {
 
@@ -30,16 +32,26 @@ TEST(Spill, ABlockPastTheCeilingLeavesTheProcessAndKeepsItsContent) {
   EXPECT_EQ(spill::allocate(kBytes), nullptr) << "the quota has no room for another";
   EXPECT_EQ(spill::bytes(), kBytes);
   const std::span words(static_cast<uint64_t*>(block), kWords);
-  std::iota(words.begin(), words.end(), 1);
   const size_t before = resident_bytes_of_files();
+  std::iota(words.begin(), words.end(), 1);
   spill::trim();
-  EXPECT_LT(resident_bytes_of_files() + kBytes / 2, before);
+  EXPECT_LT(resident_bytes_of_files(), before + kBytes / 2);
   EXPECT_EQ(std::reduce(words.begin(), words.end()), kWords * (kWords + 1) / 2);
 
   int other = 0;
   EXPECT_FALSE(spill::release(&other));
   EXPECT_TRUE(spill::release(block));
   EXPECT_EQ(spill::bytes(), 0);
+}
+
+TEST(Spill, OnlyOptionalWorkIsGivenUpForWantOfRoom) {
+  spill::start(testing::TempDir(), 1, [] { return false; });
+  SoloTeam team;
+  const auto work = [](Team& /*team*/) { spill::allocate(spill::kLeastBlockBytes); };
+  EXPECT_FALSE(run_if_room(team, work));
+  EXPECT_NO_THROW(work(team));
+  spill::set_ceilings({});
+  EXPECT_TRUE(run_if_room(team, work));
 }
 
 }  // namespace

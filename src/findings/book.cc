@@ -230,12 +230,18 @@ void Book::write(wire::Writer& writer) const {
   writer.put(std::array{next_id_, events_.forgotten()});
   writer.put(news_);
   writer.put(extents_);
-  WrittenBlobs blobs(last_.size() + older_.size());
+  WrittenBlobs blobs;
+  blobs.numbers.reserve(last_.size() + older_.size());
   for (const Pages<Revision>* list : {&last_, &older_}) {
     writer.varint(list->size());
     for (const Revision& it : list->all()) write_revision(writer, it, blobs);
   }
-  events_.kept().write(writer);
+  blobs.shares_more = false;
+  writer.varint(events_.kept().size());
+  events_.kept().visit_from(0, [&](const Event& event) {
+    write_event(writer, event, &blobs);
+    return true;
+  });
 }
 
 Book Book::read(wire::Reader& reader) {

@@ -2,10 +2,10 @@
 
 namespace tidecp::findings {
 
-void write_event(wire::Writer& writer, const Event& event) {
+void write_event(wire::Writer& writer, const Event& event, WrittenBlobs* earlier) {
   writer.put(std::array{event.number, event.version});
   writer.put(std::pair(event.type, event.cause));
-  write_finding(writer, event.finding);
+  write_finding(writer, event.finding, earlier);
   writer.put(event.growth);
 }
 

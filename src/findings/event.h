@@ -33,8 +33,8 @@ struct Event {
   size_t bytes() const { return finding.bytes() + growth.size(); }
 };
 
-// As the book's snapshot has it. Only in those of 0.6.0 does an event refer to earlier blobs.
-void write_event(wire::Writer& writer, const Event& event);
+// As the book's snapshot has it.
+void write_event(wire::Writer& writer, const Event& event, WrittenBlobs* earlier = nullptr);
 Event read_event(wire::Reader& reader, ReadBlobs* earlier = nullptr);
 
 }  // namespace tidecp::findings

@@ -73,10 +73,4 @@ void EventList::drop_first(size_t count) {
   newest_.drop_first(count);
 }
 
-void EventList::write(wire::Writer& writer) const {
-  writer.varint(size_);
-  for (const Block& block : blocks_) writer.raw(block.kept.data(), block.kept.size());
-  for (const Event& event : newest_.all()) write_event(writer, event);
-}
-
 }  // namespace tidecp::findings

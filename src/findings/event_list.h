@@ -26,9 +26,6 @@ class EventList {
   void push_back(Event event);
   void drop_first(size_t count);
 
-  // Their number, and each as write_event() has it.
-  void write(wire::Writer& writer) const;
-
  private:
   struct Block {
     std::shared_ptr<const Bytes> bytes;

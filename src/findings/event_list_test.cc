@@ -30,11 +30,10 @@ TEST(EventList, KeepsOldEventsWholeInBlocks) {
   }
   EXPECT_TRUE(list.all().empty());
 
-  const Bytes stored = wire::encode(copy);
-  wire::Reader reader(stored);
-  ASSERT_EQ(reader.count(), kEvents);
+  const std::vector<Event> all = copy.all();
+  ASSERT_EQ(all.size(), kEvents);
   for (uint64_t i = 1; i <= kEvents; ++i)
-    ASSERT_EQ(wire::encode(read_event(reader)), wire::encode(event_of(2 * i)));
+    ASSERT_EQ(wire::encode(all[i - 1]), wire::encode(event_of(2 * i)));
 }
 
 TEST(StoredFinding, MayReferToABlobThatIsNotShared) {

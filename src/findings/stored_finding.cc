@@ -5,8 +5,10 @@ namespace {
 
 void write_blob(wire::Writer& writer, const Blob& blob, WrittenBlobs* earlier) {
   if (earlier != nullptr) {
-    const auto [known, is_new] = earlier->try_emplace(blob.address(), earlier->size() + 1);
-    if (!is_new) return writer.varint(known->second);
+    auto& numbers = earlier->numbers;
+    if (const auto known = numbers.find(blob.view()); known != numbers.end())
+      return writer.varint(known->second);
+    if (earlier->shares_more) numbers.emplace(blob.view(), numbers.size() + 1);
   }
   writer.varint(0);
   writer.put(blob);

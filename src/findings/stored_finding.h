@@ -1,6 +1,6 @@
 #pragma once
 
-// A finding as the book's snapshot has it. Revisions share their blobs, so one that has come before
+// A finding as the book's snapshot has it. A blob that has come before
 // may be given by its number alone. Without a table, a finding stands by itself.
 
 #include <absl/container/flat_hash_map.h>
@@ -9,7 +9,11 @@
 
 namespace tidecp::findings {
 
-using WrittenBlobs = absl::flat_hash_map<const void*, size_t>;
+// It borrows the blobs that are written while it shares more.
+struct WrittenBlobs {
+  absl::flat_hash_map<BytesView, size_t> numbers;
+  bool shares_more = true;
+};
 
 struct ReadBlobs {
   std::vector<BytesView> all;  // In the snapshot.

@@ -27,6 +27,7 @@ struct MemoryPolicy {
   double heap_share = 0.85;
   double heap_share_at_most_excess = 0.5;
   double trimmed_share = 0.9;  // With those pages too, it is kept to about this.
+  double trim_lag_bytes = 8e6;  // Less what may be mapped before a trim comes.
 
   // Old events and the ledger's snapshot spill unless the heap may still grow by this.
   double spare_bytes_for_cold = 1e9;
@@ -79,6 +80,10 @@ struct MemoryPolicy {
   // A node that goes by the leader's record of the tensor, which lags, gives out only this share of
   // what seems free.
   double recorded_share = 0.4;
+
+  double trimmed_bytes(double limit) const {
+    return std::max(heap_share * limit, trimmed_share * limit - trim_lag_bytes);
+  }
 };
 
 // What a node's share consists of.

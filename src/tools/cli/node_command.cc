@@ -246,10 +246,10 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
   os::RealEnv env(machine);
-  spill::start(flags.dir, options.memory.trimmed_share * options.memory_limit_bytes, [&] {
+  spill::start(flags.dir, options.memory.trimmed_bytes(options.memory_limit_bytes), [&] {
     const uint64_t quota = machine.disk_quota_bytes;
     return quota == 0 || env.disk().used_bytes() + options.log.reserve_bytes <= quota;
-  });
+  }, []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
