@@ -18,6 +18,19 @@ Fixed. Found by a model testing upgrades. Twenty thousand growing scans took a n
 
   So a long worm can still pass the limit by a little. What the root gathers in a survey has no price, which is the likely cause: see `memory_outside_the_budgets`.
 - **Cost.** Small clusters with many findings or cursors refuse sooner, and keep fewer events. Compressing makes one more copy.
-- **Tests.** `tests/test_ledger_memory.py`, whose two tests fail without the fix, and `StateTest.TheSmallestMemberBoundsTheEvents`.
+- **Tests.** `tests/test_ledger_memory.py`, whose two tests fail without the fix.
 
-**Still open.** A later run of the script, on a busy machine, took the node to 441 MB of 400. `tests/known_issues/findings/findings_pass_memory_limit.py` is expected to fail.
+## The second fix
+
+Later runs took the node to 441 and 449 MB of 400. Keeping fewer events also broke a promise (FI9), so that is undone.
+
+- **Cause.** In a heap of 487 MB on the root, over 200 were the tallies and messages of `hold_scans`, which counted all 20,000 scans again at once, with every target.
+- **Fix.**
+  1. It counts 512 at a time.
+  2. All but the newest MiB of events lie encoded in blocks (`findings/event_list.h`). Those and the ledger's snapshot are *cold*: they spill unless the heap may still grow by 1 GB. So they have no price, and cannot fill a cluster for good.
+  3. The control log gets a snapshot by 4% of the limit at the latest, and writing one no longer holds it five times.
+  4. Every large block can spill: see `memory_outside_the_budgets`.
+- **Measured.** The script, changed to count file pages too, ran its 160 s with a peak of 386 MB, and kept all 160,561 events. That is one run, before the snapshot's copies were removed.
+- **Not chosen.** Compressing the events in memory. Their targets are random, and the snapshot would hold them again.
+- **Cost.** A small node needs disk for its events and one more snapshot, and writes snapshots more often. Reading old events decodes them. The formats are unchanged.
+- **Tests.** `StateTest.ASmallMemberCostsNoEvents`, `EventList`, and `test_a_worm_and_all_its_events` with `--issues-at-scale`.
