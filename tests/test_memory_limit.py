@@ -45,7 +45,9 @@ def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster) ->
 
 
 @pytest.mark.parametrize(("nodes", "disk_mb"), [(3, 140), (3, 200), (1, 200), (1, AMPLE_DISK_MB)])
-def test_a_verification_spills_or_is_refused(start_cluster: StartCluster, request: pytest.FixtureRequest, nodes: int, disk_mb: int) -> None:
+def test_a_verification_spills_or_is_refused(
+    start_cluster: StartCluster, request: pytest.FixtureRequest, nodes: int, disk_mb: int
+) -> None:
     """Only the last node is short of disk."""
     if disk_mb > 140:
         request.getfixturevalue("at_scale")

@@ -22,7 +22,8 @@ class WaryTeam final : public Team {
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override {
     return warily([&] { return team_.exchange(std::move(outgoing)); });
   }
-  std::vector<Bytes> scatter(std::vector<Bytes> outgoing, std::span<const size_t> senders) override {
+  std::vector<Bytes> scatter(std::vector<Bytes> outgoing,
+                             std::span<const size_t> senders) override {
     return warily([&] { return team_.scatter(std::move(outgoing), senders); });
   }
   std::vector<Bytes> exchange_with(std::span<const size_t> receivers, std::vector<Bytes> parts,

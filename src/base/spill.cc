@@ -48,7 +48,8 @@ struct Size {
 
 class Spill {
  public:
-  Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota, size_t (*heap_bytes)())
+  Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota,
+        size_t (*heap_bytes)())
       : folder_(std::move(folder)),
         is_within_quota_(std::move(is_within_quota)),
         heap_bytes_(heap_bytes),
@@ -149,7 +150,8 @@ class Spill {
     for (const auto& [block, length] : blocks_) madvise(block, length, MADV_DONTNEED);
     const Size after = process_size();
     // Other threads may have mapped spilled pages again meanwhile.
-    program_bytes_ = std::min(after.resident - after.anonymous, program_bytes_ + kMostProgramGrowth);
+    program_bytes_ =
+        std::min(after.resident - after.anonymous, program_bytes_ + kMostProgramGrowth);
   }
 
   // The file gets all its room first, since a write to a mapping cannot report a full disk.

@@ -219,7 +219,8 @@ bool Driver::wants_snapshot() const {
   if (!applier_.has_records()) return false;
   const Snapshot& snapshot = *raft_->log().snapshot();
   return raft_->log().bytes_between(snapshot.last.index, applied()) >
-         std::max(options_.least_log_bytes, std::min(snapshot.state.size(), options_.most_log_bytes));
+         std::max(options_.least_log_bytes,
+                  std::min(snapshot.state.size(), options_.most_log_bytes));
 }
 
 bool Driver::is_write_due() const {

@@ -63,7 +63,8 @@ size_t Book::bytes() const {
   for (const Pages<Revision>* list : {&last_, &older_}) {
     for (const Revision& it : list->all()) bytes += sizeof it + kBlobOverhead + it.finding.bytes();
   }
-  for (const Event& it : events_.kept().newest().all()) bytes += sizeof it + kBlobOverhead + it.bytes();
+  for (const Event& it : events_.kept().newest().all())
+    bytes += sizeof it + kBlobOverhead + it.bytes();
   return bytes;
 }
 
@@ -252,7 +253,8 @@ Book Book::read(wire::Reader& reader) {
   book.extents_ = reader.get<std::map<Version, Extent>>();
   ReadBlobs blobs;
   for (Pages<Revision>* list : {&book.last_, &book.older_}) {
-    for (size_t left = reader.count(); left > 0; --left) list->push_back(read_revision(reader, blobs));
+    for (size_t left = reader.count(); left > 0; --left)
+      list->push_back(read_revision(reader, blobs));
   }
   book.current_count_ = std::ranges::count_if(book.last_.all(), &Revision::is_current);
   blobs.shares_more = false;  // Or all events would be in memory at once.

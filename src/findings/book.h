@@ -100,8 +100,8 @@ class Book {
   // A book that has only the list of one version.
   Book excerpt(Version version) const;
 
-  // Makes the changes for the versions from `from` on. Ended findings keep to that share of Policy's
-  // limit on their bytes.
+  // Makes the changes for the versions from `from` on. Ended findings keep to that share of
+  // Policy's limit on their bytes.
   void apply(const Update& update, Version from, double share = 1);
 
   // Lets go of what none of these versions lists, nor the next. They ascend.

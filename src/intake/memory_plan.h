@@ -26,7 +26,7 @@ struct MemoryPolicy {
   // its memory for the pages of those that have.
   double heap_share = 0.85;
   double heap_share_at_most_excess = 0.5;
-  double trimmed_share = 0.9;  // With those pages too, it is kept to about this.
+  double trimmed_share = 0.9;   // With those pages too, it is kept to about this.
   double trim_lag_bytes = 8e6;  // Less what may be mapped before a trim comes.
 
   // Old events and the ledger's snapshot spill unless the heap may still grow by this.

@@ -52,7 +52,8 @@ class Comparison {
     Matrix piece;
     for (size_t first = 0; first < keys.size(); first += most) {
       piece.reset(std::min(most, keys.size() - first), sums.cols());
-      for_each_row(piece.rows(), [&](size_t i) { std::ranges::copy(sums.row(first + i), piece.row(i).begin()); });
+      for_each_row(piece.rows(),
+                   [&](size_t i) { std::ranges::copy(sums.row(first + i), piece.row(i).begin()); });
       add_piece(keys.subspan(first, piece.rows()), piece);
     }
   }

@@ -59,7 +59,8 @@ bool Verifications::before_round(const Step& step) {
     };
     cp::Verification result;
     const bool is_done = run_if_room(team, [&](Team& wary) {
-      result = cp::verify(attempt.context(wary, *share.placement), share.model, share.store.cells(), {}, seed, note);
+      result = cp::verify(attempt.context(wary, *share.placement), share.model, share.store.cells(),
+                          {}, seed, note);
     });
     return is_done ? std::optional(result) : std::nullopt;
   };

@@ -220,8 +220,6 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   options.use_large_pages = use_large_pages;
   options.allocator_bytes = allocator_bytes;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
-  if (options.memory_limit_bytes > 0)
-    options.control.most_log_bytes = options.memory.control_log_share * options.memory_limit_bytes;
   options.control.founders = founders(flags, address);
   options.control.address = address;
   options.control.moved = flags.moved;
@@ -246,10 +244,13 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
   os::RealEnv env(machine);
-  spill::start(flags.dir, options.memory.trimmed_bytes(options.memory_limit_bytes), [&] {
-    const uint64_t quota = machine.disk_quota_bytes;
-    return quota == 0 || env.disk().used_bytes() + options.log.reserve_bytes <= quota;
-  }, []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
+  spill::start(
+      flags.dir, options.memory.trimmed_bytes(options.memory_limit_bytes),
+      [&] {
+        const uint64_t quota = machine.disk_quota_bytes;
+        return quota == 0 || env.disk().used_bytes() + options.log.reserve_bytes <= quota;
+      },
+      []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {

@@ -152,7 +152,9 @@ node::Options NodeFlags::options() const {
           .memory_limit_bytes = memory_limit,
           .disk_limit_bytes = disk_limit_bytes(),
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
-          .control = {.trusts_rebooted_disks = trust_rebooted_disks_},
+          .control = {.most_log_bytes = static_cast<size_t>(
+                          intake::MemoryPolicy().control_log_share * memory_limit),
+                      .trusts_rebooted_disks = trust_rebooted_disks_},
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
                      .rebalance_cells = 2 * round_entries},
