@@ -19,6 +19,7 @@ struct Scene {
   uint64_t cells;       // The energy of each such pattern.
   uint64_t decoys = 0;  // Sweeps that cross nothing, and are stronger.
   uint64_t hours = 1;   // Of each scan. Longer ones of each kind start an hour apart.
+  uint64_t slow = 0;    // The hours of the sweep, if it alone lasts longer.
 
   uint64_t patterns() const { return 2 * victims + sweeps + calls; }
   uint64_t columns() const { return victims + 1; }
@@ -48,9 +49,10 @@ tensor::Entries attacks(const Scene& scene) {
   tensor::Entries flows(4);
   uint64_t unused = 1'000'000;
   const auto scan = [&](std::array<uint64_t, 3> labels, int mode, uint64_t cells) {
+    const uint64_t hours = mode == 1 ? std::max(scene.slow, scene.hours) : scene.hours;
     for (uint64_t i = 0; i < cells; ++i) {
-      if (i % scene.hours == 0) labels[mode] = ++unused;
-      const uint64_t hour = kHours - 1 - i % scene.hours - (scene.hours > 1 ? mode : 0);
+      if (i % hours == 0) labels[mode] = ++unused;
+      const uint64_t hour = kHours - 1 - i % hours - (scene.hours > 1 ? mode : 0);
       flows.append({key(labels[0]), key(labels[1]), key(labels[2]), key(hour)}, 1);
     }
   };
@@ -108,6 +110,18 @@ TEST(CrossingPatterns, NeedNotStartTogether) {
   const Scene scene{"", 1, true, false, 384, 0, 6};
   const double planted = kLargeCells + scene.attackers() * 2.4 * scene.cells + kSmallCells;
   EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio);
+}
+
+// Two components hold the three scans as far as one column of time does. That is the largest
+// eigenvalue of the cosines of their hours.
+TEST(CrossingPatterns, NeedShareOnlyOneHour) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  for (const uint64_t slow : {3, 4, 6, 10}) {
+    const Scene scene{.victims = 1, .sweeps = true, .cells = kSmallCells - 4, .slow = slow};
+    const double scans = (3 + std::sqrt(1 + 8.0 / slow)) / 2;
+    const double planted = kLargeCells + scene.attackers() * scans * scene.cells + kSmallCells;
+    EXPECT_GE(share_of_planted_fit(scene, planted), kPromisedRatio) << slow;
+  }
 }
 
 // One component holds four ninths of three such scans, with no need to cancel.

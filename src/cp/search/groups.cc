@@ -13,7 +13,7 @@ namespace {
 
 // Shares of a column's squared norm that lie outside another column, or outside a span.
 constexpr double kUnlike = 0.25;
-constexpr double kFarApart = 0.65;  // In time. Among many hosts, sketches come so close by chance.
+constexpr double kFarApart = 0.99;  // In time, where any overlap lets a fold gain.
 constexpr double kNoise = 0.01;
 
 using Modes = uint8_t;  // A bit for each.
