@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "cp/search/fold.h"
 #include "cp/search/groups.h"
 #include "cp/search/negative.h"
@@ -28,6 +29,30 @@ constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 // A column's *sketch* is its product with so many vectors of random signs. Sketches have about the
 // cosines that their columns have, so no rows need be kept.
 constexpr int kSketchSize = 64;
+
+// The sketches of the columns, with each row times its scale. Nearly all entries are zeros, so the
+// signs are made only for the others. Parts are added in one order, whatever the threads.
+Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mode,
+             absl::FunctionRef<float(size_t row)> scale) {
+  constexpr size_t kParts = 16;
+  const Indexes used = tensor::LabelSet::nonzero(rows).indexes();
+  std::vector<Small> parts(kParts, Small::Zero(kSketchSize, rows.cols()));
+  parallel_for(kParts, [&](size_t part, int /*slot*/) {
+    for (size_t k = used.size() * part / kParts; k < used.size() * (part + 1) / kParts; ++k) {
+      const size_t i = used[k];
+      const uint64_t bits = mix(hash(keys[i], mode));
+      const double size = scale(i);
+      const std::array sizes{-size, size};
+      Eigen::Matrix<double, kSketchSize, 1> signs;
+      for (int bit = 0; bit < kSketchSize; ++bit) signs[bit] = sizes[bits >> bit & 1];
+      for (size_t column = 0; column < rows.cols(); ++column) {
+        if (rows(i, column) != 0) parts[part].col(column) += rows(i, column) * signs;
+      }
+    }
+  });
+  for (size_t part = 1; part < kParts; ++part) parts[0] += parts[part];
+  return parts[0];
+}
 
 // Methods are collective.
 class Inventory {
@@ -88,15 +113,10 @@ class Inventory {
     PerMode sketches(layout_.modes());
     std::vector<Small*> sums;
     for (int mode = 0; mode < layout_.modes(); ++mode) {
-      const std::span<const Key> keys = layout_.keys(mode);
-      tensor::Matrix signs(keys.size(), kSketchSize);
-      for_each_row(keys.size(), [&](size_t i) {
-        const Weights& weights = residual_.weights;
-        const float size = weights.empty() ? 1 : std::pow(weights[mode][i], power);
-        const uint64_t bits = mix(hash(keys[i], mode));
-        for (int k = 0; k < kSketchSize; ++k) signs(i, k) = (bits >> k & 1) != 0 ? size : -size;
+      const Weights& weights = residual_.weights;
+      sketches[mode] = sketches_of(rows.own[mode], layout_.keys(mode), mode, [&](size_t i) {
+        return weights.empty() ? 1 : std::pow(weights[mode][i], power);
       });
-      sketches[mode] = tensor::cross(signs, rows.own[mode]);
       sums.push_back(&sketches[mode]);
     }
     sum_over(layout_.team(), sums);
