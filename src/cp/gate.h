@@ -65,6 +65,7 @@ bool sweep_due(const Summary& summary);
 
 // Whether that is halfway from being due to closing the gate.
 bool sweep_presses(const Summary& summary);
-void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.
+bool look_presses(const Summary& summary);  // The same by the changes alone.
+void call_for_sweep(Summary& summary);  // Makes it due, and leaves the gate open.
 
 }  // namespace tidecp::cp

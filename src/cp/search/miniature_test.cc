@@ -319,17 +319,19 @@ TEST(OpenBins, TheSameFlowsInAnotherHourCompleteNothing) {
   EXPECT_LT(owed_for_the_rest(0, kHours - 1), 0.1);
 }
 
+tensor::Entries fair_hour(uint64_t hour) {
+  tensor::Entries entries = noise(80'000, hour, 400'000, hour);
+  for (uint64_t cell = 0; cell < 7 * kClients; ++cell)
+    entries.append({key(cell / 7), key(1'000'000 + cell % 7), key(443), key(hour)}, 1);
+  for (uint64_t host = 0; host < 1000; ++host)
+    entries.append({key(2'000'000), key(host), key(22), key(hour)}, 1);
+  return entries;
+}
+
 // A model with a fair fit, which has just been swept, and a new hour that has begun.
 Replay with_open_hour(size_t members) {
   Replay replay({.settings = {.rank = 2}, .values = tensor::Values::kBinary, .members = members});
-  for (uint64_t hour = 0; hour < kHours; ++hour) {
-    tensor::Entries entries = noise(80'000, hour, 400'000, hour);
-    for (uint64_t cell = 0; cell < 7 * kClients; ++cell)
-      entries.append({key(cell / 7), key(1'000'000 + cell % 7), key(443), key(hour)}, 1);
-    for (uint64_t host = 0; host < 1000; ++host)
-      entries.append({key(2'000'000), key(host), key(22), key(hour)}, 1);
-    replay.load(entries);
-  }
+  for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(fair_hour(hour));
   refresh_now(replay);
   replay.round(noise(5000, kHours, 400'000, 99));
   refresh_now(replay);
@@ -371,6 +373,22 @@ TEST(OpenBins, AScanThatCreepsInAmongLightLabelsNeverBreaksThePromise) {
       }
       EXPECT_GT(scanned, 1000 * kHours);
     }
+  }
+}
+
+TEST(Looks, KeepTheGateOpenBesideASweepUntilItIsFarOverdue) {
+  for (const size_t members : {1, 3}) {
+    Replay replay = with_open_hour(members);
+    const double swept = replay.summary().energy;
+    const auto growth = [&] { return 1 - swept / replay.summary().energy; };
+    for (uint64_t hour = kHours; growth() < 0.4; ++hour) {
+      replay.round(fair_hour(hour));
+      replay.check();
+      const bool is_closed = need(replay.summary()) == Need::kRefreshNow;
+      if (growth() < 0.25) EXPECT_FALSE(is_closed) << growth();
+      EXPECT_TRUE(sweep_due(replay.summary())) << growth();
+    }
+    EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
   }
 }
 
