@@ -112,8 +112,7 @@ bool look_presses(const Summary& summary) {
 }
 
 bool sweep_presses(const Summary& summary) {
-  return look_presses(summary) ||
-         uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
+  return look_presses(summary) || uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
 }
 
 void call_for_sweep(Summary& summary) {

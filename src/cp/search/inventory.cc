@@ -33,7 +33,7 @@ constexpr int kSketchSize = 64;
 // The sketches of the columns, with each row times its scale. Nearly all entries are zeros, so the
 // signs are made only for the others. Parts are added in one order, whatever the threads.
 Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mode,
-             absl::FunctionRef<float(size_t row)> scale) {
+                  absl::FunctionRef<float(size_t row)> scale) {
   constexpr size_t kParts = 16;
   const Indexes used = tensor::LabelSet::nonzero(rows).indexes();
   std::vector<Small> parts(kParts, Small::Zero(kSketchSize, rows.cols()));
