@@ -13,3 +13,13 @@ On one node f4edde9f also raised the median of p50 from 0.7 s to 4.6 s. Its seco
 The cause was not traced. Background work rose from 64 to 71% of the processor time to 73 to 80% in five of six runs. That points to [inventories](inventory.md), which a replay showed to make looks 3.7 times as dear.
 
 `test_batch_traffic.py` twice waited over 120 s for the first version of 2.5 million entries, at a load average over 130. It passed in 64 s at about 60. `./dev test` now runs that file after the C++ tests, with its limits unchanged.
+
+## The trace
+
+These are single runs of `tidecp bench` with seed 551907, side by side on a busy machine, with debug logs and profiles.
+
+- Inventories were the one large new item in the profile. They took a look from 0.3 s to about 1 s, and were 23% of the main thread's time in full refreshes. No refit from nothing ran. Solving the hosts after refreshes took as long in all as in 0.6.0.
+- The benchmark has two states. Once a stall has left a backlog that counts as a load, each version needs a full refresh, during which the next backlog grows. On the busy machine 0.6.0 fell into that state too, with a p50 of 6.7 s against 10.1 s. So a small cost can probably make a large difference.
+- The first version of 2.5 million entries on eight nodes took 33.5 s, and 37.6 s on 0.6.0, at a load average of up to 100. About half was random contests, which both have.
+
+Since then [inventories take 40% less](bugs/inventories_hold_up_a_steady_stream.md#sketches), and [versions go on during a full refresh](bugs/K13.md#looks-beside-a-full-refresh).

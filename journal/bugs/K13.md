@@ -42,3 +42,15 @@ One node of two threads took 350,000 entries a second, until its sender was stop
 
 **Tests:** `BacklogAfterAStream` in the simulation, where a version waited for 163 batches without the fix and for 29 with it, and `StreamPaceTest`.
 `test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros` needs `--issues-at-scale`.
+
+## Looks beside a full refresh
+
+A full refresh starts when a look is due, and the gate closed once that look was twice overdue. So versions stopped 2 to 6% of growth into every full refresh, even though looks beside it had cleared the debt.
+
+Such a look now puts that time off, and one starts before the gate would close. It still owes what the sweep is expected to gain, and the sweep stays due. From 30% of change since the last sweep on, no look counts.
+
+**Cost:** More looks run beside a long refresh, and take processor time from it. We have not timed freshness on a quiet machine.
+
+**What is left:** Versions still wait if the tensor has no miniature, if a load has skipped the model, if a look finds a debt, or if the reported fit grows too uncertain.
+
+**Test:** `Looks.KeepTheGateOpenBesideASweepUntilItIsFarOverdue`.

@@ -15,3 +15,11 @@ A plain back-off, as refits have, was rejected on paper: it would be blind to an
 **Still open in part.** In the tester's scene, inventories fell from 16 to about 4, and the stream keeps its pace. But each still takes about 3 s on a busy machine, and a batch may wait for it. A profile showed no single cause. `tests/known_issues/fit/inventories_hold_up_a_steady_stream.py` shows those waits.
 
 **Test.** `Effort.ABarrenInventoryStandsWhileProbesFindNothingNew`.
+
+## Sketches
+
+On the standard stream an inventory has five to nine parties, and 44% of its time went into sketches. Each party filled a matrix of 64 signs for every label, though nearly all entries of a scout are zeros. Signs are now made only for the rows in use. In `fit_study --seed 551907 --entries 35000000 --hours 24 --preload 10000000`, the same three inventories took 2.6 s of processor time for 4.4 s, and listed as many patterns. Inventories are still 17% of the time of refreshes there.
+
+That does little for the tester's scene. There sketches were 11% of an inventory, scouts 31%, drawing seeds 31% and long fibers 10%. So the bug stays open.
+
+We rejected on paper letting every inventory stand until probes have found some share of the weakest component. Many groups that are just short of paying could then all grow unseen, and a share small enough to be safe is reached between any two looks.
