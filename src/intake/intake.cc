@@ -163,7 +163,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   const bool fits = fits_in_memory(batch);
   const bool full = !fits || cluster_refuses_all();
   if (!full) reserve_.release_all();
-  if (!full && state.backlog.refusing.empty()) refused_cells_ = {};
+  if (!full && state.backlog.refusing.empty()) end_refusals();
   if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
   if (has_room) note_refused_cells(batch);
   // Such a batch may itself be why the cluster counts as full, for as long as it is sent again.
@@ -176,8 +176,15 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   return no_memory(rpc_.self());
 }
 
+// A history that lags has expired bins for the refused cells, and would otherwise ask for them again.
+void Intake::end_refusals() {
+  refused_cells_.forget_before({0, first_new_time(ledger_.state()).value_or(0)});
+  refused_cells_.forget_from({0, ledger_.state().window_end().value_or(0)});
+  refused_cells_.last_wall_seconds = 0;
+}
+
 void Intake::note_refused_cells(const Batch& batch) {
-  const std::optional<uint64_t> end = ledger_.state().window_end();
+  const std::optional<uint64_t> end = first_new_time(ledger_.state());
   const bool is_full =
       lacks_room_for_a_batch() || ledger::is_for_room(ledger_.state().backlog.refusing);
   if (is_full) refused_cells_.last_wall_seconds = rpc_.env().wall_seconds();

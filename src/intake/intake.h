@@ -29,7 +29,7 @@ class Intake {
   std::string refusing() const;
   uint64_t refused() const { return refused_; }
 
-  // Those of the batches for bins after the window that even the reserve had no room for.
+  // Those of the batches from first_new_time() on that even the reserve had no room for.
   const RefusedCells& refused_cells() const { return refused_cells_; }
   void note_refused_cells(const Batch& batch);
 
@@ -56,6 +56,7 @@ class Intake {
   bool fits_in_memory(const Batch& batch);
   void note_lack_of_room(bool for_large_batch);
   std::optional<Error> refusal(const Batch& batch);
+  void end_refusals();
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
   void wait_for_queue(const Batch& batch);

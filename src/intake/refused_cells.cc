@@ -1,9 +1,12 @@
 #include "intake/refused_cells.h"
 
+#include <algorithm>
+
 namespace tidecp::intake {
 namespace {
 
-constexpr size_t kMostBins = 32;
+// After a gap, every bin counts until the history has crossed it. These take 4 MB at most.
+constexpr size_t kMostBins = 2048;
 constexpr size_t kMostHashes = 256;
 constexpr double kSureShare = 0.8;  // Of an estimate: it is three standard errors below.
 
@@ -24,9 +27,11 @@ void RefusedCells::add(const RefusedCells& other) {
 }
 
 void RefusedCells::add(Key time, uint64_t hash) {
-  std::set<uint64_t>& least = hashes[time];
-  if (least.size() < kMostHashes || hash < *least.rbegin()) least.insert(hash);
-  if (least.size() > kMostHashes) least.erase(std::prev(least.end()));
+  std::vector<uint64_t>& least = hashes[time];
+  const bool is_full = least.size() == kMostHashes;
+  if ((is_full && hash > least.back()) || std::ranges::binary_search(least, hash)) return;
+  if (is_full) least.pop_back();
+  least.insert(std::ranges::lower_bound(least, hash), hash);
   if (hashes.size() > kMostBins) hashes.erase(std::prev(hashes.end()));
 }
 
@@ -34,7 +39,7 @@ void RefusedCells::add(Key time, uint64_t hash) {
 std::map<Key, int64_t> RefusedCells::by_time() const {
   std::map<Key, int64_t> cells;
   for (const auto& [time, least] : hashes) {
-    const double estimate = kSureShare * kMostHashes * 0x1p64 / *least.rbegin();
+    const double estimate = kSureShare * kMostHashes * 0x1p64 / least.back();
     cells[time] =
         least.size() < kMostHashes ? least.size() : std::max<double>(estimate, kMostHashes);
   }

@@ -20,5 +20,14 @@ TEST(RefusedCells, ACellCountsOnceWhereverItIsRefused) {
   }
 }
 
+TEST(RefusedCells, EnoughBinsCountForAYearOfHoursToCrossAGap) {
+  constexpr uint64_t kBins = 365 * 24 / 8;
+  tensor::Entries entries(2);
+  for (uint64_t time = 0; time < kBins; ++time) entries.append({{0, 1}, {0, time}}, 1);
+  RefusedCells refused;
+  refused.add(entries);
+  EXPECT_EQ(refused.by_time().size(), kBins);
+}
+
 }  // namespace
 }  // namespace tidecp::intake

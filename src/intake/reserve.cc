@@ -5,6 +5,11 @@
 
 namespace tidecp::intake {
 
+std::optional<uint64_t> first_new_time(const ledger::State& state) {
+  const std::optional<uint64_t> end = state.window_end();
+  return end && state.history.span ? std::min(*end, state.history.span->traffic_end) : end;
+}
+
 bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   if (!state.window_end() ||
       !(state.backlog.refusing.empty() || ledger::is_for_room(state.backlog.refusing))) {
@@ -19,13 +24,15 @@ bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   return true;
 }
 
-// A bin after the window gets more than its part, since it must hold real traffic to move that.
+// A new bin gets more than its part, since it must hold real traffic to move anything. If the window
+// has crossed a gap ahead of the history, its own bins have had their turn.
 bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
-  const bool is_after_window = batch.time >= state.window_end();
+  const bool has_crossed_gap = first_new_time(state) < state.latest()->figures.window_start->low;
+  const bool is_new = batch.time >= (has_crossed_gap ? state.window_end() : first_new_time(state));
   const auto bin = taken_.find(batch.time);
-  if (bin == taken_.end()) return is_after_window;
+  if (bin == taken_.end()) return is_new;
   const uint64_t parts =
-      is_after_window ? 1 : state.retention.bins * std::max<size_t>(state.work.workers->size(), 1);
+      is_new ? 1 : state.retention.bins * std::max<size_t>(state.work.workers->size(), 1);
   return bin->second.entries < kPolicy.reserve_share * state.latest()->figures.nonzeros / parts;
 }
 

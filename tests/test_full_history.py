@@ -1,0 +1,42 @@
+"""A full disk lets its history expire for the new hours that it is offered."""
+
+from promises.nemesis import Cluster, eventually
+from test_history import restart, time_of
+from test_history_room import await_start, store
+from test_ledger import latest, put, rows
+from trial import StartCluster
+
+HOURS = 40
+CELLS = 2000  # In each.
+
+
+def full_history(start_cluster: StartCluster, window: int = 2) -> Cluster:
+    """A lone node with a whole history, which is restarted with that window and too little disk for batches."""
+    cluster = start_cluster(1, "--retain-hours", 2, "--history-hours", HOURS, rank=1)
+    store(cluster, "old/0", "".join(rows(CELLS, time_of(hour)) for hour in range(HOURS)))
+    await_start(cluster, "window_start", HOURS - 2)
+    restart(cluster, cluster.nodes, {"--disk-limit-mb": 50, "--retain-hours": window})
+    eventually("a full disk", lambda: "disk" in (cluster.describe().get("refusal") or ""))
+    return cluster
+
+
+def await_expiry(cluster: Cluster, hours: int) -> None:
+    eventually(f"{hours} hours to expire", lambda: bool(latest(cluster)["history_start"] >= time_of(hours)))
+
+
+def test_a_window_that_found_no_disk_to_widen_takes_new_hours(start_cluster: StartCluster) -> None:
+    cluster = full_history(start_cluster, window=30)
+    for hour in (HOURS, HOURS + 1):
+        assert put(cluster, f"new/{hour}", rows(CELLS, time_of(hour))).status == 200
+    await_expiry(cluster, 2)
+
+
+def test_refused_hours_after_a_gap_expire_old_ones(start_cluster: StartCluster) -> None:
+    """The reserve gets many rows of few cells, so only the refused cells show that the hours are whole."""
+    cluster = full_history(start_cluster)
+    for hour in range(100, 104):
+        store(cluster, f"few/{hour}", rows(CELLS // 10, time_of(hour)) * 10)
+        assert put(cluster, f"whole/{hour}", rows(CELLS, time_of(hour))).status == 429
+        await_start(cluster, "window_start", hour - 1)
+    await_expiry(cluster, 3)
+    assert latest(cluster)["history_start"] == time_of(3)
