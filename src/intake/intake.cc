@@ -176,7 +176,8 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   return no_memory(rpc_.self());
 }
 
-// A history that lags has expired bins for the refused cells, and would otherwise ask for them again.
+// A history that lags has expired bins for the refused cells, and would otherwise ask for them
+// again.
 void Intake::end_refusals() {
   refused_cells_.forget_before({0, first_new_time(ledger_.state()).value_or(0)});
   refused_cells_.forget_from({0, ledger_.state().window_end().value_or(0)});

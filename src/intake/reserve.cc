@@ -24,8 +24,8 @@ bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   return true;
 }
 
-// A new bin gets more than its part, since it must hold real traffic to move anything. If the window
-// has crossed a gap ahead of the history, its own bins have had their turn.
+// A new bin gets more than its part, since it must hold real traffic to move anything. If the
+// window has crossed a gap ahead of the history, its own bins have had their turn.
 bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
   const bool has_crossed_gap = first_new_time(state) < state.latest()->figures.window_start->low;
   const bool is_new = batch.time >= (has_crossed_gap ? state.window_end() : first_new_time(state));

@@ -4,8 +4,8 @@
 
 namespace tidecp::intake {
 
-// The first time whose rows can still move the window, or the history's end. The latter lags after a
-// gap, and while the window is longer than what it holds. There is none without a window.
+// The first time whose rows can still move the window, or the history's end. The latter lags after
+// a gap, and while the window is longer than what it holds. There is none without a window.
 std::optional<uint64_t> first_new_time(const ledger::State& state);
 
 // Only later traffic moves a retention window, so a full cluster that refused all of it would stay
