@@ -23,6 +23,18 @@ def test_cursors_count_as_needed_memory(start_cluster: StartCluster) -> None:
     eventually("the cursors to count", lambda: needed(cluster) > before + 2 * logs * len(cursor))
 
 
+def test_ids_without_cursors_count_as_needed_memory(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 200, rank=1)
+    row, producers = f"10.0.0.1,10.0.0.2,443,{FIRST_HOUR},1\n", 900
+    assert put(cluster, "first/0", row).status == 200
+    settled(cluster)
+    before = eventually("a figure", lambda: needed(cluster))
+    with ThreadPoolExecutor(16) as pool:
+        replies = pool.map(lambda producer: put(cluster, f"p-{producer}/0", row), range(producers))
+        assert {reply.status for reply in replies} == {200}
+    eventually("the ids to count", lambda: needed(cluster) > before + 250 * producers)
+
+
 def test_findings_count_as_needed_memory(start_cluster: StartCluster) -> None:
     """Two clusters have the same cells, and one of them excuses their sources."""
     excusing, finding = (start_cluster(1, "--memory-limit-mb", 400, rank=1) for _ in range(2))
