@@ -17,7 +17,8 @@ double price_of_ids(const ledger::BatchBook& book) {
   constexpr double kRangeBytes = 16;
   constexpr double kProducerBytes = 300;
   const uint64_t most = ledger::kPolicy.newest_batches + ledger::kPolicy.older_batches;
-  return kBatchBytes * std::min(book.count, most) + kRangeBytes * book.ranges + kProducerBytes * book.producers.size();
+  return kBatchBytes * std::min(book.count, most) + kRangeBytes * book.ranges +
+         kProducerBytes * book.producers.size();
 }
 
 }  // namespace
@@ -131,7 +132,8 @@ void MemoryWatch::look() {
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
-  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.cursors.bytes()) + price_of_ids(state_.batches);
+  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.cursors.bytes()) +
+                     price_of_ids(state_.batches);
   spill::set_ceilings(plan_.ceilings(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ = options_.memory_limit_bytes *
