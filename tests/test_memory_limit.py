@@ -1,8 +1,6 @@
 """Whatever work a node does, its resident size keeps within its memory limit."""
 
-import itertools
 import random
-from collections.abc import Iterable
 
 import pytest
 
@@ -11,7 +9,7 @@ from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR, host
 from test_history import restart
 from test_history_room import admit, store
-from test_ledger import ask, latest, put
+from test_ledger import ask, latest
 from test_outage import settled
 from trial import StartCluster, run
 
@@ -20,28 +18,6 @@ AMPLE_DISK_MB = 1000
 
 def peak_mb(cluster: Cluster) -> float:
     return max(map(peak_bytes, cluster.nodes)) / MIB
-
-
-def patternless(count: int, hosts: int, ports: int) -> Iterable[str]:
-    for seed in itertools.count():
-        draw = random.Random(seed).randrange
-        yield "".join(f"{host(draw(hosts))},{host(draw(hosts))},{draw(ports)},{FIRST_HOUR},1\n" for _ in range(count))
-
-
-def fill(cluster: Cluster, batches: Iterable[str]) -> None:
-    """Sends them until one is refused although all before it are published."""
-    for seq, lines in enumerate(batches):
-        if put(cluster, f"fill/{seq}", lines).status != 200:
-            return
-        settled(cluster)
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_a_tiny_node_under_flows_with_no_pattern(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, "--memory-limit-mb", 100, rank=32)
-    fill(cluster, patternless(100_000, 20_000, 100))
-    assert settled(cluster)["nonzeros"] > 2_000_000
-    assert peak_mb(cluster) <= 100
 
 
 @pytest.mark.parametrize(("nodes", "disk_mb"), [(3, 140), (3, 200), (1, 200), (1, AMPLE_DISK_MB)])

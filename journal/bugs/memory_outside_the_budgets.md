@@ -1,6 +1,6 @@
 # memory_outside_the_budgets
 
-**Still open,** and smaller. Flows with no pattern can take a small node's resident size 30% past its memory limit.
+**Still open,** and smaller. While a node spills, mapped pages of its files can take its resident size past its memory limit: by 2% under flows with no pattern, and by 11% in a restore into far too small a node.
 
 **Reproduced** by a model writing tests of the open bugs. A node of 100 MB at rank 32 got random flows among 20,000 hosts until it refused, after 3 million. Its peak was 149 MB.
 
@@ -16,11 +16,28 @@
 | | 2.2M | 172 | 125 |
 | `weigh` too, with the first 2M sent without waiting | 2.5M | 130 | 72 |
 
+**The second attempt.**
+
+1. Every block of a MiB or more can spill, since `operator new` asks too (`base/spilling_new.h`). That covers messages, snapshots, sums and tables. They spill only after the arrays.
+2. A thread trims during long steps, such as a copy or a sort.
+3. Arrays leave up to 64 MiB for the pages of those that have spilled.
+4. Near the ceiling the allocator is asked too. A replay had reserved 120 MB before it filled any, so the resident size did not show them.
+5. Surveys [count held scans in pieces](findings_pass_memory_limit.md), and the ids of batches with no cursor have a price (`test_ids_without_cursors_count_as_needed_memory`).
+
+The node of 100 MB, one run each on a busy machine:
+
+| | Peak at 1.5M cells | Later |
+|---|---|---|
+| Before | 111 | 131 when full |
+| With 1 and 2 | 100 | 101 at 1.8M |
+| With 3 too | under 98 | 101 at 2.8M |
+| With 4, and trims that begin 5 MB sooner | under 93 | 102 at 2.1M |
+
 **What is left.**
 
-- The excess is now spilled pages, which one work item maps between two trims. A control group should reclaim them, but that was not tried. Smaller samples on small nodes would remove them, at some cost in fit.
-- Those pages count as the node's own in `MemoryWatch::look`. One run refused a batch for a moment at 1.9M cells, probably for that reason.
-- The root of a survey holds several copies of all findings, with no price: about 80 MB for 20,000 scans. A long worm took a node of 400 MB to 417.
-- The ids of batches with no cursor have no price either.
+- The kernel maps a file's cached pages 2 MiB at a time. So one work item that reads a large matrix at random can outrun any trim. A control group should reclaim those pages, but that was not tried.
+- A backup of 1.6 million hosts at rank 64, restored into a node of 500 MB, was thought to hang. It published after 102 s on one thread. Three runs peaked at 533, 535 and 553 MB. In the first minute of one, at most 138 MB had no file behind them.
+- Needed work stays in memory if the disk has no room for it, and blocks under a MiB never spill.
+- Triage has no price, and may take 64 MiB.
 
-**Test,** expected to fail: `test_flows_with_no_pattern_keep_within_the_memory_limit` in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.
+**Tests,** expected to fail: the last two in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.

@@ -2,5 +2,7 @@
 
 Open. Found by a model measuring 0.6.0. A node of 300 MB can pass its limit by 6%, and a lone one of 600 MB refuse at a third of it. See journal/memory-budgets.md.
 
-- **Fix.** None has been tried since. A search's samples now spill (`memory_outside_the_budgets`), which may lower both peaks, but these cases were not run again.
+- **Passing the limit** did not show again after [the changes to spilling](memory_outside_the_budgets.md). The lone node peaked at 494 MB, against 605 before them. Three of 300 MB had peaked at 245 with over 8.8M random cells, but were not run until full. One run each.
+- **Refusing early** remains. That node is full at 1.8M cells with about 200 MB resident, since a refresh takes the rest.
+- **Tried:** letting a lone node hold the excess of a half, as a survivor does. It took 4.9M cells and peaked at 533 MB, but was then full with 230 to 270 MB resident, which the test would not pass either. It would also lose a third of its room whenever its disk ran short. So that was not kept. A fix needs a search of a young tensor that takes less.
 - **Test.** The two with `small_node` in their names, in `tests/test_known_issues.py`, with `--issues-at-scale`.
