@@ -43,6 +43,6 @@ No time was measured. Each full survey reads the sources of the held scans twice
 
 - A provisional scan ends if further traffic spoils its ratios.
 - An attack that comes in one batch with a client's traffic is never listed, and so is never held.
-- A held distributed scan takes in no new sources.
+- A held distributed scan takes in new sources only if they meet the rule by themselves.
 - A scan whose targets get heavy calls within six hours, and again on one or two later days, has [a nightly job's cells](bugs/nightly_job_stays_a_scan.md), and ends.
-- A sweep that goes on heavily for twelve bins has a monitor's cells, and ends.
+- A sweep that goes on heavily with most of its hosts for twelve bins has a monitor's cells, and ends.

@@ -11,8 +11,8 @@ using flows::KeyRanges;
 
 FindingCells::Rule rule_of(const Finding& it, bool has_expired_bins) {
   FindingCells::Rule rule{.is_of_probes = it.kind != findings::Kind::kBeacon && !scans_ports(it)};
-  // A held sweep counts even heavy calls of its hosts.
-  if (rule.is_of_probes && it.standing.matched_bin) return {};
+  // A held scan counts even heavy calls of its targets.
+  if (it.standing.matched_bin && (rule.is_of_probes || !has_expired_bins)) return {};
   if (is_of_one_source(it.kind) && !it.detail.targets.empty())
     rule.targets = wire::decode<findings::Targets>(it.detail.targets);
   if (!has_expired_bins) return rule;

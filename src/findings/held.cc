@@ -78,18 +78,17 @@ Targets targets_of(const Finding& scan) {
   return targets;
 }
 
-Tally count(const SourceCounter& counter, const Finding& scan, const Targets& targets,
-            SourceCounter::Keep keep) {
+Tally count(const SourceCounter& counter, Key source, const Targets& targets,
+            SourceCounter::Keep keep, const SourceCounter::IsHeld& is_held) {
   const tensor::CellStore& store = counter.reader().store;
-  Part part{scan.src.front(), store.indexes_of(kSrc, scan.src).front()};
+  Part part{source, store.indexes_of(kSrc, std::array{source}).front()};
   if (part.index == tensor::Dictionary::kAbsent) return {};
   const Range slice = slice_of(part.source);
   for (size_t i = 0; i < store.tiles().size(); ++i) {
     const Range range = store.tiles()[i].range;
     if (range.first <= slice.last && slice.first <= range.last) part.tiles.push_back(i);
   }
-  const Networks scanned = destinations_of(scan);
-  return counter.count(part, targets, keep, &scanned);
+  return counter.count(part, targets, keep, is_held);
 }
 
 Targets without(Targets targets, const Targets& others) {
@@ -104,10 +103,63 @@ Targets without(Targets targets, const Targets& others) {
   return targets;
 }
 
-// A listed scan that a survey has missed, or has found only some targets of.
+// Whether a scan lacks some source or target of another. Rough sets are compared by their sizes.
+bool lacks_any(const Finding& scan, const Finding& other) {
+  const auto lacks = [&](auto labels_of, const KeySet& set) {
+    return set.is_exact && !labels_of(scan).left_of(labels_of(other).ranges()).empty();
+  };
+  return scan.sources < other.sources || scan.destinations < other.destinations ||
+         scan.ports < other.ports || lacks(sources_of, other.scanners) ||
+         lacks(destinations_of, other.detail.hosts) || lacks(ports_of, other.detail.ports) ||
+         (!scan.detail.targets.empty() && !without(targets_of(other), targets_of(scan)).empty());
+}
+
+// A listed scan that a survey has missed, or has found only a part of.
 struct Missing {
   Packed listed;
-  Targets found;
+  std::optional<Packed> found;
+};
+
+// The labels of which it tries many.
+Networks tried_by(const Finding& scan) {
+  return scans_ports(scan) ? ports_of(scan) : destinations_of(scan);
+}
+
+// Says which fibres a missing scan keeps, though no rule would count them.
+class Hold {
+ public:
+  explicit Hold(const Missing& scan) : listed(scan.listed.unpack()), tried_(tried_by(listed)) {
+    if (!scan.found) return;
+    const Finding found = scan.found->unpack();
+    if (is_of_one_source(found.kind)) found_targets = targets_of(found);
+    found_sources = sources_of(found);
+    found_labels_ = tried_by(found);
+  }
+
+  // Whether the fibre helps to keep the scan on the list. A monitor's or a job's does not.
+  bool is_evidence(Key host, Key port, std::span<const Beat> beats, const Terms& terms) const {
+    return !scans_ports(listed) && tried_.contains(host) &&
+           !(found_labels_.contains(host) && found_targets.has_probe(host, port)) &&
+           !is_job(beats) && may_be_rescanned(beats, port, terms.retained_bins, terms.bin_seconds);
+  }
+
+  // Whether it has a label that the scan would lose. A scan of several hosts and ports need not have
+  // every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
+  bool has_lost_label(Key host, Key port, std::span<const Beat> beats) const {
+    const Key label = scans_ports(listed) ? port : host;
+    return !listed.standing.is_provisional && listed.detail.hosts.is_exact &&
+           tried_.contains(label) && !found_labels_.contains(label) &&
+           (std::min(listed.destinations, listed.ports) == 1 ||
+            beats.front().bin >= listed.first_seen.low);
+  }
+
+  Finding listed;
+  Targets found_targets;
+  Networks found_sources = Networks::of({});
+
+ private:
+  Networks tried_;
+  Networks found_labels_ = Networks::of({});
 };
 
 std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const Scans& scans) {
@@ -121,12 +173,10 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
     if (place == known.end()) {
       missing.push_back({it});
     } else if (const Packed* now = place->second;
-               now != nullptr && is_of_one_source(it.kind) && now->summary != it.summary) {
-      const Bytes encoded = now->unpack().detail.targets;
-      if (encoded.empty()) continue;  // They were too many to keep.
-      auto found = wire::decode<Targets>(encoded);
-      if (!without(targets_of(it.unpack()), found).empty())
-        missing.push_back({it, std::move(found)});
+               now != nullptr && now->summary != it.summary) {
+      const Finding found = now->unpack();
+      const bool has_too_many_targets = is_of_one_source(it.kind) && found.detail.targets.empty();
+      if (!has_too_many_targets && lacks_any(found, it.unpack())) missing.push_back({it, *now});
     }
   }
   return missing;
@@ -134,35 +184,60 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
 
 using BySubject = std::map<Subject, Missing>;
 
-// Collective, and so is the next.
+// A monitor or a job goes on with most of its first targets, and an attacker with those that answer.
+bool is_mostly_in_use(uint64_t fibres_of_evidence, uint64_t fibres) {
+  return 2 * fibres_of_evidence < fibres;
+}
+
+// Collective, and so is recount_crews().
 std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
                                     const BySubject& held) {
-  const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep) {
-    Sums<Subject, Tally> mine;
-    for (const auto& [subject, targets] : all)
-      mine.values[subject] = count(counter, held.at(subject).listed.unpack(), targets, keep);
-    return sum(team, mine).values;
-  };
+  const Terms& terms = counter.reader().terms;
+  std::map<Subject, Hold> holds;
   std::map<Subject, Targets> listed;
   for (const auto& [subject, scan] : held) {
-    if (!is_of_one_source(subject.kind) ||
-        counter.reader().terms.known_good.hosts().contains(subject.host)) {
-      continue;
-    }
-    Targets& targets = listed[subject] = without(targets_of(scan.listed.unpack()), scan.found);
+    if (!is_of_one_source(subject.kind) || terms.known_good.hosts().contains(subject.host)) continue;
+    const Hold& hold = holds.emplace(subject, scan).first->second;
+    Targets& targets = listed[subject] = targets_of(hold.listed);
+    // What is provisional must be wide by itself.
+    if (hold.listed.standing.is_provisional) targets = without(targets, hold.found_targets);
     std::ranges::fill(std::views::values(targets.destinations), Targets::kAnyFlows);
   }
+  const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep, bool with_lost) {
+    Sums<Subject, Tally> mine;
+    for (const auto& [subject, targets] : all) {
+      const Hold& hold = holds.at(subject);
+      const auto is_held = [&](Key host, Key port, std::span<const Beat> beats) {
+        return hold.is_evidence(host, port, beats, terms) ||
+               (with_lost && hold.has_lost_label(host, port, beats));
+      };
+      mine.values[subject] = count(counter, subject.host, targets, keep, is_held);
+    }
+    return sum(team, mine).values;
+  };
   std::map<Subject, Targets> wide;
-  for (const auto& [subject, tally] : count_all(listed, SourceCounter::Keep::kNone)) {
-    const Missing& scan = held.at(subject);
-    const bool is_provisional = scan.listed.unpack().standing.is_provisional;
-    Targets targets = still_wide(listed.at(subject), tally, is_provisional);
-    if (targets.empty()) continue;
-    targets.add(scan.found);
-    wide[subject] = std::move(targets);
+  std::map<Subject, Targets> narrow;
+  const auto evidence = count_all(listed, SourceCounter::Keep::kNone, false);
+  for (const auto& [subject, tally] : evidence) {
+    const Hold& hold = holds.at(subject);
+    wide[subject] = still_wide(listed.at(subject), tally, hold.listed.standing.is_provisional);
+    wide[subject].add(hold.found_targets);
+    for (const Key port : std::views::keys(tally.counts.by_port)) {
+      if (!wide[subject].ports.contains(port)) narrow[subject] = listed.at(subject);
+    }
   }
+  for (const auto& [subject, tally] : count_all(team.agree(narrow), SourceCounter::Keep::kNone, true)) {
+    const std::map<Key, Fan>& fans = evidence.at(subject).counts.by_port;
+    Targets more = still_wide(listed.at(subject), tally, holds.at(subject).listed.standing.is_provisional);
+    std::erase_if(more.ports, [&](const auto& it) {
+      return !fans.contains(it.first) ||
+             is_mostly_in_use(fans.at(it.first).width, tally.counts.by_port.at(it.first).width);
+    });
+    wide[subject].add(more);
+  }
+  std::erase_if(wide, [](const auto& it) { return it.second.empty(); });
   std::vector<Packed> found;
-  for (const auto& [subject, tally] : count_all(team.agree(wide), SourceCounter::Keep::kAll))
+  for (const auto& [subject, tally] : count_all(team.agree(wide), SourceCounter::Keep::kAll, true))
     std::ranges::move(describe_scans(subject.host, wide.at(subject), tally),
                       std::back_inserter(found));
   return found;
@@ -187,17 +262,68 @@ bool is_share_of_job(std::span<const Track* const> tracks, const Terms& terms) {
   return 2 * of_job > tracks.size() && (2 * light <= tracks.size() || !passes.is_even());
 }
 
+// What the sources of a distributed scan have sent to its target.
+struct Crew {
+  ByHost<Share> evidence;  // All but polls and jobs.
+  ByHost<Share> kept;
+
+  void add(const Crew& other) {
+    evidence.add(other.evidence);
+    kept.add(other.kept);
+  }
+
+  void add(Key source, std::span<const Track> tracks, const Hold& hold, const Terms& terms) {
+    const Subject& target = hold.listed.target;
+    const bool is_found = hold.found_sources.contains(source);
+    std::vector<const Track*> probes;
+    std::vector<const Track*> all;
+    for (const Track& it : tracks) {
+      if (!aims_at(target, it.destination, it.port)) continue;
+      const bool counts =
+          (!is_found || is_probe(it.beats, it.port, terms.retained_bins)) &&
+          (!target.is_network() ||
+           may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds));
+      if (counts) probes.push_back(&it);
+      if (counts || hold.has_lost_label(it.destination, it.port, it.beats)) all.push_back(&it);
+    }
+    const auto label = target.is_network() ? &Track::destination : &Track::port;
+    if (!all.empty()) kept.values[source].add(Share::of(source, all, label));
+    if (!probes.empty() && (is_found || !is_share_of_job(probes, terms)))
+      evidence.values[source].add(Share::of(source, probes, label));
+  }
+};
+
+uint64_t fibres_of(const ByHost<Share>& crew) {
+  uint64_t fibres = 0;
+  for (const Share& it : std::views::values(crew.values)) fibres += it.fibres;
+  return fibres;
+}
+
+std::optional<Finding> scan_of(const Subject& target, const ByHost<Share>& crew,
+                               uint64_t least_fibres = 0) {
+  std::vector<const Share*> shares;
+  for (const Share& it : std::views::values(crew.values)) {
+    if (it.fibres >= least_fibres) shares.push_back(&it);
+  }
+  return scan_if_wide(target, shares);
+}
+
 std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, const BySubject& held) {
   const FibreReader& reader = counter.reader();
   const Terms& terms = reader.terms;
-  std::map<Key, std::vector<Subject>> by_source;
-  for (const auto& [subject, missing] : held) {
-    if (subject.kind != Kind::kDistributedScan) continue;
-    const Finding scan = missing.listed.unpack();
-    if (scan.standing.is_provisional) continue;
+  std::map<Subject, Hold> holds;
+  std::map<Key, std::set<Subject>> by_source;
+  const auto add_sources = [&](const Finding& scan) {
     for (const Key source :
          scan.scanners.is_exact ? keys_of(scan.scanners.ranges(), scan.sources) : scan.src)
-      by_source[source].push_back(subject);
+      by_source[source].insert(scan.target);
+  };
+  for (const auto& [subject, missing] : held) {
+    if (subject.kind != Kind::kDistributedScan) continue;
+    const Finding& scan = holds.emplace(subject, missing).first->second.listed;
+    if (scan.standing.is_provisional) continue;
+    add_sources(scan);
+    if (missing.found) add_sources(missing.found->unpack());
   }
   const auto is_wanted = [&](Key source, const Fibre& fibre) {
     const Key host = reader.labels[kDst][fibre.dst];
@@ -206,32 +332,39 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
                                [&](const Subject& it) { return aims_at(it, host, port); }) &&
            !terms.known_good.covers(source, host, port);
   };
-  using Crews = Sums<Subject, ByHost<Share>>;
+  using Crews = Sums<Subject, Crew>;
   const auto summarize = [&](Key source, const std::vector<Track>& tracks, Crews& crews) {
-    for (const Subject& target : by_source.at(source)) {
-      std::vector<const Track*> probes;
-      for (const Track& it : tracks) {
-        if (aims_at(target, it.destination, it.port) &&
-            (!target.is_network() ||
-             may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds)))
-          probes.push_back(&it);
-      }
-      if (probes.empty() || is_share_of_job(probes, terms)) continue;
-      crews.values[target].values[source].add(
-          Share::of(source, probes, target.is_network() ? &Track::destination : &Track::port));
-    }
+    for (const Subject& target : by_source.at(source))
+      crews.values[target].add(source, tracks, holds.at(target), terms);
   };
   const auto sources = std::views::keys(by_source);
   const auto mine = read_tracks<Crews>(
       reader, counter.busy(), std::vector(sources.begin(), sources.end()), is_wanted, summarize);
   std::vector<Packed> found;
   for (const auto& [target, crew] : sum(team, mine).values) {
-    std::vector<const Share*> shares;
-    for (const Share& it : std::views::values(crew.values)) shares.push_back(&it);
-    if (const std::optional<Finding> scan = scan_if_wide(target, shares))
+    if (is_mostly_in_use(fibres_of(crew.evidence), fibres_of(crew.kept)) && !scan_of(target, crew.evidence)) continue;
+    // A scan that others carry on must not keep for good the sources whose shares have expired.
+    const uint64_t of_share =
+        target.is_network() ? kPolicy.regions.front().least_hosts : kPolicy.ports_of_share;
+    if (const auto scan = scan_of(target, crew.kept, held.at(target).found ? of_share : 0))
       found.push_back(Packed::of(*scan));
   }
   return found;
+}
+
+// That of a recounted scan, unless it adds nothing to the survey or has nothing left that met a rule.
+std::optional<Standing> standing_of(const Finding& scan, const Missing& missing) {
+  const Finding before = missing.listed.shortened().unpack();
+  bool is_provisional = before.standing.is_provisional;
+  uint64_t matched = matched_bin(before);
+  if (missing.found) {
+    const Finding found = missing.found->unpack();
+    if (!lacks_any(found, scan) || lacks_any(scan, found)) return std::nullopt;
+    is_provisional &= found.standing.is_provisional;
+    matched = std::max(matched, matched_bin(found));
+  }
+  if (scan.first_seen.low > matched) return std::nullopt;
+  return Standing{is_provisional, matched};
 }
 
 }  // namespace
@@ -254,9 +387,9 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
     for (const auto recount : {recount_sources, recount_crews}) {
       for (const Packed& it : recount(team, counter, held)) {
         Finding scan = it.unpack();
-        const Finding before = held.at(scan.subject()).listed.unpack();
-        scan.standing = {before.standing.is_provisional, matched_bin(before)};
-        if (scan.first_seen.low > scan.standing.matched_bin) continue;
+        const std::optional<Standing> standing = standing_of(scan, held.at(scan.subject()));
+        if (!standing) continue;
+        scan.standing = *standing;
         recounted.found.push_back(Packed::of(scan));
         subjects.insert(scan.subject());
       }

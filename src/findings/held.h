@@ -15,7 +15,7 @@
 namespace tidecp::findings {
 
 // Collective. Adds to the root's `scans` those of its book that are in scope, missing, and held.
-// One that lacks only some held targets gets them back.
+// One that was found in part gets its other sources and targets back, and its hold begins anew.
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
                 Scans& scans);
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "findings/quick_survey.h"
+#include "findings/reach.h"
 #include "findings/traffic_test.h"
 #include "tools/study/thread_team.h"
 
@@ -138,6 +139,145 @@ TEST(Held, AScanStaysWhateverTrafficFollows) {
   }
 }
 
+// Traffic that concerns only some of a scan's sources or targets, or adds others to them.
+Traffic anything_partial(Shape shape, uint64_t hour, std::mt19937_64& random) {
+  Traffic traffic;
+  const uint64_t choice = random() % 5;
+  const uint32_t first = random() % 140;
+  const uint32_t count = 1 + random() % std::array{4, 60}[random() % 2];
+  if (choice == 0) return anything(shape, hour, random);
+  if (choice <= 2) {
+    // Lasting calls of most targets would be a monitor's.
+    const auto [from, hours] = choice == 1 ? std::pair(first, 1U) : std::pair(first % 40, 50U);
+    for (uint32_t i = 0; i < count * hours; ++i)
+      probe(traffic, shape, from + i % count, from + i % count, hour + i / count, 50);
+  } else if (choice == 3) {
+    const Key source = shape == Shape::kSharedPorts ? ipv4(first % 20) : scanner(first);
+    for (uint32_t i = 0; i < 700; ++i) traffic.add(source, ipv4(random()), 22, hour, 1 + i % 30);
+  } else {
+    const uint32_t others = 1000 * (1 + first % 30);
+    for (uint32_t i = 0; i < 400; ++i) {
+      const Key source = shape < Shape::kSharedPorts ? kAttacker : ipv4(others + i % 25);
+      const bool of_ports = shape == Shape::kFewPorts || shape == Shape::kSharedPorts;
+      traffic.add(source, of_ports ? kVictim : ipv4(kNetwork + others + i),
+                  of_ports ? others + i : 22, hour);
+    }
+  }
+  return traffic;
+}
+
+TEST(Held, AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    study::run_team(1 + seed % 2, [&](Team& team) {
+      std::mt19937_64 random(seed);
+      const Shape shape = kShapes[seed % kShapes.size()];
+      Watch watch(team);
+      watch.add(pass(shape, 2));
+      for (uint64_t step = 0; step < 6; ++step) {
+        const Finding before = watch.first();
+        watch.add(anything_partial(shape, step, random));
+        for (const auto labels_of : {sources_of, destinations_of, ports_of}) {
+          EXPECT_EQ(labels_of(watch.first()).left_of(labels_of(before).ranges()).size(), 0)
+              << "seed " << seed << ", step " << step;
+        }
+      }
+      EXPECT_THAT(watch.ends(), ElementsAre()) << seed;
+    });
+  }
+}
+
+TEST(Held, ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts) {
+  for (const Shape shape : {Shape::kBlock, Shape::kScattered, Shape::kSharedHosts}) {
+    study::run_team(2, [&](Team& team) {
+      const uint32_t hosts = shape == Shape::kSharedHosts ? 130 : 70;
+      Traffic sweep;
+      Traffic attack;
+      for (uint32_t i = 0; i < hosts; ++i) probe(sweep, shape, i, i, 0, 1);
+      for (uint32_t i = 0; i < 20 * 60; ++i) probe(attack, shape, i % 20, i % 20, i / 20, 50);
+      Watch watch(team);
+      watch.add(sweep);
+      watch.add(attack);
+      EXPECT_EQ(watch.first().flows, hosts + 20 * 60 * 50);
+      EXPECT_THAT(watch.ends(), ElementsAre());
+    });
+  }
+}
+
+TEST(Held, ASweepKeepsItsEndInTheNextBlock) {
+  SoloTeam team;
+  Watch watch(team);
+  Traffic sweep;
+  Traffic mail;
+  for (uint32_t i = 0; i < 280; ++i) {
+    probe(sweep, Shape::kBlock, i, 0, 0, 1);
+    mail.add(kAttacker, ipv4(mix(i)), 25, 1, 20);
+  }
+  watch.add(sweep);
+  watch.add(mail);
+  EXPECT_EQ(watch.first().destinations, 280);
+}
+
+TEST(Held, ASecondScanOutlastsTheFirst) {
+  for (const Shape shape : kShapes) {
+    study::run_team(2, [&](Team& team) {
+      const bool is_shared = shape >= Shape::kSharedPorts;
+      const auto second = [&](uint64_t hour, double flows) {
+        Traffic traffic;
+        for (uint32_t i = 0; i < 200; ++i) {
+          const Key source = is_shared ? ipv4(100 + i % 10) : kAttacker;
+          if (shape == Shape::kFewPorts) {
+            traffic.add(source, ipv4(kNetwork), 1 + i % 31, hour, flows);
+          } else if (shape == Shape::kSharedPorts) {
+            traffic.add(source, kVictim, 2000 + i, hour, flows);
+          } else {
+            traffic.add(source, ipv4(kNetwork + 1024 + i), 22, hour, flows);
+          }
+        }
+        return traffic;
+      };
+      const auto with_mail = [](Traffic traffic, uint32_t hour) {
+        for (uint32_t i = 0; i < 240 * hour; ++i)
+          traffic.add(kAttacker, ipv4(mix(1000 * hour + i)), 25, hour, 20);
+        return traffic;
+      };
+      Watch watch(team);
+      watch.add(pass(shape, 0));
+      watch.add(with_mail(pass(shape, 1, 50), 1));
+      watch.add(second(5, 1));
+      watch.add(with_mail(second(6, 50), 6));
+      watch.expire_before(5);
+      EXPECT_EQ(watch.first().flows, 200 * 51);
+      EXPECT_THAT(watch.ends(), ElementsAre());
+      watch.expire_before(6);
+      EXPECT_THAT(watch.ends(), ElementsAre(Cause::kExpired));
+    });
+  }
+}
+
+TEST(Held, AScannerWhoseShareHasExpiredLeavesThoughItCallsTheVictim) {
+  SoloTeam team;
+  Watch watch(team);
+  Traffic traffic = pass(Shape::kSharedPorts, 1);
+  for (uint64_t port = 440; port < 450; ++port) traffic.add(kAttacker, kVictim, port, 0);
+  traffic.add(kAttacker, kVictim, 443, 1);
+  watch.add(traffic);
+  EXPECT_EQ(watch.first().sources, 21);
+  watch.expire_before(1);
+  EXPECT_EQ(watch.first().sources, 20);
+}
+
+TEST(Held, AScanTakesInNoEarlierUseOfItsTargets) {
+  SoloTeam team;
+  Watch watch(team);
+  Traffic use;
+  for (uint64_t hour = 0; hour < 20; ++hour) use.add(kAttacker, ipv4(kNetwork), 445, hour, 900);
+  watch.add(pass(Shape::kBlock, 15));
+  watch.add(use);
+  watch.add(pass(Shape::kBlock, 15, 1, 445));
+  for (const uint64_t port : {22, 445}) watch.add(pass(Shape::kBlock, 16, 50, port));
+  EXPECT_EQ(watch.first().flows, 399 * 51);
+}
+
 TEST(Held, AScanIsCountedOnUntilTheBinsThatMetTheRuleExpire) {
   for (const Shape shape : kShapes) {
     study::run_team(2, [&](Team& team) {
@@ -199,6 +339,24 @@ TEST(Held, TheFirstCallsOfClientsDoNotStay) {
     }
     EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched));
   }
+}
+
+// This and the next are known issues: see journal/bugs/scan_that_looks_ordinary_leaves_the_list.md.
+TEST(Held, DISABLED_AScanWithUnevenCountsStays) {
+  SoloTeam team;
+  Watch watch(team);
+  Traffic traffic;
+  for (uint32_t i = 0; i < 200; ++i) probe(traffic, Shape::kScattered, i, i, 0, 1 + i % 3);
+  watch.add(traffic);
+  watch.add(cover(Shape::kScattered, 1));
+  EXPECT_THAT(watch.ends(), ElementsAre());
+}
+
+TEST(Held, DISABLED_AScanThatGoesOnAtAMonitorsPaceStays) {
+  SoloTeam team;
+  Watch watch(team);
+  for (uint64_t hour = 0; hour <= 12; ++hour) watch.add(pass(Shape::kBlock, hour, hour == 0 ? 1 : 60));
+  EXPECT_THAT(watch.ends(), ElementsAre());
 }
 
 TEST(Held, TheFirstCallsOfANightlyJobDoNotStay) {
@@ -290,6 +448,8 @@ TEST(Held, ASmallScanAddsToAHeldOne) {
           EXPECT_EQ(watch.first().flows, 200 * 51 + 64);
         }
         watch.expire_before(1);
+        EXPECT_EQ(watch.first().flows, 200 * 50 + 64);
+        watch.expire_before(2);
         EXPECT_EQ(watch.first().flows, 64);
         EXPECT_THAT(watch.ends(), ElementsAre());
       });

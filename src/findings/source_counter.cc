@@ -216,7 +216,7 @@ Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) c
 }
 
 Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets, Keep keep,
-                           const Networks* scanned) const {
+                           const IsHeld& is_held) const {
   Tally tally;
   const bool has_scopes = terms_.known_good.has_scopes(part.source);
   absl::flat_hash_set<Key> ports;
@@ -236,7 +236,8 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     const uint64_t site = site_of(part.source, host);
     ++tally.counts.fibres_by_site[site];
     if (has_scopes && terms_.known_good.covers(part.source, host, port)) return true;
-    if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows)) {
+    if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows) ||
+ (is_held && targets.destinations.contains(host) && is_held(host, port, beats_of(fibre, labels_[kHour])))) {
       if (keep == Keep::kNone) tally.busiest[host].add(flows);
       Fan& fan = tally.counts.by_destination[host];
       add(fan, fibre, port, ports);
@@ -245,8 +246,7 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     if (!targets.has_probe(host, port)) return true;
     const Beats beats = beats_of(fibre, labels_[kHour]);
     if (is_probe(beats, port, terms_.retained_bins) ||
-        (scanned != nullptr && scanned->contains(host) && !is_job(beats) &&
-         may_be_rescanned(beats, port, terms_.retained_bins, terms_.bin_seconds))) {
+        (is_held && is_held(host, port, beats))) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
       if (hosts.size() > kPolicy.most_scanned_hosts)
@@ -268,11 +268,11 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
 }
 
 Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep,
-                           const Networks* scanned) const {
-  if (part.tiles.size() == 1) return count(part.tiles.front(), part, targets, keep, scanned);
+                           const IsHeld& is_held) const {
+  if (part.tiles.size() == 1) return count(part.tiles.front(), part, targets, keep, is_held);
   std::vector<Tally> by_slot(thread_count());
   parallel_for(part.tiles.size(), [&](size_t i, int slot) {
-    by_slot[slot].add(count(part.tiles[i], part, targets, keep, scanned));
+    by_slot[slot].add(count(part.tiles[i], part, targets, keep, is_held));
   });
   Tally all;
   for (const Tally& it : by_slot) all.add(it);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "findings/busy_hosts.h"
 #include "findings/counts.h"
 #include "findings/fibre_reader.h"
@@ -62,6 +64,9 @@ class SourceCounter {
   // The labels that a count keeps.
   enum class Keep : uint8_t { kNone, kAll };
 
+  // Whether a fibre of the targets counts though it is too heavy for a rule.
+  using IsHeld = std::function<bool(Key host, Key port, std::span<const Beat>)>;
+
   SourceCounter(const FibreReader& reader, const BusyHosts& busy)
       : reader_(reader), labels_(reader.labels), busy_(busy), terms_(reader.terms) {}
 
@@ -76,13 +81,12 @@ class SourceCounter {
   Widths measure(const Part& part, std::span<const Aim> aims) const;
   Widths measure_few(const Part& part, std::span<const Aim> aims) const;
 
-  // Calls of the hosts in `scanned` count as probes even if they are heavy.
   Tally count(const Part& part, const Targets& targets, Keep keep,
-              const Networks* scanned = nullptr) const;
+              const IsHeld& is_held = {}) const;
 
  private:
   Tally count(size_t tile, const Part& part, const Targets& targets, Keep keep,
-              const Networks* scanned) const;
+              const IsHeld& is_held) const;
 
   const FibreReader& reader_;
   std::span<const tensor::Labels> labels_;

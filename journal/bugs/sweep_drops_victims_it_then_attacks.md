@@ -1,0 +1,10 @@
+# A sweep lost the victims that it went on to attack
+
+- **Found by:** A model testing findings.
+- **How it showed:** A host swept 250 others, and then tried 50 logins on each of 40. Just those 40 left the finding. A port scan lost its attacked ports likewise.
+- **Cause:** A scan was counted again only if the survey lacked one of its networks. The property test asked only that it stay listed.
+- **Fix:** A scan is counted again if the survey lacks any of its sources, hosts or ports. Whether it stays is now apart from what it has: polls and jobs are no evidence for the first, but a firm scan that stays keeps every label that has a cell.
+- **Wrong guess:** That this was all. The new property test then ended a scan whose long attack on a minority of its hosts left too few others. A scan now passes for a monitor or a job only if most of its fibres do.
+- **Cost:** A scan that loses labels to expiry is counted again once, which was not timed. Ordinary use of a target that begins after the scan counts among its flows.
+- **What is left:** A sweep of several ports keeps an attacked host through its other ports, and then does not count the attack's flows. A finding does not say which pairs it had, and to take all would [count ordinary traffic](port_scan_counts_ordinary_traffic.md).
+- **Test:** `Held.AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows`, whose first form failed for 54 of 60 seeds before. Also `Held.ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts`, `Held.ASweepKeepsItsEndInTheNextBlock` and `tests/test_held_scans.py`.
