@@ -24,11 +24,24 @@ def test_a_scan_that_turns_heavy_keeps_its_id_counts_and_campaign(start_cluster:
 
 def test_scans_keep_the_victims_that_are_attacked_and_the_scanners_that_browse(start_cluster: StartCluster) -> None:
     def sizes() -> dict[str, list[int]]:
-        return {it["kind"]: [it["counts"][name] for name in ("sources", "destinations", "ports", "flows")] for it in feed.surveyed()["findings"]}
+        return {
+            it["kind"]: [it["counts"][name] for name in ("sources", "destinations", "ports", "flows")]
+            for it in feed.surveyed()["findings"]
+        }
 
     feed = Feed(start_cluster(3, rank=2))
-    feed.send([("10.1.0.1", f"10.9.0.{i}", 22, 0, 1) for i in range(250)] + [(f"10.2.0.{i % 24}", "10.8.0.1", 1 + i, 0, 1) for i in range(432)])
+    feed.send(
+        [("10.1.0.1", f"10.9.0.{i}", 22, 0, 1) for i in range(250)]
+        + [(f"10.2.0.{i % 24}", "10.8.0.1", 1 + i, 0, 1) for i in range(432)]
+    )
     assert sizes() == {"host_scan": [1, 250, 1, 250], "distributed_scan": [24, 1, 432, 432]}
     logins: list[Row] = [("10.1.0.1", f"10.9.0.{i}", 22, 1, 50) for i in range(40)]
-    feed.send(logins + [(f"10.2.0.{source}", f"{20 + i % 90}.{i // 90}.3.7", 443, 1, 1 + i % 5) for source in range(4) for i in range(700)])
+    feed.send(
+        logins
+        + [
+            (f"10.2.0.{source}", f"{20 + i % 90}.{i // 90}.3.7", 443, 1, 1 + i % 5)
+            for source in range(4)
+            for i in range(700)
+        ]
+    )
     assert sizes() == {"host_scan": [1, 250, 1, 2250], "distributed_scan": [24, 1, 432, 432]}

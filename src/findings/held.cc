@@ -143,8 +143,8 @@ class Hold {
            !is_job(beats) && may_be_rescanned(beats, port, terms.retained_bins, terms.bin_seconds);
   }
 
-  // Whether it has a label that the scan would lose. A scan of several hosts and ports need not have
-  // every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
+  // Whether it has a label that the scan would lose. A scan of several hosts and ports need not
+  // have every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
   bool has_lost_label(Key host, Key port, std::span<const Beat> beats) const {
     const Key label = scans_ports(listed) ? port : host;
     return !listed.standing.is_provisional && listed.detail.hosts.is_exact &&
@@ -172,8 +172,7 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
     const auto place = known.find(it.subject());
     if (place == known.end()) {
       missing.push_back({it});
-    } else if (const Packed* now = place->second;
-               now != nullptr && now->summary != it.summary) {
+    } else if (const Packed* now = place->second; now != nullptr && now->summary != it.summary) {
       const Finding found = now->unpack();
       const bool has_too_many_targets = is_of_one_source(it.kind) && found.detail.targets.empty();
       if (!has_too_many_targets && lacks_any(found, it.unpack())) missing.push_back({it, *now});
@@ -184,7 +183,8 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
 
 using BySubject = std::map<Subject, Missing>;
 
-// A monitor or a job goes on with most of its first targets, and an attacker with those that answer.
+// A monitor or a job goes on with most of its first targets, and an attacker with those that
+// answer.
 bool is_mostly_in_use(uint64_t fibres_of_evidence, uint64_t fibres) {
   return 2 * fibres_of_evidence < fibres;
 }
@@ -196,14 +196,16 @@ std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
   std::map<Subject, Hold> holds;
   std::map<Subject, Targets> listed;
   for (const auto& [subject, scan] : held) {
-    if (!is_of_one_source(subject.kind) || terms.known_good.hosts().contains(subject.host)) continue;
+    if (!is_of_one_source(subject.kind) || terms.known_good.hosts().contains(subject.host))
+      continue;
     const Hold& hold = holds.emplace(subject, scan).first->second;
     Targets& targets = listed[subject] = targets_of(hold.listed);
     // What is provisional must be wide by itself.
     if (hold.listed.standing.is_provisional) targets = without(targets, hold.found_targets);
     std::ranges::fill(std::views::values(targets.destinations), Targets::kAnyFlows);
   }
-  const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep, bool with_lost) {
+  const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep,
+                             bool with_lost) {
     Sums<Subject, Tally> mine;
     for (const auto& [subject, targets] : all) {
       const Hold& hold = holds.at(subject);
@@ -226,9 +228,11 @@ std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
       if (!wide[subject].ports.contains(port)) narrow[subject] = listed.at(subject);
     }
   }
-  for (const auto& [subject, tally] : count_all(team.agree(narrow), SourceCounter::Keep::kNone, true)) {
+  for (const auto& [subject, tally] :
+       count_all(team.agree(narrow), SourceCounter::Keep::kNone, true)) {
     const std::map<Key, Fan>& fans = evidence.at(subject).counts.by_port;
-    Targets more = still_wide(listed.at(subject), tally, holds.at(subject).listed.standing.is_provisional);
+    Targets more =
+        still_wide(listed.at(subject), tally, holds.at(subject).listed.standing.is_provisional);
     std::erase_if(more.ports, [&](const auto& it) {
       return !fans.contains(it.first) ||
              is_mostly_in_use(fans.at(it.first).width, tally.counts.by_port.at(it.first).width);
@@ -342,7 +346,9 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
       reader, counter.busy(), std::vector(sources.begin(), sources.end()), is_wanted, summarize);
   std::vector<Packed> found;
   for (const auto& [target, crew] : sum(team, mine).values) {
-    if (is_mostly_in_use(fibres_of(crew.evidence), fibres_of(crew.kept)) && !scan_of(target, crew.evidence)) continue;
+    if (is_mostly_in_use(fibres_of(crew.evidence), fibres_of(crew.kept)) &&
+        !scan_of(target, crew.evidence))
+      continue;
     // A scan that others carry on must not keep for good the sources whose shares have expired.
     const uint64_t of_share =
         target.is_network() ? kPolicy.regions.front().least_hosts : kPolicy.ports_of_share;
@@ -352,7 +358,8 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
   return found;
 }
 
-// That of a recounted scan, unless it adds nothing to the survey or has nothing left that met a rule.
+// That of a recounted scan, unless it adds nothing to the survey or has nothing left that met a
+// rule.
 std::optional<Standing> standing_of(const Finding& scan, const Missing& missing) {
   const Finding before = missing.listed.shortened().unpack();
   bool is_provisional = before.standing.is_provisional;

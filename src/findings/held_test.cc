@@ -355,7 +355,8 @@ TEST(Held, DISABLED_AScanWithUnevenCountsStays) {
 TEST(Held, DISABLED_AScanThatGoesOnAtAMonitorsPaceStays) {
   SoloTeam team;
   Watch watch(team);
-  for (uint64_t hour = 0; hour <= 12; ++hour) watch.add(pass(Shape::kBlock, hour, hour == 0 ? 1 : 60));
+  for (uint64_t hour = 0; hour <= 12; ++hour)
+    watch.add(pass(Shape::kBlock, hour, hour == 0 ? 1 : 60));
   EXPECT_THAT(watch.ends(), ElementsAre());
 }
 

@@ -236,8 +236,10 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     const uint64_t site = site_of(part.source, host);
     ++tally.counts.fibres_by_site[site];
     if (has_scopes && terms_.known_good.covers(part.source, host, port)) return true;
-    if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows) ||
- (is_held && targets.destinations.contains(host) && is_held(host, port, beats_of(fibre, labels_[kHour])))) {
+    if (const double flows = fibre.flows();
+        targets.has_fibre_to(host, flows) ||
+        (is_held && targets.destinations.contains(host) &&
+         is_held(host, port, beats_of(fibre, labels_[kHour])))) {
       if (keep == Keep::kNone) tally.busiest[host].add(flows);
       Fan& fan = tally.counts.by_destination[host];
       add(fan, fibre, port, ports);
@@ -245,8 +247,7 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     }
     if (!targets.has_probe(host, port)) return true;
     const Beats beats = beats_of(fibre, labels_[kHour]);
-    if (is_probe(beats, port, terms_.retained_bins) ||
-        (is_held && is_held(host, port, beats))) {
+    if (is_probe(beats, port, terms_.retained_bins) || (is_held && is_held(host, port, beats))) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
       if (hosts.size() > kPolicy.most_scanned_hosts)
