@@ -8,3 +8,17 @@
 - **Cost:** A scan that loses labels to expiry is counted again once, which was not timed. Ordinary use of a target that begins after the scan counts among its flows.
 - **What is left:** A sweep of several ports keeps an attacked host through its other ports, and then does not count the attack's flows. A finding does not say which pairs it had, and to take all would [count ordinary traffic](port_scan_counts_ordinary_traffic.md).
 - **Test:** `Held.AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows`, whose first form failed for 54 of 60 seeds before. Also `Held.ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts`, `Held.ASweepKeepsItsEndInTheNextBlock` and `tests/test_held_scans.py`.
+
+## False alarms
+
+The logs were sent one by one, with a full survey after each. A cell has the port scans, host scans, beacons and distributed scans at the end.
+
+| Traffic | Before | After |
+|---|---|---|
+| One host's 72 hours | 182, 0, 28, 1 | The same. The distributed scan has 1,311 sources for 1,308 |
+| Those with a window of a day, three runs | 50, 0, 4, 1 | The same |
+| Three hosts' logs | 11, 0, 13, 3 | The same |
+
+With the window, 86 or 87 scans opened along the way before, and 89 or 90 after. Their sources differ between runs of one build too.
+
+In the tester's fuzzer, 14 of 120 scans shrank before. None did after, with that seed or another.
