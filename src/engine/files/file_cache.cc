@@ -54,15 +54,6 @@ void add_keys_and_directory(const sealed::Reader& reader, const CachedFile& file
   file.add_chunks_of({end, reader.identity().bytes - end}, chunks);
 }
 
-// How far this node's folder is over its share of the plan, less a margin for the log's bursts.
-double bytes_over_plan(Env& env, const ledger::State& state) {
-  constexpr double kBytesPerCell = 14.5;
-  constexpr double kLeastBytes = 250e6;
-  const double cells = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0;
-  const double workers = std::max<size_t>(state.work.workers->size(), 1);
-  return env.disk().used_bytes() - std::max(kLeastBytes, kBytesPerCell * cells / workers);
-}
-
 }  // namespace
 
 std::set<std::string> FileCache::stems_in(const ledger::Catalog& catalog) {
@@ -92,13 +83,6 @@ void FileCache::start(std::function<std::vector<tensor::Tile>()> in_use) {
           follow_catalog();
           remove_unneeded();
           shrink_wasteful(in_use());
-        }
-        std::vector<std::shared_ptr<CachedFile>> copies;
-        for (const Entry& entry : std::views::values(entries_))
-          copies.push_back(entry.cached.lock());
-        for (const auto& copy : copies) {
-          if (copy && bytes_over_plan(env_, ledger_.state()) > 0)
-            env_.unlocked([&] { copy->clear(); });
         }
         fetch_missed();
       } catch (const Error& error) {
@@ -274,7 +258,6 @@ void FileCache::fetch(const Need& need, absl::FunctionRef<void()> insist) {
 }
 
 bool FileCache::has_room() const {
-  if (bytes_over_plan(env_, ledger_.state()) > -0.05 * env_.disk().used_bytes()) return false;
   return spare_bytes_() > policy_.spare_share * env_.disk().used_bytes();
 }
 
