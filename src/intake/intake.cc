@@ -12,8 +12,6 @@ namespace {
 
 using ledger::Admission;
 
-constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
-
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
 constexpr Duration kDoubtAfter = 1s;
@@ -64,10 +62,21 @@ Admission Intake::put(Batch batch) {
                                              : forward(std::move(batch));
 }
 
+bool Intake::was_sent(const ledger::BatchId& id) {
+  ledger_.confirm();
+  return is_admitted({.id = id}) || writer_.find(id);
+}
+
+void Intake::refuse_unread(const ledger::BatchId& id) {
+  if (was_sent(id)) return;
+  ++refused_;
+  throw Error(Code::kBusy, "{}",
+              cluster_refuses_all() ? ledger_.state().backlog.refusing : kQueueIsFull);
+}
+
 // A sender would split a resend that is refused, and its rows would count twice.
 void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
-  ledger_.confirm();
-  const bool is_resend = is_admitted({.id = id}) || writer_.find(id);
+  const bool is_resend = was_sent(id);
   if (!is_resend && reading.never_fits()) {
     throw Error(Code::kTooLarge,
                 "reading this batch takes up to {} MB, which is too much for the memory limit of "
@@ -118,6 +127,8 @@ bool Intake::cluster_refuses_all() const {
 }
 
 bool Intake::has_room_in_queue(uint64_t entries) const {
+  const std::optional<uint64_t> left = ledger_.state().overload.queue_entries(ledger_.state());
+  if (left && writer_.waiting_entries() + entries > *left) return false;
   const bool few_write = rpc_.topology().is_sparse(ledger_.state().work.workers->size());
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
@@ -142,8 +153,9 @@ void Intake::note_lack_of_room(bool for_large_batch) {
 }
 
 std::string Intake::refusing() const {
-  const std::string& cause = ledger_.state().backlog.refusing;
-  return cause.empty() && !has_room_in_queue(1) ? kQueueIsFull : cause;
+  const ledger::State& state = ledger_.state();
+  const bool is_overloaded = !has_room_in_queue(1) || state.overload.queue_entries(state);
+  return state.backlog.refusing.empty() && is_overloaded ? kQueueIsFull : state.backlog.refusing;
 }
 
 std::optional<Error> Intake::refusal(const Batch& batch) {
@@ -259,7 +271,10 @@ void Intake::wait_for_queue(const Batch& batch) {
     entries_in_line_ -= entries;
   };
   const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
-  writer_.wait_until(deadline, [&] { return has_room_in_queue(entries) || cluster_refuses_all(); });
+  const auto is_over = [&] { return has_room_in_queue(entries) || cluster_refuses_all(); };
+  const ledger::State& state = ledger_.state();
+  ledger_.wait_until(deadline, [&] { return is_over() || !state.overload.queue_entries(state); });
+  writer_.wait_until(deadline, is_over);
 }
 
 // What may be ahead of a new batch, if this node would take it but for the other writers.
@@ -296,9 +311,11 @@ Admission Intake::write_here(Batch batch) {
   };
 
   auto ticket = writer_.find(stub.id);
+  std::optional<Reserve::Loan> loan;
   if (!ticket && !is_admitted(stub)) {
     if (const auto cause = is_denied ? no_memory(rpc_.self()) : refusal(batch))
       return turn_away(*cause);
+    loan = reserve_.last_loan();
     ticket = writer_.submit(std::move(batch));
     room_.note(ticket);
   }
@@ -321,8 +338,9 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
                 cause);
   }
-  if (ticket->failure->code() == Code::kBusy) return turn_away(*ticket->failure);
-  throw Error(*ticket->failure);
+  if (ticket->failure->code() != Code::kBusy) throw Error(*ticket->failure);
+  if (loan) reserve_.give_back(*loan);
+  return turn_away(*ticket->failure);
 }
 
 // A refusal must never answer a batch that another node has admitted.

@@ -25,6 +25,9 @@ class Intake {
   // For a batch that may take too much memory to read. Throws as put() does, unless it may be read.
   void check_unread(const ledger::BatchId& id, const Reading& reading);
 
+  // For a batch that has waited too long to be decoded. Throws kBusy, unless it is a resend.
+  void refuse_unread(const ledger::BatchId& id);
+
   // Why a new batch would be refused here, or empty.
   std::string refusing() const;
   uint64_t refused() const { return refused_; }
@@ -47,6 +50,7 @@ class Intake {
     std::optional<ledger::CursorMove> move;
   };
 
+  bool was_sent(const ledger::BatchId& id);
   bool is_admitted(const ledger::BatchStub& stub) const;
   std::optional<ledger::Admission> outcome(const Request& request) const;
   std::optional<Error> objection(const Request& request) const;

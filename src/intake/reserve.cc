@@ -17,11 +17,22 @@ bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   }
   taken_.erase(taken_.begin(), taken_.lower_bound(state.latest()->figures.window_start->low));
   if (!is_wanted(state, batch) || !is_affordable(state, batch, room)) return false;
+  last_loan_ = {batch.time, {batch.stub.entries, room.weight(batch), batch.entries.size()}};
   Taken& taken = taken_[batch.time];
-  taken.entries += batch.stub.entries;
-  taken.weight += room.weight(batch);
-  taken.bytes += batch.entries.size();
+  taken.entries += last_loan_->taken.entries;
+  taken.weight += last_loan_->taken.weight;
+  taken.bytes += last_loan_->taken.bytes;
   return true;
+}
+
+void Reserve::give_back(const Loan& loan) {
+  const auto bin = taken_.find(loan.time);
+  if (bin == taken_.end()) return;
+  Taken& taken = bin->second;
+  taken.entries -= std::min(taken.entries, loan.taken.entries);
+  taken.weight -= std::min(taken.weight, loan.taken.weight);
+  taken.bytes -= std::min(taken.bytes, loan.taken.bytes);
+  if (taken.entries == 0) taken_.erase(bin);
 }
 
 // A new bin gets more than its part, since it must hold real traffic to move anything. If the

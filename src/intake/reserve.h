@@ -13,22 +13,32 @@ std::optional<uint64_t> first_new_time(const ledger::State& state);
 // while the cluster is full. As the window moves on, their parts come free again.
 class Reserve {
  public:
-  // Whether a batch may come in although the cluster lacks room. If so, it is counted.
-  bool take(const ledger::State& state, const Batch& batch, Room& room);
-
-  void release_all() { taken_.clear(); }
-
- private:
   struct Taken {
     uint64_t entries = 0;
     uint64_t weight = 0;
     uint64_t bytes = 0;
   };
 
+  struct Loan {
+    uint64_t time = 0;
+    Taken taken;
+  };
+
+  // Whether a batch may come in although the cluster lacks room. If so, it is counted.
+  bool take(const ledger::State& state, const Batch& batch, Room& room);
+
+  // What the last batch took, unless all was released since. Give it back if that is refused.
+  std::optional<Loan> last_loan() const { return last_loan_; }
+  void give_back(const Loan& loan);
+
+  void release_all() { *this = {}; }
+
+ private:
   bool is_wanted(const ledger::State& state, const Batch& batch) const;
   bool is_affordable(const ledger::State& state, const Batch& batch, Room& room) const;
 
   std::map<uint64_t, Taken> taken_;  // By time bin.
+  std::optional<Loan> last_loan_;
 };
 
 }  // namespace tidecp::intake

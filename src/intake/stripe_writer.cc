@@ -136,7 +136,12 @@ void StripeWriter::carry(const Tickets& tickets) {
       }
       receipt = write(*bytes, patience);
       cache_[receipt.id] = bytes;
-      ledger_.petition(request, [&] { return decided() || !ledger_.state().accepts(receipt); });
+      ledger_.petition(request, [&] { return decided() || !ledger_.state().accepts(request.offer); });
+      if (!decided() && is_turned_away(request.offer)) {
+        fail(tickets, Error(Code::kBusy, "{}", kQueueIsFull));
+        cache_.erase(receipt.id);
+        break;
+      }
     }
   } catch (const Error& error) {
     const bool never_offered = receipt.segments == 0;
@@ -154,6 +159,13 @@ void StripeWriter::carry(const Tickets& tickets) {
     });
     cache_.erase(receipt.id);
   }
+}
+
+// Its earlier receipts are then void too. One that still fits the queue is written again.
+bool StripeWriter::is_turned_away(const ledger::Offer& offer) const {
+  const ledger::State& state = ledger_.state();
+  return offer.receipt.era < state.overload.oldest_era &&
+         offer.entries() > state.overload.queue_entries(state).value_or(UINT64_MAX);
 }
 
 fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience patience) {

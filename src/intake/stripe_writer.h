@@ -10,6 +10,8 @@
 
 namespace tidecp::intake {
 
+inline constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
+
 // Packs batches into stripes, makes each durable, and offers it to the leader until it is admitted.
 // Use it under the node's lock. It lives as long as the node.
 class StripeWriter {
@@ -52,6 +54,7 @@ class StripeWriter {
   void linger(double expansion);
   void shed(double expansion);
   void carry(const Tickets& tickets);
+  bool is_turned_away(const ledger::Offer& offer) const;
   fragments::Receipt write(const Bytes& bytes, fragments::Patience patience);
   void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);

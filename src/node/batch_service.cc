@@ -17,6 +17,13 @@ void BatchService::check_memory(const std::string& producer, uint64_t seq, size_
   });
 }
 
+void BatchService::refuse_if_new(const std::string& producer, uint64_t seq) {
+  env_.locked([&]() LOCKED {
+    readiness_.await_intake();
+    intake_.refuse_unread({producer, seq});
+  });
+}
+
 void BatchService::note_refused(tensor::Entries sample) {
   intake::TimeCounts times = intake::count_times(sample);
   const intake::Batch batch = intake::make_batch({}, {}, std::move(sample), times, {});

@@ -22,6 +22,7 @@ class BatchService final : public serve::BatchService {
         known_labels_(boot) {}
 
   void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
+  void refuse_if_new(const std::string& producer, uint64_t seq) override;
   void note_refused(tensor::Entries sample) override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                              Form form, std::optional<ledger::CursorMove> move,

@@ -11,6 +11,7 @@ namespace tidecp::serve {
 // For tests. The producers "busy" and "unsure" are always refused.
 class FakeBatches final : public BatchService {
  public:
+  void refuse_if_new(const std::string& /*producer*/, uint64_t /*seq*/) override {}
   void note_refused(tensor::Entries /*sample*/) override {}
   void check_memory(const std::string& /*producer*/, uint64_t /*seq*/, size_t /*held*/,
                     size_t /*total*/) override {}

@@ -84,7 +84,11 @@ std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& serv
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
   const size_t most_bytes = std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes;
-  entry_memory.grow_to(most_bytes);
+  if (!entry_memory.grow_within(kLongestInLine - exchange.waited(), most_bytes)) {
+    const auto [producer, seq] = id_of(call);
+    services.batches.refuse_if_new(producer, seq);
+    entry_memory.grow_to(most_bytes);
+  }
   if (most_bytes > share) {
     const size_t more =
         flows::most_entries(settings.schema, type, body) * (entry_bytes + kPackingBytes);

@@ -34,6 +34,9 @@ class BatchService {
   virtual void check_memory(const std::string& producer, uint64_t seq, size_t held,
                             size_t total) = 0;
 
+  // For a batch that has waited too long to be decoded. Throws kBusy, unless it is a resend.
+  virtual void refuse_if_new(const std::string& producer, uint64_t seq) = 0;
+
   // Some rows of a batch that check_memory() has refused. They may move the window to make room.
   virtual void note_refused(tensor::Entries sample) = 0;
 

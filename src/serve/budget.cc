@@ -5,14 +5,19 @@
 namespace tidecp::serve {
 
 void Budget::Lease::grow_to(size_t amount) {
-  if (amount <= amount_) return;
-  std::unique_lock lock(budget_.mutex_);
-  const auto fits = [&] { return budget_.used_ < budget_.capacity_; };
-  if (!budget_.freed_.wait_for(lock, budget_.patience_, fits)) {
+  if (!grow_within(budget_.patience_, amount)) {
     throw Error(Code::kUnavailable, "this node is busy with too many {}", budget_.holders_);
   }
+}
+
+bool Budget::Lease::grow_within(Duration patience, size_t amount) {
+  if (amount <= amount_) return true;
+  std::unique_lock lock(budget_.mutex_);
+  const auto fits = [&] { return budget_.used_ < budget_.capacity_; };
+  if (!budget_.freed_.wait_for(lock, patience, fits)) return false;
   budget_.used_ += amount - amount_;
   amount_ = amount;
+  return true;
 }
 
 void Budget::Lease::settle(size_t amount) {

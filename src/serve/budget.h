@@ -23,6 +23,9 @@ class Budget {
     // kBusy, because a request that has not been read may be the resend of an admitted batch.
     void grow_to(size_t amount);
 
+    // The same, but it returns false if none comes within that time.
+    bool grow_within(Duration patience, size_t amount);
+
     // Sets the share to what is really in use, even if that overdraws the budget.
     void settle(size_t amount);
 

@@ -98,6 +98,7 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
                  socket_);
   if (plan.work == Work::kBatch) {
     co_await read_body(message, plan, *memory);
+    message.note_wait(memory->waited());
     // The handler's end is posted after this, so the lease is still there.
     message.on_body_freed([&memory, loop = co_await boost::asio::this_coro::executor] {
       boost::asio::post(loop, [&memory] { memory->settle(0); });

@@ -38,6 +38,8 @@ class Exchange {
   virtual Bytes take_body() = 0;
   virtual BytesView peek_body() const = 0;  // Until it is taken.
 
+  virtual Duration waited() const = 0;  // For the memory to read the body of a batch.
+
   // Lets other uploads have the body's memory, while this request still waits for its answer.
   virtual void note_body_freed() = 0;
 

@@ -27,6 +27,7 @@ class Message final : public Exchange {
   std::optional<size_t> declared_length() const;
 
   void on_body_freed(std::function<void()> tell) { on_body_freed_ = std::move(tell); }
+  void note_wait(Duration waited) { waited_ = waited; }
   void watch_client(std::function<bool()> is_abandoned) { is_abandoned_ = std::move(is_abandoned); }
 
   // The reply's bytes that are ready, and whether make_more() would give others.
@@ -47,6 +48,7 @@ class Message final : public Exchange {
   std::string_view header(std::string_view name) const override { return parser_.get()[name]; }
   Bytes take_body() override { return std::exchange(body(), {}); }
   BytesView peek_body() const override { return parser_.get().body(); }
+  Duration waited() const override { return waited_; }
   void note_body_freed() override { on_body_freed_(); }
   bool is_abandoned() const override { return is_abandoned_ && is_abandoned_(); }
   void set_header(std::string_view name, std::string_view value) override;
@@ -84,6 +86,7 @@ class Message final : public Exchange {
   std::map<std::string, std::string> headers_;
   std::function<void()> on_body_freed_ = [] {};
   std::function<bool()> is_abandoned_;
+  Duration waited_{};
   Bytes output_;
   Source source_;
   size_t header_bytes_ = 0;  // As they were sent.

@@ -41,6 +41,7 @@ awaitable<bool> Quota::Lease::grow(size_t amount, bool may_leave) {
   if (!waiter.is_granted && !leaves()) {
     boost::system::error_code woken;
     co_await waiter.wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+    waited_ += std::chrono::steady_clock::now() - waiter.since;
   }
   if (waiter.is_granted) co_return true;
   quota_.waiters_.erase(place);

@@ -47,6 +47,8 @@ class Quota {
     // Says that the client has taken all that was sent to it.
     void note_alive() { alive_at_ = std::chrono::steady_clock::now(); }
 
+    Duration waited() const { return waited_; }  // For room, in all.
+
    private:
     friend Quota;
 
@@ -64,6 +66,7 @@ class Quota {
     Socket& client_;
     Time alive_at_ = std::chrono::steady_clock::now();
     size_t amount_ = 0;
+    Duration waited_{};
     size_t done_ = 0;
     size_t left_ = 0;
     Mark older_;

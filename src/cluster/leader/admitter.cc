@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/limits.h"
+#include "cluster/ledger/producers.h"
 #include "cluster/ledger/safety.h"
 
 namespace tidecp::leader {
@@ -14,11 +15,8 @@ constexpr size_t kMostBatchesInRecord = 8192;
 // While lost tiles are rebuilt, batches are still acknowledged, up to this many versions' worth.
 constexpr uint64_t kBacklogVersions = 4;
 
-uint64_t entries_of(const ledger::Offer& offer) {
-  uint64_t entries = 0;
-  for (const ledger::BatchStub& batch : offer.batches) entries += batch.entries;
-  return entries;
-}
+// An offer that is too large to go beside a refresh waits this long for its end.
+constexpr Duration kLongestWait = 4s;
 
 }  // namespace
 
@@ -32,8 +30,9 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
       wake_(env_.make_signal()) {
   rpc.on<ledger::PleaseAdmit>([this](NodeId, ledger::PleaseAdmit request) {
     if (offers_.size() >= kMostOffers || !offered_.insert(request.offer.receipt.id).second) return;
-    offered_entries_ += entries_of(request.offer);
-    offers_.push_back(std::move(request.offer));
+    const uint64_t entries = request.offer.entries();
+    offered_entries_ += entries;
+    offers_.push_back({std::move(request.offer), entries, env_.now()});
     pace_.note_offer(env_.now());
     // While it rests, one more offer can only make it rest longer.
     if (!resting_ || offered_entries_ >= version_entries()) wake_->notify();
@@ -45,6 +44,11 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
   });
   rpc.on<ledger::PleaseAdmitMore>([this](NodeId, ledger::PleaseAdmitMore request) {
     more_ = request;
+    wake_->notify();
+  });
+  rpc.on<ledger::VersionIsHeld>([this](NodeId, ledger::VersionIsHeld held) {
+    held_ = held;
+    held_until_ = env_.now() + ledger::VersionIsHeld::kLasts;
     wake_->notify();
   });
 }
@@ -62,17 +66,22 @@ void Admitter::advance_forever() {
     const ledger::Advance advance = compose();
     if (!advance.publish && advance.admit.empty() && advance.expire.empty() &&
         advance.run_out.empty()) {
+      if (const auto turn_away = next_turn_away()) propose(*turn_away);
       const Time due = pace_.next_admission(freshness());
       resting_ = !offers_.empty() && env_.now() < due;
       wake_->wait(resting_ ? due : env_.now() + 100ms);
       continue;
     }
-    try {
-      ledger_.propose_as_leader(consensus.term(), advance);
-    } catch (const Error& error) {
-      spdlog::debug("could not advance: {}", error.what());  // The senders will ask again.
-    }
+    propose(advance);
     for (const ledger::Offer& offer : advance.admit) offered_.erase(offer.receipt.id);
+  }
+}
+
+void Admitter::propose(const ledger::Record& record) {
+  try {
+    ledger_.propose_as_leader(ledger_.consensus().term(), record);
+  } catch (const Error& error) {
+    spdlog::debug("could not advance: {}", error.what());  // The senders will ask again.
   }
 }
 
@@ -82,18 +91,14 @@ ledger::Advance Admitter::compose() {
   if (advance.publish && !ledger_.state().accepts(*advance.publish)) advance.publish.reset();
   if (advance.publish) pace_.note_publication(now, freshness());
 
-  uint64_t entries = 0;
-  size_t batches = 0;
-  for (const bool open = !offers_.empty() && may_admit(advance.publish.has_value()) &&
-                         ledger::Safety(ledger_.state()).may_write();
-       open && !offers_.empty() && entries < version_entries() && batches < kMostBatchesInRecord;
-       offers_.pop_front()) {
-    entries += entries_of(offers_.front());
-    batches += offers_.front().batches.size();
-    advance.admit.push_back(std::move(offers_.front()));
+  if (!offers_.empty()) {
+    const bool open = may_admit(advance.publish.has_value());
+    const bool is_beside = !advance.publish && now >= pace_.next_admission(freshness());
+    const std::optional<uint64_t> room = is_beside ? room_beside_refresh() : std::nullopt;
+    if ((open || room) && ledger::Safety(ledger_.state()).may_write()) {
+      advance.admit = take_offers(open ? UINT64_MAX : *room);
+    }
   }
-  if (batches > 0) pace_.note_admission(now, batches);
-  offered_entries_ -= entries;
 
   if (now >= next_expiry_) {
     advance.expire = ledger_.expired_versions();
@@ -101,6 +106,57 @@ ledger::Advance Admitter::compose() {
     next_expiry_ = now + 1s;
   }
   return advance;
+}
+
+// The oldest that fit, up to a version's worth.
+std::vector<ledger::Offer> Admitter::take_offers(uint64_t most_entries) {
+  std::vector<ledger::Offer> taken;
+  uint64_t entries = 0;
+  size_t batches = 0;
+  for (auto next = offers_.begin();
+       next != offers_.end() && entries < version_entries() && batches < kMostBatchesInRecord;) {
+    if (next->entries > most_entries - entries) {
+      ++next;
+      continue;
+    }
+    entries += next->entries;
+    batches += next->offer.batches.size();
+    taken.push_back(std::move(next->offer));
+    next = offers_.erase(next);
+  }
+  if (batches > 0) pace_.note_admission(env_.now(), batches);
+  offered_entries_ -= entries;
+  return taken;
+}
+
+// In entries. It is unset unless the next version waits for a long refresh.
+std::optional<uint64_t> Admitter::room_beside_refresh() const {
+  const ledger::State& state = ledger_.state();
+  if (!held_.most_pending || env_.now() >= held_until_ || held_.attempt != state.work.attempt ||
+      held_.version != state.next_version()) {
+    return std::nullopt;
+  }
+  return *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
+}
+
+std::optional<ledger::TurnAway> Admitter::next_turn_away() {
+  const std::optional<uint64_t> room = room_beside_refresh();
+  if (!room) return std::nullopt;
+  const ledger::State& state = ledger_.state();
+  const auto is_admitted = [&](const auto& batch) { return ledger_.producers().has(batch.id); };
+  std::erase_if(offers_, [&](const Waiting& one) {
+    if (state.accepts(one.offer) && !std::ranges::all_of(one.offer.batches, is_admitted)) {
+      return false;
+    }
+    offered_.erase(one.offer.receipt.id);
+    offered_entries_ -= one.entries;
+    return true;
+  });
+  const auto is_overdue = [&](const Waiting& one) {
+    return one.entries > *room && env_.now() >= one.since + kLongestWait;
+  };
+  if (std::ranges::none_of(offers_, is_overdue)) return std::nullopt;
+  return ledger::TurnAway{held_.attempt, held_.version, *room};
 }
 
 // An admission makes the version under way stale, so it normally waits for that to be published.

@@ -20,8 +20,18 @@ class Admitter {
   void start();
 
  private:
+  struct Waiting {
+    ledger::Offer offer;
+    uint64_t entries = 0;
+    Time since;
+  };
+
   void advance_forever();
+  void propose(const ledger::Record& record);
   ledger::Advance compose();
+  std::vector<ledger::Offer> take_offers(uint64_t most_entries);
+  std::optional<uint64_t> room_beside_refresh() const;
+  std::optional<ledger::TurnAway> next_turn_away();
   bool may_admit(bool publishing) const;
   uint64_t version_entries() const { return round_entries_ * ledger_.state().work.workers->size(); }
   Duration freshness() const {
@@ -37,7 +47,9 @@ class Admitter {
 
   std::optional<ledger::Publication> publication_;
   ledger::PleaseAdmitMore more_;
-  std::deque<ledger::Offer> offers_;
+  ledger::VersionIsHeld held_;
+  Time held_until_;
+  std::deque<Waiting> offers_;
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;
   Pace pace_;

@@ -33,4 +33,17 @@ struct PleaseAdmitMore {
   wire::Added<std::optional<double>> pause_seconds;
 };
 
+// From a root whose next version waits for a long refresh, and again when that has ended. It is
+// sent from level 7 on.
+struct VersionIsHeld {
+  static constexpr net::MessageKind kKind = 62;
+  static constexpr Lane kLane = Lane::kControl;
+  static constexpr Duration kRepeat = 200ms;
+  static constexpr Duration kLasts = 2s;
+
+  AttemptNumber attempt = 0;
+  Version version = 0;
+  std::optional<uint64_t> most_pending;  // The entries that may await it. Unset at the end.
+};
+
 }  // namespace tidecp::ledger

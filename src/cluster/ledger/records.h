@@ -17,6 +17,7 @@
 #include "cluster/ledger/lineage_book.h"
 #include "cluster/ledger/lone_book.h"
 #include "cluster/ledger/object_book.h"
+#include "cluster/ledger/overload.h"
 #include "cluster/ledger/retention.h"
 #include "cluster/ledger/roster.h"
 #include "cluster/ledger/site_book.h"
@@ -35,6 +36,12 @@ struct Offer {
   std::vector<BatchStub> batches;                     // In the stripe's order.
   wire::Added<std::map<uint32_t, CursorMove>> moves;  // By place in the stripe.
   wire::Added<tensor::Times> times;                   // No row lies outside them.
+
+  uint64_t entries() const {
+    uint64_t sum = 0;
+    for (const BatchStub& batch : batches) sum += batch.entries;
+    return sum;
+  }
 
   std::optional<CursorMove> move_at(uint32_t place) const {
     const auto found = moves.value.find(place);
@@ -58,6 +65,6 @@ using Record =
                  PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke,
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
-                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll>;
+                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway>;
 
 }  // namespace tidecp::ledger

@@ -56,6 +56,7 @@ void keep_own_books(const State& own, State& next) {
   next.roster = own.roster;
   next.lone = own.lone;
   next.work = own.work;
+  next.overload = own.overload;
   next.backlog.refusing = own.backlog.refusing;
   next.catalog.oldest_era = own.catalog.oldest_era;
   for (Saved& saved : next.catalog.checkpoints) {

@@ -119,7 +119,7 @@ void State::on(const Entry& entry, const SparingAttempt& next) {
 void State::on(const Entry& entry, const Advance& advance) {
   if (advance.publish && accepts(*advance.publish)) publish(entry, *advance.publish);
   for (const Offer& offer : advance.admit) {
-    if (accepts(offer.receipt)) admit(offer);
+    if (accepts(offer)) admit(offer);
   }
   for (auto pin = versions.pins.begin(); pin != versions.pins.end() && !advance.run_out.empty();) {
     const auto& [name, pinned] = *pin++;

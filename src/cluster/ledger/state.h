@@ -27,6 +27,7 @@ struct State {
   BackupBook backups;
   LoneBook lone;
   LineageBook lineage;
+  Overload overload;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);
@@ -87,6 +88,7 @@ struct State {
 
   // Whether an object with this receipt would be accepted now.
   bool accepts(const fragments::Receipt& receipt) const;
+  bool accepts(const Offer& offer) const;
   bool accepts(const Publication& publication) const;
 
  private:

@@ -91,6 +91,10 @@ bool State::accepts(const fragments::Receipt& receipt) const {
          is_safe(roster.vetted(receipt), roster.configurations());
 }
 
+bool State::accepts(const Offer& offer) const {
+  return offer.receipt.era >= overload.oldest_era && accepts(offer.receipt);
+}
+
 bool State::accepts(const Publication& publication) const {
   return publication.attempt == work.attempt && publication.version == next_version() &&
          publication.through == catalog.last();

@@ -59,6 +59,11 @@ bool is_stalled(const Situation& now, const Step& step) {
   return now.gate_closed() && !now.auditing && !step.start_audit;
 }
 
+uint64_t entries_that_close_gate(const cp::Summary& summary) {
+  const double share = cp::allowance(summary) / (cp::kLeadPerTurnover * summary.energy);
+  return share > 0 ? static_cast<uint64_t>(std::min(share, 1.0) * summary.nonzeros) : 0;
+}
+
 bool does_work(const Step& step, const Share& share) {
   return step.finish_copy || step.start_copy || step.start_swap || step.finish_swap ||
          step.start_checkpoint || step.start_verify || step.start_survey.any() || step.republish ||
@@ -85,7 +90,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.open_window = should_open_window(now);
   if (step.open_window) return step;
 
-  refreshes_.note_admissions(wants_the_rest_);
+  refreshes_.note_admissions(wants_the_rest_, told_of_hold_at_.has_value());
   note_load(now.share);
   Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
   plan_audit(now, step);
@@ -96,6 +101,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   plan_flush(now, step);
   plan_refresh(now, rules, step);
   plan_round(now, rules, step);
+  tell_of_hold(now, step);
   if (!rules.lacks_files()) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
@@ -258,6 +264,28 @@ void Conductor::ask_for_more(ledger::PleaseAdmitMore request) {
   if (const auto leader = attempt_.site.ledger.consensus().leader()) {
     attempt_.site.rpc.send(*leader, request);
   }
+}
+
+// So that no batch waits for a refresh: the leader admits it meanwhile, or turns it away.
+void Conductor::tell_of_hold(const Situation& now, const Step& step) {
+  const ledger::State& state = attempt_.state();
+  const std::optional<NodeId> leader = attempt_.site.ledger.consensus().leader();
+  if (!leader || state.roster.protocol() < kLevel7) return;
+  const cp::Summary& summary = now.share.model.summary;
+  const Time time = attempt_.env().now();
+  const std::optional<uint64_t> most_pending = leeway_.most_pending(
+      {.now = time,
+       .is_held = now.gate_closed() && (now.copying || (now.refreshing && !step.finish_refresh)),
+       .version = step.version,
+       .pending_entries = state.backlog.pending_entries,
+       .nonzeros = static_cast<uint64_t>(summary.nonzeros),
+       .version_entries = attempt_.version_entries(),
+       .gate_entries = entries_that_close_gate(summary)});
+  const bool is_known =
+      most_pending ? told_of_hold_at_ > time - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
+  if (is_known) return;
+  told_of_hold_at_ = most_pending ? std::optional(time) : std::nullopt;
+  attempt_.site.rpc.send(*leader, ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
 }
 
 // The root's own time bins stand for those of all workers.

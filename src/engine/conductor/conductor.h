@@ -4,6 +4,7 @@
 #include "cp/search/verify.h"
 #include "engine/attempt/job.h"
 #include "engine/balance/rebalance_schedule.h"
+#include "engine/conductor/leeway.h"
 #include "engine/conductor/precedence.h"
 #include "engine/conductor/step.h"
 #include "engine/model/flush_schedule.h"
@@ -82,6 +83,7 @@ class Conductor {
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::PleaseAdmitMore request);
+  void tell_of_hold(const Situation& now, const Step& step);
   void note_load(const Share& share);
   bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool saves_as_in_load() const { return attempt_.env().now() < load_ends_at_; }
@@ -101,6 +103,8 @@ class Conductor {
   double load_growth_ = 1;
   Time load_ends_at_;
   bool wants_the_rest_ = false;  // The leader was last asked for even a small admission.
+  Leeway leeway_;
+  std::optional<Time> told_of_hold_at_;  // Unset once the leader is told of its end.
   Time next_checkpoint_;
   Time next_opening_;
   // While the window must open: the last stripe whose batches may have been told that it left rows

@@ -188,7 +188,7 @@ bool RefreshSchedule::is_loading() const {
                                     std::max(2 * longest_, 3 * kLeastBacklog);
 }
 
-void RefreshSchedule::note_admissions(bool are_invited) {
+void RefreshSchedule::note_admissions(bool are_invited, bool are_beside_refresh) {
   const ledger::State& state = attempt_.state();
   const ledger::Catalog& catalog = state.catalog;
   if (!published_at_ && state.latest() != nullptr && state.latest()->attempt == attempt_.number)
@@ -200,11 +200,12 @@ void RefreshSchedule::note_admissions(bool are_invited) {
       catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
   admitted_ = catalog.last();
   pace_.note_entries(entries);
+  if (are_beside_refresh) return;
   const auto note = are_invited ? &Backlog::note_invited : &Backlog::note_admission;
   (backlog_.*note)(attempt_.env().now(), entries, attempt_.version_entries());
 }
 
-// Nothing is admitted behind a closed gate, so more would have come during a probe that was late.
+// Little is admitted behind a closed gate, so more would have come during a probe that was late.
 void RefreshSchedule::note_probe(bool was_late) {
   during_probe_ = std::max(unaudited_ + (was_late ? last_round_ : 0), 3 * during_probe_ / 4);
 }

@@ -62,7 +62,9 @@ class RefreshSchedule {
   double stream_pace() const { return pace_.entries_per_second(); }
   void recall_stream_pace(double pace) { pace_ = {attempt_.env().now(), pace}; }
 
-  void note_admissions(bool are_invited);  // By a root that runs ahead of its gate.
+  // They may be invited by a root that runs ahead of its gate. Those beside a refresh are small
+  // however great the backlog.
+  void note_admissions(bool are_invited, bool are_beside_refresh);
   void note_load() { pace_.note_load(); }  // A step has treated the backlog as one.
   void note_outgrew_window(bool outgrew) { outgrew_window_ = outgrew; }
   void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
