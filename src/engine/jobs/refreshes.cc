@@ -86,13 +86,13 @@ void Refreshes::start(uint64_t seed, bool in_full) {
 
 // Large rounds need the processors, unless the gate has stopped them. But a refresh that gives way
 // to them gives way to other programs too, which must not be so busy that they starve it.
-void Refreshes::set_priority(uint64_t round_entries) const {
+void Refreshes::set_priority(uint64_t round_entries, bool survey_is_late) const {
   constexpr uint64_t kLargeOneIn = 32;
   constexpr double kLeastShareLeft = 0.8;
   if (thread_count() == 1) return;  // There are no helpers.
   hurry_background(processors_left() < kLeastShareLeft * thread_count() ||
                    kLargeOneIn * round_entries < shop_.attempt.site.options.round_entries ||
-                   shop_.gate_closed());
+                   shop_.gate_closed() || survey_is_late);
 }
 
 // It audits the new model too, or all that it missed would close the gate once it takes over.

@@ -22,7 +22,7 @@ class Refreshes : public JobKind {
   // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.
   void expire(Key first_kept, uint64_t seed);
 
-  void set_priority(uint64_t round_entries) const;
+  void set_priority(uint64_t round_entries, bool survey_is_late) const;
 
  private:
   void start(uint64_t seed, bool in_full);

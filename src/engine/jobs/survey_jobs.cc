@@ -4,6 +4,8 @@ namespace tidecp::engine {
 
 void SurveyJobs::collect() {
   if (surveys_.collect(shop_.attempt)) shop_.conductor.note_unfinished_survey();
+  std::optional<Time>& surveyed_at = shop_.progress.surveyed_at;
+  surveyed_at = surveys_.full_ended_at().value_or(surveyed_at.value_or(shop_.env().now()));
 }
 
 void SurveyJobs::describe(Situation& now) {
@@ -11,6 +13,8 @@ void SurveyJobs::describe(Situation& now) {
   now.surveys = surveys_.state();
   now.surveys.history = shop_.attempt.state().history.next_serial;
   now.surveys.has_published = latest != nullptr && latest->attempt == shop_.attempt.number;
+  const Time time = shop_.env().now();
+  now.surveys.since_full = time - shop_.progress.surveyed_at.value_or(time);
 }
 
 bool SurveyJobs::before_round(const Step& step) {

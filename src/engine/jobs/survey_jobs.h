@@ -17,6 +17,8 @@ class SurveyJobs : public JobKind {
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
 
+  bool is_late() const { return surveys_.is_late(shop_.env().now()); }
+
  private:
   Workshop& shop_;
   Surveys surveys_;

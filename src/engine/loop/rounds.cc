@@ -85,7 +85,7 @@ void Rounds::take(const Step& step, bool is_first) {
   const bool changed_later = ask_kinds(&JobKind::after_round, step);
   changed |= changed_later;
 
-  if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived);
+  if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived, surveys_.is_late());
   std::optional<Early> early = std::exchange(early_, {});
   if (changed_later || (early && early->calls != team_.calls())) early.reset();
   if (early) {

@@ -21,6 +21,13 @@ Duration least_rest(const SurveySchedule::Situation& now) {
                              kPolicy.full_rest_per_finding * now.surveys.listed});
 }
 
+// A backlog and a new attempt each put a full survey off, but may go on or recur for ever.
+bool is_overdue(const SurveySchedule::Situation& now, Duration rest) {
+  const Duration longest = std::max(rest, kPolicy.longest_shared_rest);
+  return now.surveys.has_published &&
+         now.surveys.since_full >= (now.loading ? longest : std::min(2 * rest, longest));
+}
+
 }  // namespace
 
 void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
@@ -54,10 +61,12 @@ bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
 }
 
 std::optional<SurveyDepth> SurveySchedule::choose_deep(const Situation& now) const {
-  if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
+  if (now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
   const auto rest = std::max<Duration>(
       {least_rest(now), kPolicy.full_rest_per_cell * (now.nonzeros / now.workers),
        std::min<Duration>(kPolicy.full_rest_per_cell * now.nonzeros, kPolicy.longest_shared_rest)});
+  if (full_.is_outdated && is_overdue(now, rest)) return SurveyDepth::kFull;
+  if (now.loading) return std::nullopt;
   if (is_full_due(now, rest)) return SurveyDepth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
   const auto beacon_rest =

@@ -62,6 +62,32 @@ TEST(SurveySchedule, ASurveyThatGivesUpDoesNotPutOffTheNext) {
   EXPECT_EQ(full, (std::vector<std::pair<int, bool>>{{500, true}, {600, false}}));
 }
 
+// The seconds at which full surveys start in an hour of a feed, whose rest is ten minutes.
+std::vector<int> full_surveys(bool loading, int seconds_per_attempt) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{
+      .surveys = {.has_published = true}, .nonzeros = 300'000'000, .loading = loading};
+  std::vector<int> seconds;
+  for (int second = 0; second < 3600; ++second, now.now += 1s, now.surveys.since_full += 1s) {
+    if (second % seconds_per_attempt == 0) schedule = {};
+    schedule.note_round(1'000'000, {});
+    const SurveyStart start = schedule.take_start(now);
+    if (start.deep != SurveyDepth::kFull) continue;
+    EXPECT_FALSE(start.is_for_pause);
+    seconds.push_back(second);
+    now.surveys.since_full = {};
+  }
+  return seconds;
+}
+
+TEST(SurveySchedule, AFeedThatStaysABacklogIsSurveyed) {
+  EXPECT_EQ(full_surveys(true, 3600), (std::vector{900, 1800, 2700}));
+}
+
+TEST(SurveySchedule, FrequentAttemptsDoNotPutOffAFullSurveyForEver) {
+  EXPECT_EQ(full_surveys(false, 400), (std::vector{900, 1800, 2700}));
+}
+
 TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1'000'000'000, .workers = 1000};

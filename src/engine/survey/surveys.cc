@@ -11,6 +11,7 @@ namespace {
 constexpr double kLeastBytes = 32 << 20;
 constexpr double kMostBytes = 1e18;
 constexpr Duration kLedgerPatience = 30s;
+constexpr Duration kLongestInSpareTime = 1min;
 
 // What a worker's ledger says of the terms of a survey.
 struct Proposal {
@@ -70,6 +71,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
   listed_ = attempt.state().findings.book->current_count();
   window_start_ = share.window().first;
   if (start.deep) {
+    deep_began_at_ = attempt.env().now();
     is_for_pause_ = start.is_for_pause;
     *stop_ = false;
   }
@@ -124,6 +126,7 @@ std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
   const Duration took = deep_->took();
   Deep deep = std::exchange(deep_, {})->take(attempt);
   past_ = deep.past;
+  if (deep.surveyed.scope.is_full()) full_ended_at_ = attempt.env().now();
   if (deep.surveyed.scope.is_full() || is_for_pause_) full_time_ += took;
   if (is_for_pause_ && !deep.surveyed.scope.is_full()) {
     ++given_up_;
@@ -178,6 +181,10 @@ SurveyState Surveys::state() const {
   state.window_start = window_start_;
   if (deep_) state.deep = deep_->done() ? kDone : kRunning;
   return state;
+}
+
+bool Surveys::is_late(Time now) const {
+  return deep_.has_value() && now > deep_began_at_ + kLongestInSpareTime;
 }
 
 bool Surveys::collect(const Attempt& attempt) {

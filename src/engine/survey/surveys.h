@@ -20,6 +20,10 @@ class Surveys {
   void start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
              const Share& share) LOCKED;
   SurveyState state() const;
+  std::optional<Time> full_ended_at() const { return full_ended_at_; }
+
+  // Whether a deep survey has run so long that spare time is not enough for it.
+  bool is_late(Time now) const;
 
   // Throws what a survey threw. Says whether one has ended that could not record its findings.
   bool collect(const Attempt& attempt) LOCKED;
@@ -55,6 +59,8 @@ class Surveys {
   bool has_suspects_left_ = false;
   uint64_t listed_ = 0;
   Duration full_time_{};
+  Time deep_began_at_;
+  std::optional<Time> full_ended_at_;
   Key window_start_;
   bool is_for_pause_ = false;  // The last deep survey is, so many entries set `stop_`.
   std::shared_ptr<std::atomic<bool>> stop_ = std::make_shared<std::atomic<bool>>();

@@ -1,0 +1,88 @@
+// What batches are told while the next version is far off.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Stalls : public Scenario {
+ protected:
+  // A slow network makes a refresh last long.
+  void close_the_gate() {
+    Plan plan = calm_plan(3);
+    plan.options.engine.refresh_effort = 1;
+    plan.network.latency = 50ms;
+    found(plan);
+    ASSERT_TRUE(world().run_until([&] { return !put(0, 64, 1e9); }, 120s));
+  }
+
+  std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t i = 0; i < count; ++i) {
+      entries.append({{0, 7000 + seq}, {0, seq}, {0, i}, {0, 499'010ULL * 3600}}, flows);
+    }
+    const Time began = world().now();
+    auto error = cluster().ask(1, [&](node::Node& node) { node.batches().put("p", seq, entries); });
+    took_ = world().now() - began;
+    return error;
+  }
+
+  bool is_admitted(uint64_t seq) { return ledger::Producers(state()).has({"p", seq}); }
+
+  void TearDown() override {}  // The clients' record lacks these batches.
+
+  Duration took_{};  // By the last batch.
+};
+
+TEST_F(Stalls, ASmallBatchJoinsTheVersionThatWaitsForARefresh) {
+  close_the_gate();
+  const Version before = state().latest_version();
+  EXPECT_FALSE(put(1, 10));
+  EXPECT_LT(took_, 4s);
+  EXPECT_EQ(state().latest_version(), before);
+}
+
+TEST_F(Stalls, ALargeBatchIsRefusedForCertainAndSmallOnesStillPass) {
+  close_the_gate();
+  for (const uint64_t seq : {1, 2}) {  // The first has been stored by then.
+    const std::optional<Error> error = put(seq, 20'000);
+    ASSERT_TRUE(error);
+    EXPECT_EQ(error->code(), Code::kBusy);
+    EXPECT_LT(took_, 6s);
+  }
+  EXPECT_FALSE(put(3, 10));
+  cluster().stop(cluster().leader() == 1 ? 2 : cluster().leader().value());
+  ASSERT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 1h));
+  world().run_for(10s);
+  EXPECT_FALSE(is_admitted(1) || is_admitted(2));
+  EXPECT_FALSE(put(1, 20'000));
+}
+
+TEST_F(Stalls, AVersionComesThoughEveryBatchClosesTheGate) {
+  close_the_gate();
+  const Version before = state().latest_version();
+  const Time deadline = world().now() + 1h;
+  for (uint64_t seq = 1; state().latest_version() == before; ++seq, world().run_for(5s)) {
+    ASSERT_LT(world().now(), deadline);
+    const std::optional<Error> error = put(seq, 10, 1e9);
+    EXPECT_TRUE(!error || error->code() == Code::kBusy) << error->what();
+  }
+}
+
+TEST_F(Stalls, ASlowNodeThatAloneHoldsABatchIsNotLeftOut) {
+  found(3);
+  cluster().stop(2);
+  for (uint64_t seq = 0; seq < 20; ++seq) {
+    ASSERT_TRUE(world().run_until([&] { return !put(seq, 64); }, 120s));
+  }
+  cluster().stop(1);
+  drive(1).restore({});
+  cluster().machine(0).set_slowness(3000);
+  for (const NodeId node : {1, 2}) cluster().start(node);
+  EXPECT_FALSE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 10min))
+      << state().backlog.refusing;
+  EXPECT_FALSE(state().catalog.needs_repair);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
