@@ -19,6 +19,14 @@ bool would_overfill(const Roll& roll) {
          !can_last(workers, roll.state, roll.reports);
 }
 
+// A cluster keeps room only for a minority's tiles, but the upgrade of an even number of nodes must
+// pass through two halves. One of them then holds what it lacks the memory for on its disks.
+bool may_spill(std::span<const NodeId> workers, std::span<const Candidate> candidates,
+               const ledger::State& state) {
+  const size_t members = state.roster.members.size();
+  return candidates.size() == members && 2 * workers.size() == members;
+}
+
 bool is_enlisted(const ledger::State& state, NodeId node) {
   return state.roster.find(node)->booted_at > state.work.attempt;
 }
@@ -52,11 +60,13 @@ Choice choose_of_one_release(std::span<const Candidate> candidates, const ledger
   };
   if (votes(candidates) < majority) return {};
   Choice best;
-  std::tuple best_merit(false, false, false);
+  std::tuple best_merit(false, false, false, false);
   for (const auto& [release, own] : by_release) {
     const size_t standing_by = std::min(votes(candidates) - votes(own), majority - 1);
     Choice choice = choose_workers(own, reports, majority - standing_by, has_memory);
-    const std::tuple merit(!choice.lacks_memory, can_last(choice.workers, state, reports),
+    const bool fits = !choice.lacks_memory;
+    choice.lacks_memory &= !may_spill(choice.workers, candidates, state);
+    const std::tuple merit(fits, !choice.lacks_memory, can_last(choice.workers, state, reports),
                            release == due_release(state));
     if (choice.workers.empty() || merit < best_merit) continue;
     best = std::move(choice);

@@ -77,12 +77,14 @@ TEST_F(UpgradeTest, TheOtherReleaseWorksIfOnlyItHasTheMemory) {
   EXPECT_EQ(choose({0, 1, 4}).workers, (Nodes{0, 1}));
 }
 
-TEST_F(UpgradeTest, NoHalfTakesATensorThatItCannotHold) {
+TEST_F(UpgradeTest, AHalfTakesATensorThatItCannotHoldOnlyOnceAllAreUp) {
   found(4, 2.5);
   boot(0, new_);
   work({1, 2, 3});
   boot(1, new_);
-  EXPECT_TRUE(choose({0, 1, 2, 3}).lacks_memory);
+  EXPECT_TRUE(choose({0, 2, 3}).lacks_memory);
+  EXPECT_FALSE(choose({0, 1, 2, 3}).lacks_memory);
+  EXPECT_EQ(choose({0, 1, 2, 3}).workers, (Nodes{2, 3}));
   EXPECT_EQ(due_release(state_), old_) << "the upgraded nodes count as up, so the upgrade goes on";
   boot(2, new_);
   EXPECT_EQ(choose({0, 1, 2, 3}).workers, (Nodes{0, 1, 2}));

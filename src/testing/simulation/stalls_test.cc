@@ -11,9 +11,10 @@ class Stalls : public Scenario {
   void close_the_gate() {
     Plan plan = calm_plan(3);
     plan.options.engine.refresh_effort = 1;
-    plan.network.latency = 50ms;
+    plan.network.latency = 200ms;
     found(plan);
     ASSERT_TRUE(world().run_until([&] { return !put(0, 64, 1e9); }, 120s));
+    world().run_for(3s);  // For its round.
   }
 
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
@@ -48,7 +49,7 @@ TEST_F(Stalls, ALargeBatchIsRefusedForCertainAndSmallOnesStillPass) {
     const std::optional<Error> error = put(seq, 20'000);
     ASSERT_TRUE(error);
     EXPECT_EQ(error->code(), Code::kBusy);
-    EXPECT_LT(took_, 6s);
+    EXPECT_LT(took_, 8s);
   }
   EXPECT_FALSE(put(3, 10));
   cluster().stop(cluster().leader() == 1 ? 2 : cluster().leader().value());
