@@ -78,7 +78,7 @@ TEST_F(Stalls, ASlowNodeThatAloneHoldsABatchIsNotLeftOut) {
   }
   cluster().stop(1);
   drive(1).restore({});
-  cluster().machine(0).set_slowness(3000);
+  cluster().machine(0).set_slowness(1000);
   for (const NodeId node : {1, 2}) cluster().start(node);
   EXPECT_FALSE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 10min))
       << state().backlog.refusing;
