@@ -10,10 +10,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+import pytest
+
 from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.record import FULL_DISKS
 from promises.workload import FIRST_HOUR, HEADER, Workload
+from test_room_for_failures import hosts
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
@@ -58,19 +61,23 @@ def expect_refusal(trial: Trial, cause: str) -> None:
     eventually(f"staleness to name {cause}", lambda: cause in trial.latest()["staleness"]["refusal"])
 
 
-def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """The flood keeps more entries on their way than the nodes have memory for, though it adds no cell.
-
-    At this rank a refresh lasts many times as long as the flood takes to fill the nodes, however busy the machine is.
-    """
-    cluster = start_cluster(3, "--memory-limit-mb", 110, rank=64)
+@pytest.mark.parametrize(("limit_mb", "adds_hosts"), [(600, True), (130, False)])
+def test_overload_is_refused_and_passes(
+    start_cluster: StartCluster, start_trial: StartTrial, limit_mb: int, adds_hosts: bool
+) -> None:
+    """The flood offers many times what the nodes can do. At the lower limit, most of it waits to be decoded."""
+    cluster = start_cluster(3, "--memory-limit-mb", limit_mb, rank=32)
     trial = start_trial(cluster)
-    with flood(trial, generated_batches(200_000, 100_000), connections=64):
+    if adds_hosts:
+        bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 400_000, 100_000)]
+    else:
+        bodies = generated_batches(200_000, 100_000)
+    with flood(trial, bodies, connections=64):
         trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")
     assert not trial.latest()["staleness"]["refusing"]
-    assert all(node["peak_memory_bytes"] < 110 * MIB for node in cluster.describe()["nodes"])
+    assert all(node["peak_memory_bytes"] < limit_mb * MIB for node in cluster.describe()["nodes"])
     assert trial.finish(refits=0).cases["refusals_are_explicit"] > 0
 
 

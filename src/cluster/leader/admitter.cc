@@ -48,7 +48,6 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
   });
   rpc.on<ledger::VersionIsHeld>([this](NodeId, ledger::VersionIsHeld held) {
     held_ = held;
-    held_until_ = env_.now() + ledger::VersionIsHeld::kLasts;
     wake_->notify();
   });
 }
@@ -132,7 +131,7 @@ std::vector<ledger::Offer> Admitter::take_offers(uint64_t most_entries) {
 // In entries. It is unset unless the next version waits for a long refresh.
 std::optional<uint64_t> Admitter::room_beside_refresh() const {
   const ledger::State& state = ledger_.state();
-  if (!held_.most_pending || env_.now() >= held_until_ || held_.attempt != state.work.attempt ||
+  if (!held_.most_pending || held_.attempt != state.work.attempt ||
       held_.version != state.next_version()) {
     return std::nullopt;
   }

@@ -48,7 +48,6 @@ class Admitter {
   std::optional<ledger::Publication> publication_;
   ledger::PleaseAdmitMore more_;
   ledger::VersionIsHeld held_;
-  Time held_until_;
   std::deque<Waiting> offers_;
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;

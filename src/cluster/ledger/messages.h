@@ -38,8 +38,7 @@ struct PleaseAdmitMore {
 struct VersionIsHeld {
   static constexpr net::MessageKind kKind = 62;
   static constexpr Lane kLane = Lane::kControl;
-  static constexpr Duration kRepeat = 200ms;
-  static constexpr Duration kLasts = 2s;
+  static constexpr Duration kRepeat = 200ms;  // The leader may change.
 
   AttemptNumber attempt = 0;
   Version version = 0;

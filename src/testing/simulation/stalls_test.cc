@@ -7,20 +7,19 @@ namespace {
 
 class Stalls : public Scenario {
  protected:
-  // A slow network makes a refresh last long.
   void close_the_gate() {
-    Plan plan = calm_plan(3);
-    plan.options.engine.refresh_effort = 1;
-    plan.network.latency = 200ms;
-    found(plan);
-    ASSERT_TRUE(world().run_until([&] { return !put(0, 64, 1e9); }, 120s));
-    world().run_for(3s);  // For its round.
+    found(3);
+    world().run_for(10s);
+    for (const NodeId node : cluster().members())
+      cluster().machine(node).conditions().background_delay = 30s;
+    ASSERT_FALSE(put(0, 2000));
   }
 
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < count; ++i) {
-      entries.append({{0, 7000 + seq}, {0, seq}, {0, i}, {0, 499'010ULL * 3600}}, flows);
+      const auto label = [&](uint64_t mode) { return Key{0, mix(mix(seq) + 3 * i + mode) % 40}; };
+      entries.append({label(0), label(1), label(2), {0, 499'010ULL * 3600}}, flows);
     }
     const Time began = world().now();
     auto error = cluster().ask(1, [&](node::Node& node) { node.batches().put("p", seq, entries); });
@@ -39,7 +38,7 @@ TEST_F(Stalls, ASmallBatchJoinsTheVersionThatWaitsForARefresh) {
   close_the_gate();
   const Version before = state().latest_version();
   EXPECT_FALSE(put(1, 10));
-  EXPECT_LT(took_, 4s);
+  EXPECT_LT(took_, 2s);
   EXPECT_EQ(state().latest_version(), before);
 }
 
@@ -49,7 +48,7 @@ TEST_F(Stalls, ALargeBatchIsRefusedForCertainAndSmallOnesStillPass) {
     const std::optional<Error> error = put(seq, 20'000);
     ASSERT_TRUE(error);
     EXPECT_EQ(error->code(), Code::kBusy);
-    EXPECT_LT(took_, 8s);
+    EXPECT_LT(took_, 6s);
   }
   EXPECT_FALSE(put(3, 10));
   cluster().stop(cluster().leader() == 1 ? 2 : cluster().leader().value());
