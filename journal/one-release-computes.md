@@ -35,7 +35,7 @@ So an attempt's workers must be of one release. But 0.5.0 is out, and cannot be 
 - **It dismisses them,** by a new attempt, if a stopping worker's tiles would overfill the rest. That worker then sees no majority to take its work, and stops at once.
 - **The new workers fetch the latest version's rows** from the standbys, and rebuild a summary from the published figures. It lacks the gate's books, so a full refresh must follow. They read all cells before it, and the old workers answer for cells until the first new version.
 
-If neither half can hold the tensor, as with two of four nodes in a full cluster, nobody computes until a majority is upgraded. Batches get 429, rows stay readable, and cells of the restarted nodes do not. No rule could do better.
+If neither half can hold the tensor, as with two of four nodes in a full cluster, nobody computes until a majority is upgraded. Batches get 429, rows stay readable, and cells of the restarted nodes do not. We thought that no rule could do better, but [one can](bugs/upgrade_of_full_cluster_stops.md).
 
 ## Measured
 

@@ -1,7 +1,11 @@
 # ack_waits_for_refresh
 
-**Still open.** An acknowledgement can wait for a full refresh: 13 to 26 s were seen.
+Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one node at rank 64, a batch of 10 rows that followed 500,000 random flows waited 14.6 s.
 
-**Reproduced** by a model writing tests of the open bugs. On one node of one thread at rank 64, a batch of 10 rows that followed 500,000 random flows waited 14.6 s for its answer, on a busy machine.
-
-**Test,** expected to fail: `test_an_acknowledgement_does_not_wait_for_a_refresh` in `tests/known_issues/test_long_refreshes.py`.
+- **Cause.** Every version after an acknowledgement must cover that batch, so the leader admitted batches only with a publication. Behind a closed gate there was none until the refresh ended. An offer could not be taken back, so it could not get 429 either.
+- **Why not admit everything.** The version must cover what comes during its refresh, and still be within 2%. Enough new entries close the gate again, and no version would ever come. So some batches must be refused.
+- **Fix.** Once the gate has held a version for a second, the root tells the leader how many entries may join it (`Leeway`): 1% of the nonzeros, at least 10,000, and at most one full admission. If they close the gate again, the next check allows half of the gate's room, and a third none.
+  An offer that does not fit waits 4 s. The record `TurnAway` then voids it, so its 429 is certain, and shortens the writers' queues until that version, so that nothing more is stored in vain. Small batches still pass.
+- **Cost.** A version may need up to two more checks or refreshes. A large batch that used to wait 4 to 20 s gets 429, and is sent again. It needs protocol 7.
+- **What failed.** The root's word first lapsed after 2 s. But the root says nothing during a long step, so batches waited again.
+- **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/test_long_refreshes.py`.
