@@ -27,7 +27,9 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
 
 @pytest.mark.parametrize("size", [2, 4])
 @pytest.mark.previous
-def test_a_full_cluster_is_up_and_reads_its_cells_after_each_step(request: pytest.FixtureRequest, machines: Machines, size: int) -> None:
+def test_a_full_cluster_is_up_and_reads_its_cells_after_each_step(
+    request: pytest.FixtureRequest, machines: Machines, size: int
+) -> None:
     if size > 2:
         request.getfixturevalue("at_scale")
     nodes = machines.peers(size, "--memory-limit-mb", LIMIT_MB)

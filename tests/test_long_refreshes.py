@@ -1,10 +1,9 @@
 """Batches that come while a version waits for a refresh of many seconds."""
 
-import itertools
 import random
 import time
 
-from promises.nemesis import Cluster, eventually
+from promises.nemesis import Cluster
 from promises.workload import FIRST_HOUR, host
 from test_ledger import ask, put
 from test_outage import settled
@@ -30,7 +29,7 @@ def is_published(cluster: Cluster, version: int) -> bool:
 def test_an_acknowledgement_does_not_wait_for_a_refresh(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, rank=64)
     version = start_long_refresh(cluster)
-    named = []
+    named: list[int] = []
     while not is_published(cluster, version):
         began = time.monotonic()
         reply = put(cluster, f"small/{len(named)}", patternless(len(named), 10))

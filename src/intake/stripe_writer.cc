@@ -136,7 +136,8 @@ void StripeWriter::carry(const Tickets& tickets) {
       }
       receipt = write(*bytes, patience);
       cache_[receipt.id] = bytes;
-      ledger_.petition(request, [&] { return decided() || !ledger_.state().accepts(request.offer); });
+      ledger_.petition(request,
+                       [&] { return decided() || !ledger_.state().accepts(request.offer); });
       if (!decided() && is_turned_away(request.offer)) {
         fail(tickets, Error(Code::kBusy, "{}", kQueueIsFull));
         cache_.erase(receipt.id);

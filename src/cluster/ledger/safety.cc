@@ -93,7 +93,9 @@ bool Safety::can_read(int kinds, const NodeSet& nodes) const {
 // A lone voter has no other folder to wait for, so rot in its history does not stop its window.
 int Safety::awaited_kinds() const { return state_.roster.voters().size() > 1 ? kRows : kWindow; }
 
-bool Safety::is_readable_from(const NodeSet& nodes) const { return can_read(awaited_kinds(), nodes); }
+bool Safety::is_readable_from(const NodeSet& nodes) const {
+  return can_read(awaited_kinds(), nodes);
+}
 
 bool Safety::must_refuse() const { return !is_readable_from(running_); }
 

@@ -285,7 +285,8 @@ void Conductor::tell_of_hold(const Situation& now, const Step& step) {
       most_pending ? told_of_hold_at_ > time - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
   if (is_known) return;
   told_of_hold_at_ = most_pending ? std::optional(time) : std::nullopt;
-  attempt_.site.rpc.send(*leader, ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
+  attempt_.site.rpc.send(*leader,
+                         ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
 }
 
 // The root's own time bins stand for those of all workers.

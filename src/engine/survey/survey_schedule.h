@@ -35,7 +35,7 @@ struct SurveyState {
   uint64_t given_up = 0;           // Of those.
   Key window_start;
   bool has_published = false;  // This attempt has.
-  Duration since_full{};  // Since one last ended, in any attempt.
+  Duration since_full{};       // Since one last ended, in any attempt.
 };
 
 // When the root calls for surveys. It reads no clock and no state of its own accord, so that its
