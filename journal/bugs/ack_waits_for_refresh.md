@@ -9,3 +9,4 @@ Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one nod
 - **Cost.** A version may need up to two more checks or refreshes. A large batch that used to wait 4 to 20 s gets 429, and is sent again. It needs protocol 7.
 - **What failed.** The root's word first lapsed after 2 s. But the root says nothing during a long step, so batches waited again.
 - **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/test_long_refreshes.py`.
+  `OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh` demanded that a batch of 30 entries wait out a refresh, and now demands that it joins that version.

@@ -92,7 +92,7 @@ TEST_F(Backlog, OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefres
       promised.push_back(node.batches().put("p", seq, entries).version);
     }));
   }
-  EXPECT_EQ(promised, (std::vector<Version>{1, 2, 2, 2, 2}));
+  EXPECT_EQ(promised, (std::vector<Version>{1, 1, 2, 2, 2}));  // The second is small enough.
   EXPECT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 30s));
   trial_.reset();  // The clients' record lacks those batches.
 }
