@@ -16,7 +16,6 @@ from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.record import FULL_DISKS
 from promises.workload import FIRST_HOUR, HEADER, Workload
-from test_room_for_failures import hosts
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
@@ -61,18 +60,12 @@ def expect_refusal(trial: Trial, cause: str) -> None:
     eventually(f"staleness to name {cause}", lambda: cause in trial.latest()["staleness"]["refusal"])
 
 
-@pytest.mark.parametrize(("limit_mb", "adds_hosts"), [(600, True), (130, False)])
-def test_overload_is_refused_and_passes(
-    start_cluster: StartCluster, start_trial: StartTrial, limit_mb: int, adds_hosts: bool
-) -> None:
-    """The flood offers many times what the nodes can do. At the lower limit, most of it waits to be decoded."""
+@pytest.mark.parametrize("limit_mb", [600, 130])
+def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial: StartTrial, limit_mb: int) -> None:
+    """The flood adds no cell. It keeps a line of batches waiting, however fast the nodes are."""
     cluster = start_cluster(3, "--memory-limit-mb", limit_mb, rank=32)
     trial = start_trial(cluster)
-    if adds_hosts:
-        bodies = [f"{HEADER}\n{hosts(first, 100_000)}" for first in range(0, 400_000, 100_000)]
-    else:
-        bodies = generated_batches(200_000, 100_000)
-    with flood(trial, bodies, connections=64):
+    with flood(trial, generated_batches(200_000, 100_000), connections=64):
         trial.await_refusal()
         time.sleep(3)
     trial.await_progress("after the flood")

@@ -270,11 +270,13 @@ void Intake::wait_for_queue(const Batch& batch) {
     --batches_in_line_;
     entries_in_line_ -= entries;
   };
-  const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
+  const Time began = rpc_.env().now();
+  const Time deadline = began + line_.patience(began);
   const auto is_over = [&] { return has_room_in_queue(entries) || cluster_refuses_all(); };
   const ledger::State& state = ledger_.state();
   ledger_.wait_until(deadline, [&] { return is_over() || !state.overload.queue_entries(state); });
   writer_.wait_until(deadline, is_over);
+  line_.note(rpc_.env().now(), rpc_.env().now() - began);
 }
 
 // What may be ahead of a new batch, if this node would take it but for the other writers.

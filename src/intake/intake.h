@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/standing_line.h"
 #include "intake/claims.h"
 #include "intake/policy.h"
 #include "intake/reading.h"
@@ -81,6 +82,7 @@ class Intake {
   Time lacks_small_room_until_ = Time::min();
   size_t batches_in_line_ = 0;  // They wait for a place in the queue.
   uint64_t entries_in_line_ = 0;
+  StandingLine line_;
   uint64_t refused_ = 0;
 };
 

@@ -8,9 +8,7 @@ struct Policy {
   // A sensor that takes local time for UTC is up to 14 hours ahead, and its rows are still wanted.
   uint64_t most_seconds_ahead = 24 * 3600;
 
-  // A refused batch is sent and decoded again, so it first waits this long for a place in the
-  // queue.
-  Duration wait_for_queue = 5s;
+  // A refused batch is sent and decoded again, so it first waits for a place in the queue.
   // It is refused at once if both so many queues' worth and so many batches are waiting.
   uint64_t queues_in_line = 4;
   size_t least_batches_in_line = 16;

@@ -84,7 +84,7 @@ std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& serv
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
   const size_t most_bytes = std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes;
-  if (!entry_memory.grow_within(kLongestInLine - exchange.waited(), most_bytes)) {
+  if (!entry_memory.grow_in_turn(most_bytes, exchange.waited())) {
     const auto [producer, seq] = id_of(call);
     services.batches.refuse_if_new(producer, seq);
     entry_memory.grow_to(most_bytes);

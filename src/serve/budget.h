@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "base/types.h"
+#include "base/standing_line.h"
 
 namespace tidecp::serve {
 
@@ -23,13 +23,16 @@ class Budget {
     // kBusy, because a request that has not been read may be the resend of an admitted batch.
     void grow_to(size_t amount);
 
-    // The same, but it returns false if none comes within that time.
-    bool grow_within(Duration patience, size_t amount);
+    // The same, but it returns false once the line is out of patience. The request has already
+    // waited so long in other lines.
+    bool grow_in_turn(size_t amount, Duration waited);
 
     // Sets the share to what is really in use, even if that overdraws the budget.
     void settle(size_t amount);
 
    private:
+    bool grow_within(std::unique_lock<std::mutex>& lock, Duration patience, size_t amount);
+
     Budget& budget_;
     size_t amount_ = 0;
   };
@@ -47,6 +50,7 @@ class Budget {
   std::mutex mutex_;
   std::condition_variable freed_;
   size_t used_ = 0;
+  StandingLine line_;
 };
 
 }  // namespace tidecp::serve

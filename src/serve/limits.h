@@ -96,8 +96,6 @@ inline constexpr size_t kMaxQueryBytes = size_t{4} << 20;  // The body of a kQue
 inline constexpr size_t kMaxJsonBytes = size_t{64} << 10;  // Any other body that is JSON.
 inline constexpr size_t kMaxPageBytes = size_t{8} << 20;   // Of a page's items, while it is made.
 
-// A new batch is refused once it has waited this long in all for room to be read and decoded.
-inline constexpr Duration kLongestInLine = 5s;
 // A resend must not be refused, and waits this long to be decoded.
 inline constexpr Duration kPatience = 20s;
 
