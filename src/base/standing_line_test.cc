@@ -8,21 +8,21 @@ namespace {
 TEST(StandingLine, GrowsImpatientUntilItClears) {
   StandingLine line;
   Time now;
-  for (int second = 0; second <= 5; ++second, now += 1s) {
+  for (int second = 0; second <= 5; ++second) {
     EXPECT_EQ(line.patience(now), 5s);
-    line.note(now, 2s);
+    line.note(now += 1s, 2s);
   }
   EXPECT_EQ(line.patience(now), 250ms);
-  EXPECT_EQ(line.patience(now + 5s), 5s);
-  line.note(now, 0s);
+  EXPECT_EQ(line.patience(now + 1s), 5s);
+  line.note(now += 1s, 0s);
   EXPECT_EQ(line.patience(now), 5s);
 }
 
-TEST(StandingLine, StaysPatientIfEachWaitsAlone) {
+TEST(StandingLine, StaysPatientIfItIsEmptyHalfOfTheTime) {
   StandingLine line;
-  for (Time now; now < Time(1min); now += 1s) {
+  for (Time now; now < Time(1h); now += 8s) {
+    line.note(now, 4s);
     EXPECT_EQ(line.patience(now), 5s);
-    line.note(now, 900ms);
   }
 }
 
