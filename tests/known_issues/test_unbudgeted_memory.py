@@ -4,13 +4,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from test_long_refreshes import patternless
 
 from promises.cap import MIB, peak_bytes
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR
 from test_history_room import admit, strangers
 from test_ledger import put
+from test_long_refreshes import patternless
 from test_outage import settled
 from trial import StartCluster, tidecp
 

@@ -5,7 +5,7 @@ import functools
 import ipaddress
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -90,7 +90,7 @@ class Entries:
         known: list[set[int]] = [set(), set(), set(), set()]
         added: dict[int, list[tuple[float, Words, int]]] = defaultdict(list)
         for version, group in itertools.groupby(self.batches, key=lambda batch: batch[0]):
-            keys, counts = _joined(self.rows(body) for _, body in group)
+            keys, counts = _joined(self._added(body for _, body in group))
             self._are_whole &= not np.any(counts % 1)
             self._newest[version] = keys[3].max(initial=0)
             names = self.names(keys)
@@ -110,6 +110,12 @@ class Entries:
         keys, counts = bulk.rows(body) if body.startswith(RECIPE) else self._parse(body)
         width = self._settings.bin_seconds
         return np.vstack([keys[:3], keys[3] // width * width]), counts.astype(float)
+
+    def _added(self, bodies: Iterable[str]) -> Iterator[Rows]:
+        """A flood sends the same body many times. Whole counts may be added up first."""
+        for body, times in Counter(bodies).items():
+            keys, counts = self.rows(body)
+            yield from [(keys, counts)] * times if np.any(counts % 1) else [(keys, counts * times)]
 
     def number(self, host: str) -> int:
         address = address_of(host)
@@ -149,7 +155,7 @@ class Entries:
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
         start = window_start or 0
         bodies = (body for first, body in self.batches if first <= version and self._newest[first] >= start)
-        keys, added = _joined(map(self.rows, bodies))
+        keys, added = _joined(self._added(bodies))
         keys, added = keys[:, keys[3] >= start], added[keys[3] >= start]
         _, first, cell = np.unique(self.names(keys), return_index=True, return_inverse=True)
         counts = np.bincount(cell, added, len(first)).astype(float)
