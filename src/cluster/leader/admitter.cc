@@ -18,6 +18,9 @@ constexpr uint64_t kBacklogVersions = 4;
 // An offer that is too large to go beside a refresh waits this long for its end.
 constexpr Duration kLongestWait = 4s;
 
+// A round beside a refresh copies rows and labels, for which so full a cluster may lack the memory.
+constexpr double kNearlyFull = 0.7;
+
 }  // namespace
 
 Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports,
@@ -135,6 +138,8 @@ std::optional<uint64_t> Admitter::room_beside_refresh() const {
       held_.version != state.next_version()) {
     return std::nullopt;
   }
+  const ledger::Sizing& sizing = state.work.sizing;
+  if (sizing.planned_bytes > 0 && sizing.tensor_bytes > kNearlyFull * sizing.planned_bytes) return 0;
   return *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
 }
 
