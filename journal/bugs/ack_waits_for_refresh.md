@@ -8,5 +8,6 @@ Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one nod
   An offer that does not fit waits 4 s. The record `TurnAway` then voids it, so its 429 is certain, and shortens the writers' queues until that version, so that nothing more is stored in vain. Small batches still pass.
 - **Cost.** A version may need up to two more checks or refreshes. A large batch that used to wait 4 to 20 s gets 429, and is sent again. It needs protocol 7.
 - **What failed.** The root's word first lapsed after 2 s. But the root says nothing during a long step, so batches waited again.
+  Rounds beside refreshes took nearly full nodes of 120 MB to between 120 and 124 MB, from 110 to 114, in five runs each. So above 70% of its planned room, a cluster admits nothing beside a closed gate, and even small batches get 429 after 4 s. Three runs then peaked at 107 to 110 MB.
 - **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/test_long_refreshes.py`.
   `OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh` demanded that a batch of 30 entries wait out a refresh, and now demands that it joins that version.
