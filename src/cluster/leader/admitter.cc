@@ -139,7 +139,8 @@ std::optional<uint64_t> Admitter::room_beside_refresh() const {
     return std::nullopt;
   }
   const ledger::Sizing& sizing = state.work.sizing;
-  if (sizing.planned_bytes > 0 && sizing.tensor_bytes > kNearlyFull * sizing.planned_bytes) return 0;
+  if (sizing.planned_bytes > 0 && sizing.tensor_bytes > kNearlyFull * sizing.planned_bytes)
+    return 0;
   return *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
 }
 
