@@ -22,4 +22,4 @@ These are single runs of `tidecp bench` with seed 551907, side by side on a busy
 - The benchmark has two states. Once a stall has left a backlog that counts as a load, each version needs a full refresh, during which the next backlog grows. On the busy machine 0.6.0 fell into that state too, with a p50 of 6.7 s against 10.1 s. So a small cost can probably make a large difference.
 - The first version of 2.5 million entries on eight nodes took 33.5 s, and 37.6 s on 0.6.0, at a load average of up to 100. About half was random contests, which both have.
 
-Since then [inventories take 40% less](bugs/inventories_hold_up_a_steady_stream.md#sketches), and [versions go on during a full refresh](bugs/K13.md#looks-beside-a-full-refresh).
+Since then [inventories take 40% less](bugs/inventories_hold_up_a_steady_stream.md#sketches). That has not been timed on a quiet machine. [More looks beside a full refresh](bugs/K13.md#looks-beside-a-full-refresh) made things worse, and were undone.

@@ -47,10 +47,13 @@ One node of two threads took 350,000 entries a second, until its sender was stop
 
 A full refresh starts when a look is due, and the gate closed once that look was twice overdue. So versions stopped 2 to 6% of growth into every full refresh, even though looks beside it had cleared the debt.
 
-Such a look now puts that time off, and one starts before the gate would close. It still owes what the sweep is expected to gain, and the sweep stays due. From 30% of change since the last sweep on, no look counts.
+**Tried and undone:** Such a look put that time off, up to 30% of change since the last sweep, and one started before the gate would close. Two replays with 67 such audits kept 0.995 of a short continued ALS. But a real node was slower. Each row is one run of `tidecp bench --nodes 1 --threads 6 --seed 551907 --preload 10M --entries 35M --rate 300k --seconds 45`, side by side on a busy machine. The second build also had other fixes.
 
-**Cost:** More looks run beside a long refresh, and take processor time from it. We have not timed freshness on a quiet machine.
+| Build | p50 | p99 | Looks | Cores busy |
+|---|---|---|---|---|
+| Before | 0.5 s | 3.6 s | 2 | 1.8 |
+| With it | 1.3 s | 4.6 s | 16 | 2.5 |
 
-**What is left:** Versions still wait if the tensor has no miniature, if a load has skipped the model, if a look finds a debt, or if the reported fit grows too uncertain.
+A look with its inventory took over a second, and no probe runs meanwhile. That is longer than the gate's room lasts, and it takes processor time from the sweep. It might pay in a far larger tensor, where a look costs a small part of a sweep. We did not measure one.
 
-**Test:** `Looks.KeepTheGateOpenBesideASweepUntilItIsFarOverdue`.
+**Test:** `Looks.DISABLED_KeepTheGateOpenBesideASweepUntilItIsFarOverdue`, which fails.

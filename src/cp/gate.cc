@@ -107,12 +107,9 @@ bool sweep_due(const Summary& summary) {
   return unswept(summary.accounts) > summary.accounts.sweep_after || is_uncertain(summary);
 }
 
-bool look_presses(const Summary& summary) {
-  return unswept(summary.accounts) > std::midpoint(1.0, kOverdue) * summary.accounts.sweep_after;
-}
-
 bool sweep_presses(const Summary& summary) {
-  return look_presses(summary) || uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
+  return unswept(summary.accounts) > std::midpoint(1.0, kOverdue) * summary.accounts.sweep_after ||
+         uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
 }
 
 void call_for_sweep(Summary& summary) {

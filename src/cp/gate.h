@@ -65,7 +65,6 @@ bool sweep_due(const Summary& summary);
 
 // Whether that is halfway from being due to closing the gate.
 bool sweep_presses(const Summary& summary);
-bool look_presses(const Summary& summary);  // The same by the changes alone.
-void call_for_sweep(Summary& summary);      // Makes it due, and leaves the gate open.
+void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.
 
 }  // namespace tidecp::cp

@@ -123,8 +123,6 @@ struct AuditPolicy {
   double most_unswept = 0.17;
   double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
-  // While that sweep runs, looks keep the gate open up to this growth since the last one.
-  double most_beside_a_sweep = 0.3;
 
   // Bins with up to this share of the energy expire with no sweep, unless a component has more than
   // the second share of what it keeps in them. The fit is then in doubt by the third share of what

@@ -83,19 +83,13 @@ Model audit(Context context, const Model& model, const tensor::Cells& all,
   Audit audit(context, model, all, recent, seed);
   if (audit.watch() == nullptr) return model;
   const Summary& summary = model.summary;
-  const double changed = summary.accounts.now.changed;
-  const bool may_put_off = changed - audit.watch()->swept <
-                           context.settings.search->audit.most_beside_a_sweep * summary.energy;
-  const bool wants_look = !audit.probe(1) || (may_put_off && look_presses(summary));
   // No look can vouch for a model that holds a ride.
-  const bool has_looked =
-      depth == Depth::kLook &&
-      context.team.agree(wants_look &&
-                         !holds_a_ride(unflattened(summary.grams, summary.ids.size()))) &&
-      audit.shrink() && audit.look(1);
-  Accounts accounts = audit.accounts();
-  if (has_looked && context.team.agree(may_put_off)) accounts.swept.changed = changed;
-  return with_audit(model, accounts, std::make_shared<const Watch>(*audit.watch()));
+  if (!audit.probe(1) && depth == Depth::kLook &&
+      context.team.agree(!holds_a_ride(unflattened(summary.grams, summary.ids.size()))) &&
+      audit.shrink()) {
+    audit.look(1);
+  }
+  return with_audit(model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()));
 }
 
 // A probe that has run beside a look has the later verdict, which stands if it leaves more room.
@@ -105,11 +99,6 @@ Model with_audit(Model live, const Accounts& audited, std::shared_ptr<const Watc
       audited.checked.changed >= accounts.checked.changed) {
     accounts.checked = audited.checked;
     accounts.owed = audited.owed;
-  }
-  // A look keeps the gate open for a sweep that is due, but does not take its place.
-  if (audited.swept.changed > accounts.swept.changed && sweep_due(live.summary)) {
-    accounts.swept.changed = audited.swept.changed;
-    call_for_sweep(live.summary);
   }
   live.watch = std::move(watch);
   if (need(live.summary) != Need::kRefreshNow) live.shown.reset();

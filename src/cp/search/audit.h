@@ -56,7 +56,7 @@ class Audit {
 
 // The audit for when no refresh can help soon: one is under way, or the cells' files are missing.
 // It opens the gate for any debt that leaves room. Whether or not it does, the new watch has
-// `recent`. A look also puts off the time at which an overdue sweep closes the gate. Collective.
+// `recent`. Collective.
 Model audit(Context context, const Model& model, const tensor::Cells& all,
             const tensor::Cells& recent, Depth depth, uint64_t seed);
 

@@ -87,9 +87,7 @@ bool RefreshSchedule::wants_probe(const cp::Summary& summary) const {
 
 // With nothing new, the last audit has failed, and only a deeper one can do more.
 bool RefreshSchedule::take_audit(const cp::Summary& summary, cp::Depth depth) {
-  const bool wanted =
-      wants_probe(summary) || (depth == cp::Depth::kLook && cp::look_presses(summary));
-  if (!wanted || (unaudited_ == 0 && audited_ >= depth)) return false;
+  if (!wants_probe(summary) || (unaudited_ == 0 && audited_ >= depth)) return false;
   unaudited_ = 0;
   audited_ = depth;
   return true;
