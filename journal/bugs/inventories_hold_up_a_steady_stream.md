@@ -23,3 +23,5 @@ On the standard stream an inventory has five to nine parties, and 44% of its tim
 That does little for the tester's scene. There sketches were 11% of an inventory, scouts 31%, drawing seeds 31% and long fibers 10%. So the bug stays open.
 
 We rejected on paper letting every inventory stand until probes have found some share of the weakest component. Many groups that are just short of paying could then all grow unseen, and a share small enough to be safe is reached between any two looks.
+
+Acknowledgements [no longer wait for a refresh](ack_waits_for_refresh.md), so the script now times each batch to its version.

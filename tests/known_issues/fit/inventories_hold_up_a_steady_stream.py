@@ -1,6 +1,6 @@
-"""With many small services, a slow and steady stream stops for seconds at a time, again and again.
+"""With many small services, the versions of a slow and steady stream stop for seconds at a time, again and again.
 
-Promise: model.md ("a steady stream seldom waits"), api.md (an acknowledgement comes once the batch is durable).
+Promise: model.md ("a steady stream seldom waits").
   A regression of f2ab4237, mended in part.
 Trigger: plain use with default settings and one thread. Eight large services and 1,000 small ones, all on port 443, in
   under a million cells. The same traffic goes on at 1,200 cells a second. In the control there are 24 small ones, with the
@@ -36,11 +36,12 @@ def main():
             time.sleep(max(0, start + 0.5 * n - time.monotonic()))
             sent = time.monotonic()
             cluster.send(batch)
+            cluster.wait()
             waits.append(time.monotonic() - sent)
         slow = sum(wait > 1 for wait in waits)
         vain = open(f"{cluster.folder}/0.log").read().count("an inventory has")
         return slow >= 2, (
-            f"{slow} of 70 acknowledgements took over 1 s, and the slowest {max(waits):.1f} s; "
+            f"{slow} of 70 versions took over 1 s, and the slowest {max(waits):.1f} s; "
             f"35 s of the stream took {time.monotonic() - start:.0f} s; the log has {vain} inventories"
         )
 
