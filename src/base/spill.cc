@@ -80,7 +80,7 @@ class Spill {
     bytes_ += bytes + slack;
     const bool has_disk = is_within_quota_();
     bytes_ -= slack;
-    void* const block = has_disk ? map_new_file(bytes) : nullptr;
+    void* const block = has_disk ? map_new_file(bytes, kind) : nullptr;
     if (block == nullptr) {
       bytes_ -= bytes;
       if (is_optional && wanted > ceilings_[kArray]) throw NoRoom();
@@ -155,13 +155,21 @@ class Spill {
   }
 
   // The file gets all its room first, since a write to a mapping cannot report a full disk.
-  void* map_new_file(size_t bytes) const {
+  void* map_new_file(size_t bytes, Kind kind) const {
     const int file = open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (file < 0) return nullptr;
     void* const block =
         fallocate(file, 0, 0, static_cast<off_t>(bytes)) == 0 ? map_aligned(file, bytes) : nullptr;
+    if (block != nullptr && kind == kArray) cache_in_small_pages(file, bytes);
     close(file);
     return block;
+  }
+
+  // A fault would bring in large pages. Reading an array of those at random maps all of it at once.
+  static void cache_in_small_pages(int file, size_t bytes) {
+    constexpr off_t kStep = 128 << 10;  // The kernel may ignore the rest of a longer request.
+    for (off_t first = 0; first < bytes; first += kStep)
+      posix_fadvise(file, first, kStep, POSIX_FADV_WILLNEED);
   }
 
   static void* map_aligned(int file, size_t bytes) {
