@@ -1,6 +1,7 @@
 """Whatever work a node does, its resident size keeps within its memory limit."""
 
 import random
+from pathlib import Path
 
 import pytest
 
@@ -8,10 +9,10 @@ from promises.cap import MIB, peak_bytes
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR, host
 from test_history import restart
-from test_history_room import admit, store
+from test_history_room import admit, store, strangers
 from test_ledger import ask, latest
 from test_outage import settled
-from trial import StartCluster, run
+from trial import StartCluster, run, tidecp
 
 AMPLE_DISK_MB = 1000
 
@@ -78,3 +79,15 @@ def test_a_worm_and_all_its_events(start_cluster: StartCluster) -> None:
     restart(cluster, cluster.nodes, {})
     assert ask(cluster, "GET", f"/v1/events?after={events['last'] - 50_000}").json()["events"]
     assert peak_mb(cluster) <= 400
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = start_cluster(1, rank=64)
+    for seq in range(4):
+        admit(source, f"p/{seq}", strangers(200_000 * seq, 200_000, 0))
+    settled(source)
+    tidecp("backup", "--url", source.urls[0], tmp_path / "backup")
+    target = start_cluster(1, "--memory-limit-mb", 500, rank=64)
+    tidecp("restore", "--url", target.urls[0], tmp_path / "backup")
+    assert peak_bytes(target.nodes[0]) / MIB <= 500

@@ -1,6 +1,6 @@
 # memory_outside_the_budgets
 
-**Still open,** and smaller. While a node spills, mapped pages of its files can take its resident size past its memory limit: by 2% under flows with no pattern, and by 11% in a restore into far too small a node.
+**Still open,** and smaller. Flows with no pattern can take a node of 100 MB 2% past its memory limit.
 
 **Reproduced** by a model writing tests of the open bugs. A node of 100 MB at rank 32 got random flows among 20,000 hosts until it refused, after 3 million. Its peak was 149 MB.
 
@@ -33,11 +33,12 @@ The node of 100 MB, one run each on a busy machine:
 | With 3 too | under 98 | 101 at 2.8M |
 | With 4, and trims that begin 5 MB sooner | under 93 | 102 at 2.1M |
 
+**A restore** of 1.6 million hosts at rank 64, into a node of 500 MB, was thought to hang. It published after 102 s on one thread, but peaked at 533 to 560 MB in four runs. The kernel cached the files in large pages, so one work item mapped them faster than any trim could follow. An array's file is now cached in small pages first. Side by side, one run each, that gave 453 MB in 82 s, against 560 in 95. `MADV_RANDOM` gave 456, but would also stop reading ahead once pages are really on the disk. The test is `test_a_restore_into_too_small_a_node`.
+
 **What is left.**
 
-- The kernel maps a file's cached pages 2 MiB at a time. So one work item that reads a large matrix at random can outrun any trim. A control group should reclaim those pages, but that was not tried.
-- A backup of 1.6 million hosts at rank 64, restored into a node of 500 MB, was thought to hang. It published after 102 s on one thread. Three runs peaked at 533, 535 and 553 MB. In the first minute of one, at most 138 MB had no file behind them.
+- With small pages the node of 100 MB still reached 102. The excess was mapped pages when it was last looked at, before step 3. A control group should reclaim those, but that was not tried.
 - Needed work stays in memory if the disk has no room for it, and blocks under a MiB never spill.
 - Triage has no price, and may take 64 MiB.
 
-**Tests,** expected to fail: the last two in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.
+**Test,** expected to fail: `test_flows_with_no_pattern_keep_within_the_memory_limit` in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.

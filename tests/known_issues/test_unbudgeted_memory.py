@@ -1,18 +1,16 @@
 """What takes a node's memory without being counted against its limit."""
 
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from promises.cap import MIB, peak_bytes
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR
-from test_history_room import admit, strangers
 from test_ledger import put
 from test_long_refreshes import patternless
 from test_outage import settled
-from trial import StartCluster, tidecp
+from trial import StartCluster
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 
@@ -30,19 +28,6 @@ def test_cursors_do_not_fill_a_node(start_cluster: StartCluster) -> None:
         for first in range(0, 100_000, step):
             list(pool.map(send, range(first, first + step)))
             assert peak_bytes(cluster.nodes[0]) / MIB <= limit_mb, f"after {first + step} logs"
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_a_restore_into_too_small_a_node_keeps_within_its_limit(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """memory_outside_the_budgets"""
-    source = start_cluster(1, rank=64)
-    for seq in range(4):
-        admit(source, f"p/{seq}", strangers(200_000 * seq, 200_000, 0))
-    settled(source)
-    tidecp("backup", "--url", source.urls[0], tmp_path / "backup")
-    target = start_cluster(1, "--memory-limit-mb", 500, rank=64)
-    tidecp("restore", "--url", target.urls[0], tmp_path / "backup")
-    assert peak_bytes(target.nodes[0]) / MIB <= 500
 
 
 @pytest.mark.usefixtures("at_scale")
