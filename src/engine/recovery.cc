@@ -102,7 +102,7 @@ OldPeriods::Needed needed_now(const Attempt& attempt, Team& team, const ledger::
 }
 
 // Collective. Whether the cells pass the check without those that are deferred. If not, it restores
-// those too.
+// those too. Fractions never pass, since each version needs the imprint of all cells.
 bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
                const ledger::Catalog& saved, Share& share) {
   if (!share.old_periods.has_cold()) return false;
@@ -110,7 +110,7 @@ bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
       locked(attempt.env(), [&]() LOCKED { return attempt.state().batches.counts; });
   const auto passes = [&] {
     const CellTotals found = share.old_periods.total(team, share.store);
-    return team.agree(have_same_cells(published, found, attempt.settings, counts));
+    return team.agree(!counts.inexact && have_same_cells(published, found, attempt.settings, {}));
   };
   if (passes()) return true;
   // A lost tile may have been the only one to get a late row, which only the replay has shown.

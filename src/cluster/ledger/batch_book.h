@@ -16,6 +16,7 @@ struct CountKinds {
   double negative_squares = 0;  // The sum of the squares of those that could cancel others.
   bool unknown = false;         // Some were admitted by a release that noted neither.
 
+  bool may_be_fractions() const { return inexact || unknown; }
   void add(const CountKinds& more) {
     inexact |= more.inexact;
     negative_squares += more.negative_squares;

@@ -13,6 +13,7 @@
 #include "cluster/ledger/finding_book.h"
 #include "cluster/ledger/founding.h"
 #include "cluster/ledger/history_book.h"
+#include "cluster/ledger/imprint_book.h"
 #include "cluster/ledger/kept.h"
 #include "cluster/ledger/lineage_book.h"
 #include "cluster/ledger/lone_book.h"
@@ -65,6 +66,6 @@ using Record =
                  PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke,
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
-                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway>;
+                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint>;
 
 }  // namespace tidecp::ledger

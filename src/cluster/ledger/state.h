@@ -27,6 +27,7 @@ struct State {
   BackupBook backups;
   LoneBook lone;
   LineageBook lineage;
+  ImprintBook imprints;
   Overload overload;
 
   void apply(uint64_t index, const Record& record);

@@ -26,6 +26,9 @@ struct CellTotals {
 bool have_same_cells(const CellTotals& published, const CellTotals& found,
                      const ledger::Settings& settings, ledger::CountKinds counts);
 
+// The same for the imprints of cells that may be fractions. `energy` is that of the published ones.
+bool have_same_imprint(double published, double found, double energy, ledger::CountKinds counts);
+
 // Whether a sum of whole counts, each far within the precision of a double, may have outgrown it in
 // one of these cells.
 bool may_have_rounded(const tensor::CellStore& store, ledger::CountKinds counts);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "intake/batch.h"
+#include "tensor/imprint.h"
 
 namespace tidecp::engine {
 namespace {
@@ -30,16 +31,19 @@ class Replay {
   // Whether the check passes for a replay of these batches in reverse.
   bool passes(std::vector<tensor::Entries> replayed) const {
     std::ranges::reverse(replayed);
-    return have_same_cells(totals_of(batches_), totals_of(replayed), settings_, kinds_);
+    const tensor::CellStore published = store_of(batches_);
+    const tensor::CellStore found = store_of(replayed);
+    return have_same_cells(CellTotals::of(published), CellTotals::of(found), settings_, kinds_) &&
+           have_same_imprint(imprint_of(published.cells()), imprint_of(found.cells()), published.energy(), kinds_);
   }
   void forget_kinds() { kinds_ = {.unknown = true}; }
   const std::vector<tensor::Entries>& batches() const { return batches_; }
 
  private:
-  CellTotals totals_of(const std::vector<tensor::Entries>& batches) const {
+  tensor::CellStore store_of(const std::vector<tensor::Entries>& batches) const {
     tensor::CellStore store(4, settings_.values);
     for (const tensor::Entries& batch : batches) store.apply(batch);
-    return CellTotals::of(store);
+    return store;
   }
 
   ledger::Settings settings_;
@@ -78,12 +82,24 @@ TEST(Recovery, WholeCountsOfAnyTensorAreCheckedToTheLastOne) {
   EXPECT_FALSE(replay.passes(batches));
 }
 
-// A known issue: see journal/bugs/recovery_of_fractions_skips_digest.md.
-TEST(Recovery, DISABLED_FractionsUnderOtherLabelsDoNotPass) {
+TEST(Recovery, FractionsUnderOtherLabelsDoNotPass) {
   const Replay replay(flows::Schema::flows(), {0.1, 0.7});
   std::vector<tensor::Entries> batches = replay.batches();
   for (tensor::Entries& batch : batches) std::swap(batch.keys[0], batch.keys[1]);
   EXPECT_FALSE(replay.passes(batches));
+}
+
+TEST(Recovery, TheKeptImprintFollowsRoundsAndOtherChanges) {
+  const Replay replay(flows::Schema::flows(), {0.1, 0.7});
+  tensor::CellStore store(4, tensor::Values::kLog1p);
+  tensor::ImprintKeeper keeper;
+  for (int round = 0; const tensor::Entries& batch : replay.batches()) {
+    if (++round % 5 == 0) store.drop_before({0, 2});
+    keeper.note(store.apply(batch));
+    if (round % 7 == 0) store.drop_before({0, 1});
+    store.compact(1000);
+    EXPECT_NEAR(keeper.of(store), imprint_of(store.cells()), 1e-9);
+  }
 }
 
 TEST(Recovery, OnlyAHugeCellOrHugeNegativeCountsExcuseTheDigest) {

@@ -14,6 +14,7 @@ struct Tally {
   CellTotals cells;
   uint64_t arrived = 0;  // The entries of this step,
   Key newest_time;       // and the latest time among them.
+  std::optional<double> imprint;  // Of its cells, if they may be fractions and none is deferred.
 };
 
 }  // namespace tidecp::engine

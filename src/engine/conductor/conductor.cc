@@ -44,6 +44,23 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   return figures;
 }
 
+// Records the imprint of the next version's cells, if the workers keep one. Returns false on failure.
+bool record_imprint(const Attempt& attempt, uint64_t cell_digest, std::span<const Tally> tallies) LOCKED {
+  const ledger::State& state = attempt.state();
+  if (state.roster.protocol() < kLevel7 || state.imprints.find(cell_digest)) return true;
+  ledger::Imprint imprint{attempt.number, cell_digest};
+  for (const Tally& tally : tallies) {
+    if (!tally.imprint) return true;
+    imprint.sum += *tally.imprint;
+  }
+  try {
+    attempt.site.ledger.propose(imprint);
+  } catch (const Error&) {
+    return false;
+  }
+  return true;
+}
+
 Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
   using enum Precedence::Gate;
   using enum Precedence::Cells;
@@ -369,6 +386,7 @@ bool Conductor::publish(const Share& share, bool was_staged_early) {
   ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
                                  before.edits_to(*share.placement), figures_of(share, tallies_)}};
   request.publication.figures.was_staged_early = {was_staged_early};
+  if (!record_imprint(attempt_, request.publication.figures.cell_digest, tallies_)) return false;
   const bool is_first = state.latest() != nullptr && state.latest()->attempt != attempt_.number;
   attempt_.site.ledger.petition(request, [&] { return !state.accepts(request.publication); });
   attempt_.insist_on_current();

@@ -137,6 +137,9 @@ bool Rounds::ask_kinds(bool (JobKind::*part)(const Step&), const Step& step) {
 
 std::vector<Tally> Rounds::gather(Tally tally) {
   tally_store(share_, tally);
+  const auto counts = locked(env_, [this]() LOCKED { return attempt_.state().batches.counts; });
+  if (counts.may_be_fractions() && !share_.old_periods.has_cold())
+    tally.imprint = imprint_.of(share_.store);
   return team_.gather(tally);
 }
 
@@ -179,6 +182,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
   for (JobKind* kind : kinds_) kind->note_changes(changes);
+  imprint_.note(changes);
   update_model(step, changes, tally);
   env_.locked([&]() LOCKED {
     ++progress_.rounds;

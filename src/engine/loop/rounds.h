@@ -8,6 +8,7 @@
 #include "engine/jobs/window_moves.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
+#include "tensor/imprint.h"
 
 namespace tidecp::engine {
 
@@ -44,6 +45,7 @@ class Rounds {
   Share& share_ = shop_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
   DeadLabels dead_labels_;
+  tensor::ImprintKeeper imprint_;
   Staging staging_{shop_};
   std::optional<Early> early_;
 
