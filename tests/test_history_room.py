@@ -6,7 +6,7 @@ import random
 from ipaddress import IPv4Address
 
 from promises.cap import MIB, peak_bytes
-from promises.nemesis import Cluster, eventually
+from promises.nemesis import Cluster, eventually, kill
 from promises.record import Json
 from test_history import restart, ten_hours, time_of
 from test_ledger import ask, latest, put, rows
@@ -119,6 +119,24 @@ def test_a_longer_window_takes_back_only_the_hosts_that_fit(start_cluster: Start
     assert document["nonzeros"] == 200 + 8000 * (time_of(30) - document["window_start"]) // 3600
     assert sum(cells_by_hour(cluster).values()) == 200 + 8000 * 30
     assert peak_bytes(cluster.nodes[0]) < limit_mb * MIB
+
+
+def test_a_longer_window_gives_up_on_damaged_hours_and_they_expire(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 2, "--history-hours", 8, rank=2)
+    (node,) = cluster.nodes
+    for hour in range(6):
+        store(cluster, f"p/{hour}", rows(2000, time_of(hour), hour))
+    await_start(cluster, "window_start", 4)
+    kill([node])
+    for file in node.folder.glob("object-*"):
+        file.write_bytes(bytes(file.stat().st_size))
+    restart(cluster, [node], {"--retain-hours": 8})
+    for hour in range(6, 16):
+        store(cluster, f"p/{hour}", rows(2000, time_of(hour), hour))
+    await_start(cluster, "window_start", 8)
+    assert cells_by_hour(cluster) == {time_of(hour): 2000 for hour in range(8, 16)}
+    assert "could not read the history" in node.log.read_text()
+    assert "stopped computing" not in node.log.read_text()
 
 
 def test_late_rows_of_many_hosts_are_folded_within_the_memory_limit(start_cluster: StartCluster) -> None:

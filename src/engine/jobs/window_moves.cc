@@ -84,10 +84,11 @@ bool WindowMoves::open(Version latest) {
   if (!present || present->low <= wanted) return false;
   saves_.await_end();
   bool has_room = true;
+  const bool is_last_try = failed_openings_ + 1 >= kMostFailedOpenings;
   if (is_recorded(save(shop_.attempt, shop_.team, shop_.share, latest, {}))) {
     Share wider = shop_.share;
     if (const auto first =
-            wanted ? take_cells_back(shop_.attempt, shop_.team, *wanted, wider) : 0) {
+            wanted ? take_cells_back(shop_.attempt, shop_.team, *wanted, is_last_try, wider) : 0) {
       const std::optional<Key> start = *first > 0 ? std::optional(Key{0, *first}) : std::nullopt;
       has_room = start < present;
       if (has_room && save_wider(std::move(wider), start, latest)) return true;
@@ -114,7 +115,7 @@ void WindowMoves::stop_widening(uint64_t wanted) {
   shop_.env().locked([&]() LOCKED {
     if (shop_.attempt.state().roster.protocol() < kLevel7) return;
     spdlog::warn(
-        "there is no room to model the history's hours again, so the window will grow "
+        "the history's hours do not fit or cannot be read, so the window will grow "
         "only with new ones");
     shop_.attempt.site.ledger.propose(ledger::StopWidening{wanted});
   });

@@ -68,7 +68,7 @@ void set_components_aside(const Attempt& attempt, const ledger::HistoryView& vie
 // Only reading tells how many labels some bins have. So it tries all of them at once, and after
 // each failure half as many.
 std::optional<uint64_t> take_cells_back(const Attempt& attempt, Team& team, uint64_t wanted,
-                                        Share& share) {
+                                        bool is_last_try, Share& share) {
   const auto held = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     return team.is_root() ? attempt.site.archive.hold(*attempt.state().latest()) : nullptr;
@@ -87,14 +87,22 @@ std::optional<uint64_t> take_cells_back(const Attempt& attempt, Team& team, uint
     const tensor::Times times{{0, (start - bins) * width}, {0, start * width - 1}};
     tensor::CellStore wider = share.store;
     const auto fits = [&] { return growth.allows(wider); };
-    double too_full =
-        attempt.site.archive.add_to(wider, view.within(times), fits, share.through) ? 0 : 1;
-    team.sum({&too_full, 1});  // So the root also holds the view until all have read it.
-    if (too_full == 0) {
+    std::array<double, 2> failures{};
+    auto& [too_full, unreadable] = failures;
+    try {
+      too_full = attempt.site.archive.add_to(wider, view.within(times), fits, share.through) ? 0 : 1;
+    } catch (const Error& error) {
+      attempt.env().locked([&]() LOCKED { attempt.insist_on_current(); });
+      spdlog::warn("could not read the history's bins: {}", error.what());
+      unreadable = 1;
+    }
+    team.sum(failures);  // So the root also holds the view until all have read it.
+    if (too_full + unreadable == 0) {
       share.store = std::move(wider);
       start -= bins;
     } else {
       share.store.shed_all_dead_labels();
+      if (unreadable > 0 && !is_last_try) return std::nullopt;
       bins /= 2;
     }
   }
