@@ -185,6 +185,33 @@ def test_hours_keep_their_components_through_a_longer_window(start_cluster: Star
     assert components() == before
 
 
+def test_components_that_were_set_aside_outlast_a_merge(start_cluster: StartCluster) -> None:
+    """Their two packs are merged with each other, while the pack of most cells is too large to join them."""
+    cluster = start_cluster(1, "--retain-hours", 2, "--history-hours", 720, rank=2)
+    (node,) = cluster.nodes
+    day = time_of(0) // 86_400 * 86_400
+
+    def await_window(hour: int) -> None:
+        eventually("the window to move", lambda: bool(latest(cluster)["window_start"] == day + 3600 * hour))
+
+    def components() -> list[Json]:
+        return [ask(cluster, "GET", f"/v1/hours/{day + 3600 * it}/components").json().get("components") for it in range(5)]
+
+    for seq, hours in enumerate([range(6), range(6, 7)]):
+        assert put(cluster, f"p/{seq}", "".join(rows(15_000, day + 3600 * it, it) for it in hours)).status == 200
+        await_window(hours[-1] - 1)
+    before = components()
+    assert all(before)
+    packs = set(node.folder.glob("object-*"))
+    restart(cluster, [node], {"--retain-hours": 7})
+    await_window(0)
+    aside = set(node.folder.glob("object-*")) - packs
+    restart(cluster, [node], {"--retain-hours": 2})
+    await_window(5)
+    eventually("the merge", lambda: not any(file.exists() for file in aside))
+    assert components() == before
+
+
 def test_a_full_disk_refuses_batches_and_drops_nothing(start_cluster: StartCluster) -> None:
     account = ten_hours(start_cluster)
     cluster = account.cluster

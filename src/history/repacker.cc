@@ -183,6 +183,10 @@ void Repacker::merge(const HistoryView& view, uint64_t block, PackWriter& writer
     }
   }
   const std::vector<KeptModel> models = archive_.models(view);
+  // A bin's components may lie in another pack than its cells.
+  for (const KeptModel& model : models) {
+    for (const auto& [time, row] : model.bins) cells.emplace(time, 0);
+  }
   for (const CellsByTime& bins : cut_into_packs(cells, block, policy_)) {
     writer.write(times_of(bins), models, [&](PackWriter::AddFile add) {
       add_files(view.within(times_of(bins)), total(bins) / policy_.file_cells + 1, add);

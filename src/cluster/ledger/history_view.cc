@@ -28,7 +28,7 @@ uint64_t HistoryView::cells() const {
   return sum;
 }
 
-std::vector<tensor::Times> HistoryView::periods() const {
+std::vector<tensor::Times> HistoryView::packed_times() const {
   std::vector<tensor::Times> sorted(packs.size());
   std::ranges::transform(packs, sorted.begin(), &Pack::times);
   std::ranges::sort(sorted, {}, &tensor::Times::first);
@@ -36,12 +36,17 @@ std::vector<tensor::Times> HistoryView::periods() const {
   for (const tensor::Times times : sorted) {
     if (!periods.empty() && periods.back().meets(times)) {
       periods.back().last = std::max(periods.back().last, times.last);
-      continue;
+    } else {
+      periods.push_back(times);
     }
-    // Late rows may lie between two packs.
-    if (!periods.empty()) periods.back().last = key_before(times.first);
-    periods.push_back(times);
   }
+  return periods;
+}
+
+std::vector<tensor::Times> HistoryView::periods() const {
+  std::vector<tensor::Times> periods = packed_times();
+  // Late rows may lie between two packs.
+  for (size_t i = 1; i < periods.size(); ++i) periods[i - 1].last = key_before(periods[i].first);
   for (const LateStripe& one : late) {
     if (periods.empty()) periods.push_back(one.times);
     periods.front().first = std::min(periods.front().first, one.times.first);

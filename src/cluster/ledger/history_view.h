@@ -38,6 +38,9 @@ struct HistoryView {
   // It has at most this many cells.
   uint64_t cells() const;
 
+  // The times of the packs, ascending, with those joined that overlap.
+  std::vector<tensor::Times> packed_times() const;
+
   // Ascending times that do not overlap, cover the view, and cut no pack.
   std::vector<tensor::Times> periods() const;
 };

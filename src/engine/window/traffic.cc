@@ -1,6 +1,7 @@
 #include "engine/window/traffic.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 namespace tidecp::engine {
@@ -19,10 +20,11 @@ constexpr double kWeightIfLight = 100;
 
 constexpr double kMostIdleBins = 1;  // More are a gap.
 
-// After a gap, a bin resumes the feed if it has this share of the mean bin that would leave. One of
+// After a gap, a bin resumes the feed if it has this share of the usual bin that would leave. One of
 // its cells then outweighs so many older ones.
 constexpr double kLeastShareToResume = 0.5;
 constexpr double kWeightAfterGap = 8;
+constexpr double kShareOfStrays = 0.1;  // Of the cells.
 
 // A lighter feed after a gap needs more than so many bins for each that would leave, or for each
 // that was idle.
@@ -65,28 +67,55 @@ Amount amount_in(const CellsByTime& cells, uint64_t first, uint64_t end, double 
   return amount;
 }
 
-// An estimate, which spreads each part of the history evenly over its times.
-Amount filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
+double bins_of(const Traffic& traffic, tensor::Times times) {
+  const uint64_t bins = times.last.low / traffic.bin_seconds - times.first.low / traffic.bin_seconds + 1;
+  return bins;
+}
+
+// Some times of the history. These are estimates, which spread each part evenly over its times.
+struct Filed {
+  std::vector<Amount> packed;  // One for each run of packs that overlap.
+  Amount late;
+
+  Amount sum() const { return std::reduce(packed.begin(), packed.end(), late); }
+};
+
+Filed filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
   if (first >= end) return {};
   const tensor::Times wanted{{0, first}, {0, end - 1}};
-  const auto bins_of = [&](tensor::Times times) -> double {
-    const uint64_t width = traffic.bin_seconds;
-    const uint64_t bins = times.last.low / width - times.first.low / width + 1;
-    return bins;
+  const auto part = [&](tensor::Times times, double cells) -> Amount {
+    const double bins = bins_of(traffic, ledger::shared_times(times, wanted));
+    return {cells * bins / bins_of(traffic, times), bins};
   };
-  const auto share = [&](tensor::Times times) {
-    return times.meets(wanted) ? bins_of(ledger::shared_times(times, wanted)) / bins_of(times) : 0;
-  };
-  Amount amount;
-  for (const ledger::Pack& pack : traffic.filed.packs)
-    amount.cells += pack.cells * share(pack.times);
+  const std::vector<tensor::Times> runs = traffic.filed.within(wanted).packed_times();
+  Filed filed;
+  for (const tensor::Times run : runs) filed.packed.push_back({0, bins_of(traffic, run)});
+  for (const ledger::Pack& pack : traffic.filed.packs) {
+    if (!pack.times.meets(wanted)) continue;
+    const auto run = std::ranges::lower_bound(runs, pack.times.first, {}, &tensor::Times::last);
+    filed.packed[run - runs.begin()].cells += part(pack.times, pack.cells).cells;
+  }
   for (const ledger::LateStripe& late : traffic.filed.late) {
-    amount.cells += late.stripe.entries * share(late.times);
+    if (!late.times.meets(wanted)) continue;
+    const Amount one = part(late.times, late.stripe.entries);
+    filed.late = {filed.late.cells + one.cells, std::max(filed.late.bins, one.bins)};
   }
-  for (const tensor::Times times : traffic.filed.within(wanted).periods()) {
-    amount.bins += bins_of(times);
+  return filed;
+}
+
+// The mean bin of those times, without the lightest, so that no number of strays lowers it much.
+// Late rows may all be of one bin.
+double usual_bin(const Traffic& traffic, uint64_t first, uint64_t end) {
+  auto [parts, late] = filed_in(traffic, first, end);
+  parts.push_back({late.cells, 1});
+  for (const auto& [time, cells] : traffic.modelled) {
+    if (first <= time.low && time.low < end) parts.push_back({static_cast<double>(cells), 1});
   }
-  return amount;
+  std::ranges::sort(parts, std::greater(), &Amount::mean);
+  const double enough = (1 - kShareOfStrays) * std::reduce(parts.begin(), parts.end()).cells;
+  Amount heaviest;
+  for (auto part = parts.begin(); heaviest.cells < enough; ++part) heaviest = heaviest + *part;
+  return heaviest.mean();
 }
 
 uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins) {
@@ -103,7 +132,7 @@ std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen)
   // Neither strays nor the bins that a full cluster has filed early lower the bar.
   const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
   const double mean =
-      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end))
+      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end).sum())
           .mean();
 
   std::vector<uint64_t> ends;
@@ -127,7 +156,7 @@ std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen)
     const double support = std::min(weight, own * bins);
     if (in_a_row < kLeastCells || support < mean) continue;
     const uint64_t end = time.low + traffic.bin_seconds;
-    const Amount expiring = filed_in(traffic, 0, start_of(traffic, end, traffic.stored_bins));
+    const Amount expiring = filed_in(traffic, 0, start_of(traffic, end, traffic.stored_bins)).sum();
     if (support >= leaving + expiring.cells) ends.push_back(end);
   }
   return ends;
@@ -157,7 +186,7 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
     const uint64_t first = start_of(traffic, end, bins);
     const uint64_t kept = std::min(start_of(traffic, next, bins), end);
     const Amount older =
-        amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept);
+        amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept).sum();
     // Only the bins that the end passes pay for that step, so that no cell counts twice.
     const Amount newer = amount_in(seen, end, next, kLeastCells);
     const double cells = amount_in(seen, end, next, 0).cells;
@@ -167,7 +196,7 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
 
     const double idle_bins = static_cast<double>(next - end) / traffic.bin_seconds - newer.bins;
     const bool has_gap = idle_bins > kMostIdleBins;
-    const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * older.mean());
+    const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * usual_bin(traffic, first, kept));
     if (!has_gap || std::max(cells, kWeightAfterGap * resumed.cells) >= older.cells ||
         newer.bins > kLightBinsPerBin * std::min(older.bins, idle_bins)) {
       end = next;
