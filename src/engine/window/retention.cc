@@ -92,14 +92,6 @@ bool may_file_early(const ledger::State& state, std::optional<Key> window_start)
          !state.backlog.refusing.ends_with(ledger::kLacksDisk);
 }
 
-// A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin is
-// filed, once the clock has left it behind. The window never starts after the traffic's end.
-std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock) {
-  const Key next{0, current.low + traffic.bin_seconds};
-  const bool moves = next <= window_ending_at(traffic, clock) && next.low <= traffic.stored_end;
-  return moves ? std::optional(next) : std::nullopt;
-}
-
 // Where the traffic puts the window, and the history's end if that lags behind.
 WindowMove follow_traffic(const Traffic& traffic, int64_t clock, std::optional<Key> current,
                           bool history_may_lag, bool is_overdue) {

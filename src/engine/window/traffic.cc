@@ -251,6 +251,18 @@ uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds) {
                 traffic.stored_bins);
 }
 
+std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock) {
+  const CellsByTime& cells = traffic.modelled;
+  double wanted = kShareOfStrays * usual_bin(traffic, current.low, UINT64_MAX);
+  Key next{0, current.low + traffic.bin_seconds};
+  for (auto bin = cells.lower_bound(current); bin != cells.end() && wanted > 0; ++bin) {
+    wanted -= bin->second;
+    next.low = bin->first.low + traffic.bin_seconds;
+  }
+  next = std::min({next, window_ending_at(traffic, clock).value_or(Key()), Key{0, traffic.stored_end}});
+  return next > current ? std::optional(next) : std::nullopt;
+}
+
 int64_t choose_clock(std::vector<int64_t> clocks, const CellsByTime& cells) {
   std::ranges::sort(clocks);
   const int64_t earlier = clocks[(clocks.size() - 1) / 2];

@@ -157,6 +157,15 @@ TEST(Retention, OnlyTheFarFutureIsDroppedAndOnlyIfTheClockFitsSomeTraffic) {
   EXPECT_EQ(find_far_future(far, Key{0, 4998 * kHour}, 100 * kHour), std::nullopt);
 }
 
+TEST(Retention, AFullClusterFilesItsOldestRealBinAtOnce) {
+  Traffic traffic = traffic_of(with_run(with_run({}, 10, 30, 1), 40, 50, 1000), {}, {});
+  traffic.window_bins = 45;
+  traffic.stored_end = 50 * kHour;
+  EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 1000 * kHour), (Key{0, 41 * kHour}));
+  EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 60 * kHour), (Key{0, 16 * kHour}));
+  EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 49 * kHour), std::nullopt);
+}
+
 TEST(Retention, TooLittleDataHasNoWindow) {
   EXPECT_EQ(window({}), std::nullopt);
   EXPECT_EQ(window({{50, 2}}), std::nullopt);
