@@ -12,4 +12,4 @@ tensors. Flows can have fractions too, and a replay adds them in another order.
 
 **Test:** `Recovery.FlowsThatAnEarlierReleaseAdmittedMayHaveFractions` in `src/engine/attempt/arrears_test.cc`.
 
-**Cost:** A cluster that has batches from 0.3.0 or before has that looser check for good.
+**Cost:** A cluster that has batches from 0.3.0 or before has [the check for fractions](recovery_of_fractions_skips_digest.md) for good.
