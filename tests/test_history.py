@@ -195,13 +195,14 @@ def test_components_that_were_set_aside_outlast_a_merge(start_cluster: StartClus
         eventually("the window to move", lambda: bool(latest(cluster)["window_start"] == day + 3600 * hour))
 
     def components() -> list[Json]:
-        return [ask(cluster, "GET", f"/v1/hours/{day + 3600 * it}/components").json().get("components") for it in range(5)]
+        replies = [ask(cluster, "GET", f"/v1/hours/{day + 3600 * it}/components") for it in range(5)]
+        assert [reply.status for reply in replies] == [200] * 5
+        return [reply.json()["components"] for reply in replies]
 
     for seq, hours in enumerate([range(6), range(6, 7)]):
         assert put(cluster, f"p/{seq}", "".join(rows(15_000, day + 3600 * it, it) for it in hours)).status == 200
         await_window(hours[-1] - 1)
     before = components()
-    assert all(before)
     packs = set(node.folder.glob("object-*"))
     restart(cluster, [node], {"--retain-hours": 7})
     await_window(0)

@@ -74,7 +74,8 @@ void check_cells(const Attempt& attempt, Team& team, const CellTotals& published
   });
   if (team.agree(have_same_cells(published, found, attempt.settings, {}))) return;
   // These read every cell, so they are left until the digests differ.
-  double rounded = team.agree(counts.may_be_fractions()) || !may_have_rounded(store, counts) ? 0 : 1;
+  double rounded =
+      team.agree(counts.may_be_fractions()) || !may_have_rounded(store, counts) ? 0 : 1;
   team.sum({&rounded, 1});
   counts.inexact |= rounded > 0;
   double found_imprint = team.agree(imprint.has_value()) ? tensor::imprint_of(store.cells()) : 0;

@@ -34,7 +34,8 @@ class Replay {
     const tensor::CellStore published = store_of(batches_);
     const tensor::CellStore found = store_of(replayed);
     return have_same_cells(CellTotals::of(published), CellTotals::of(found), settings_, kinds_) &&
-           have_same_imprint(imprint_of(published.cells()), imprint_of(found.cells()), published.energy(), kinds_);
+           have_same_imprint(imprint_of(published.cells()), imprint_of(found.cells()),
+                             published.energy(), kinds_);
   }
   void forget_kinds() { kinds_ = {.unknown = true}; }
   const std::vector<tensor::Entries>& batches() const { return batches_; }

@@ -12,8 +12,8 @@ struct Tally {
   uint64_t tiles = 0;
   uint64_t unsealed = 0;  // The pieces in its memory.
   CellTotals cells;
-  uint64_t arrived = 0;  // The entries of this step,
-  Key newest_time;       // and the latest time among them.
+  uint64_t arrived = 0;           // The entries of this step,
+  Key newest_time;                // and the latest time among them.
   std::optional<double> imprint;  // Of its cells, if they may be fractions and none is deferred.
 };
 

@@ -44,8 +44,10 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   return figures;
 }
 
-// Records the imprint of the next version's cells, if the workers keep one. Returns false on failure.
-bool record_imprint(const Attempt& attempt, uint64_t cell_digest, std::span<const Tally> tallies) LOCKED {
+// Records the imprint of the next version's cells, if the workers keep one. Returns false on
+// failure.
+bool record_imprint(const Attempt& attempt, uint64_t cell_digest,
+                    std::span<const Tally> tallies) LOCKED {
   const ledger::State& state = attempt.state();
   if (state.roster.protocol() < kLevel7 || state.imprints.find(cell_digest)) return true;
   ledger::Imprint imprint{attempt.number, cell_digest};

@@ -20,8 +20,8 @@ constexpr double kWeightIfLight = 100;
 
 constexpr double kMostIdleBins = 1;  // More are a gap.
 
-// After a gap, a bin resumes the feed if it has this share of the usual bin that would leave. One of
-// its cells then outweighs so many older ones.
+// After a gap, a bin resumes the feed if it has this share of the usual bin that would leave. One
+// of its cells then outweighs so many older ones.
 constexpr double kLeastShareToResume = 0.5;
 constexpr double kWeightAfterGap = 8;
 constexpr double kShareOfStrays = 0.1;  // Of the cells.
@@ -68,7 +68,8 @@ Amount amount_in(const CellsByTime& cells, uint64_t first, uint64_t end, double 
 }
 
 double bins_of(const Traffic& traffic, tensor::Times times) {
-  const uint64_t bins = times.last.low / traffic.bin_seconds - times.first.low / traffic.bin_seconds + 1;
+  const uint64_t bins =
+      times.last.low / traffic.bin_seconds - times.first.low / traffic.bin_seconds + 1;
   return bins;
 }
 
@@ -131,9 +132,9 @@ double weight_of_bin(int64_t cells, double mean) {
 std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen) {
   // Neither strays nor the bins that a full cluster has filed early lower the bar.
   const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
-  const double mean =
-      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end).sum())
-          .mean();
+  const double mean = (amount_in(seen, 0, UINT64_MAX, kLeastCells) +
+                       filed_in(traffic, due, traffic.stored_end).sum())
+                          .mean();
 
   std::vector<uint64_t> ends;
   auto first_kept = traffic.modelled.end();
@@ -185,8 +186,8 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
     if (next <= end) continue;
     const uint64_t first = start_of(traffic, end, bins);
     const uint64_t kept = std::min(start_of(traffic, next, bins), end);
-    const Amount older =
-        amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept).sum();
+    const Amount older = amount_in(traffic.modelled, first, kept, kLeastCells) +
+                         filed_in(traffic, first, kept).sum();
     // Only the bins that the end passes pay for that step, so that no cell counts twice.
     const Amount newer = amount_in(seen, end, next, kLeastCells);
     const double cells = amount_in(seen, end, next, 0).cells;
@@ -196,7 +197,8 @@ uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint
 
     const double idle_bins = static_cast<double>(next - end) / traffic.bin_seconds - newer.bins;
     const bool has_gap = idle_bins > kMostIdleBins;
-    const Amount resumed = amount_in(seen, end, next, kLeastShareToResume * usual_bin(traffic, first, kept));
+    const Amount resumed =
+        amount_in(seen, end, next, kLeastShareToResume * usual_bin(traffic, first, kept));
     if (!has_gap || std::max(cells, kWeightAfterGap * resumed.cells) >= older.cells ||
         newer.bins > kLightBinsPerBin * std::min(older.bins, idle_bins)) {
       end = next;
@@ -259,7 +261,8 @@ std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t c
     wanted -= bin->second;
     next.low = bin->first.low + traffic.bin_seconds;
   }
-  next = std::min({next, window_ending_at(traffic, clock).value_or(Key()), Key{0, traffic.stored_end}});
+  next = std::min(
+      {next, window_ending_at(traffic, clock).value_or(Key()), Key{0, traffic.stored_end}});
   return next > current ? std::optional(next) : std::nullopt;
 }
 

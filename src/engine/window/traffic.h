@@ -34,7 +34,8 @@ std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds);
 uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds);
 
 // A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin that
-// frees some room is filed, once the clock has left it behind. The window never starts after the traffic's end.
+// frees some room is filed, once the clock has left it behind. The window never starts after the
+// traffic's end.
 std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock);
 
 // The time to choose a window by: the median of the workers' clocks, so that no one clock moves the

@@ -92,14 +92,16 @@ TEST(Retention, AWholeHourWithAWrongDateDeletesNothing) {
 
 // The last hour of a history of 720, which has 2,000 cells in each of the 24 up to hour 700.
 uint64_t last_stored_with(const Hours& earlier, const Hours& later) {
-  Traffic traffic = traffic_of(with_run(later, 698, 701, 2000), {}, with_run(earlier, 677, 698, 2000));
+  Traffic traffic =
+      traffic_of(with_run(later, 698, 701, 2000), {}, with_run(earlier, 677, 698, 2000));
   traffic.stored_bins = 720;
   traffic.stored_end = 701 * kHour;
   return choose_stored_end(traffic, 10'000 * kHour) / kHour - 1;
 }
 
 TEST(Retention, OldStraysDoNotLowerTheBarForAWrongDate) {
-  for (const Hours& strays : {Hours{{100, 1}}, with_run({}, 100, 400, 12), with_run({}, 100, 600, 2000, 30)})
+  for (const Hours& strays :
+       {Hours{{100, 1}}, with_run({}, 100, 400, 12), with_run({}, 100, 600, 2000, 30)})
     EXPECT_EQ(last_stored_with(strays, with_run({}, 1700, 1730, 400)), 700);
 }
 

@@ -90,7 +90,8 @@ std::optional<uint64_t> take_cells_back(const Attempt& attempt, Team& team, uint
     std::array<double, 2> failures{};
     auto& [too_full, unreadable] = failures;
     try {
-      too_full = attempt.site.archive.add_to(wider, view.within(times), fits, share.through) ? 0 : 1;
+      too_full =
+          attempt.site.archive.add_to(wider, view.within(times), fits, share.through) ? 0 : 1;
     } catch (const Error& error) {
       attempt.env().locked([&]() LOCKED { attempt.insist_on_current(); });
       spdlog::warn("could not read the history's bins: {}", error.what());

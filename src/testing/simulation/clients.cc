@@ -81,7 +81,8 @@ tensor::Entries Clients::make_entries() {
   return entries;
 }
 
-ledger::BatchId Clients::new_batch(const std::string& producer, std::optional<tensor::Entries> entries) {
+ledger::BatchId Clients::new_batch(const std::string& producer,
+                                   std::optional<tensor::Entries> entries) {
   const ledger::BatchId id{producer, next_seq_[producer]++};
   history_.batches[id].contents = {entries ? *std::move(entries) : make_entries()};
   return id;

@@ -22,7 +22,8 @@ class Clients {
   bool finish(Duration limit);
 
   // Single requests. The last three return nothing, or false, after an error.
-  ledger::BatchId new_batch(const std::string& producer, std::optional<tensor::Entries> entries = {});
+  ledger::BatchId new_batch(const std::string& producer,
+                            std::optional<tensor::Entries> entries = {});
   const Put& put(NodeId node, const ledger::BatchId& id, size_t content = 0);
   std::optional<Document> read(NodeId node, const serve::Query& query = {});
   std::optional<Document> pin(NodeId node, Duration duration);

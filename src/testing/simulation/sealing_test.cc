@@ -113,8 +113,8 @@ TEST_F(Sealed, ThatHoldsWhileScansGoOn) {
   }
 }
 
-// Late rows in one tile leave no period cold, so the second recovery restores what the first deferred.
-// Every seed must keep the promises, and in one of them that restore must still be due.
+// Late rows in one tile leave no period cold, so the second recovery restores what the first
+// deferred. Every seed must keep the promises, and in one of them that restore must still be due.
 TEST_F(Sealed, DeferredPeriodsCountOnceAfterASecondRecoveryRestoresThem) {
   for (uint64_t seed = 1;; ++seed) {
     stream(5, seed, 0);
@@ -125,12 +125,15 @@ TEST_F(Sealed, DeferredPeriodsCountOnceAfterASecondRecoveryRestoresThem) {
       times.insert(batch.contents[0].keys.back().begin(), batch.contents[0].keys.back().end());
     tensor::Entries late(flows::kFlowModes);
     for (const Key time : times) late.append({{0, 0}, {0, 0}, {0, 0}, time}, 1);
-    const auto restores = [&] { return cluster().marks()["restored the old periods of the lost tiles in s"]; };
+    const auto restores = [&] {
+      return cluster().marks()["restored the old periods of the lost tiles in s"];
+    };
     const ledger::StripeNumber through = state().published_through();
     cluster().stop(3);
     world().run_for(10ms);
     clients().send_in_background(clients().new_batch("late", late));
-    ASSERT_TRUE(world().run_until([&] { return state().published_through() > through; }, 30s, 100us));
+    ASSERT_TRUE(
+        world().run_until([&] { return state().published_through() > through; }, 30s, 100us));
     const bool was_due = restores() == 0;
     cluster().stop(4);
     demand_progress(cluster(), clients(), {0, 1, 2});
