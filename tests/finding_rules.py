@@ -386,14 +386,18 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
     """The fibres of each finding."""
     fibres = [it for it in cells if not is_good(it[0])]
     small = {source for source, count in Counter(it[0] for it in fibres).items() if count <= 8192}
+    on_port, room = Counter((it[0], it[2]) for it in fibres), Counter[int]()
+    for (source, _), count in on_port.items():
+        room[source] += min(count, 512)
     found: dict[Subject, list[Fibre]] = {}
     by_target = defaultdict(list)
     for own in grouped(fibres, lambda it: (it[0], site_seen(it))):
         for rule in (port_scan, host_scan):
             if scan := rule(cells, own):
                 found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
-        for target, part in shares(cells, own if own[0][0] in small else []).items():
-            by_target[target].append(part)
+        for target, part in shares(cells, [it for it in own if it[0] in small or (on_port[it[0], it[2]] <= 512 and room[it[0]] <= 8192)]).items():
+            if own[0][0] in small or len(target) > 1:
+                by_target[target].append(part)
 
     scanned = set[Fibre]().union(*found.values())
     ports = Counter(it[:2] for it in fibres)

@@ -14,6 +14,6 @@
 
 Between deep surveys, and with no history, `keeps_to_targets` decides. It stays lenient about new hosts in the same /16, since the finding that it compares with may have lost most labels to expiry.
 
-A variant showed the same mistake in the window's own rule: 250 new hosts beside an audit of 1,024 on the same port were routine. Now a scan is new if, since its last pass began, it has 64 more cells than any earlier pass, and as many more labels (`Routine.ASmallAttackBesideALargeAuditIsNew`). The audit's next pass still hides such an attack, since a fan does not tell when a label was first tried. A disabled test shows that.
+A variant showed the same mistake in the window's own rule: 250 new hosts beside an audit of 1,024 on the same port were routine. Now a scan is new if, since its last pass began, it has 64 more cells than any earlier pass, and as many more labels (`Routine.ASmallAttackBesideALargeAuditIsNew`). The audit's next pass [hid such an attack again](next_audit_hides_small_attack.md).
 
 `KnownGood::touches` read the cut lists too, and now reads the sets (`KnownGood.TouchesAScanOnAPortThatItDoesNotList`).

@@ -63,14 +63,18 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
     });
     for (CallerCounter::Intake& it : by_slot) it.finish();
     Tracks& tracks = tracks_.values.at(source);
-    std::erase_if(tracks.all, [&](const Track& it) {
+    for (std::vector<Track>* kept : {&tracks.all, &tracks.minor.tracks}) {
+    std::erase_if(*kept, [&](const Track& it) {
       return std::ranges::binary_search(hosts, it.destination);
     });
+    }
     std::map<Key, uint64_t> ports;
     for (const Tracks& some : renewed) {
       for (const Track& it : some.all) ++ports[it.destination];
     }
     for (Tracks& some : renewed) {
+      some.size = Tracks::Size::kLarge;
+      some.minor = {some.all};
       std::erase_if(some.all, [&](const Track& it) {
         return ports[it.destination] > kPolicy.most_fibres_of_address;
       });

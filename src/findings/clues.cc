@@ -1,5 +1,6 @@
 #include "findings/clues.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <bit>
@@ -12,6 +13,15 @@ using flows::kDst;
 using flows::kPort;
 using flows::kSrc;
 
+namespace {
+
+// Fibres lie at random in a source's positions, so twice its share shows that a bound is passed.
+double bound_of_part(size_t bound, double share) {
+  return std::min<double>(bound, 2 * share * bound + 64);
+}
+
+}  // namespace
+
 size_t Clues::bytes() const {
   size_t bytes = 2 * sizeof *this;
   for (const Track& it : moving) bytes += sizeof it + it.beats.size() * sizeof(Beat);
@@ -22,10 +32,28 @@ size_t Clues::bytes() const {
   return bytes;
 }
 
+void MinorPorts::add(const MinorPorts& more) {
+  if (is_full) return;
+  std::ranges::copy(more.tracks, std::back_inserter(tracks));
+  others.insert(more.others.begin(), more.others.end());
+  absl::flat_hash_map<Key, size_t> by_port;
+  for (const Track& it : tracks) {
+    if (by_port[it.port]++ == kPolicy.fibres_of_minor_port) others.insert(it.port);
+  }
+  std::erase_if(tracks, [&](const Track& it) { return others.contains(it.port); });
+  const size_t room = tracks.size() + others.size() * kPolicy.fibres_of_minor_port;
+  if (more.is_full || room > kPolicy.fibres_of_small_source) *this = {.is_full = true};
+  tracks.shrink_to_fit();
+}
+
 void Tracks::add(const Tracks& other) {
+  if (size == Size::kSmall && other.size != Size::kSmall) minor.add({all});
+  if (size != Size::kSmall && other.size == Size::kSmall) minor.add({other.all});
+  if (other.size != Size::kSmall) minor.add(other.minor);
   size = std::max(size, other.size);
   if (size != Size::kVast) std::ranges::copy(other.all, std::back_inserter(all));
   if (size == Size::kSmall && all.size() <= kPolicy.fibres_of_small_source) return;
+  if (size == Size::kSmall) minor.add({all});
   std::erase_if(all, std::not_fn(may_be_address));
   size = std::max(size, all.size() > kPolicy.fibres_of_small_source ? Size::kVast : Size::kLarge);
   if (size == Size::kVast) all.clear();
@@ -42,27 +70,46 @@ Track track_of(const Fibre& fibre, std::span<const tensor::Labels> labels, const
 }
 
 Clues clues_of(Key source, const Tracks& tracks, const Terms& terms) {
-  std::vector<Track> doubtful;
   const bool has_scopes = terms.known_good.has_scopes(source);
-  if (has_scopes) {
-    std::ranges::copy_if(tracks.all, std::back_inserter(doubtful), [&](const Track& it) {
-      return !terms.known_good.covers(source, it.destination, it.port);
+  Tracks doubtful = has_scopes ? tracks : Tracks();
+  for (std::vector<Track>* some : {&doubtful.all, &doubtful.minor.tracks}) {
+    std::erase_if(*some, [&](const Track& it) {
+      return terms.known_good.covers(source, it.destination, it.port);
     });
   }
-  const std::vector<Track>& all = has_scopes ? doubtful : tracks.all;
-  return {moving_candidates(source, all, terms.bin_seconds),
-          tracks.size == Tracks::Size::kSmall ? shares_of(source, all, terms) : Shares()};
+  const auto& [all, size, minor] = has_scopes ? doubtful : tracks;
+  const bool is_small = size == Tracks::Size::kSmall;
+  Shares shares = shares_of(source, is_small ? all : minor.tracks, terms);
+  // A large source's share of one host would be so wide that it is a port scan by itself.
+  if (!is_small) std::erase_if(shares, [](const auto& it) { return !it.first.is_network(); });
+  return {moving_candidates(source, all, terms.bin_seconds), std::move(shares)};
 }
 
 void ClueFinder::add(const Fibre& fibre) {
-  if (kept_.size == Tracks::Size::kVast) return;
+  if (kept_.size == Tracks::Size::kVast && kept_.minor.is_full) return;
   fibres_.push_back(fibre);
   cells_.insert(cells_.end(), fibre.cells.begin(), fibre.cells.end());
-  if (fibres_.size() > kPolicy.fibres_of_small_source) keep_addresses();
+  if (fibres_.size() > kPolicy.fibres_of_small_source) keep_few(1);
+}
+
+// It counts first, since most fibres of a large source need no track.
+MinorPorts ClueFinder::minor_ports(double share) {
+  if (kept_.minor.is_full) return {};
+  const double most = bound_of_part(kPolicy.fibres_of_minor_port, share);
+  MinorPorts minor;
+  for (const Fibre& it : fibres_) {
+    if (by_port_[it.port]++ == static_cast<size_t>(most)) minor.others.insert(labels_[kPort][it.port]);
+  }
+  const auto is_minor = [&](const Fibre& it) { return by_port_[it.port] <= most; };
+  minor.is_full = std::ranges::count_if(fibres_, is_minor) >
+                  bound_of_part(kPolicy.fibres_of_small_source, share);
+  if (!minor.is_full) minor.tracks = tracks(is_minor).all;
+  for (const Fibre& it : fibres_) by_port_[it.port] = 0;
+  return minor;
 }
 
 // An address has only a few fibres, so the victim of a port scan is none.
-void ClueFinder::keep_addresses() {
+void ClueFinder::keep_few(double share) {
   link_cells();
   absl::flat_hash_set<tensor::Index> victims;
   for (size_t i = kPolicy.most_fibres_of_address; i < fibres_.size(); ++i) {
@@ -72,6 +119,7 @@ void ClueFinder::keep_addresses() {
   Tracks more =
       tracks([&](const Fibre& it) { return is_address(it) && !victims.contains(it.dst); });
   more.size = Tracks::Size::kLarge;
+  more.minor = minor_ports(share);
   kept_.add(more);
   clear();
 }
@@ -166,12 +214,10 @@ Clues ClueFinder::take_clues(Key source) {
   return clues;
 }
 
-// Fibres lie at random in a source's positions, so twice its share shows that it is large.
 Tracks ClueFinder::take_tracks(double share) {
-  const double most = std::min<double>(kPolicy.fibres_of_small_source,
-                                       2 * share * kPolicy.fibres_of_small_source + 64);
+  const double most = bound_of_part(kPolicy.fibres_of_small_source, share);
   if (kept_.size != Tracks::Size::kSmall || fibres_.size() > most) {
-    keep_addresses();
+    keep_few(share);
     if (kept_.all.size() > most) kept_.add({.size = Tracks::Size::kVast});
     return std::exchange(kept_, {});
   }

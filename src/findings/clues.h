@@ -17,6 +17,16 @@ struct Clues {
   size_t bytes() const;  // Of memory, roughly.
 };
 
+// A large source's fibres on the ports where it has few. Each other port takes the room of the most
+// that one may have, so the order in which these are added does not matter.
+struct MinorPorts {
+  std::vector<Track> tracks;
+  std::set<Key> others;
+  bool is_full = false;  // It then has nothing.
+
+  void add(const MinorPorts& more);
+};
+
 // The fibres of a source that lie in some of its tiles. Those of different tiles add up.
 struct Tracks {
   // A large source keeps only those that may be part of a moving beacon, and a vast one none.
@@ -24,6 +34,7 @@ struct Tracks {
 
   std::vector<Track> all;
   Size size = Size::kSmall;
+  MinorPorts minor;  // Unless it is small.
 
   void add(const Tracks& other);
 };
@@ -54,7 +65,8 @@ class ClueFinder {
   Tracks tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const;
   bool is_address(const Fibre& fibre) const;
   void link_cells();
-  void keep_addresses();
+  MinorPorts minor_ports(double share);
+  void keep_few(double share);
   void clear();
 
   std::span<const tensor::Labels> labels_;

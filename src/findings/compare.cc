@@ -120,13 +120,21 @@ void recall_routine(const Known& known, Candidate& candidate, uint64_t retained_
   Finding scan = candidate.finding.unpack();
   if (scan.seen_before) return;
   const Finding before = known.last->finding.unpack();
+  const bool goes_on = candidate.before != nullptr;
   std::optional<uint64_t> bin = earlier_pass(before, scan, retained_seconds);
-  if (!bin && candidate.before != nullptr && before.seen_before && keeps_to_targets(before, scan))
+  if (!bin && goes_on && before.seen_before && keeps_to_targets(before, scan))
     bin = before.seen_before;
   if (!bin && known.ended != nullptr)
     bin = earlier_pass(known.ended->finding.unpack(), scan, retained_seconds);
-  if (!bin) return;
-  mark_as_routine(scan, *bin);
+  if (goes_on && is_still_widened(before, scan, retained_seconds)) {
+    scan.standing.widened_bin = before.standing.widened_bin;
+  } else if (bin) {
+    mark_as_routine(scan, *bin);
+  } else if (goes_on && before.seen_before) {
+    scan.standing.widened_bin = scan.hours.back().low;
+  } else {
+    return;
+  }
   candidate.finding = Packed::of(scan);
 }
 

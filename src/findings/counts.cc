@@ -55,6 +55,7 @@ void Fan::add(const Fan& other) {
   flows += other.flows;
   reply_ports += other.reply_ports;
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
+  for (const auto& [bin, count] : other.once_by_bin) once_by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;
   for (const auto& [site, spread] : other.by_site) {
     Spread& own = by_site[site];

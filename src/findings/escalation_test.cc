@@ -229,11 +229,18 @@ TEST(Escalation, AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
   }
 }
 
-// A known issue: see journal/bugs/small_scans_go_unlisted.md.
-TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesAreLarge) {
+TEST(Escalation, ADistributedScanIsListedThoughItsSourcesAreLarge) {
   Traffic traffic;
   divide(traffic, true, 1, 0);
   for (uint32_t i = 0; i < 16 * 9000; ++i) traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 443, 0, 3);
+  EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
+}
+
+// A known issue: see journal/bugs/small_scans_go_unlisted.md.
+TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOfPorts) {
+  Traffic traffic;
+  divide(traffic, true, 1, 0);
+  for (uint32_t i = 0; i < 16 * 9000; ++i) traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 1024 + i / 16, 0);
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 

@@ -91,11 +91,12 @@ struct Detail {
   bool operator==(const Detail&) const = default;
 };
 
-// What keeps a scan listed once it no longer meets its rule. See held.h.
+// What a scan remembers of earlier surveys. See held.h.
 struct Standing {
   bool is_provisional =
       false;  // Whenever it met the rule, it might have been the start of ordinary use.
   std::optional<uint64_t> matched_bin;  // If it is held: its newest bin when it last met the rule.
+  std::optional<uint64_t> widened_bin;  // Its newest bin when new targets ended its routine.
 
   bool operator==(const Standing&) const = default;
 };

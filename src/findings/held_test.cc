@@ -203,6 +203,22 @@ TEST(Held, ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts) {
   }
 }
 
+TEST(Held, ALargeSourceThatSpansWorkersJoinsADistributedScan) {
+  // Its parts are small, large, or so large that they are amended.
+  for (const uint32_t fibres : {9000, 20'000, 220'000}) {
+    study::run_team(2, [&](Team& team) {
+      Watch watch(team);
+      Traffic traffic;
+      for (uint32_t i = 0; i < fibres; ++i) traffic.add(kAttacker, ipv4(mix(i)), 443, 0, 3);
+      watch.add(traffic);
+      watch.add(pass(Shape::kSharedHosts, 0));
+      EXPECT_EQ(watch.first().sources, 10);
+      watch.add(pass(Shape::kSharedHosts, 0));
+      EXPECT_EQ(watch.first().flows, 400);
+    });
+  }
+}
+
 TEST(Held, ASweepKeepsItsEndInTheNextBlock) {
   SoloTeam team;
   Watch watch(team);

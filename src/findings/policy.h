@@ -54,9 +54,10 @@ struct Policy {
   uint64_t hosts_of_burst = 16;
   double flows_of_trickle = 1.25;
 
-  // Only a source with at most so many fibres is tried for the next rule. For moving beacons, only
-  // those count that may be part of one.
+  // Of a source with more fibres, the next rule sees only the minor ports, and that for moving
+  // beacons only the fibres that may be part of one. Each has room for as many again.
   size_t fibres_of_small_source = 8192;
+  size_t fibres_of_minor_port = 512;
 
   // A source's share in a distributed scan is some ports of one host, or hosts of one network.
   uint64_t ports_of_share = 4;

@@ -25,6 +25,17 @@ uint64_t hosts_beyond(const Finding& before, const Finding& now) {
   return hosts;
 }
 
+// Whether a fan had many labels that no other bin has between two of these times. Those since the
+// last, when its newest pass began, show how many come and go as a rule.
+bool has_strayed(const Fan& fan, std::span<const uint64_t> times) {
+  std::vector<uint64_t> strays(times.size());
+  for (const auto& [bin, count] : fan.once_by_bin) {
+    if (bin.low >= times.front() && bin.low + kPolicy.look_back_seconds >= times.back())
+      strays[std::ranges::upper_bound(times, bin.low) - times.begin() - 1] += count;
+  }
+  return std::ranges::max(strays) >= 2 * strays.back() + kPolicy.labels_of_precedent;
+}
+
 // As repeated_pass(), if a pass ends where the next bin starts over so many seconds after its last.
 std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
   std::optional<uint64_t> first;
@@ -35,6 +46,7 @@ std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
   uint64_t newest = 0;  // The cells of that pass,
   uint64_t recent = 0;  // those since its start,
   uint64_t usual = 0;   // and those of the largest before it.
+  std::vector<uint64_t> times;  // The end of the first pass, and the starts of the others.
   for (std::optional<Key> last; const auto& [bin, count] : fan.by_bin) {
     if (!last || bin.low > last->low + longest_step) std::tie(start, cells) = std::pair(bin.low, 0);
     if (start > covered + kPolicy.look_back_seconds) {
@@ -49,10 +61,12 @@ std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
     newest = recent = cells;
     covered = bin.low;
     if (!first) first = start;
+    if (start == *first) times = {bin.low + 1};
+    if (start > times.back()) times.push_back(start);
     is_repeated = start >= *first + kPolicy.least_routine_seconds;
   }
   const bool has_widened = std::min(recent, fan.width) >= usual + kPolicy.labels_of_precedent;
-  return is_repeated && !has_widened ? first : std::nullopt;
+  return is_repeated && !has_widened && !has_strayed(fan, times) ? first : std::nullopt;
 }
 
 }  // namespace
@@ -95,6 +109,12 @@ bool keeps_to_targets(const Finding& before, const Finding& now) {
     return has_all(destinations_of) && now.ports <= kPolicy.most_regrowth * before.ports;
   return has_all(ports_of) && now.destinations <= kPolicy.most_regrowth * before.destinations &&
          hosts_beyond(before, now) < kPolicy.hosts_in_network;
+}
+
+// The slack lets a pass that comes a window later count, though the last widened only at its end.
+bool is_still_widened(const Finding& before, const Finding& now, uint64_t retained_seconds) {
+  const std::optional<uint64_t> bin = before.standing.widened_bin;
+  return bin && now.hours.back().low + kPolicy.seconds_between_passes < *bin + retained_seconds;
 }
 
 void mark_as_routine(Finding& scan, uint64_t bin) {

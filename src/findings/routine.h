@@ -21,6 +21,10 @@ std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
 // been away for too long. `before` may have lost most of its labels to expiry.
 bool keeps_to_targets(const Finding& before, const Finding& now);
 
+// Whether the window still has the targets that ended a scan's routine. Until they expire, only a
+// pass that repeats them makes it routine again.
+bool is_still_widened(const Finding& before, const Finding& now, uint64_t retained_seconds);
+
 // Gives a scan the weight of what was seen before, in that bin.
 void mark_as_routine(Finding& scan, uint64_t bin);
 

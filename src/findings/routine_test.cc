@@ -111,10 +111,10 @@ TEST(Routine, AFrequentAuditIsOneUntilItWidens) {
   }
 }
 
-bool is_audit_routine_after_attack(uint64_t attack_hour) {
+bool is_audit_routine_after_attack(uint64_t attack_hour, uint32_t hours = 1) {
   Traffic traffic;
   for (const uint64_t hour : {3, 27, 51}) add_sweep(traffic, 0x0a010000, 445, hour);
-  for (uint32_t i = 0; i < 250; ++i) traffic.add(kAttacker, ipv4(0x0a500000 + i), 445, attack_hour);
+  for (uint32_t i = 0; i < 250 * hours; ++i) traffic.add(kAttacker, ipv4(0x0a500000 + i % 250), 445, attack_hour + i / 250);
   return traffic.survey().at(0).seen_before.has_value();
 }
 
@@ -123,9 +123,39 @@ TEST(Routine, ASmallAttackBesideALargeAuditIsNew) {
     EXPECT_FALSE(is_audit_routine_after_attack(hour)) << hour;
 }
 
-// A known issue: a fan does not tell in which bin a label was first tried.
-TEST(Routine, DISABLED_ASmallAttackStaysNewAfterTheAuditsNextPass) {
-  EXPECT_FALSE(is_audit_routine_after_attack(42));
+TEST(Routine, ASmallAttackStaysNewAfterTheAuditsNextPass) {
+  for (const uint64_t hour : {15, 27, 30, 42, 47})
+    EXPECT_FALSE(is_audit_routine_after_attack(hour)) << hour;
+}
+
+TEST(Routine, ARepeatedAttackStaysNewAfterTheAuditsNextPass) {
+  EXPECT_FALSE(is_audit_routine_after_attack(40, 2));
+}
+
+TEST(Routine, AnAuditIsOneAgainOnceItsNewHostsAreRepeatedOrOld) {
+  const auto audit = [](uint64_t days, std::initializer_list<uint64_t> hours_of_others) {
+    Traffic traffic;
+    for (uint64_t day = 0; day < days; ++day) add_sweep(traffic, 0x0a010000, 445, 3 + 24 * day);
+    for (const uint64_t hour : hours_of_others) {
+      for (uint32_t i = 0; i < 250; ++i) traffic.add(kAttacker, ipv4(0x0a500000 + i), 445, hour);
+    }
+    return traffic;
+  };
+  EXPECT_TRUE(audit(3, {28, 52}).survey().at(0).seen_before);
+  EXPECT_FALSE(audit(8, {42}).survey().at(0).seen_before);
+  EXPECT_TRUE(audit(11, {42}).survey().at(0).seen_before);
+  EXPECT_TRUE(last_listed(audit(4, {52, 76}), 80).seen_before);
+  EXPECT_FALSE(last_listed(audit(4, {42}), 60).seen_before);
+  EXPECT_TRUE(last_listed(audit(4, {42}), 80).seen_before);
+}
+
+TEST(Routine, AnAuditOfHostsThatComeAndGoIsOne) {
+  Traffic traffic;
+  for (uint32_t day = 0; day < 5; ++day) {
+    for (uint32_t i = 0; i < 4200; ++i)
+      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : 200 * day)), 445, 24 * day);
+    EXPECT_EQ(traffic.survey().at(0).seen_before.has_value(), day > 0) << day;
+  }
 }
 
 TEST(Routine, AVictimBeyondTheListedOnesIsNew) {

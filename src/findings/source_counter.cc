@@ -228,7 +228,10 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
       fan.flows += cell.flows;
       ++fan.by_bin[labels_[kHour][cell.bin]];
     }
-    if (keep == Keep::kAll) all.insert(label);
+    if (keep == Keep::kNone) return;
+    const auto [first, last] = std::ranges::minmax(fibre.cells | std::views::transform([&](const Fibre::Cell& it) { return labels_[kHour][it.bin].low; }));
+    if (last - first <= kPolicy.seconds_between_passes) ++fan.once_by_bin[{0, last}];
+    all.insert(label);
   };
   reader_.read_source(tile, part.index, {}, [&](const Fibre& fibre) {
     const Key host = labels_[kDst][fibre.dst];
