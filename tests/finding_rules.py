@@ -395,7 +395,9 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
         for rule in (port_scan, host_scan):
             if scan := rule(cells, own):
                 found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
-        for target, part in shares(cells, [it for it in own if it[0] in small or (on_port[it[0], it[2]] <= 512 and room[it[0]] <= 8192)]).items():
+        for target, part in shares(
+            cells, [it for it in own if it[0] in small or (on_port[it[0], it[2]] <= 512 and room[it[0]] <= 8192)]
+        ).items():
             if own[0][0] in small or len(target) > 1:
                 by_target[target].append(part)
 

@@ -64,9 +64,9 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
     for (CallerCounter::Intake& it : by_slot) it.finish();
     Tracks& tracks = tracks_.values.at(source);
     for (std::vector<Track>* kept : {&tracks.all, &tracks.minor.tracks}) {
-    std::erase_if(*kept, [&](const Track& it) {
-      return std::ranges::binary_search(hosts, it.destination);
-    });
+      std::erase_if(*kept, [&](const Track& it) {
+        return std::ranges::binary_search(hosts, it.destination);
+      });
     }
     std::map<Key, uint64_t> ports;
     for (const Tracks& some : renewed) {

@@ -98,7 +98,8 @@ MinorPorts ClueFinder::minor_ports(double share) {
   const double most = bound_of_part(kPolicy.fibres_of_minor_port, share);
   MinorPorts minor;
   for (const Fibre& it : fibres_) {
-    if (by_port_[it.port]++ == static_cast<size_t>(most)) minor.others.insert(labels_[kPort][it.port]);
+    if (by_port_[it.port]++ == static_cast<size_t>(most))
+      minor.others.insert(labels_[kPort][it.port]);
   }
   const auto is_minor = [&](const Fibre& it) { return by_port_[it.port] <= most; };
   minor.is_full = std::ranges::count_if(fibres_, is_minor) >

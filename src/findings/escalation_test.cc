@@ -240,7 +240,8 @@ TEST(Escalation, ADistributedScanIsListedThoughItsSourcesAreLarge) {
 TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOfPorts) {
   Traffic traffic;
   divide(traffic, true, 1, 0);
-  for (uint32_t i = 0; i < 16 * 9000; ++i) traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 1024 + i / 16, 0);
+  for (uint32_t i = 0; i < 16 * 9000; ++i)
+    traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 1024 + i / 16, 0);
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 

@@ -43,9 +43,9 @@ std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
   uint64_t start = 0;
   uint64_t covered = 0;  // The last bin of the newest pass that has most labels.
   uint64_t cells = 0;
-  uint64_t newest = 0;  // The cells of that pass,
-  uint64_t recent = 0;  // those since its start,
-  uint64_t usual = 0;   // and those of the largest before it.
+  uint64_t newest = 0;          // The cells of that pass,
+  uint64_t recent = 0;          // those since its start,
+  uint64_t usual = 0;           // and those of the largest before it.
   std::vector<uint64_t> times;  // The end of the first pass, and the starts of the others.
   for (std::optional<Key> last; const auto& [bin, count] : fan.by_bin) {
     if (!last || bin.low > last->low + longest_step) std::tie(start, cells) = std::pair(bin.low, 0);

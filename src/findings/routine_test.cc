@@ -114,7 +114,8 @@ TEST(Routine, AFrequentAuditIsOneUntilItWidens) {
 bool is_audit_routine_after_attack(uint64_t attack_hour, uint32_t hours = 1) {
   Traffic traffic;
   for (const uint64_t hour : {3, 27, 51}) add_sweep(traffic, 0x0a010000, 445, hour);
-  for (uint32_t i = 0; i < 250 * hours; ++i) traffic.add(kAttacker, ipv4(0x0a500000 + i % 250), 445, attack_hour + i / 250);
+  for (uint32_t i = 0; i < 250 * hours; ++i)
+    traffic.add(kAttacker, ipv4(0x0a500000 + i % 250), 445, attack_hour + i / 250);
   return traffic.survey().at(0).seen_before.has_value();
 }
 

@@ -229,7 +229,10 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
       ++fan.by_bin[labels_[kHour][cell.bin]];
     }
     if (keep == Keep::kNone) return;
-    const auto [first, last] = std::ranges::minmax(fibre.cells | std::views::transform([&](const Fibre::Cell& it) { return labels_[kHour][it.bin].low; }));
+    const auto [first, last] =
+        std::ranges::minmax(fibre.cells | std::views::transform([&](const Fibre::Cell& it) {
+                              return labels_[kHour][it.bin].low;
+                            }));
     if (last - first <= kPolicy.seconds_between_passes) ++fan.once_by_bin[{0, last}];
     all.insert(label);
   };
