@@ -56,7 +56,7 @@ struct Fan {
   double flows = 0;
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
-  std::map<Key, uint64_t> once_by_bin;  // The labels of a single visit, by its last bin.
+  std::map<Key, uint64_t> once_by_bin;  // The labels of a single day, by their last bin.
   std::map<Key, uint64_t> by_network;   // Destinations, in the networks that the targets name.
   std::map<uint64_t, Spread> by_site;   // Of probes.
 

@@ -25,7 +25,7 @@ uint64_t hosts_beyond(const Finding& before, const Finding& now) {
   return hosts;
 }
 
-// Whether a fan had many labels that no other bin has between two of these times. Those since the
+// Whether a fan had many labels that no other day has between two of these times. Those since the
 // last, when its newest pass began, show how many come and go as a rule.
 bool has_strayed(const Fan& fan, std::span<const uint64_t> times) {
   std::vector<uint64_t> strays(times.size());

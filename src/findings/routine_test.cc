@@ -130,7 +130,7 @@ TEST(Routine, ASmallAttackStaysNewAfterTheAuditsNextPass) {
 }
 
 TEST(Routine, ARepeatedAttackStaysNewAfterTheAuditsNextPass) {
-  EXPECT_FALSE(is_audit_routine_after_attack(40, 2));
+  for (const uint32_t hours : {2, 10}) EXPECT_FALSE(is_audit_routine_after_attack(35, hours));
 }
 
 TEST(Routine, AnAuditIsOneAgainOnceItsNewHostsAreRepeatedOrOld) {

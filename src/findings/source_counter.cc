@@ -233,7 +233,7 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
         std::ranges::minmax(fibre.cells | std::views::transform([&](const Fibre::Cell& it) {
                               return labels_[kHour][it.bin].low;
                             }));
-    if (last - first <= kPolicy.seconds_between_passes) ++fan.once_by_bin[{0, last}];
+    if (last - first < kPolicy.least_routine_seconds) ++fan.once_by_bin[{0, last}];
     all.insert(label);
   };
   reader_.read_source(tile, part.index, {}, [&](const Fibre& fibre) {
