@@ -28,14 +28,28 @@ bool leads_up_to(const Extent& log, const parsers::Sighting& record) {
          !are_concurrent({log.first, log.last}, {first, first + parsers::kMaxSilence});
 }
 
+bool is_outage_after(const Cursor& cursor, int64_t pause) {
+  const Extent& log = *cursor.extent;
+  const int64_t pace = std::max(log.last_end - log.first, parsers::kMaxReportGap) /
+                       static_cast<int64_t>(cursor.place.records);
+  return pause > kRowsOfOutage * pace;
+}
+
+// Whether a file of flows may lie between the two. That one is to count the connections that it
+// begins.
+bool may_lack_flows(const Cursor& cursor, const parsers::Sighting& record) {
+  const Extent& log = *cursor.extent;
+  return log.prelude.has_begins != true &&
+         (record.start > log.last_end + parsers::kMaxCutGap ||
+          is_outage_after(cursor, record.end - log.last_end - kMaxDisorder / 2));
+}
+
 // The log must lead up to the record.
 std::optional<parsers::Gap> gap_after(const Cursor& cursor, const parsers::Sighting& record) {
   const Extent& log = *cursor.extent;
   const int64_t pause = record.end - log.last_end;
   if (log.prelude.has_begins != true || pause <= parsers::kMaxCutGap) return {};
-  const int64_t pace = std::max(log.last_end - log.first, parsers::kMaxReportGap) /
-                       static_cast<int64_t>(cursor.place.records);
-  const bool is_outage = pause > kRowsOfOutage * pace;
+  const bool is_outage = is_outage_after(cursor, pause);
   // An exporter of flows may have kept its records back for that long.
   const bool may_be_whole = !is_outage || record.unit == parsers::Unit::kFlow;
   if (may_be_whole && pause <= parsers::kMaxReportGap) return {};
@@ -56,10 +70,19 @@ std::optional<Prelude> Forerunners::prelude_of(const parsers::Span& start,
     // A log that was begun before goes on as it began.
     if (const auto own = known.by_name.find(start.name()); own != known.by_name.end()) {
       Extent extent = *own->second.extent;
+      if (extent.follows == 0) return {};
       extent.prelude.last_log = extent.follows;
-      return extent.follows != 0 ? std::optional(extent.prelude) : std::nullopt;
+      extent.prelude.named_since = named_since(known, start, reading);
+      if (known.by_name.contains(extent.follows) || back > kDayHours ||
+          own->second.extent->prelude.named_since >= start.first_record().end) {
+        return extent.prelude;
+      }
+      continue;
     }
-    if (const std::optional<Prelude> prelude = choose(known, start)) return prelude;
+    if (std::optional<Prelude> prelude = choose(known, start)) {
+      prelude->named_since = named_since(known, start, reading);
+      return prelude;
+    }
     if (back == kDayHours && known.has_old && follows_old_log(seconds, reading)) {
       return Prelude{.observers = UINT64_MAX, .last_log = 1};
     }
@@ -125,9 +148,11 @@ std::optional<Prelude> Forerunners::choose(const Known& known, const parsers::Sp
   absl::flat_hash_set<uint32_t> followed;
   for (const auto& [name, cursor] : known.by_name) {
     const Extent& log = *cursor.extent;
-    if (!record.names_observer &&
-        log.first <= record.end + std::max((log.last - log.first) / 2, kMaxDisorder))
+    // A firewall's log may be filling the gap before this one.
+    const int64_t lead = log.prelude.has_begins == true ? 0 : (log.last - log.first) / 2;
+    if (!record.names_observer && log.first <= record.end + std::max(lead, kMaxDisorder)) {
       followed.insert(log.follows);
+    }
   }
   std::optional<Prelude> prelude;
   int64_t reached = INT64_MAX;
@@ -154,6 +179,24 @@ std::optional<Prelude> Forerunners::choose(const Known& known, const parsers::Sp
     prelude->gap = gap;
   }
   return prelude;
+}
+
+// As in a Prelude. Several devices may follow each other's logs, so the last of each must vouch.
+int64_t Forerunners::named_since(const Known& known, const parsers::Span& start, uint32_t reading) {
+  const parsers::Sighting& record = start.first_record();
+  std::map<uint32_t, const Cursor*> last;
+  for (const auto& [name, cursor] : known.by_name) {
+    if (name != start.name() && leads_up_to(*cursor.extent, record) && is_absent(cursor)) {
+      last[name] = &cursor;
+    }
+  }
+  for (const auto& [name, cursor] : std::map(last)) last.erase(cursor->extent->follows);
+  int64_t since = 0;
+  for (const auto& [name, cursor] : last) {
+    if (may_lack_flows(*cursor, record) || !roster_.has_all_of(*cursor->extent, reading)) return 0;
+    since = std::max(since, cursor->extent->prelude.named_since);
+  }
+  return since;
 }
 
 // Such a cursor does not tell where its log ends. One of the last minute may be this log's own.

@@ -5,7 +5,7 @@
 #include "tools/ingest/catalog.h"
 #include "tools/ingest/chains.h"
 #include "tools/ingest/neighbours.h"
-#include "tools/ingest/plan.h"
+#include "tools/ingest/roster.h"
 
 namespace tidecp::ingest {
 
@@ -14,8 +14,8 @@ namespace tidecp::ingest {
 // Thread-safe.
 class Forerunners {
  public:
-  Forerunners(Catalog& catalog, const Neighbours& neighbours, const Plan& plan)
-      : catalog_(catalog), neighbours_(neighbours), plan_(plan) {}
+  Forerunners(Catalog& catalog, const Neighbours& neighbours, Roster& roster, const Plan& plan)
+      : catalog_(catalog), neighbours_(neighbours), roster_(roster), plan_(plan) {}
 
   // Nothing if a log that begins so is the start of its feed.
   std::optional<parsers::Prelude> prelude_of(const parsers::Span& start, std::string_view header);
@@ -38,10 +38,12 @@ class Forerunners {
   bool is_alike(const Cursor& cursor, uint32_t reading) const;
   bool is_absent(const Cursor& cursor) const;
   std::optional<parsers::Prelude> choose(const Known& known, const parsers::Span& start) const;
+  int64_t named_since(const Known& known, const parsers::Span& start, uint32_t reading);
   bool follows_old_log(uint64_t seconds, uint32_t reading);
 
   Catalog& catalog_;
   const Neighbours& neighbours_;
+  Roster& roster_;
   const Plan& plan_;
   std::mutex mutex_;
   std::map<std::pair<uint64_t, uint64_t>, std::vector<Cursor>> listed_;  // By their hours.

@@ -152,6 +152,7 @@ class Ingest {
     cluster_failed_ = false;
     run_.forerunners.forget();
     run_.shelf.forget();
+    run_.roster.forget();
     for (const std::vector<Queue>& wave : into_waves(due)) visit(wave, is_last, stop);
     std::vector<PipeSource*> pipes;
     for (PipeSource& pipe : pipes_) {

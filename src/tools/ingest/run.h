@@ -16,7 +16,8 @@ struct Run {
         catalog(destination, plan.sensor),
         atlas(catalog),
         neighbours(plan.options),
-        forerunners(catalog, neighbours, plan),
+        roster(destination, plan),
+        forerunners(catalog, neighbours, roster, plan),
         shelf(destination, plan),
         series(plan, neighbours, forerunners),
         traffic(destination, plan.jobs) {}
@@ -26,6 +27,7 @@ struct Run {
   Catalog catalog;
   Atlas atlas;
   Neighbours neighbours;
+  Roster roster;
   Forerunners forerunners;
   Shelf shelf;
   Series series;

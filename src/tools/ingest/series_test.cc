@@ -35,6 +35,7 @@ struct Rows {
 class OldCluster : public FakeCluster {
  public:
   void make_old() {
+    std::erase_if(kept_, [](const auto& it) { return it.first.starts_with("log~"); });
     for (auto& [producer, kept] : kept_) {
       if (producer.ends_with(':')) continue;
       Cursor cursor = Cursor::decode(kept.slot.cursor);
@@ -359,8 +360,7 @@ TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
   EXPECT_EQ(send(), 5);
 }
 
-// Known issue: its record equals that of a connection which the first log has counted.
-TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleAtTheFeedsStartCounts) {
+TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   add("a", {.kind = "TCP,APSF"});
   send();
   add("a", {.start = 300, .host = 2});
@@ -460,11 +460,6 @@ class SessionTest : public SeriesTest, public testing::WithParamInterface<std::s
     write("a", text);
     return send();
   }
-
-  size_t send_around_short_gap() {
-    send_steps(0, 1000, 5);
-    return send_steps(1200, 2200, 5);
-  }
 };
 
 TEST_P(SessionTest, CountsOnceInAnyOrderOfItsFiles) {
@@ -486,13 +481,12 @@ TEST_P(SessionTest, CountsOnceIfTheNewestFileHasOnlyEnds) {
   }
 }
 
-// Known issue: the open sessions of a firewall that logs few beginnings are kept for one log only.
-TEST_F(SeriesTest, DISABLED_ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
+TEST_F(SeriesTest, ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
   const auto event = [](int minute, int port, int minutes) {
     return fmt::format(
         "<14>1 {} fw RT_FLOW - RT_FLOW_SESSION_{} [junos@2636 source-address=\"10.0.0.1\" "
         "source-port=\"50000\" destination-address=\"10.0.0.2\" destination-port=\"{}\" "
-        "protocol-id=\"6\" elapsed-time=\"{}\"]\n",
+        "protocol-id=\"6\" source-zone-name=\"trust\" elapsed-time=\"{}\"]\n",
         flows::format_timestamp(kStart + 60 * minute), minutes > 0 ? "CLOSE" : "CREATE", port,
         60 * minutes);
   };
@@ -512,14 +506,10 @@ TEST_P(SessionTest, CountsIfItBeganInAGapBetweenTwoFiles) {
   EXPECT_EQ(send_steps(200, 500), 900);
 }
 
-TEST_P(SessionTest, CountsIfItBeganInAShortGapOfSyslog) {
-  if (GetParam() != "srx") GTEST_SKIP();
-  EXPECT_EQ(send_around_short_gap(), 2200);
-}
-
-// Known issue: NSEL's ends may tell no start, and a short gap is taken for a late file.
-TEST_P(SessionTest, DISABLED_CountsIfItBeganInAnyShortGap) {
-  EXPECT_EQ(send_around_short_gap(), 2200);
+TEST_P(SessionTest, CountsIfItBeganInAnyShortGap) {
+  send_steps(0, 1000, 5);
+  EXPECT_EQ(send_steps(1200, 2200, 5), 2200);
+  EXPECT_EQ(send_steps(1000, 1200, 5), 2200);
 }
 
 TEST_P(SessionTest, ALogThatBeginsAmidVeryManyMayBeRunAgain) {
@@ -551,7 +541,7 @@ TEST(CursorTest, TheLargestFitsTheCluster) {
                              kTime,
                              kTime,
                              true,
-                             {kTime, UINT64_MAX, true, UINT32_MAX, lasting.pack(kTime)}}};
+                             {kTime, UINT64_MAX, true, UINT32_MAX, lasting.pack(kTime), {}, kTime}}};
   EXPECT_LE(cursor.encode().size(), 1024);
 }
 

@@ -1,13 +1,7 @@
 #include "tools/ingest/shelf.h"
 
-#include <absl/strings/escaping.h>
-
-#include <deque>
-#include <future>
-
-#include "base/bytes.h"
-#include "base/wire.h"
 #include "tools/ingest/cursor.h"
+#include "tools/ingest/pages.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -15,11 +9,9 @@ namespace {
 using parsers::Counted;
 using parsers::kSecond;
 
-constexpr uint32_t kFormat = 1;
 constexpr size_t kPageSize = 58;  // Of up to 13 bytes each.
 // An old entry may be of a device whose logs come later, so none expires in fewer pages than this.
 constexpr size_t kRoomyPages = Counted::kMaxInLog / kPageSize;
-constexpr size_t kMaxFlights = 128;
 
 // A stored format.
 struct Packed {
@@ -28,7 +20,7 @@ struct Packed {
   uint32_t seconds = 0;
 };
 
-std::string encode(std::span<const Counted> page, int64_t day) {
+std::vector<Packed> pack(std::span<const Counted> page, int64_t day) {
   std::vector<Packed> packed;
   for (const Counted& it : page) {
     const int64_t from = std::clamp(it.from, it.until - 2 * Counted::kDay, it.until);
@@ -36,21 +28,12 @@ std::string encode(std::span<const Counted> page, int64_t day) {
                       static_cast<uint32_t>((it.until - day * Counted::kDay) / kSecond),
                       static_cast<uint32_t>(it.until / kSecond - from / kSecond)});
   }
-  wire::Writer writer;
-  writer.put(kFormat);
-  writer.put(packed);
-  return absl::WebSafeBase64Escape(writer.take());
+  return packed;
 }
 
-std::vector<Counted> decode(const std::string& cursor, int64_t day) {
-  Bytes bytes;
-  if (!absl::WebSafeBase64Unescape(cursor, &bytes)) {
-    throw Error(Code::kCorrupt, "another program has stored a cursor under this sensor's name");
-  }
-  wire::Reader reader(bytes);
-  reader.format("a page of counted connections", kFormat, kFormat);
+std::vector<Counted> read(const Pages& pages, size_t number, int64_t day) {
   std::vector<Counted> page;
-  for (const Packed& it : reader.get<std::vector<Packed>>()) {
+  for (const Packed& it : pages.read<std::vector<Packed>>(number)) {
     const int64_t until = day * Counted::kDay + it.until * kSecond;
     page.push_back(
         {it.key_and_way >> 1, (it.key_and_way & 1) != 0, until - it.seconds * kSecond, until});
@@ -61,9 +44,7 @@ std::vector<Counted> decode(const std::string& cursor, int64_t day) {
 }  // namespace
 
 std::string Shelf::prefix_of(Counted::Kind kind, int64_t day, std::string_view header) const {
-  const uint64_t feed = checksum(plan_.site, reading_of(plan_.flags, header));
-  return fmt::format("{}~{:014x}~", plan_.sensor,
-                     hash(Key{feed, static_cast<uint64_t>(day)}, static_cast<uint64_t>(kind)) >> 8);
+  return Pages::prefix_of(plan_, reading_of(plan_.flags, header), day, static_cast<uint64_t>(kind));
 }
 
 parsers::CountedList Shelf::look_up(Counted::Kind kind, int64_t day, std::string_view header) {
@@ -72,8 +53,9 @@ parsers::CountedList Shelf::look_up(Counted::Kind kind, int64_t day, std::string
   parsers::CountedList& known = lists_[prefix];
   if (known) return known;
   std::vector<Counted> list;
-  for (const Slot& slot : destination_.cursors(prefix).slots) {
-    std::ranges::copy(decode(slot.cursor, day), std::back_inserter(list));
+  const Pages pages(destination_, prefix, day);
+  for (size_t i = 0; i < pages.size(); ++i) {
+    std::ranges::copy(read(pages, i, day), std::back_inserter(list));
   }
   std::ranges::sort(list);
   return known = std::make_shared<const std::vector<Counted>>(std::move(list));
@@ -101,14 +83,12 @@ void Shelf::store(Counted::Kind kind, std::span<const Counted> list, int64_t log
 // No entry moves to another page, so runs that race lose none. Returns false after a conflict.
 bool Shelf::merge(const std::string& prefix, int64_t day, std::span<const Counted> list,
                   int64_t expired) {
-  Slots found = destination_.cursors(prefix);
+  Pages stored(destination_, prefix, day);
   std::multimap<uint64_t, Counted> unplaced;
   for (const Counted& it : list) unplaced.emplace(it.key, it);
   std::vector<std::vector<Counted>> pages;
-  uint64_t free = 0;
-  for (const Slot& slot : found.slots) {
-    free = std::max<uint64_t>(free, std::strtoull(&slot.producer[prefix.size()], nullptr, 10) + 1);
-    for (Counted& old : pages.emplace_back(decode(slot.cursor, day))) {
+  for (size_t i = 0; i < stored.size(); ++i) {
+    for (Counted& old : pages.emplace_back(read(stored, i, day))) {
       for (auto [it, end] = unplaced.equal_range(old.key); it != end;) {
         const Counted own = it->second;
         const bool is_same = own.client_is_first == old.client_is_first &&
@@ -119,35 +99,18 @@ bool Shelf::merge(const std::string& prefix, int64_t day, std::span<const Counte
                  std::max(old.until, own.until)};
       }
     }
-    if (found.slots.size() < kRoomyPages) continue;
+    if (stored.size() < kRoomyPages) continue;
     std::erase_if(pages.back(), [&](const Counted& it) { return it.until < expired; });
   }
 
-  std::atomic<bool> is_done = true;
-  const auto put = [&](const Slot& slot, const std::string& cursor) {
-    try {
-      destination_.put(slot, cursor, (day + 1) * Counted::kDay / kSecond, {}, false);
-    } catch (const Error& error) {
-      if (error.code() != Code::kConflict) throw;
-      is_done = false;
-    }
-  };
-  std::deque<std::future<void>> flights;
   for (size_t i = 0; i < pages.size() || !unplaced.empty(); ++i) {
-    if (i == pages.size()) {
-      pages.emplace_back();
-      found.slots.push_back({fmt::format("{}{}", prefix, free++), "", found.first_seq});
-    }
+    if (i == pages.size()) pages.emplace_back();
     while (pages[i].size() < kPageSize && !unplaced.empty()) {
       pages[i].push_back(unplaced.extract(unplaced.begin()).mapped());
     }
-    if (const std::string cursor = encode(pages[i], day); cursor != found.slots[i].cursor) {
-      flights.push_back(std::async(std::launch::async, put, found.slots[i], cursor));
-    }
-    for (; flights.size() >= kMaxFlights; flights.pop_front()) flights.front().get();
+    stored.write(i, pack(pages[i], day));
   }
-  for (std::future<void>& flight : flights) flight.get();
-  return is_done;
+  return stored.flush();
 }
 
 }  // namespace tidecp::ingest

@@ -10,8 +10,7 @@
 namespace tidecp::ingest {
 
 // Keeps in the cluster the counted connections that a log's cursor has no room for. Those of one
-// kind, day, header and site lie in pages, which are the cursors SENSOR~HASH~0 and so on. Pages
-// have no rows, and expire with their day. Borrows what it is given. Thread-safe.
+// kind, day, header and site share their Pages. Borrows what it is given. Thread-safe.
 class Shelf {
  public:
   using Counted = parsers::Counted;

@@ -28,6 +28,9 @@ Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory) {
   setup.reader.past = memory.past;
   setup.reader.recall = std::bind_front(&Forerunners::prelude_of, &run.forerunners);
   setup.reader.look_up = std::bind_front(&Shelf::look_up, &run.shelf);
+  setup.reader.is_named = [&run](uint64_t name, int64_t day, std::string_view header) {
+    return run.roster.has(name, day, reading_of(run.plan.flags, header));
+  };
   setup.keeps_rows = !run.catalog.old_producers().empty();
   return setup;
 }
@@ -103,6 +106,7 @@ void Stream::take_stock() {
   const bool is_last = file_ == nullptr || (!run_.plan.follow && !run_.series.has_next(*file_));
   if (scanner_.has_ended() && is_last && scanner_.reader().past()) {
     lasting_ = scanner_.reader().past()->all_lasting();
+    names_ = scanner_.reader().past()->names();
   }
 }
 
@@ -112,6 +116,9 @@ void Stream::shelve() {
   if (has_refused_ || is_refused() || run_.plan.options.all_records) return;
   run_.shelf.store(Kind::kEnded, reader.connections().take_ended(), extent_.first, reader.header());
   run_.shelf.store(Kind::kLasting, std::exchange(lasting_, {}), extent_.first, reader.header());
+  if (auto names = std::exchange(names_, {}); names && extent_.name != 0) {
+    run_.roster.store(std::move(*names), extent_, reading_of(run_.plan.flags, reader.header()));
+  }
 }
 
 void Stream::tell_extent() {

@@ -81,8 +81,9 @@ class Stream {
   Joins joins_;
   Outbox outbox_;
 
-  Extent extent_;  // This and the next are taken before a later file gets the memory.
+  Extent extent_;  // This and the next two are taken before a later file gets the memory.
   std::vector<parsers::Counted> lasting_;
+  std::optional<std::vector<uint64_t>> names_;
 
   std::optional<Log> log_;
   std::optional<ShortCopy> open_copy_;  // While the first records of a log do not yet tell which.

@@ -99,10 +99,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     tally_.sampled += row.sighting->is_sampled;
     volley = volley_of(*row.sighting, ends, flow);
     doubt = judge(*row.sighting, ends, flow, volley != 0);
-    if (doubt && row.sighting->phase > Phase::kBegin &&
-        past_->may_begin_before_feed(*row.sighting)) {
-      ended = ended_by(*row.sighting, ends.key);
-    }
+    if (doubt) ended = counted_late(*row.sighting, ends);
     if (doubt && starts_ && row.sighting->names_observer) {
       if (starts_->size() == kMaxStarts) starts_->pop_front();
       starts_->push_back(
@@ -174,14 +171,44 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
   return nullptr;
 }
 
+// What a log that has the start of this record's connection must know, if it is sent later.
+std::optional<Counted> Connections::counted_late(const Sighting& record, const Ends& ends) const {
+  if (record.phase > Phase::kBegin) {
+    const bool is_late = past_->may_begin_before_feed(record) ||
+                         (past_->is_roster_whole(record) && past_->may_lack_begin(record));
+    return is_late ? ended_by(record, ends.key) : std::nullopt;
+  }
+  if (!past_->is_roster_whole(record) || midway_of(record) != Midway::kYes) return {};
+  return Counted{Counted::key_of(session_of(record, ends.key)), false,
+                 record.start - kMaxSilence + kMaxCutGap, std::min(record.start, past_->first()) - kSecond};
+}
+
+bool Connections::is_named(uint64_t name, const Sighting& record) const {
+  for (auto [first, day] = past_->roster_days(record); is_named_ && day >= first; --day) {
+    if (is_named_(name, day)) return true;
+  }
+  return false;
+}
+
+bool Connections::is_named_as_begun(const Sighting& record, const Ends& ends) const {
+  return std::ranges::any_of(past_->names_of_begun(ends.key, record),
+                             [&](uint64_t name) { return is_named(name, record); });
+}
+
 // Whether a log that was sent by itself has counted another event of the record's session.
 bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
                                        const Connection* known) {
-  if (record.phase == Phase::kBegin) {
+  const bool stays_open = (record.flags & (kSyn | kAck | kFin | kRst)) == (kSyn | kAck) &&
+                          record.phase == Phase::kNone && !record.has_count;
+  if (record.phase == Phase::kBegin || stays_open) {
     return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
            nullptr;
   }
-  return record.phase == Phase::kEnd && known == nullptr && past_->may_lack_record(record) &&
+  if (record.phase != Phase::kEnd || known != nullptr || keeps_repeats_ ||
+      !past_->may_lack_record(record)) {
+    return false;
+  }
+  return is_named_as_begun(record, ends) ||
          find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;
 }
 
@@ -265,14 +292,17 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                                            const Connection* known, Way way) {
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   const Doubt about_past =
-      known == nullptr || record.is_undirected ? doubt_about_past(record) : Doubt::kNone;
+      known == nullptr || record.is_undirected ? doubt_about_past(record, ends) : Doubt::kNone;
   if (about_past == Doubt::kProbe ? midway_of(record) == Midway::kYes
                                   : about_past == Doubt::kLoneEnd && past_->has_begins()) {
     begin(record, ends).was_assumed = true;
     ++tally_.midway;
     return {};
   }
-  if (record.phase == Phase::kEnd && about_past == Doubt::kNone) past_->count_lone_end(record);
+  if (record.phase == Phase::kEnd &&
+      ((known != nullptr && !record.is_undirected) || doubt_by_record(record) == Doubt::kNone)) {
+    past_->count_lone_end(record);
+  }
   const bool was_answered = is_same_way && known->was_answered;
   const bool keeps_way = is_same_way && (record.protocol == kTcp ||
                                          gap_between(*known, record) <=
@@ -376,7 +406,7 @@ bool Connections::is_late_copy(const Connection* known, const Sighting& record, 
 }
 
 // Why a record of no known connection may still be of one that was counted.
-Connections::Doubt Connections::doubt_about_past(const Sighting& record) const {
+Connections::Doubt Connections::doubt_by_record(const Sighting& record) const {
   if (keeps_repeats_) return Doubt::kNone;
   if (record.phase == Phase::kEnd) {
     return past_->may_lack_begin(record) ? Doubt::kLoneEnd : Doubt::kNone;
@@ -385,9 +415,18 @@ Connections::Doubt Connections::doubt_about_past(const Sighting& record) const {
                                                                             : Doubt::kNone;
 }
 
+// The same, unless the roster shows that no log has counted it.
+Connections::Doubt Connections::doubt_about_past(const Sighting& record, const Ends& ends) const {
+  const Doubt doubt = doubt_by_record(record);
+  const bool is_new = doubt != Doubt::kNone && is_named_ && past_->is_roster_whole(record) &&
+                      !is_named_as_begun(record, ends) && !is_named(ends.key, record);
+  return is_new ? Doubt::kNone : doubt;
+}
+
 // A server answers a probe with RST, if at all. So its ACK shows a connection that had begun.
 void Connections::note_reply(const Sighting& record, Ends ends, Connection* request) {
-  const bool acknowledges = (record.flags & kRst) == 0 && doubt_about_past(record) == Doubt::kProbe;
+  if (request != nullptr && !request->may_be_probe) return;
+  const bool acknowledges = (record.flags & kRst) == 0 && doubt_about_past(record, ends) == Doubt::kProbe;
   if (request == nullptr && acknowledges) {
     ends.src_is_first = !ends.src_is_first;
     Connection& connection = begin(record, ends);
@@ -410,6 +449,7 @@ Connection& Connections::begin(const Sighting& record, const Ends& ends) {
   Connection connection{.start = record.start,
                         .observer = record.observer,
                         .client_is_first = ends.src_is_first,
+                        .is_tcp = record.protocol == kTcp,
                         .row = past_->rows()};
   extend(connection, record);
   past_->note(ends.key, connection, record);

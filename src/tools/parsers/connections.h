@@ -35,12 +35,16 @@ class Connections {
   // Gives those whose `until` lies in a day since 1970, or null.
   using LookUp = std::function<CountedList(Counted::Kind kind, int64_t day)>;
 
+  // Whether a log that ended in that day gave the name, as Past::names() does.
+  using IsNamed = std::function<bool(uint64_t name, int64_t day)>;
+
   // `past` may be null. If it has no rows, `recall` is asked at the first record.
-  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, bool keeps_repeats,
+  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, IsNamed is_named, bool keeps_repeats,
               Tally& tally)
       : past_(std::move(past)),
         recall_(std::move(recall)),
         look_up_(std::move(look_up)),
+        is_named_(std::move(is_named)),
         keeps_repeats_(keeps_repeats),
         tally_(tally) {}
 
@@ -128,7 +132,11 @@ class Connections {
   Waiting* overturned(Connection& opposite, const Sighting& record, const Ends& ends);
   std::optional<Doubt> replace(Waiting& reply, const Flow& request);
   bool is_late_copy(const Connection* known, const Sighting& record, const Ends& ends);
-  Doubt doubt_about_past(const Sighting& record) const;
+  Doubt doubt_by_record(const Sighting& record) const;
+  Doubt doubt_about_past(const Sighting& record, const Ends& ends) const;
+  bool is_named(uint64_t name, const Sighting& record) const;
+  bool is_named_as_begun(const Sighting& record, const Ends& ends) const;
+  std::optional<Counted> counted_late(const Sighting& record, const Ends& ends) const;
   void note_reply(const Sighting& record, Ends ends, Connection* request);
   Waiting* waiting_of(const Connection& connection);
   Connection& begin(const Sighting& record, const Ends& ends);
@@ -145,6 +153,7 @@ class Connections {
   std::shared_ptr<Past> past_;
   const Recall recall_;
   const LookUp look_up_;
+  const IsNamed is_named_;  // It may be empty.
   const bool keeps_repeats_;
   Tally& tally_;
   std::deque<Waiting> queue_;

@@ -12,6 +12,17 @@ namespace {
 // So many rows show that an exporter logs only the ends of connections.
 constexpr uint64_t kRowsWithoutBegins = 256;
 
+// The roster is searched so far back.
+constexpr int64_t kRosterTime = 7 * Counted::kDay;
+
+// A filter that logs no ends leaves all its connections open. So few may be from a short log.
+constexpr size_t kNamesWithoutEnds = 150;
+
+// A connection that has ended may still have a record: a second firewall's end, or a last packet,
+// which waits for its exporter's idle timeout.
+constexpr int64_t kSessionAfterlife = 30 * kSecond;
+constexpr int64_t kFlowAfterlife = 330 * kSecond;
+
 // Whether another record of the connection is due, perhaps only in half an hour.
 bool is_open(const Connection& connection) {
   if (connection.unended > 0) return true;
@@ -27,6 +38,17 @@ bool is_cut_blindly(const Connection& connection) {
 // Without a duration, the time of an end may be that of the event.
 bool tells_start(const Sighting& end) { return end.end > end.start || end.is_undirected; }
 
+// An unknown exporter may give a duration beside the time of the event.
+bool is_dated(const Sighting& end) {
+  return end.phase == Phase::kEnd && tells_start(end) &&
+         (end.unit != Unit::kUnknown || end.has_start);
+}
+
+// Its start, which is 0 if its end would not tell that, parts it from others between its ports.
+uint64_t name_of_begun(uint64_t ends, int64_t start) {
+  return hash(Key{ends, static_cast<uint64_t>(start / kMaxCutGap)});
+}
+
 uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
   return hash(Key{ends, static_cast<uint64_t>(start / kMaxSkew)}, client_is_first);
 }
@@ -37,6 +59,7 @@ void Past::follow(const Prelude& prelude) {
   feed_ = prelude;
   lasting_.recall(std::exchange(feed_.lasting, {}));
   lacked_observers_ = prelude.observers;
+  has_roster_ = prelude.named_since != 0;
   if (prelude.has_begins) (*prelude.has_begins ? begins_ : lone_ends_) = kBeginsPerLoneEnd + 1;
 }
 
@@ -49,6 +72,11 @@ Prelude Past::prelude() const {
 
 void Past::next_row(const Sighting& record) {
   if (++rows_ == 1) (lacked_observers_ != 0 ? lacks_until_ : feed_.since) = first_ = record.end;
+  if (feed_.named_since == 0) feed_.named_since = first_;
+  has_ends_ |= record.phase == Phase::kEnd;
+  has_dated_ends_ |= is_dated(record);
+  has_tcp_flags_ |= record.flags != 0 && record.phase == Phase::kNone && !record.has_count &&
+                    !record.is_sampled;
   has_undirected_ |= record.is_undirected;
   now_ = record.end;
   feed_.observers |= observer_bit(record);
@@ -111,6 +139,52 @@ std::vector<Counted> Past::all_lasting() const {
   std::vector<Counted> longest;
   for (const Counted& flow : all) append(longest, flow, 0);
   return longest;
+}
+
+// A flow that was idle at the feed's start has a record within a day.
+std::optional<std::vector<uint64_t>> Past::names() const {
+  const bool is_young = feed_.named_since <= feed_.since && now_ <= feed_.since + kMaxSilence;
+  const bool names_flows = has_tcp_flags_ && is_young;
+  if (begins_ == 0 && !names_flows && !(has_roster_ && is_young)) return {};
+  const size_t most = has_ends_ || names_flows ? kMaxNames : kNamesWithoutEnds;
+  std::vector<uint64_t> names;
+  for (const auto& [ends, it] : connections_) {
+    const bool is_flow = it.phase == Phase::kNone;
+    if (it.unended > 0 || it.phase == Phase::kBegin) {
+      names.push_back(name_of_begun(ends, has_dated_ends_ && it.unended == 1 ? it.earliest() : 0));
+    } else if ((!is_flow || names_flows) &&
+               (!it.is_closed() ||
+                it.end() + (is_flow ? kFlowAfterlife : kSessionAfterlife) >= now_) &&
+               (!is_flow || it.is_tcp)) {
+      names.push_back(ends);
+    }
+    if (names.size() >= most) return {};
+  }
+  return names;
+}
+
+bool Past::is_roster_whole(const Sighting& record) const {
+  if (!has_roster_) return false;
+  const bool is_of_all = feed_.named_since <= feed_.since;
+  if (record.phase != Phase::kEnd) return is_of_all && first_ <= feed_.since + kMaxSilence;
+  if (!is_dated(record) && record.unit == Unit::kSession) return false;
+  if (!is_dated(record)) return is_of_all || feed_.named_since + kMaxSilence <= record.start;
+  // Only an ASA's beginning names the client, so it is left to the log that may yet fill a gap.
+  return record.start > std::max(feed_.named_since + kMaxSkew, first_ - kRosterTime) &&
+         !began_before_feed(record);
+}
+
+std::pair<int64_t, int64_t> Past::roster_days(const Sighting& record) const {
+  const int64_t earliest = is_dated(record) ? record.start : std::min(feed_.since, feed_.named_since);
+  return {std::max(earliest - kMaxReportGap, first_ - kRosterTime) / Counted::kDay,
+          (first_ + kMaxReportGap) / Counted::kDay};
+}
+
+absl::InlinedVector<uint64_t, 4> Past::names_of_begun(uint64_t ends, const Sighting& end) const {
+  if (!is_dated(end) && end.unit != Unit::kSession) return {name_of_begun(ends, 0)};
+  if (end.start > lacks_until_ + kMaxSkew) return {};
+  return {name_of_begun(ends, end.start), name_of_begun(ends, end.start - kMaxCutGap),
+          name_of_begun(ends, end.start + kMaxCutGap), name_of_begun(ends, 0)};
 }
 
 void Past::note(uint64_t ends, Connection& connection, const Sighting& record) {
@@ -195,7 +269,9 @@ void Past::forget_oldest(int64_t now) {
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
     if (is_open(connection)) {
       lacked_observers_ = UINT64_MAX;
+      has_roster_ = false;
       lacks_until_ = std::max(lacks_until_, std::min(connection.end(), now));
+      feed_.named_since = std::max(feed_.named_since, lacks_until_);
       has_overflowed_ |= is_cut_blindly(connection) && now <= connection.end() + kMaxCutGap;
     }
     return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <utility>
 
@@ -22,6 +23,7 @@ struct Connection {
   bool was_cut : 1 = false;  // The exporter says so, or the record was long and had many packets.
 
   bool client_is_first : 1 = false;  // Of the two ends, in the order in which they are hashed.
+  bool is_tcp : 1 = false;
   bool had_syn : 1 = false;
   bool had_flags : 1 = false;
   bool was_answered : 1 = false;
@@ -61,6 +63,9 @@ struct Prelude {
   std::vector<uint64_t> lasting;   // As Lasting packs them.
   std::optional<Gap> gap;          // The last one. `since` lies after any other.
 
+  // The roster names each open connection that has had a record since this time. 0 for never.
+  int64_t named_since = 0;
+
   int64_t unbroken_since() const { return gap ? gap->until : since; }
 };
 
@@ -85,6 +90,7 @@ inline uint64_t observer_bit(const Sighting& record) {
 class Past {
  public:
   static constexpr size_t kMaxConnections = 3'000'000;
+  static constexpr size_t kMaxNames = 100'000;  // In a day of the roster.
 
   explicit Past(size_t max_connections = kMaxConnections)
       : max_connections_(max_connections), room_(max_connections / 4) {}
@@ -102,6 +108,7 @@ class Past {
   // Numbers the rows, from 1 and across logs.
   void next_row(const Sighting& record);
   uint64_t rows() const { return rows_; }
+  int64_t first() const { return first_; }
   int64_t now() const { return now_; }
 
   // Valid until the next put().
@@ -161,6 +168,19 @@ class Past {
   // prelude() are among them, since the next log's cursor may have no room for those.
   std::vector<Counted> all_lasting() const;
 
+  // For the roster: the connections that may have another record. Each is named by its ends,
+  // unless an event has begun it. Nothing if no later log could use them.
+  std::optional<std::vector<uint64_t>> names() const;
+
+  // Whether the roster would name the record's connection, had an earlier log counted it.
+  bool is_roster_whole(const Sighting& record) const;
+
+  // The first and the last day in which it would.
+  std::pair<int64_t, int64_t> roster_days(const Sighting& record) const;
+
+  // The names that the connection of this end may have, if an earlier log had its beginning.
+  absl::InlinedVector<uint64_t, 4> names_of_begun(uint64_t ends, const Sighting& end) const;
+
   // An unknown exporter logs replies if most flows from a service's port have an opposite. A few
   // pairs show nothing, since a log of whole connections has some too.
   bool has_replies() const { return paired_ > unpaired_; }
@@ -194,6 +214,10 @@ class Past {
   uint64_t lone_ends_ = 0;
   uint64_t early_ends_ = 0;  // Other lone ends, which may well have begun before the feed.
   int64_t longest_cut_ = 0;
+  bool has_ends_ = false;
+  bool has_dated_ends_ = false;
+  bool has_tcp_flags_ = false;
+  bool has_roster_ = false;  // It names what the logs before its first row left open.
   bool has_undirected_ = false;
   bool has_overflowed_ = false;
   bool keeps_ended_ = false;

@@ -37,6 +37,7 @@ class Reader {
     // As for Connections, with the log's header. They may be empty.
     std::function<std::optional<Prelude>(const Span& start, std::string_view header)> recall;
     std::function<CountedList(Counted::Kind kind, int64_t day, std::string_view header)> look_up;
+    std::function<bool(uint64_t name, int64_t day, std::string_view header)> is_named;
 
     std::optional<LogDate> date;  // Where the log before this one ended.
   };

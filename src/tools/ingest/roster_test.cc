@@ -1,0 +1,127 @@
+// A feed that is sent file by file gives each connection once, also where it lacks some rows.
+
+#include <random>
+
+#include "flows/timestamp.h"
+#include "tools/ingest/testing.h"
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr int64_t kStart = 1'767'225'600 - 3000;  // The feed goes on past midnight.
+constexpr int kFileSeconds = 600;
+constexpr int kFiles = 12;
+constexpr int kSeconds = kFiles * kFileSeconds;
+
+// Each connection has a port of its own.
+class RosterTest : public OnceTest, public testing::WithParamInterface<std::string> {
+ protected:
+  RosterTest() { plan_.batch_entries = 1000; }
+
+  static std::string row(int port, int start, int time, bool is_end) {
+    const std::string stamp = flows::format_timestamp(kStart + time);
+    if (GetParam() == "nsel") {
+      return fmt::format(R"({{"first":{},"proto":6,"src4_addr":"10.0.0.1","dst4_addr":"10.0.0.2",)"
+                         R"("src_port":50000,"dst_port":{},"connect_id":"{}","event":"{}"}})",
+                         kStart + time, port, port, is_end ? "DELETE" : "CREATE");
+    }
+    if (GetParam() == "srx") {
+      return fmt::format(
+          R"(<14>1 {} fw RT_FLOW - RT_FLOW_SESSION_{} [junos@2636 source-address="10.0.0.1" )"
+          R"(source-port="50000" destination-address="10.0.0.2" destination-port="{}" )"
+          R"(protocol-id="6" session-id-32="{}" elapsed-time="{}"])",
+          stamp, is_end ? "CLOSE" : "CREATE", port, port, time - start);
+    }
+    if (GetParam() == "asa") {
+      const int lasted = time - start;
+      return fmt::format(
+          "{} fw %ASA-6-{} TCP connection {} for out:10.0.0.1/50000 to in:10.0.0.2/{}{}", stamp,
+          is_end ? "302014: Teardown" : "302013: Built inbound", port, port,
+          is_end ? fmt::format(" duration 0:{:02}:{:02} bytes 9", lasted / 60, lasted % 60) : "");
+    }
+    return fmt::format(
+        R"({{"src_addr":"10.0.0.1","dst_addr":"10.0.0.2","src_port":50000,"dst_port":{0},"proto":6,)"
+        R"("tcp_flags":{1},"packets":9,"time_flow_start_ns":{2}000000000,)"
+        R"("time_flow_end_ns":{2}000000000}})",
+        port, parsers::kAck | parsers::kPush | (is_end ? parsers::kFin : parsers::kSyn),
+        kStart + time);
+  }
+
+  // After the first minute, one beginning in `one_in` is not logged.
+  void make_files(unsigned one_in) {
+    std::mt19937 random(one_in);
+    for (int start = 0; start < kSeconds; start += 2) {
+      const int port = 2100 + start;
+      const int end = start + 1 + static_cast<int>(random() % (random() % 2 == 0 ? 10 : 3000));
+      if (start < 60 || random() % one_in != 0) {
+        rows_.emplace(start, std::pair(port, row(port, start, start, false)));
+      }
+      rows_.emplace(end, std::pair(port, row(port, start, end, true)));
+    }
+  }
+
+  void write_file(int number, int seconds = kFileSeconds) {
+    std::string text;
+    const int first = number * kFileSeconds;
+    for (auto it = rows_.lower_bound(first); it != rows_.lower_bound(first + seconds); ++it) {
+      ports_.insert(it->second.first);
+      text += it->second.second + '\n';
+    }
+    write("log", text);
+  }
+
+  void send(int number, int seconds = kFileSeconds) {
+    write_file(number, seconds);
+    EXPECT_EQ(run(cluster_).failed_files, 0) << messages_;
+  }
+
+  void expect_each_once() {
+    const std::vector<uint64_t> all = held();
+    EXPECT_EQ(std::set(all.begin(), all.end()).size(), ports_.size());
+    EXPECT_EQ(all.size(), ports_.size());
+  }
+
+  std::multimap<int, std::pair<int, std::string>> rows_;
+  std::set<int> ports_;
+};
+
+TEST_P(RosterTest, SomeBeginningsMayBeMissing) {
+  for (const unsigned one_in : {100, 30, 15, 10, 8, 6, 4, 2}) {
+    SCOPED_TRACE(one_in);
+    cluster_.clear();
+    rows_.clear();
+    ports_.clear();
+    make_files(one_in);
+    for (int file = 0; file < kFiles; ++file) send(file);
+    expect_each_once();
+  }
+}
+
+TEST_P(RosterTest, AFileMayBeSentHalfWrittenAndTwice) {
+  make_files(50);
+  for (int file = 0; file < kFiles; ++file) {
+    for (const int seconds : {kFileSeconds / 3, kFileSeconds, kFileSeconds}) send(file, seconds);
+  }
+  expect_each_once();
+}
+
+TEST_P(RosterTest, AFileMayComeLate) {
+  make_files(UINT32_MAX);
+  for (const int file : {0, 1, 2, 3, 4, 6, 7, 5, 8, 9, 10, 11}) send(file);
+  expect_each_once();
+}
+
+TEST_P(RosterTest, ARunMayDieBeforeItHasNamedWhatIsOpen) {
+  make_files(UINT32_MAX);
+  for (int file = 0; file < kFiles; ++file) {
+    write_file(file);
+    cluster_.answers_left = file == 5 ? 0 : INT32_MAX;
+    EXPECT_EQ(run(cluster_).failed_files, file == 5);
+  }
+  expect_each_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(Exporters, RosterTest, testing::Values("srx", "nsel", "asa", "flows"));
+
+}  // namespace
+}  // namespace tidecp::ingest
