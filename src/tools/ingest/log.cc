@@ -174,15 +174,16 @@ void Log::accept(const Record& last) {
 }
 
 void Log::add(const Record& record) {
-  const bool is_old = is_replayed_ || (is_astray_ && !echo_ && piece_of_->spans(record.seconds));
+  const bool is_astray = is_astray_ && !echo_ && piece_of_->spans(record.seconds);
+  const bool is_old = is_replayed_ || is_astray;
   must_store_ |= is_old && stored_records_ > 0;
   if (record.flow && (record.was_sent_before || is_old)) {
     ++flows_above_;
   } else if (record.flow && cursor_.place.records > doubted_until_) {
-    batch_.entries.append(std::span(record.flow->cell).first(run_.plan.options.schema.modes()),
-                          record.flow->count);
+    append(batch_.entries, *record.flow);
     has_new_flows_ = true;
   }
+  if (is_astray && !is_replayed_ && !record.was_sent_before) go_astray(record);
   // No stop lies inside an opening.
   if (cursor_.place.records % Opening::kMaxSize == 0 && !batch_.entries.empty() &&
       (batch_.stops.empty() || batch_.stops.back().entries < batch_.entries.size())) {
@@ -242,6 +243,7 @@ void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
         records.front().line));
   }
   if (is_piece) {
+    if (piece_of_ || lead == UINT64_MAX) unproven_.reset();
     take_for_piece(echo);
     leave_out(unsent_.size(), lead == UINT64_MAX ? nullptr : &*piece_of_);
   }
@@ -274,6 +276,7 @@ void Log::listen(const Record& record) {
     if (verdict != Verdict::kEnded) return;
     cursor_.trail.inherited = cursor_.place.records;
     is_astray_ = false;
+    if (piece_of_) unproven_.reset();
   }
   echo_.reset();
   if (has_unsent()) send();
@@ -297,7 +300,37 @@ void Log::part_from_echo(uint64_t line) {
                   "their own",
                   first_line_, line + 1));
   is_astray_ = true;
+  if (unproven_) {
+    const Cursor& other = echo_->of().cursor;
+    const uint64_t marked = other.trail.landmarks.empty() ? 0 : other.trail.landmarks.back().records;
+    const uint64_t lead = std::max({other.trail.longest_lead(), other.place.records - marked,
+                                    run_.atlas.lead_at(unsent_.back().seconds).records});
+    unproven_->patience = 2 * (lead + Landmark::kRecords);
+  }
   leave_out(unsent_.size(), &*piece_of_);
+}
+
+// A log that goes on through the other's time, and misses two landmarks, only shared some rows.
+void Log::go_astray(const Record& record) {
+  if (unproven_ && unproven_->entries.size() >= flows::kMaxBatchEntries) unproven_.reset();
+  if (!unproven_) return;
+  if (record.flow) append(unproven_->entries, *record.flow);
+  if (--unproven_->patience > 0) return;
+  listener_.fail(fmt::format(
+      "line {} shows that it only shares some rows with that log. So the rest are sent after all, "
+      "and must not be sent again. Some next to the shared ones may have counted twice",
+      record.line));
+  leave_out(0);
+  if (has_unsent()) send();
+  batch_ = {std::exchange(*unproven_, {}).entries};
+  flows_above_ -= batch_.entries.size();
+  piece_of_.reset();
+  is_astray_ = false;
+  send();
+}
+
+void Log::append(tensor::Entries& entries, const parsers::Flow& flow) const {
+  entries.append(std::span(flow.cell).first(run_.plan.options.schema.modes()), flow.count);
 }
 
 // Drops the flows of the last `count` unsent records, or of those that `within` spans. None of the
@@ -310,7 +343,13 @@ void Log::leave_out(size_t count, const Trail* within) {
   for (size_t i = first; within != nullptr && i < unsent_.size(); ++i) {
     const size_t at = unsent_[i].entries;
     const size_t end = i + 1 < unsent_.size() ? unsent_[i + 1].entries : entries.size();
-    if (at == end || within->spans(unsent_[i].seconds)) continue;
+    if (at == end) continue;
+    if (within->spans(unsent_[i].seconds)) {
+      parsers::Flow flow{.count = entries.counts[at]};
+      for (size_t mode = 0; mode < entries.keys.size(); ++mode) flow.cell[mode] = entries.keys[mode][at];
+      if (unproven_) append(unproven_->entries, flow);
+      continue;
+    }
     for (std::vector<Key>& keys : entries.keys) keys[kept] = keys[at];
     entries.counts[kept++] = entries.counts[at];
   }

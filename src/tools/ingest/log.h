@@ -124,6 +124,12 @@ class Log {
     uint32_t entries = 0;  // Those of the batch above it.
   };
 
+  // The flows that were left out only since the log was taken for a piece.
+  struct Unproven {
+    tensor::Entries entries;
+    uint64_t patience = 0;  // A piece that is astray would meet a landmark within so many records.
+  };
+
   bool is_proven() const { return state_ == State::kSending; }
   bool may_be_copy() const { return other_ && !is_known_ && cursor_.place.records <= shared_; }
   uint64_t missing_before() const;
@@ -132,11 +138,13 @@ class Log {
   void note_new(const Record& record);
   void listen(const Record& record);
   void part_from_echo(uint64_t line);
+  void go_astray(const Record& record);
   void take_for_piece(const Echo& echo);
   void leave_out(size_t count, const Trail* within = nullptr);
   void check(const Record& record);
   void accept(const Record& last);
   void add(const Record& record);
+  void append(tensor::Entries& entries, const parsers::Flow& flow) const;
   void send();
 
   Run& run_;
@@ -176,6 +184,7 @@ class Log {
   std::optional<Echo> echo_;       // While it is set, the batch has only records that await it.
   std::optional<Echo> next_echo_;  // That of a log which may go on where that one does not.
   std::optional<Trail> piece_of_;  // Only the times of the logs that it is a piece of.
+  std::optional<Unproven> unproven_ = Unproven();  // Unset once it is known to be a piece.
   bool is_astray_ = false;         // It is a piece, and has parted from those before their end.
   bool is_replayed_ = false;       // The record in hand is.
 

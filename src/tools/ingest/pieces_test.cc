@@ -137,11 +137,23 @@ TEST_F(PieceTest, TwoLogsGoOnBelowABurstThatBothHave) {
   EXPECT_EQ(held(), ports({{0, 300}, {kFeedRows, kFeedRows + 300}}));
 }
 
-// Known issue: so near its top, the burst makes the log seem an edited piece of the other.
-TEST_F(PieceTest, DISABLED_ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop) {
+TEST_F(PieceTest, ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop) {
   send(rows(0, 1100));
   send(rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + 1030));
-  EXPECT_GE(held().size(), 1705);
+  EXPECT_THAT(messages_, HasSubstr("sent after all"));
+  EXPECT_TRUE(std::ranges::includes(
+      held(), ports({{0, 1100}, {kFeedRows, kFeedRows + 5}, {kFeedRows + 430, kFeedRows + 1030}})));
+  EXPECT_LE(held().size(), 1705 + 100);
+}
+
+TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
+  send(rows(0, 5000));
+  for (const int step : {97, 333, 1500}) {
+    std::string text;
+    for (int first = 30; first < 5000; first += step) text += rows(first + 1, std::min(first + step, 5000));
+    EXPECT_FALSE(send(text));
+    ASSERT_EQ(held().size(), 5000) << messages_;
+  }
 }
 
 TEST_F(PieceTest, ALogGoesOnBelowWhatItsTailHasSent) {
