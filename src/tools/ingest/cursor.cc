@@ -79,12 +79,19 @@ size_t Cursor::shared_with(Records records) const {
 
 std::string Cursor::encode() const {
   Cursor kept = *this;
-  for (kept.trail.cut(place.records);; kept.trail.thin()) {
+  kept.trail.cut(place.records);
+  std::erase_if(kept.unsure, [&](uint64_t it) { return it >= place.records; });
+  for (;;) {
     wire::Writer writer;
     writer.put(kFormat);
     writer.put(kept);
-    if (writer.size() <= kMaxBytes || kept.trail.landmarks.empty()) {
+    if (writer.size() <= kMaxBytes || (kept.trail.landmarks.empty() && kept.unsure.empty())) {
       return absl::WebSafeBase64Escape(writer.take());
+    }
+    if (kept.unsure.empty() || kept.trail.landmarks.size() > Trail::kMaxLandmarks / 2) {
+      kept.trail.thin();
+    } else {
+      kept.unsure.erase(kept.unsure.begin());
     }
   }
 }

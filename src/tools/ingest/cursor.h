@@ -87,6 +87,9 @@ struct Cursor {
   Trail trail;
   Retained retained;  // Its start is the latest that a run has met, and the other is the first.
 
+  // The last records above `place` that were left out, and are to be sent if they come to count.
+  std::vector<uint64_t> unsure;
+
   void add(const Record& record);
 
   // How many of `records` its log begins with, as far as the opening shows, whatever headers

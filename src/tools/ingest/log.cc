@@ -11,6 +11,7 @@ constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxHold = 1min;
 constexpr uint64_t kLeastSetback = 600;  // In seconds.
 constexpr size_t kMaxSetbacks = 64;
+constexpr size_t kMaxUnsure = 40;
 
 std::string doubt_about(uint64_t first_line, uint64_t last_line) {
   return fmt::format(
@@ -95,6 +96,11 @@ void Log::note_new(const Record& record) {
   unsent_.push_back({record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});
 }
 
+void Log::note_unsure(uint64_t index) {
+  if (cursor_.unsure.size() == kMaxUnsure) cursor_.unsure.erase(cursor_.unsure.begin());
+  cursor_.unsure.push_back(index);
+}
+
 // The latest start that the history has had since the log's first batch.
 uint64_t Log::missing_before() const {
   const Retained& then = other_->cursor.retained;
@@ -117,7 +123,10 @@ void Log::check(const Record& record) {
   if (is_doubted && index + 1 == sent.doubted_from + sent.doubted) {
     listener_.fail(doubt_about(doubted_line_, record.line));
   }
-  flows_above_ += record.flow && !is_doubted;
+  const bool was_unsure = std::ranges::binary_search(sent.unsure, index);
+  if (was_unsure && record.flow) append(owed_, *record.flow);
+  if (was_unsure && record.is_unsure) note_unsure(index);
+  flows_above_ += record.flow && !is_doubted && !was_unsure;
   if (may_be_missing(record)) last_missing_ = record.line;
   if (first_missing_ == 0) first_missing_ = last_missing_;
   const bool agrees = cursor_.place.reaches(sent.place, record);
@@ -158,7 +167,10 @@ void Log::accept(const Record& last) {
     state_ = State::kSending;
     stored_records_ = sent.place.records;
     if (echo_) take_for_piece(*echo_);
-    if (!was_cut && sent.place.digest != cursor_.place.digest) changed_above_ = last.line + 1;
+    if (!was_cut && owed_.empty() && sent.place.digest != cursor_.place.digest) {
+      changed_above_ = last.line + 1;
+    }
+    batch_.entries = std::exchange(owed_, {});
     must_store_ = sent.scope.path != cursor_.scope.path;
     if (first_missing_ > 0) {
       listener_.fail(
@@ -182,6 +194,9 @@ void Log::add(const Record& record) {
   } else if (record.flow && cursor_.place.records > doubted_until_) {
     append(batch_.entries, *record.flow);
     has_new_flows_ = true;
+  } else if (record.is_unsure && !record.was_sent_before && !is_old && !echo_ &&
+             cursor_.place.records > doubted_until_) {
+    note_unsure(cursor_.place.records - 1);
   }
   if (is_astray && !is_replayed_ && !record.was_sent_before) go_astray(record);
   // No stop lies inside an opening.

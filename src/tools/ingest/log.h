@@ -135,6 +135,7 @@ class Log {
   uint64_t missing_before() const;
   bool may_be_missing(const Record& record) const;
   void pass(const Record& record);
+  void note_unsure(uint64_t index);
   void note_new(const Record& record);
   void listen(const Record& record);
   void part_from_echo(uint64_t line);
@@ -163,6 +164,7 @@ class Log {
   Cursor cursor_;
   const std::shared_ptr<Outbox::Lane> lane_;
   Batch batch_;
+  tensor::Entries owed_;  // The flows that the unsure records of the cluster's cursor give now.
   Time sent_at_ = std::chrono::steady_clock::now();
   bool must_store_ = false;
   bool has_ties_ = false;

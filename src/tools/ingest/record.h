@@ -28,6 +28,7 @@ struct Record {
   std::optional<uint64_t> old_digest;
 
   bool is_unended = false;       // Its line has no ending, and so may have been cut short.
+  bool is_unsure = false;        // It is left out, but rows that are yet to come may make it count.
   bool may_be_half = false;      // It is a table's row on line 1, so it may end a split line.
   bool may_be_known = false;     // The cluster has a log that begins with such a record.
   bool may_be_landmark = false;  // It has one with a landmark that begins so.

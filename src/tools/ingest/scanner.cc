@@ -60,6 +60,9 @@ bool Scanner::read(End end) {
   reader_.finish(output_);
   if (old_reader_) old_reader_->finish(old_output_);
   collect();
+  for (const uint64_t record : reader_.connections().take_unsure()) {
+    records_.at(record - base_).is_unsure = true;
+  }
   // Were it sent as it is, the flow that it may yet become would be passed over.
   if (!records_.empty() && records_.back().is_unended && !records_.back().flow) records_.pop_back();
   return false;

@@ -416,11 +416,30 @@ TEST_F(SeriesTest, AScanCountsIfTheNextRowBeginsAnother) {
   EXPECT_EQ(send(), 100);
 }
 
-// Known issue: the cursor has passed the first probes when the rest shows what they were.
-TEST_F(SeriesTest, DISABLED_ARunMayEndAmongAScansFirstProbes) {
+TEST_F(SeriesTest, ARunMayEndAmongAScansFirstProbes) {
   write("a", kSizedHeader + datagrams(0, 40000, 443, 1) + datagrams(0, 53, 2000, 14));
   send();
   append("a", datagrams(0, 53, 2014, 36));
+  EXPECT_EQ(send(), 51);
+}
+
+TEST_F(SeriesTest, RunsMayEndAtEveryProbeOfAScan) {
+  write("a", kSizedHeader);
+  for (int i = 0; i < 40; ++i) {
+    append("a", datagrams(0, 53, 2000 + i, 1) + datagrams(0, 40000, 100 + i, 1));
+    cluster_.answers_left = i % 2;
+    run(cluster_);
+    cluster_.answers_left = INT32_MAX;
+    send();
+    EXPECT_EQ(messages_, "");
+  }
+  EXPECT_EQ(send(), 80);
+}
+
+// Known issue: a log's flows are settled when it ends.
+TEST_F(SeriesTest, DISABLED_ALogMayBeRotatedAmongAScansFirstProbes) {
+  write("a.1", kSizedHeader + datagrams(0, 40000, 443, 1) + datagrams(0, 53, 2000, 14));
+  write("a", kSizedHeader + datagrams(1, 53, 2014, 36));
   EXPECT_EQ(send(), 51);
 }
 

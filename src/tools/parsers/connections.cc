@@ -124,7 +124,10 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   release(/*hurry=*/false, out);
 }
 
-void Connections::finish(std::vector<Flow>& out) { release(/*hurry=*/true, out); }
+void Connections::finish(std::vector<Flow>& out) {
+  unsure_.clear();
+  release(/*hurry=*/true, out);
+}
 
 bool Connections::ends_in_quiet(const Waiting& waiting) const {
   return waiting.doubt == Doubt::kVolley && !past_->volleys().is_rising(waiting.volley);
@@ -523,6 +526,7 @@ void Connections::release(bool hurry, std::vector<Flow>& out) {
                           (waiting.doubt == Doubt::kExporter && past_->has_replies());
     if (waiting.doubt == Doubt::kExporter) past_->count_unpaired(1);
     if (is_reply && !is_probe(waiting)) {
+      if (waiting.volley != 0 && !is_settled(waiting)) unsure_.push_back(waiting.flow.record);
       ++tally_.replies;
       const Connection* const known = past_->find(waiting.ends);
       if (known != nullptr && known->row == waiting.row) past_->forget(waiting.ends);

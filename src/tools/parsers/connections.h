@@ -54,6 +54,9 @@ class Connections {
   // Appends the flows that still wait.
   void finish(std::vector<Flow>& out);
 
+  // The records that finish() has left out, although more rows might have shown them to be probes.
+  std::vector<uint64_t> take_unsure() { return std::exchange(unsure_, {}); }
+
   // Whether the first flow waits only for the rows of the next few seconds. If the log is quiet
   // for as long, note_quiet() ends that wait.
   bool awaits_quiet() const { return !queue_.empty() && ends_in_quiet(queue_.front()); }
@@ -160,6 +163,7 @@ class Connections {
   std::optional<std::deque<Start>> starts_;
   absl::flat_hash_map<std::pair<Counted::Kind, int64_t>, CountedList> counted_;
   std::vector<Counted> ended_;
+  std::vector<uint64_t> unsure_;
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;
