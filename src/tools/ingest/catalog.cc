@@ -156,6 +156,11 @@ void Catalog::flag(std::span<Record> records) {
   for (Record& record : records) record.may_be_known = first_marks_.contains(record.mark());
 }
 
+void Catalog::outdate() {
+  const std::lock_guard lock(marks_mutex_);
+  refreshed_at_ = now();
+}
+
 absl::flat_hash_map<std::string, Trail> Catalog::take_trails() {
   const std::lock_guard lock(marks_mutex_);
   return std::exchange(trails_, {});

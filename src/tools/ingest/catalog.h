@@ -57,6 +57,9 @@ class Catalog {
   // Sets `may_be_known`. It asks only for the logs that begin in the hours of these records.
   void flag(std::span<Record> records);
 
+  // Makes the next flag() ask again.
+  void outdate();
+
   // Those of the logs that flag() has met since the last call, by producer.
   absl::flat_hash_map<std::string, Trail> take_trails();
 

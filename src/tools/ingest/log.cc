@@ -291,7 +291,11 @@ void Log::listen(const Record& record) {
     if (verdict != Verdict::kEnded) return;
     cursor_.trail.inherited = cursor_.place.records;
     is_astray_ = false;
-    if (piece_of_) unproven_.reset();
+    if (piece_of_) {
+      unproven_.reset();
+      fork_ = {echo_->of().slot, cursor_};
+      trail_maker_.mark_end(fork_->own.trail);
+    }
   }
   echo_.reset();
   if (has_unsent()) send();
@@ -450,6 +454,15 @@ void Log::send_all() {
   lease_ = nullptr;
 }
 
+// The other log's run must find this one when it looks again, and will then fence it off in turn.
+void Log::fence_off() {
+  if (fork_->own.place.records > std::max<uint64_t>(stored_records_, shared_)) {
+    outbox_.send(lane_, {.cursor = std::move(fork_->own)}, lease_);
+  }
+  batch_.fence = std::move(fork_->other);
+  fork_.reset();
+}
+
 // A new cursor must show where its log parts from those that begin alike.
 void Log::send() {
   if (state_ != State::kSending || may_be_copy() || echo_) return;
@@ -463,6 +476,7 @@ void Log::send() {
                     line));
   }
   if (!lane_->time) lane_->time = std::max<uint64_t>(first_seconds_, 1);
+  if (fork_ && has_unsent()) fence_off();
   trail_maker_.mark_end(cursor_.trail);
   run_.atlas.note(producer_, cursor_.trail);
   unsent_.clear();

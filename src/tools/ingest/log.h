@@ -130,6 +130,12 @@ class Log {
     uint64_t patience = 0;  // A piece that is astray would meet a landmark within so many records.
   };
 
+  // Where it went on from the end of another log, and its own cursor there.
+  struct Fork {
+    Slot other;
+    Cursor own;
+  };
+
   bool is_proven() const { return state_ == State::kSending; }
   bool may_be_copy() const { return other_ && !is_known_ && cursor_.place.records <= shared_; }
   uint64_t missing_before() const;
@@ -146,6 +152,7 @@ class Log {
   void accept(const Record& last);
   void add(const Record& record);
   void append(tensor::Entries& entries, const parsers::Flow& flow) const;
+  void fence_off();
   void send();
 
   Run& run_;
@@ -182,6 +189,7 @@ class Log {
     size_t count = 0;
   } setback_;  // Above the last new record at which the time went far back.
 
+  std::optional<Fork> fork_;  // Until a batch has flows from below it.
   Replays replays_;
   std::optional<Echo> echo_;       // While it is set, the batch has only records that await it.
   std::optional<Echo> next_echo_;  // That of a log which may go on where that one does not.

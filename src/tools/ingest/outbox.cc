@@ -60,6 +60,7 @@ void Outbox::send(const std::shared_ptr<Lane>& lane, Batch batch, Catalog::Lease
       traffic_.turns.release();
     };
     if (lane.slot.siblings) lane.slot = claim(traffic_.destination, lane.slot, lane.time.value());
+    if (batch.fence) traffic_.destination.put(*batch.fence, batch.fence->cursor, {}, {}, false);
     put(lane, batch);
   };
   lane->flight = std::async(std::launch::async, std::move(fly));
@@ -86,6 +87,7 @@ void Outbox::put(Lane& lane, const Batch& batch) {
     sent_.outside_window += outside.window;
     sent_.outside_history += outside.history;
   } catch (const Error& error) {
+    if (error.code() == Code::kConflict && pass_fence(lane)) return put(lane, batch);
     if (error.code() != Code::kTooLarge) throw;
     try {
       put_in_parts(lane, batch);
@@ -105,6 +107,18 @@ void Outbox::put(Lane& lane, const Batch& batch) {
   lane.slot.epoch.clear();
   ++lane.slot.next_seq;
   sent_.entries += batch.entries.size();
+}
+
+bool Outbox::pass_fence(Lane& lane) {
+  if (heeds_fences_) return false;
+  for (const Slot& slot : traffic_.destination.cursors(lane.slot.producer).slots) {
+    if (slot.producer == lane.slot.producer && slot.cursor == lane.slot.cursor &&
+        slot.next_seq > lane.slot.next_seq) {
+      lane.slot.next_seq = slot.next_seq;
+      return true;
+    }
+  }
+  return false;
 }
 
 void Outbox::put_in_parts(Lane& lane, const Batch& batch) {

@@ -20,6 +20,10 @@ struct Batch {
   tensor::Entries entries;
   std::vector<Stop> stops;
   Cursor cursor;  // Below its last record.
+
+  // Another log that may have these rows next. Its cursor is stored again first, so that either
+  // this batch or that log's next one meets a conflict, and its run looks again.
+  std::optional<Slot> fence;
 };
 
 // What the uploads of one run share.
@@ -52,7 +56,9 @@ class Outbox {
     bool is_busy() const;
   };
 
-  Outbox(Traffic& traffic, Sent& sent) : traffic_(traffic), sent_(sent) {}
+  // A pipe does not heed fences, since a long one cannot be read again.
+  Outbox(Traffic& traffic, Sent& sent, bool heeds_fences)
+      : traffic_(traffic), sent_(sent), heeds_fences_(heeds_fences) {}
   Outbox(const Outbox&) = delete;
   ~Outbox();
 
@@ -71,10 +77,12 @@ class Outbox {
 
   void put(Lane& lane, const Batch& batch);
   void put_in_parts(Lane& lane, const Batch& batch);
+  bool pass_fence(Lane& lane);
   void await_oldest();
 
   Traffic& traffic_;
   Sent& sent_;
+  const bool heeds_fences_;
   std::deque<Flight> flights_;
   size_t entries_in_flight_ = 0;
 };

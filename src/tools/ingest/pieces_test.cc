@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "tools/ingest/atlas.h"
 #include "tools/ingest/testing.h"
@@ -216,8 +217,7 @@ TEST_F(PieceTest, TheLoserOfARaceIsNoPieceOfItself) {
   EXPECT_EQ(cluster.all().size(), 1100);
 }
 
-// Known issue: the two move different cursors, so neither batch is refused.
-TEST_F(PieceTest, DISABLED_ALogAndItsTailMayBeSentAtOnce) {
+TEST_F(PieceTest, ALogAndItsTailMayBeSentAtOnce) {
   Racing cluster;
   write("log.csv", kHeader + rows(0, 500));
   run(cluster);
@@ -226,6 +226,31 @@ TEST_F(PieceTest, DISABLED_ALogAndItsTailMayBeSentAtOnce) {
   cluster.rival = [&] { run_beside(".tail", cluster); };
   run(cluster);
   EXPECT_EQ(cluster.all().size(), 600);
+}
+
+TEST_F(PieceTest, ALogMayOvertakeItsTail) {
+  Racing cluster;
+  write(".whole", kHeader + rows(0, 500));
+  run_beside(".whole", cluster);
+  append(".whole", rows(500, 550));
+  write("tail.csv", kHeader + rows(400, 600));
+  cluster.rival = [&] { run_beside(".whole", cluster); };
+  run(cluster);
+  EXPECT_EQ(cluster.all().size(), 600) << messages_;
+}
+
+TEST_F(PieceTest, APipeGoesOnWhenItsTailIsSent) {
+  Racing cluster;
+  write(".whole", kHeader + rows(0, 500));
+  run_beside(".whole", cluster);
+  write(".tail", kHeader + rows(400, 501));
+  cluster.rival = [&] { run_beside(".tail", cluster); };
+  ASSERT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+  plan_.paths = {folder_ / "pipe"};
+  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+  const std::jthread writer([&] { write("pipe", kHeader + rows(0, 600)); });
+  EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
+  EXPECT_GE(cluster.all().size(), 600);
 }
 
 TEST_F(PieceTest, ARunMayEndInsideAReplay) {

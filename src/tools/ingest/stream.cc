@@ -48,7 +48,7 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
       scanner_(input_, run.plan.options, completed(std::move(setup), run, memory_)),
       old_logs_(run, header_, listener),
       joins_(run, file),
-      outbox_(run.traffic, sent) {
+      outbox_(run.traffic, sent, file != nullptr) {
   run.atlas.renew();
   if (file != nullptr && run.plan.follow) scanner_.reader().connections().share_starts();
 }
@@ -91,6 +91,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
 } catch (const Error& error) {
   if (error.code() == Code::kInvalid) throw;
   for (const Part& part : parts_) run_.atlas.retract(part.producer);
+  run_.catalog.outdate();
   throw;
 }
 
