@@ -410,16 +410,15 @@ void Log::spot_replay(Records records) {
 std::optional<Landmark> Log::break_off(const Record& next) {
   if (state_ != State::kChecking) return {};
   const Cursor& sent = other_->cursor;
-  const auto& landmarks = sent.trail.landmarks;
-  const auto at = std::ranges::find(landmarks, cursor_.place.records, &Landmark::records);
-  if (at == landmarks.end() || at->setback == 0 || at->mark == next.mark() ||
+  const std::optional<Landmark> at = sent.trail.setback_at(cursor_.place.records);
+  if (!at || at->mark == next.mark() ||
       at->hash != cursor_.place.hash || sent.scope != cursor_.scope ||
       sent.reading != cursor_.reading) {
     return {};
   }
   state_ = State::kSending;
   stored_records_ = sent.place.records;
-  return *at;
+  return at;
 }
 
 bool Log::is_holding() const {

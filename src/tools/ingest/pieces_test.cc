@@ -312,10 +312,20 @@ TEST_F(PieceTest, AFollowedLogOfOneSecondIsReplacedByItsTail) {
   EXPECT_EQ(held(), ports({{0, 1001}}));
 }
 
-// Known issue: a border needs a landmark of eight rows.
-TEST_F(PieceTest, DISABLED_AFeedMayHaveFewRowsAtFirst) {
-  for (const int size : {3, 50}) {
-    EXPECT_TRUE(pipe_in(rows(0, 100 + size) + rows(kFeedRows, kFeedRows + size))) << messages_;
+TEST_F(PieceTest, AFeedMayHaveFewRowsAtFirst) {
+  for (const std::vector<int>& sizes : {std::vector{3, 50, 60}, {1, 2, 2, 5, 7, 8, 9, 30}}) {
+    for (const int slow : {0, 1, 2}) {
+      cluster_.clear();
+      int run = 0;
+      for (const int size : sizes) {
+        std::array ends{100 + 10 * ++run, kFeedRows + 100 + 10 * run, 2 * kFeedRows + 100 + 10 * run};
+        ends[slow] = slow * kFeedRows + size;
+        EXPECT_TRUE(pipe_in(rows(0, ends[0]) + rows(kFeedRows, ends[1]) + rows(2 * kFeedRows, ends[2])))
+            << slow << ' ' << size << messages_;
+        EXPECT_TRUE(held() == ports({{0, ends[0]}, {kFeedRows, ends[1]}, {2 * kFeedRows, ends[2]}}))
+            << slow << ' ' << size;
+      }
+    }
   }
 }
 

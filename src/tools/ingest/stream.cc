@@ -278,7 +278,8 @@ void Stream::follow_landmark(Records records, uint64_t position) {
   }
   if (log_->state() == Log::State::kChecking) log_->spot_replay(records);
   if (log_->state() != Log::State::kSending) return;
-  if (!breaks_.empty() && breaks_.back().landmark.begins(records)) {
+  // A feed of a few rows may have grown inside the landmark, so its first record has to do.
+  if (!breaks_.empty() && breaks_.back().landmark.mark == record.mark()) {
     const Atlas::Entry entry = std::move(breaks_.back());
     breaks_.pop_back();
     return resume(entry, position);
@@ -304,7 +305,7 @@ void Stream::resume(const Atlas::Entry& entry, uint64_t position) {
   Family family = run_.catalog.family(key);
   const auto sent = std::ranges::find(family.logs, entry.producer,
                                       [](const SentLog& it) { return it.slot.producer; });
-  if (sent == family.logs.end() || sent->cursor.place.records < entry.landmark.end()) {
+  if (sent == family.logs.end() || sent->cursor.place.records <= entry.landmark.records) {
     throw Error(Code::kConflict, "the cluster has lost a log of which it has a piece");
   }
   open_log({.kind = Identity::Kind::kKnown,

@@ -67,7 +67,14 @@ uint64_t Trail::longest_lead() const {
   return longest;
 }
 
+std::optional<Landmark> Trail::setback_at(uint64_t records) const {
+  const auto at = std::ranges::find(landmarks, records, &Landmark::records);
+  if (at != landmarks.end() && at->setback > 0) return *at;
+  return last_setback && last_setback->records == records ? last_setback : std::nullopt;
+}
+
 void Trail::cut(uint64_t records) {
+  if (last_setback && last_setback->records >= records) last_setback.reset();
   std::erase_if(landmarks, [&](const Landmark& it) { return it.end() > records; });
 }
 
@@ -101,7 +108,9 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
   trail->steady_seconds = std::max(trail->steady_seconds, steady_seconds());
   const uint64_t last = trail->landmarks.empty() ? 0 : trail->landmarks.back().records;
   const uint64_t stride = last / kGrowthParts;
-  if (const uint64_t back = setback(); back >= least_setback_) {
+  // A reading that begins at a setback has not seen the records above it.
+  const auto resumed = count_ == Landmark::kRecords ? trail->setback_at(of_run(0).records) : std::nullopt;
+  if (const uint64_t back = resumed ? resumed->setback : setback(); back >= least_setback_) {
     least_setback_ = std::max(least_setback_, back / kSetbackRange);
     for (Landmark& landmark : trail->landmarks) {
       if (landmark.setback < back / kSetbackRange) landmark.setback = 0;
@@ -113,6 +122,21 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
   } else if (of_run(0).records == trail->inherited ||
              of_run(0).records >= last + std::max<uint64_t>(stride, Landmark::kRecords / 2)) {
     mark(*trail, 0);
+  }
+}
+
+void TrailMaker::mark_end(Trail& trail) const {
+  mark(trail, 0);
+  if (count_ < Landmark::kRecords) return;
+  trail.last_setback.reset();
+  uint64_t least = least_setback_;
+  uint64_t latest = 0;
+  for (size_t i = Landmark::kRecords - 1; i > 0; --i) {
+    const Seen& first = of_run(i);
+    latest = std::max(latest, first.seconds);
+    if (latest == 0 || of_run(i - 1).seconds < latest + least) continue;
+    least = of_run(i - 1).seconds - latest;
+    trail.last_setback = {.records = first.records, .hash = first.hash, .mark = first.mark, .setback = least};
   }
 }
 

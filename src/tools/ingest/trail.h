@@ -44,6 +44,9 @@ struct Trail {
   // in which it grew will one day begin there, so that place keeps a landmark.
   uint64_t inherited = 0;
 
+  // A setback that has too few records below it for a landmark, and is known by the first alone.
+  std::optional<Landmark> last_setback;
+
   // The greatest time but for strays, as from a wrong clock.
   uint64_t usual_last() const { return std::min(last_seconds, steady_seconds + 60); }
 
@@ -55,6 +58,9 @@ struct Trail {
   // How many of the log's records a piece can have above the landmark, if that is its first.
   uint64_t lead_of(const Landmark& landmark) const;
   uint64_t longest_lead() const;
+
+  // The one below so many records, if the time goes back there.
+  std::optional<Landmark> setback_at(uint64_t records) const;
 
   // Drops the landmarks that reach below so many records.
   void cut(uint64_t records);
@@ -70,7 +76,7 @@ class TrailMaker {
   void add(const Record& record, uint64_t records, uint64_t hash, Trail* trail);
 
   // Makes a landmark of the last records.
-  void mark_end(Trail& trail) const { mark(trail, 0); }
+  void mark_end(Trail& trail) const;
 
  private:
   struct Seen {
