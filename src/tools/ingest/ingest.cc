@@ -106,6 +106,7 @@ class Ingest {
       refresh();
       pass(due, true, never);
     }
+    for (Source* const source : files()) source->stop();
     conclude();
   }
 

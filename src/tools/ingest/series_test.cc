@@ -324,6 +324,24 @@ TEST_F(SeriesTest, ManyLastingUdpFlowsCountOnceFileByFile) {
   }
 }
 
+TEST_F(SeriesTest, ManyLastingFlowsOutlastAFollowerAndItsFiles) {
+  for (const Duration settle : {Duration(0s), Duration(24h)}) {
+    cluster_.clear();
+    size_t flows = 0;
+    for (const int start : {0, 300, 600}) {
+      write("a", kHeader);
+      stop_ = false;
+      const std::jthread follower = follow(settle);
+      for (const int host : {1, 2}) {
+        append("a", Rows{start, 299, "UDP,", host, "0.0.0.0", 100}.text() +
+                        Rows{start + 299, 0, "TCP,S", host, "0.0.0.0", 1}.text());
+        await(flows += start == 0 ? 101 : 1);
+        ASSERT_EQ(cluster_.all().size(), flows) << start;
+      }
+    }
+  }
+}
+
 TEST_F(SeriesTest, LastingFlowsKeepTheirPagesAcrossFilesAndMidnight) {
   int count = 1000;
   for (int start = -1500; start < 1500; start += 300) {

@@ -145,6 +145,12 @@ void Source::close() {
   waits_for_.reset();
 }
 
+void Source::stop() try {
+  if (Stream* const stream = feed_->stream()) stream->stop();
+} catch (const Error& error) {
+  feed_->fail(error.what());
+}
+
 // To settle the held rows now would send twice the start of a log that is being joined to the file.
 void Source::conclude() {
   Stream* const stream = feed_->stream();

@@ -31,6 +31,9 @@ class Source {
   // returns whether it was the cluster's, which other files would meet too.
   bool visit(bool is_last, const std::atomic<bool>& stop);
 
+  // For a follower's end. Tells the cluster what the next one needs if it lacks this file.
+  void stop();
+
   // For the end of a run, once its short copies are settled.
   void conclude();
 

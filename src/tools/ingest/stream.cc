@@ -20,6 +20,10 @@ constexpr size_t kMaxPipeParts = 64;
 // Rows that may begin a piece wait through this many pauses of a pipe, of 200 ms each.
 constexpr int kMaxPauses = 10;
 
+// A follower shelves a growing file's lasting flows this often. Each time it goes through all open
+// connections, and may store hundreds of pages.
+constexpr Duration kStockInterval = 30s;
+
 uint64_t flows_in(Records records) {
   return std::ranges::count_if(records, [](const Record& it) { return it.flow.has_value(); });
 }
@@ -65,7 +69,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
       // The next file of a series need not wait for this one's look-ups.
       while (has_more && is_small && scanner_.window().size() < kSmallBytes / 16)
         has_more = scanner_.read(end);
-      if (!had_ended) take_stock();
+      if (!had_ended) take_stock(!has_more);
       if (scanner_.has_ended()) leave_memory();
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
       if (log_) tell_extent();
@@ -101,14 +105,28 @@ bool Stream::must_await_rows(int& pauses) const {
   return log_ && log_->is_holding() && log_->has_unsent() && ++pauses <= kMaxPauses;
 }
 
-// A follower of files has the earlier ones at hand.
-void Stream::take_stock() {
+// A follower may be stopped at any time, and the next may lack any of its files. Those of several
+// routers grow side by side, so no one memory has all that is open.
+void Stream::take_stock(bool is_caught_up) {
   extent_ = Extent::of(scanner_.reader());
-  const bool is_last = file_ == nullptr || (!run_.plan.follow && !run_.series.has_next(*file_));
-  if (scanner_.has_ended() && is_last && scanner_.reader().past()) {
-    lasting_ = scanner_.reader().past()->all_lasting();
-    names_ = scanner_.reader().past()->names();
+  const parsers::Past* const past = scanner_.reader().past().get();
+  if (past == nullptr || !is_caught_up) return;
+  const bool is_followed = file_ != nullptr && run_.plan.follow;
+  const bool is_last = scanner_.has_ended() && (file_ == nullptr || !run_.series.has_next(*file_));
+  const Time now = std::chrono::steady_clock::now();
+  const bool is_due = scanner_.has_ended() ? stock_taken_at_.has_value()
+                      : !stock_taken_at_ || now > *stock_taken_at_ + kStockInterval;
+  if (is_last || (is_followed && is_due)) {
+    lasting_ = past->all_lasting();
+    stock_taken_at_ = now;
   }
+  if (is_last && !is_followed) names_ = past->names();
+}
+
+void Stream::stop() {
+  if (!std::exchange(stock_taken_at_, {})) return;
+  take_stock(true);
+  shelve();
 }
 
 void Stream::shelve() {

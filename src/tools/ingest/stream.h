@@ -27,6 +27,9 @@ class Stream {
   // one was_misled().
   void advance(Scanner::End end, absl::FunctionRef<bool()> go_on);
 
+  // For a follower's end, after an advance().
+  void stop();
+
   // The logs that ended too early to be checked. With `is_last`, that includes the one in hand.
   std::vector<ShortCopy> take_short_copies(bool is_last);
 
@@ -58,7 +61,7 @@ class Stream {
   void open_log(Identity identity, Catalog::Lease lease, uint64_t position);
   bool begin_log(Records records, bool is_all, uint64_t position);
   void end_log(bool is_at_header);
-  void take_stock();
+  void take_stock(bool is_caught_up);
   void shelve();
   void tell_extent();
   void resume_memory();
@@ -84,6 +87,8 @@ class Stream {
   Extent extent_;  // This and the next two are taken before a later file gets the memory.
   std::vector<parsers::Counted> lasting_;
   std::optional<std::vector<uint64_t>> names_;
+
+  std::optional<Time> stock_taken_at_;
 
   std::optional<Log> log_;
   std::optional<ShortCopy> open_copy_;  // While the first records of a log do not yet tell which.
