@@ -385,18 +385,33 @@ TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   EXPECT_EQ(send(), 20);
 }
 
-// Known issue: routers' files are read one after another, and not merged by time.
-TEST(RoutersTest, DISABLED_ACopyOfAForgottenFlowCountsOnce) {
+// Returns how many count when two routers have seen `flows`, and whether a log fails.
+std::pair<size_t, bool> read_with_room_for_400(int flows) {
+  bool fails = false;
   const parsers::Options options;
   const auto past = std::make_shared<parsers::Past>(400);
   past->keep_ended();
   parsers::Output output;
   for (const char* const router : {"::1", "::2"}) {
     parsers::Reader reader(options, {.past = past});
-    reader.read(kHeader + Rows{0, 0, "TCP,APSF", 1, router, 1000}.text(), output);
+    reader.read(kHeader + Rows{0, 0, "TCP,APSF", 1, router, flows}.text(), output);
     reader.finish(output);
+    fails |= !reader.take_faults().empty();
   }
-  EXPECT_EQ(output.flows.size(), 1000);
+  return {output.flows.size(), fails};
+}
+
+TEST(RoutersTest, ACopyOfAForgottenFlowCountsOnce) {
+  EXPECT_EQ(read_with_room_for_400(1000), std::pair(size_t{1000}, false));
+}
+
+TEST(RoutersTest, ALogFailsIfItsCopiesMayCount) {
+  EXPECT_TRUE(read_with_room_for_400(5000).second);
+}
+
+// Known issue: routers' files are read one after another, and not merged by time.
+TEST(RoutersTest, DISABLED_CopiesCountOnceInFilesOfAnySize) {
+  EXPECT_EQ(read_with_room_for_400(5000).first, 5000);
 }
 
 TEST_F(SeriesTest, TwoRoutersHourlyFilesKeepEachOthersLastingFlows) {

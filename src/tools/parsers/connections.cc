@@ -151,7 +151,7 @@ void Connections::begin_log() {
   if (past_->rows() == 0) {
     if (const std::optional<Prelude> prelude = recall_(span_)) past_->follow(*prelude);
   }
-  follows_ = past_->begin_log(span_.name());
+  follows_ = past_->begin_log(span_.name(), span_.first_record());
 }
 
 const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int64_t start) {
@@ -397,11 +397,14 @@ std::optional<Connections::Doubt> Connections::replace(Waiting& reply, const Flo
 // A second router may report a call only after the first has reported later ones between its ports,
 // or in another reader's log. `known` is about to be replaced, and is not valid afterwards.
 bool Connections::is_late_copy(const Connection* known, const Sighting& record, const Ends& ends) {
-  if ((known == nullptr && !starts_) || !record.names_observer || record.has_count ||
+  if (!record.names_observer || record.has_count ||
       record.src_port == 0 || keeps_repeats_ || record.phase != Phase::kNone) {
     return false;
   }
-  const bool is_copy = past_->has_aside(ends.key, ends.src_is_first, record);
+  const Start start{ends.key, record.start, record.observer, ends.src_is_first};
+  const bool is_copy = past_->departed().has_copy(start) ||
+      ((known != nullptr || starts_) && past_->has_aside(ends.key, ends.src_is_first, record));
+  may_have_counted_copy_ |= !is_copy && past_->departed().may_lack_copy(start);
   if (known != nullptr) {
     past_->set_aside({ends.key, known->earliest(), known->observer, known->client_is_first});
   }

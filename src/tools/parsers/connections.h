@@ -91,6 +91,9 @@ class Connections {
   // Whether a record may be of a connection that another log counted, and had no room to name.
   bool may_have_recounted() const { return may_have_recounted_; }
 
+  // Whether one may be the copy of a flow of another router, which its past had no room for.
+  bool may_have_counted_copy() const { return may_have_counted_copy_; }
+
   const Span& span() const { return span_; }
 
   // The name of the log whose past it has, or 0.
@@ -170,6 +173,7 @@ class Connections {
   uint64_t quiet_at_ = 0;  // `entries_` at the last note_quiet().
   uint64_t last_seconds_ = 0;
   bool may_have_recounted_ = false;
+  bool may_have_counted_copy_ = false;
   bool gave_reply_ = false;
   bool has_assumed_ = false;  // From a reply.
 };

@@ -70,6 +70,12 @@ Prelude Past::prelude() const {
   return prelude;
 }
 
+uint32_t Past::begin_log(uint32_t name, const Sighting& first) {
+  log_first_ = first.end;
+  departed_.forget_until(log_first_ - kFlowAfterlife);
+  return std::exchange(feed_.last_log, name);
+}
+
 void Past::next_row(const Sighting& record) {
   if (++rows_ == 1) (lacked_observers_ != 0 ? lacks_until_ : feed_.since) = first_ = record.end;
   if (feed_.named_since == 0) feed_.named_since = first_;
@@ -267,6 +273,11 @@ void Past::forget_oldest(int64_t now) {
   absl::erase_if(connections_, [&](const auto& it) {
     const Connection& connection = it.second;
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
+    if (keeps_ended_ && connection.end() + kFlowAfterlife > log_first_) {
+      for (const int64_t start : {connection.earliest(), connection.start}) {
+        departed_.add({it.first, start, connection.observer, connection.client_is_first}, connection.end());
+      }
+    }
     if (is_open(connection)) {
       lacked_observers_ = UINT64_MAX;
       has_roster_ = false;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "tools/parsers/counted.h"
+#include "tools/parsers/departed.h"
 #include "tools/parsers/lasting.h"
 #include "tools/parsers/volleys.h"
 
@@ -69,15 +70,6 @@ struct Prelude {
   int64_t unbroken_since() const { return gap ? gap->until : since; }
 };
 
-// When some observer saw a connection begin.
-struct Start {
-  uint64_t ends = 0;
-  int64_t time = 0;
-  uint16_t observer = 0;
-  bool client_is_first = false;
-  uint64_t record = 0;  // As in a Flow.
-};
-
 // The lowest bit stands for the records that name no observer.
 inline uint64_t observer_bit(const Sighting& record) {
   return record.names_observer ? uint64_t{2} << record.observer % 63 : 1;
@@ -93,7 +85,7 @@ class Past {
   static constexpr size_t kMaxNames = 100'000;  // In a day of the roster.
 
   explicit Past(size_t max_connections = kMaxConnections)
-      : max_connections_(max_connections), room_(max_connections / 4) {}
+      : max_connections_(max_connections), room_(max_connections / 4), departed_(4 * max_connections) {}
 
   // Says that the rows before its first one were counted.
   void follow(const Prelude& prelude);
@@ -103,7 +95,7 @@ class Past {
   uint32_t stretch() const { return static_cast<uint32_t>(feed_.unbroken_since() / kSecond); }
 
   // Notes the name of the log whose rows come next, and returns that of the one before, or 0.
-  uint32_t begin_log(uint32_t name) { return std::exchange(feed_.last_log, name); }
+  uint32_t begin_log(uint32_t name, const Sighting& first);
 
   // Numbers the rows, from 1 and across logs.
   void next_row(const Sighting& record);
@@ -126,6 +118,9 @@ class Past {
 
   // Whether `record` begins with such a connection of another observer.
   bool has_aside(uint64_t ends, bool client_is_first, const Sighting& record);
+
+  // Those that it has forgotten since keep_ended(), and whose copies may be yet to come.
+  const Departed& departed() const { return departed_; }
 
   // Lets ended connections use all the room that open ones leave, for when another observer's
   // copies of them come a whole file later.
@@ -206,6 +201,8 @@ class Past {
   Prelude feed_;
   Lasting lasting_;
   Volleys volleys_;
+  Departed departed_;
+  int64_t log_first_ = 0;  // As `first_`, for the log in hand.
   int64_t first_ = 0;              // The end of the first record.
   int64_t now_ = 0;                // The end of the last record.
   uint64_t lacked_observers_ = 0;  // It lacks connections of these,

@@ -210,6 +210,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   }
   const bool gave_reply = connections_.gave_reply();
   const bool may_have_recounted = connections_.may_have_recounted();
+  const bool may_have_counted_copy = connections_.may_have_counted_copy();
   const bool had_overflowed = past() && past()->has_overflowed();
   connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);
   if (!had_overflowed && past() && past()->has_overflowed() && !options_.all_records &&
@@ -223,6 +224,13 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
         "from line {} on some connections may count again, since a log that was sent by itself "
         "shares over {} with it; give such logs together, as a folder",
         lines_, Counted::kMaxInLog));
+  }
+  if (connections_.may_have_counted_copy() && !may_have_counted_copy) {
+    faults_.push_back(fmt::format(
+        "from line {} on, flows that two routers saw may count twice, since the other routers' "
+        "files of that time have over 14 million; rotate the files more often, or send routers "
+        "that share no flows in separate runs",
+        lines_));
   }
   if (connections_.gave_reply() && !gave_reply) {
     faults_.push_back(fmt::format(
