@@ -551,6 +551,15 @@ TEST_F(SeriesTest, ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
   }
 }
 
+// Known issue: only the durations tie these rows together, and the earlier one is out of sight.
+TEST_F(SeriesTest, DISABLED_ASessionOfAnUnknownExporterOutlastsALog) {
+  for (const int lasted : {0, 300}) {
+    write("a", fmt::format("time,src,dst,sport,dport,proto,duration\n{},::1,::2,50000,443,tcp,{}\n",
+                           kStart + lasted, lasted));
+    EXPECT_EQ(send(), 1);
+  }
+}
+
 TEST_P(SessionTest, CountsIfItBeganInAGapBetweenTwoFiles) {
   EXPECT_EQ(send_steps(0, 200), 200);
   EXPECT_EQ(send_steps(500, 700), 500);

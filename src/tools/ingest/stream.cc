@@ -105,26 +105,28 @@ bool Stream::must_await_rows(int& pauses) const {
   return log_ && log_->is_holding() && log_->has_unsent() && ++pauses <= kMaxPauses;
 }
 
-// A follower may be stopped at any time, and the next may lack any of its files. Those of several
-// routers grow side by side, so no one memory has all that is open.
+// A follower may be killed at any time, and the next may lack any of its files. Those of several
+// routers grow side by side, so no one memory of a follower has all that is open.
 void Stream::take_stock(bool is_caught_up) {
   extent_ = Extent::of(scanner_.reader());
   const parsers::Past* const past = scanner_.reader().past().get();
   if (past == nullptr || !is_caught_up) return;
-  const bool is_followed = file_ != nullptr && run_.plan.follow;
-  const bool is_last = scanner_.has_ended() && (file_ == nullptr || !run_.series.has_next(*file_));
-  const Time now = std::chrono::steady_clock::now();
-  const bool is_due = scanner_.has_ended() ? stock_taken_at_.has_value()
-                      : !stock_taken_at_ || now > *stock_taken_at_ + kStockInterval;
-  if (is_last || (is_followed && is_due)) {
+  const bool is_last = file_ == nullptr || !run_.series.has_next(*file_);
+  if (file_ == nullptr || !run_.plan.follow) {
+    if (!is_last || !scanner_.has_ended()) return;
     lasting_ = past->all_lasting();
-    stock_taken_at_ = now;
+    names_ = past->names();
+    return;
   }
-  if (is_last && !is_followed) names_ = past->names();
+  const Time now = std::chrono::steady_clock::now();
+  if (stock_ && now < stock_->next && !scanner_.has_ended()) return;
+  if (stock_ ? stock_->rows < past->rows() : is_last) lasting_ = past->all_lasting();
+  stock_ = {past->rows(), now + kStockInterval};
 }
 
 void Stream::stop() {
-  if (!std::exchange(stock_taken_at_, {})) return;
+  if (!stock_ || scanner_.has_ended()) return;
+  stock_->next = {};
   take_stock(true);
   shelve();
 }

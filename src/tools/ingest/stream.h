@@ -88,7 +88,12 @@ class Stream {
   std::vector<parsers::Counted> lasting_;
   std::optional<std::vector<uint64_t>> names_;
 
-  std::optional<Time> stock_taken_at_;
+  // When a follower last took stock, and when it will again.
+  struct Stock {
+    uint64_t rows;
+    Time next;
+  };
+  std::optional<Stock> stock_;
 
   std::optional<Log> log_;
   std::optional<ShortCopy> open_copy_;  // While the first records of a log do not yet tell which.
