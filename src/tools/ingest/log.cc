@@ -321,7 +321,8 @@ void Log::part_from_echo(uint64_t line) {
   is_astray_ = true;
   if (unproven_) {
     const Cursor& other = echo_->of().cursor;
-    const uint64_t marked = other.trail.landmarks.empty() ? 0 : other.trail.landmarks.back().records;
+    const uint64_t marked =
+        other.trail.landmarks.empty() ? 0 : other.trail.landmarks.back().records;
     const uint64_t lead = std::max({other.trail.longest_lead(), other.place.records - marked,
                                     run_.atlas.lead_at(unsent_.back().seconds).records});
     unproven_->patience = 2 * (lead + Landmark::kRecords);
@@ -365,7 +366,8 @@ void Log::leave_out(size_t count, const Trail* within) {
     if (at == end) continue;
     if (within->spans(unsent_[i].seconds)) {
       parsers::Flow flow{.count = entries.counts[at]};
-      for (size_t mode = 0; mode < entries.keys.size(); ++mode) flow.cell[mode] = entries.keys[mode][at];
+      for (size_t mode = 0; mode < entries.keys.size(); ++mode)
+        flow.cell[mode] = entries.keys[mode][at];
       if (unproven_) append(unproven_->entries, flow);
       continue;
     }
@@ -411,9 +413,8 @@ std::optional<Landmark> Log::break_off(const Record& next) {
   if (state_ != State::kChecking) return {};
   const Cursor& sent = other_->cursor;
   const std::optional<Landmark> at = sent.trail.setback_at(cursor_.place.records);
-  if (!at || at->mark == next.mark() ||
-      at->hash != cursor_.place.hash || sent.scope != cursor_.scope ||
-      sent.reading != cursor_.reading) {
+  if (!at || at->mark == next.mark() || at->hash != cursor_.place.hash ||
+      sent.scope != cursor_.scope || sent.reading != cursor_.reading) {
     return {};
   }
   state_ = State::kSending;

@@ -195,8 +195,8 @@ class Log {
   std::optional<Echo> next_echo_;  // That of a log which may go on where that one does not.
   std::optional<Trail> piece_of_;  // Only the times of the logs that it is a piece of.
   std::optional<Unproven> unproven_ = Unproven();  // Unset once it is known to be a piece.
-  bool is_astray_ = false;         // It is a piece, and has parted from those before their end.
-  bool is_replayed_ = false;       // The record in hand is.
+  bool is_astray_ = false;    // It is a piece, and has parted from those before their end.
+  bool is_replayed_ = false;  // The record in hand is.
 
   uint64_t flows_above_ = 0;  // Above the cluster's cursor, or sent by release 0.5.0.
   uint64_t stored_records_ = 0;

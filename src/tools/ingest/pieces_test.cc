@@ -151,7 +151,8 @@ TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
   send(rows(0, 5000));
   for (const int step : {97, 333, 1500}) {
     std::string text;
-    for (int first = 30; first < 4990; first += step) text += rows(first + 1, std::min(first + step, 4990));
+    for (int first = 30; first < 4990; first += step)
+      text += rows(first + 1, std::min(first + step, 4990));
     EXPECT_FALSE(send(text));
     ASSERT_EQ(held().size(), 5000) << messages_;
   }
@@ -322,7 +323,8 @@ class FewRowsTest : public PieceTest {
       others += 10;
       std::array ends{others, kFeedRows + others, 2 * kFeedRows + others};
       ends[slow] = slow * kFeedRows + size;
-      ASSERT_TRUE(pipe_in(rows(0, ends[0]) + rows(kFeedRows, ends[1]) + rows(2 * kFeedRows, ends[2])))
+      ASSERT_TRUE(
+          pipe_in(rows(0, ends[0]) + rows(kFeedRows, ends[1]) + rows(2 * kFeedRows, ends[2])))
           << messages_;
       ASSERT_EQ(held(), ports({{0, ends[0]}, {kFeedRows, ends[1]}, {2 * kFeedRows, ends[2]}}));
     }

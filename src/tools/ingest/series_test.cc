@@ -589,20 +589,21 @@ TEST(CursorTest, TheLargestFitsTheCluster) {
   constexpr int64_t kTime = 253'402'300'800 * parsers::kSecond;
   parsers::Lasting lasting;
   for (uint64_t ends = 0; ends < 1000; ++ends) lasting.add({ends, true, kTime, kTime}, 0);
-  const Cursor cursor{{kRecords, UINT64_MAX, UINT64_MAX, UINT32_MAX},
-                      marks(Opening::kMaxSize),
-                      marks(Opening::kVaried),
-                      {UINT64_MAX, UINT64_MAX, UINT64_MAX},
-                      UINT32_MAX,
-                      kRecords,
-                      UINT32_MAX,
-                      Extent{UINT32_MAX,
-                             UINT32_MAX,
-                             kTime,
-                             kTime,
-                             kTime,
-                             true,
-                             {kTime, UINT64_MAX, true, UINT32_MAX, lasting.pack(kTime), {}, kTime}}};
+  const Cursor cursor{
+      {kRecords, UINT64_MAX, UINT64_MAX, UINT32_MAX},
+      marks(Opening::kMaxSize),
+      marks(Opening::kVaried),
+      {UINT64_MAX, UINT64_MAX, UINT64_MAX},
+      UINT32_MAX,
+      kRecords,
+      UINT32_MAX,
+      Extent{UINT32_MAX,
+             UINT32_MAX,
+             kTime,
+             kTime,
+             kTime,
+             true,
+             {kTime, UINT64_MAX, true, UINT32_MAX, lasting.pack(kTime), {}, kTime}}};
   EXPECT_LE(cursor.encode().size(), 1024);
 }
 

@@ -109,7 +109,8 @@ void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trai
   const uint64_t last = trail->landmarks.empty() ? 0 : trail->landmarks.back().records;
   const uint64_t stride = last / kGrowthParts;
   // A reading that begins at a setback has not seen the records above it.
-  const auto resumed = count_ == Landmark::kRecords ? trail->setback_at(of_run(0).records) : std::nullopt;
+  const auto resumed =
+      count_ == Landmark::kRecords ? trail->setback_at(of_run(0).records) : std::nullopt;
   if (const uint64_t back = resumed ? resumed->setback : setback(); back >= least_setback_) {
     least_setback_ = std::max(least_setback_, back / kSetbackRange);
     for (Landmark& landmark : trail->landmarks) {
@@ -136,7 +137,8 @@ void TrailMaker::mark_end(Trail& trail) const {
     latest = std::max(latest, first.seconds);
     if (latest == 0 || of_run(i - 1).seconds < latest + least) continue;
     least = of_run(i - 1).seconds - latest;
-    trail.last_setback = {.records = first.records, .hash = first.hash, .mark = first.mark, .setback = least};
+    trail.last_setback = {
+        .records = first.records, .hash = first.hash, .mark = first.mark, .setback = least};
   }
 }
 

@@ -183,7 +183,8 @@ std::optional<Counted> Connections::counted_late(const Sighting& record, const E
   }
   if (!past_->is_roster_whole(record) || midway_of(record) != Midway::kYes) return {};
   return Counted{Counted::key_of(session_of(record, ends.key)), false,
-                 record.start - kMaxSilence + kMaxCutGap, std::min(record.start, past_->first()) - kSecond};
+                 record.start - kMaxSilence + kMaxCutGap,
+                 std::min(record.start, past_->first()) - kSecond};
 }
 
 bool Connections::is_named(uint64_t name, const Sighting& record) const {
@@ -397,12 +398,13 @@ std::optional<Connections::Doubt> Connections::replace(Waiting& reply, const Flo
 // A second router may report a call only after the first has reported later ones between its ports,
 // or in another reader's log. `known` is about to be replaced, and is not valid afterwards.
 bool Connections::is_late_copy(const Connection* known, const Sighting& record, const Ends& ends) {
-  if (!record.names_observer || record.has_count ||
-      record.src_port == 0 || keeps_repeats_ || record.phase != Phase::kNone) {
+  if (!record.names_observer || record.has_count || record.src_port == 0 || keeps_repeats_ ||
+      record.phase != Phase::kNone) {
     return false;
   }
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
-  const bool is_copy = past_->departed().has_copy(start) ||
+  const bool is_copy =
+      past_->departed().has_copy(start) ||
       ((known != nullptr || starts_) && past_->has_aside(ends.key, ends.src_is_first, record));
   may_have_counted_copy_ |= !is_copy && past_->departed().may_lack_copy(start);
   if (known != nullptr) {
@@ -432,7 +434,8 @@ Connections::Doubt Connections::doubt_about_past(const Sighting& record, const E
 // A server answers a probe with RST, if at all. So its ACK shows a connection that had begun.
 void Connections::note_reply(const Sighting& record, Ends ends, Connection* request) {
   if (request != nullptr && !request->may_be_probe) return;
-  const bool acknowledges = (record.flags & kRst) == 0 && doubt_about_past(record, ends) == Doubt::kProbe;
+  const bool acknowledges =
+      (record.flags & kRst) == 0 && doubt_about_past(record, ends) == Doubt::kProbe;
   if (request == nullptr && acknowledges) {
     ends.src_is_first = !ends.src_is_first;
     Connection& connection = begin(record, ends);

@@ -39,8 +39,8 @@ class Connections {
   using IsNamed = std::function<bool(uint64_t name, int64_t day)>;
 
   // `past` may be null. If it has no rows, `recall` is asked at the first record.
-  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, IsNamed is_named, bool keeps_repeats,
-              Tally& tally)
+  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, IsNamed is_named,
+              bool keeps_repeats, Tally& tally)
       : past_(std::move(past)),
         recall_(std::move(recall)),
         look_up_(std::move(look_up)),

@@ -81,8 +81,8 @@ void Past::next_row(const Sighting& record) {
   if (feed_.named_since == 0) feed_.named_since = first_;
   has_ends_ |= record.phase == Phase::kEnd;
   has_dated_ends_ |= is_dated(record);
-  has_tcp_flags_ |= record.flags != 0 && record.phase == Phase::kNone && !record.has_count &&
-                    !record.is_sampled;
+  has_tcp_flags_ |=
+      record.flags != 0 && record.phase == Phase::kNone && !record.has_count && !record.is_sampled;
   has_undirected_ |= record.is_undirected;
   now_ = record.end;
   feed_.observers |= observer_bit(record);
@@ -181,7 +181,8 @@ bool Past::is_roster_whole(const Sighting& record) const {
 }
 
 std::pair<int64_t, int64_t> Past::roster_days(const Sighting& record) const {
-  const int64_t earliest = is_dated(record) ? record.start : std::min(feed_.since, feed_.named_since);
+  const int64_t earliest =
+      is_dated(record) ? record.start : std::min(feed_.since, feed_.named_since);
   return {std::max(earliest - kMaxReportGap, first_ - kRosterTime) / Counted::kDay,
           (first_ + kMaxReportGap) / Counted::kDay};
 }
@@ -275,7 +276,8 @@ void Past::forget_oldest(int64_t now) {
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
     if (keeps_ended_ && connection.end() + kFlowAfterlife > log_first_) {
       for (const int64_t start : {connection.earliest(), connection.start}) {
-        departed_.add({it.first, start, connection.observer, connection.client_is_first}, connection.end());
+        departed_.add({it.first, start, connection.observer, connection.client_is_first},
+                      connection.end());
       }
     }
     if (is_open(connection)) {

@@ -85,7 +85,9 @@ class Past {
   static constexpr size_t kMaxNames = 100'000;  // In a day of the roster.
 
   explicit Past(size_t max_connections = kMaxConnections)
-      : max_connections_(max_connections), room_(max_connections / 4), departed_(4 * max_connections) {}
+      : max_connections_(max_connections),
+        room_(max_connections / 4),
+        departed_(4 * max_connections) {}
 
   // Says that the rows before its first one were counted.
   void follow(const Prelude& prelude);
@@ -202,7 +204,7 @@ class Past {
   Lasting lasting_;
   Volleys volleys_;
   Departed departed_;
-  int64_t log_first_ = 0;  // As `first_`, for the log in hand.
+  int64_t log_first_ = 0;          // As `first_`, for the log in hand.
   int64_t first_ = 0;              // The end of the first record.
   int64_t now_ = 0;                // The end of the last record.
   uint64_t lacked_observers_ = 0;  // It lacks connections of these,

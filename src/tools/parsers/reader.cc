@@ -31,9 +31,10 @@ Reader::Reader(const Options& options, Setup setup)
           [this, look_up = std::move(setup.look_up)](Counted::Kind kind, int64_t day) {
             return look_up ? look_up(kind, day, header_) : nullptr;
           },
-          !setup.is_named ? Connections::IsNamed() : [this, is_named = setup.is_named](uint64_t name, int64_t day) {
-            return is_named(name, day, header_);
-          },
+          !setup.is_named
+              ? Connections::IsNamed()
+              : [this, is_named = setup.is_named](
+                    uint64_t name, int64_t day) { return is_named(name, day, header_); },
           options.all_records, tally_),
       complaints_(std::move(setup.complain)),
       bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
