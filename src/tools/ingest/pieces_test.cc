@@ -151,8 +151,8 @@ TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
   send(rows(0, 5000));
   for (const int step : {97, 333, 1500}) {
     std::string text;
-    for (int first = 30; first < 4990; first += step)
-      text += rows(first + 1, std::min(first + step, 4990));
+    for (int first = 30; first < 5000; first += step)
+      text += rows(first + 1, std::min(first + step, 5000));
     EXPECT_FALSE(send(text));
     ASSERT_EQ(held().size(), 5000) << messages_;
   }
@@ -289,6 +289,20 @@ TEST_F(PieceTest, AStrayTimeHoldsUpNoLaterRows) {
   atlas.flag({&record, 1});
   EXPECT_GT(atlas.lead_at(1'700'050'000).records, 0);
   EXPECT_EQ(atlas.lead_at(record.seconds).records, 0);
+}
+
+TEST_F(PieceTest, APieceMayHaveRowsOfAWrongClock) {
+  for (const auto [every, lag] : {std::pair(4, 600), {4, -7200}, {4000, -7200}}) {
+    cluster_.clear();
+    for (const int first : {0, 3990}) {
+      std::string text;
+      for (int i = first + 1; i <= 5000; ++i) {
+        text += fmt::format("::1,::2,{},{},1\n", 1'700'000'000 + i / 9 - (i % every ? 0 : lag), i);
+      }
+      EXPECT_EQ(send(text), first == 0);
+      EXPECT_EQ(held().size(), 5000) << every << ' ' << lag;
+    }
+  }
 }
 
 TEST_F(PieceTest, AStrayTimeDoesNotHideWhereTheNextFeedBegins) {

@@ -16,6 +16,9 @@ constexpr uint64_t kSetbackRange = 16;
 // A landmark is tried each time that a log has grown by one part in so many.
 constexpr uint64_t kGrowthParts = 64;
 
+// A time that lies so many seconds beyond all but a few others is a stray.
+constexpr uint64_t kMaxLeap = 1800;
+
 uint16_t hash_of(const Marks& marks) {
   uint64_t sum = 0;
   for (const uint32_t mark : marks) sum = hash(Key{sum, mark});
@@ -98,6 +101,10 @@ void Trail::thin() {
 
 void TrailMaker::add(const Record& record, uint64_t records, uint64_t hash, Trail* trail) {
   seen_[count_++ % seen_.size()] = {records, hash, record.seconds, record.mark()};
+  if (record.seconds > latest_.front()) {
+    latest_.front() = record.seconds;
+    std::ranges::sort(latest_);
+  }
   if (trail == nullptr) return;
   if (record.seconds != 0) {
     if (trail->first_seconds == 0) trail->first_seconds = record.seconds;
@@ -142,11 +149,10 @@ void TrailMaker::mark_end(Trail& trail) const {
   }
 }
 
-// The least time of the run, or 0 if it has none.
 uint64_t TrailMaker::steady_seconds() const {
-  uint64_t least = UINT64_MAX;
-  for (size_t i = 0; i < Landmark::kRecords; ++i) least = std::min(least, of_run(i).seconds - 1);
-  return least + 1;
+  const auto leap = std::ranges::adjacent_find(
+      latest_, [](uint64_t time, uint64_t next) { return time != 0 && next > time + kMaxLeap; });
+  return leap == latest_.end() ? latest_.back() : *leap;
 }
 
 // One long flow has an early time too, so all of the run must lie before the record above it. And

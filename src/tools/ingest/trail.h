@@ -38,7 +38,7 @@ struct Trail {
   std::vector<Landmark> landmarks;  // From the top down.
   uint64_t first_seconds = 0;       // The least and the greatest time of the records.
   uint64_t last_seconds = 0;
-  uint64_t steady_seconds = 0;  // The greatest that a whole run of records has reached.
+  uint64_t steady_seconds = 0;  // The greatest but for a few that lie far beyond the rest.
 
   // The records down to the last that another log had sent. A feed that loses its top in the steps
   // in which it grew will one day begin there, so that place keeps a landmark.
@@ -52,7 +52,7 @@ struct Trail {
 
   // Whether a record of this time, which is 0 for none, may well lie above one of the landmarks.
   bool spans(uint64_t seconds) const {
-    return seconds == 0 || (first_seconds <= seconds && seconds <= usual_last());
+    return seconds == 0 || seconds == last_seconds || (first_seconds <= seconds && seconds <= usual_last());
   }
 
   // How many of the log's records a piece can have above the landmark, if that is its first.
@@ -94,6 +94,7 @@ class TrailMaker {
   void mark(Trail& trail, uint64_t setback) const;
 
   std::array<Seen, 2 * Landmark::kRecords> seen_;
+  std::array<uint64_t, Landmark::kRecords> latest_{};  // The greatest times, in rising order.
   uint64_t count_ = 0;
   uint64_t least_setback_ = 1;  // The trail would not keep a smaller one.
 };
