@@ -64,6 +64,6 @@ Not measured: the files of many named routers are parsed one after another, comp
 
 ## What is left
 
-- With the rows before out of sight, a keep-alive with no reply counts again. So do flagless flows beyond the 48 longest after a follower of files or of a topic, since those write no pages for them.
-- A connection that was open at a feed's start, and idle until a later log that is sent alone, is left out. The shelf could tell only if it held every open connection for a day, which was not built (`DISABLED_AConnectionThatIsIdleAtTheFeedsStartCounts`).
-- Routers' files are read one after another, and not merged by time. So copies count if a file has over two million flows. A merge was not built (`DISABLED_ACopyOfAForgottenFlowCountsOnce`).
+- With the rows before out of sight, a keep-alive with no reply counts again. So do flagless flows beyond the 48 longest after a consumer of a topic, which writes no pages.
+- A connection whose start no log has is left out where [the roster](roster.md) is not whole.
+- Routers' files are read one after another, and not merged by time. So [copies count](bugs/copy_of_forgotten_flow_counts_twice.md) if the files of one time have over 14 million flows.

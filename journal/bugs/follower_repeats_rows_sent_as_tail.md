@@ -8,6 +8,10 @@
 
 **Fix:** The catalog lists the new logs of the hours in hand at each pass, and the atlas now takes their trails.
 
-**Still open:** Two runs that send the same new rows at the same moment, one as a log and one as its tail, both succeed. They move two cursors, and the cluster compares only one for each batch (`DISABLED_ALogAndItsTailMayBeSentAtOnce`).
+**Second fix:** Two runs that sent the same new rows at one moment both succeeded, since they moved two cursors. A piece that goes on below another log's end now first stores its own cursor at that place, and then stores the other's again, unchanged. Either that meets a conflict, or the other's next batch does. The loser reads again, finds the winner's cursor, and fences it off in turn. The fence alone would not do, since the loser could look before the winner's rows had landed.
 
-**Test:** `AFollowerLeavesOutWhatItsTailHasSent` in `src/tools/ingest/pieces_test.cc`.
+**Cost:** Two empty batches for such a piece, and the log's follower reads its file again.
+
+**Still open:** A log that comes through a pipe passes the fence (`DISABLED_APipeAndItsTailMayBeSentAtOnce`). A long pipe cannot be read again, so to heed it would end a live feed.
+
+**Tests:** `AFollowerLeavesOutWhatItsTailHasSent`, `ALogAndItsTailMayBeSentAtOnce` and `ALogMayOvertakeItsTail` in `src/tools/ingest/pieces_test.cc`.

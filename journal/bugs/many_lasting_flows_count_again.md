@@ -8,6 +8,8 @@
 
 **Fix:** The others go on [the shelf](../forgotten-connections.md#the-shelf). Beyond 32,768 in one log, the next log fails and names the line.
 
-**Cost:** An empty batch for every 58 such flows, at the end of a pipe or of a run's last file.
+**Cost:** An empty batch for every 58 such flows, at the end of a pipe or of a run's last file. A follower stores them too: when a file ends, when it is stopped, and every 30 s while the file grows.
 
-**Tests:** `ManyLastingUdpFlowsCountOnceFileByFile` and the two below it in `src/tools/ingest/series_test.cc`.
+**Still open:** A Kafka consumer stores none, so only 48 outlast its restart if the brokers have deleted the messages before its cursor (`DISABLED_ManyLastingFlowsOutlastTheirMessages` in `src/tools/kafka/stream_test.cc`).
+
+**Tests:** `ManyLastingUdpFlowsCountOnceFileByFile` and the three below it in `src/tools/ingest/series_test.cc`.

@@ -10,6 +10,6 @@
 
 **Cost:** Some doubles are preferred to a loss. A session that outlasts two gaps counts twice, and so does one that outlasts one outage if its end tells no start.
 
-**Still open:** NSEL's sessions that began in a gap of under 32 minutes are left to the missing file (`DISABLED_CountsIfItBeganInAnyShortGap`).
+**Second fix:** NSEL's sessions that began in a gap of under 32 minutes were still left to the missing file. [The roster](../roster.md) now shows that no log has counted them.
 
-**Test:** `CountsIfItBeganInAGapBetweenTwoFiles` and `CountsIfItBeganInAShortGapOfSyslog` in `src/tools/ingest/series_test.cc`.
+**Test:** `CountsIfItBeganInAGapBetweenTwoFiles` and `CountsIfItBeganInAnyShortGap` in `src/tools/ingest/series_test.cc`.

@@ -6,6 +6,10 @@
 
 **Cause:** The time fell back much further behind that row than between the routers, so their border was taken for mere disorder.
 
-**Fix:** A fall is measured from the row above only as far as another of the eight above bears it out. A router that has under eight rows at the first run still gets no border (`DISABLED_AFeedMayHaveFewRowsAtFirst`).
+**Fix:** A fall is measured from the row above only as far as another of the eight above bears it out.
+
+A last router with under eight rows had too few for a landmark. The trail now keeps that border by its first row alone (`AFeedMayHaveFewRowsAtFirst`).
+
+**Still open:** That did not help such a router above another (`DISABLED_AFeedAboveAnotherMayHaveFewRowsAtFirst`). The first router's growth changes the opening by which the log is known. And after a middle one, the time may not fall at all.
 
 **Test:** `AStrayTimeDoesNotHideWhereTheNextFeedBegins` in `src/tools/ingest/pieces_test.cc`.

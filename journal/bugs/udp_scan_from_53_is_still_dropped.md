@@ -8,6 +8,8 @@
 
 **Fix:** A source remembers the row at which its last scan was over.
 
-**Still open:** The probes above a run's end are lost if they are under twenty (`DISABLED_ARunMayEndAmongAScansFirstProbes`), and likewise where a Kafka consumer stops waiting. To stop the cursor above them would hold back a finished log's last rows for good. Nothing was built.
+A cursor also lists the last 40 such rows that were judged only because the run ended. The next run reads them again, and sends those that now count with the batch that takes them off the list. To stop the cursor above them would hold back a finished log's last rows for good.
 
-**Test:** `AScanCountsIfTheNextRowBeginsAnother` in `src/tools/ingest/series_test.cc`.
+**Still open:** Under twenty probes at the end of a rotated file or of a pipe are lost (`DISABLED_ALogMayBeRotatedAmongAScansFirstProbes`), and likewise where a Kafka consumer stops waiting. No later run reads them together with the rest.
+
+**Tests:** `AScanCountsIfTheNextRowBeginsAnother` and the two below it in `src/tools/ingest/series_test.cc`.
