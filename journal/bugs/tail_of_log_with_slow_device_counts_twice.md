@@ -8,6 +8,8 @@
 
 **Fix:** The time ends at the log's latest row, but for up to seven that lie over half an hour beyond the rest. A row with the very latest time is not new either.
 
+The test showed one more cause. The fall after a single stray row passed for the start of another feed, and the rows above it counted again with exit 0. A fall is now measured from the lesser of the last two times.
+
 **Cost:** After a log with many rows from a fast clock, a new pipe's first rows wait for up to a minute again.
 
 **Test:** `APieceMayHaveRowsOfAWrongClock` in `src/tools/ingest/pieces_test.cc`.

@@ -66,7 +66,9 @@ void Log::take(const Record& record) {
     if (state_ == State::kSending) add(record);
   }
   if (echo_) listen(record);
-  if (record.seconds != 0) last_seconds_ = record.seconds;
+  if (record.seconds != 0) {
+    sure_seconds_ = std::min(std::exchange(last_seconds_, record.seconds), record.seconds);
+  }
   if (cursor_.place.records == cursor_.opening.size() && record.seconds != 0) {
     spans_times_ |= record.seconds != first_seconds_;
   }
@@ -387,7 +389,7 @@ void Log::leave_out(size_t count, const Trail* within) {
 // has too many such places to look each up.
 void Log::spot_setback(Records records) {
   const auto is_early = [&](const Record& it) {
-    return it.seconds + kLeastSetback < last_seconds_;
+    return it.seconds + kLeastSetback < sure_seconds_;
   };
   if (!is_early(records.front()) || records.front().seconds == 0 ||
       setback_.count == kMaxSetbacks ||

@@ -183,6 +183,7 @@ class Log {
   Time held_at_;
 
   uint64_t last_seconds_ = 0;
+  uint64_t sure_seconds_ = 0;  // The lesser of the last two times, since one may be a stray.
   struct {
     uint64_t records = 0;
     uint64_t seconds = 0;

@@ -147,6 +147,13 @@ TEST_F(PieceTest, ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop) {
   EXPECT_LE(held().size(), 1705 + 100);
 }
 
+// Known issue: its own rows would fit between two of the other's landmarks.
+TEST_F(PieceTest, DISABLED_AShortLogKeepsItsOwnRowsAroundASharedBurst) {
+  send(rows(0, 1100));
+  send(rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + 480));
+  EXPECT_GE(held().size(), 1155);
+}
+
 TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
   send(rows(0, 5000));
   for (const int step : {97, 333, 1500}) {
@@ -240,19 +247,28 @@ TEST_F(PieceTest, ALogMayOvertakeItsTail) {
   EXPECT_EQ(cluster.all().size(), 600) << messages_;
 }
 
-TEST_F(PieceTest, APipeGoesOnWhenItsTailIsSent) {
-  Racing cluster;
-  write(".whole", kHeader + rows(0, 500));
-  run_beside(".whole", cluster);
-  write(".tail", kHeader + rows(400, 501));
-  cluster.rival = [&] { run_beside(".tail", cluster); };
-  ASSERT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
-  plan_.paths = {folder_ / "pipe"};
-  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
-  const std::jthread writer([&] { write("pipe", kHeader + rows(0, 600)); });
-  EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
-  EXPECT_GE(cluster.all().size(), 600);
-}
+class PipeRaceTest : public PieceTest {
+ protected:
+  // Returns how many rows count of 600.
+  size_t race() {
+    Racing cluster;
+    write(".whole", kHeader + rows(0, 500));
+    run_beside(".whole", cluster);
+    write(".tail", kHeader + rows(400, 501));
+    cluster.rival = [&] { run_beside(".tail", cluster); };
+    EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+    plan_.paths = {folder_ / "pipe"};
+    plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+    const std::jthread writer([&] { write("pipe", kHeader + rows(0, 600)); });
+    EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
+    return cluster.all().size();
+  }
+};
+
+TEST_F(PipeRaceTest, APipeGoesOnWhenItsTailIsSent) { EXPECT_GE(race(), 600); }
+
+// Known issue: a pipe passes a fence, since it cannot be read again.
+TEST_F(PipeRaceTest, DISABLED_APipeAndItsTailMayBeSentAtOnce) { EXPECT_EQ(race(), 600); }
 
 TEST_F(PieceTest, ARunMayEndInsideAReplay) {
   plan_.batch_entries = 5000;

@@ -385,6 +385,18 @@ TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   EXPECT_EQ(send(), 20);
 }
 
+// Known issue: a follower stores no roster.
+TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleWhileAFollowerRunsCounts) {
+  add("a", {.kind = "TCP,APSF"});
+  {
+    const std::jthread follower = follow();
+    await(10);
+  }
+  plan_.follow = stop_ = false;
+  add("a", {.start = 300, .host = 2});
+  EXPECT_EQ(send(), 20);
+}
+
 // Returns how many count when two routers have seen `flows`, and whether a log fails.
 std::pair<size_t, bool> read_with_room_for_400(int flows) {
   bool fails = false;

@@ -52,7 +52,8 @@ struct Trail {
 
   // Whether a record of this time, which is 0 for none, may well lie above one of the landmarks.
   bool spans(uint64_t seconds) const {
-    return seconds == 0 || seconds == last_seconds || (first_seconds <= seconds && seconds <= usual_last());
+    return seconds == 0 || seconds == last_seconds ||
+           (first_seconds <= seconds && seconds <= usual_last());
   }
 
   // How many of the log's records a piece can have above the landmark, if that is its first.

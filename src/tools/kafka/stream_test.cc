@@ -105,6 +105,28 @@ TEST(Stream, DISABLED_ARequestThatComesAfterTheWaitGivesTheDirection) {
   EXPECT_EQ(stream.take_pieces().at(0).entries.keys.at(flows::kPort).at(0).low, 50051);
 }
 
+// Known issue: a cursor has room for 48, and a consumer stores no pages.
+TEST(Stream, DISABLED_ManyLastingFlowsOutlastTheirMessages) {
+  const parsers::Options options;
+  const Policy policy;
+  std::optional<Cursor> cursor;
+  for (const int64_t offset : {0, 1}) {
+    std::string rows;
+    for (int port = 40000; port < 40100; ++port) {
+      rows += fmt::format(R"({{"ts":{},"td":299,"sa":"::1","da":"::2","sp":{},"dp":443,"pr":17}})"
+                          "\n",
+                          1767225600 + 300 * offset, port);
+    }
+    Stream stream(options, policy, cursor, [](int64_t, std::string_view) {});
+    const Message message{offset, 0, rows};
+    stream.read(message, Mark::of(message));
+    stream.stop_waiting();
+    const Piece piece = stream.take_pieces().at(0);
+    EXPECT_EQ(piece.entries.size(), offset == 0 ? 100 : 0);
+    cursor = piece.cursor;
+  }
+}
+
 TEST(Stream, ReadsAtMostTwoStretchesAgain) {
   std::mt19937 random(1);
   const std::vector<std::string> messages = random_messages(random);
