@@ -92,7 +92,7 @@ void Log::note_new(const Record& record) {
     return;
   }
   if (!hold_ && record.seconds != 0) hold_ = run_.atlas.lead_at(record.seconds);
-  if (hold_ && record.seconds > hold_->last_seconds) hold_->records = 0;
+  if (hold_ && std::min(record.seconds, last_seconds_) > hold_->last_seconds) hold_->records = 0;
   if (new_records_++ == 0) held_at_ = std::chrono::steady_clock::now();
   if (unsent_.size() == 2 * flows::kMaxBatchEntries) unsent_.pop_front();
   unsent_.push_back({record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});

@@ -385,6 +385,25 @@ TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   EXPECT_EQ(send(), 20);
 }
 
+// Known issue: a feed's first log does not shelve the flows that it counts midway.
+TEST_F(SeriesTest, DISABLED_FlowsCountOnceIfTheNewestLogComesFirst) {
+  add("a", {.start = 300});
+  send();
+  add("a", {.kind = "TCP,APS"});
+  EXPECT_EQ(send(), 10);
+}
+
+// Known issue: the action "accept" is not read as an end.
+TEST_F(SeriesTest, DISABLED_AFortiGatesUdpSessionSpansTwoLogs) {
+  for (const int age : {0, 180}) {
+    write("a", fmt::format("date=2026-01-01 devname=fg logid=00000000{} type=traffic eventtime={} "
+                           "srcip=10.0.0.1 srcport=40000 dstip=10.0.0.2 dstport=53 sessionid=7 "
+                           "proto=17 action={} duration={}\n",
+                           age == 0 ? 15 : 13, kStart + age, age == 0 ? "start" : "accept", age));
+    EXPECT_EQ(send(), 1);
+  }
+}
+
 // Known issue: a follower stores no roster.
 TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleWhileAFollowerRunsCounts) {
   add("a", {.kind = "TCP,APSF"});
