@@ -399,10 +399,13 @@ def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(
 
     browser.open(f"{cluster.urls[1]}/#/findings/{event['finding']['id']}")
     browser.click("dd a[href^='#/campaigns/']")
-    browser.wait_for(".victims .toolbar", "of 101")
+    browser.wait_for(".victims .toolbar", "of 100")
     assert sorted(browser.texts(".findings td:nth-child(3)")) == TOGETHER
-    assert browser.texts(".victims tbody tr:first-child td") == [EARLY_VICTIM, "5", "1"]
-    browser.click(".victims tbody a")
+    assert EARLY_VICTIM not in browser.texts(".victims td")
+    browser.click(".victims a[href^='#/query?src']")
+    browser.wait_for(".toolbar", "of 101")
+    assert browser.texts("tbody tr:first-child td") == [EARLY_VICTIM, "5", "1"]
+    browser.click("tbody a")
     browser.wait_for(".by-src tbody tr", TOGETHER[3])
 
     browser.run("history.go(-2)")

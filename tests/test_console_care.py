@@ -130,3 +130,25 @@ def test_a_campaigns_victims_are_no_strangers(browser: Browser, start_cluster: S
         browser.wait_for(".victims tbody tr")
         victim = "10.9.0.1" if finding["kind"] == "beacon" else "10.0.0.1"
         assert browser.texts(".victims tbody td:first-child") == [victim]
+
+
+def test_a_sweeps_victims_are_its_targets(browser: Browser, start_cluster: StartCluster) -> None:
+    """There are more than a finding or a component lists, and a server that the sources use lies among them."""
+    targets = [f"10.5.{i // 250}.{i % 250}" for i in range(1251)]
+    server = targets.pop(70)
+    rows = []
+    for source in ("198.51.100.1", "198.51.100.2"):
+        rows += [f"{source},{host},445,{START},1\n" for host in targets]
+        rows += [f"{source},{host},445,{START},900\n" for host in (server, "10.77.0.1")]
+        rows += [f"{source},172.16.0.1,445,{START - 86400},30\n"]
+    cluster = loaded(start_cluster, "".join(rows))
+    findings = eventually("both sweeps", lambda: it if len(it := listed(cluster, "")) == 2 else None)
+    assert [it["counts"]["destinations"] for it in findings] == [1250, 1250]
+    browser.open(f"{cluster.urls[0]}/#/campaigns/{findings[0]['id']}")
+    browser.wait_for(".victims tbody tr")
+    assert browser.texts(".victims tbody td") == [text for host in targets[:100] for text in (host, "2", "2")]
+    browser.click(".victims .heading button:nth-child(2)")
+    browser.wait_for(".victims .toolbar", "Rows 101 to 200 of 1,250")
+    browser.click(".victims a[href^='#/query?findings']")
+    browser.enter(".query [name=dst]", "10.5.0.0/24")
+    browser.wait_for(".toolbar", "of 249")

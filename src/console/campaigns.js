@@ -59,11 +59,11 @@ export function campaignsPage(refresh) {
   return { element, update: async (...state) => void update(...state) };
 }
 
-// A beacon's victims are its sources, and a port scan's are its destinations. A sweep's are all hosts that its sources
-// ever tried on its ports, since a few early tries make no finding.
-function victimsQuery({ kind, scanned, src, dst, port }) {
-  if (kind === "beacon") return { src, dst, port, group_by: ["src"] };
-  return { src, ...(scanned === "port" ? { dst } : { port }), group_by: ["dst"] };
+// A few early tries make no finding, so a sweep's victims lead on to all that its sources called on its ports.
+function victimsLinks({ scanned, src, port }, { findings, ...fields }) {
+  const isCut = Math.max(src.length, port.length) >= MOST_LABELS;
+  const wider = queryLink(`All that its ${isCut ? "strongest " : ""}sources called on its ports`, { src, port, ...fields });
+  return [queryLink("Open as a query", { findings, ...fields }), scanned === "dst" && wider];
 }
 
 // A campaign has no id, since each decomposition finds it anew. So it is known by any of its findings.
@@ -77,7 +77,7 @@ export function campaignPage(refresh, id) {
     const ids = [...new Set([finding.id, ...components.flatMap((it) => it.findings)])];
     const findings = await Promise.all(ids.slice(0, SHOWN_FINDINGS).map((it) => getJson(version, `findings/${it}`)));
     const all = (mode) => [...new Set([...finding[mode], ...components.flatMap((it) => it.top[mode].map((top) => top.label))])];
-    subject = { kind: finding.kind, scanned: scannedMode(finding), src: all("src"), dst: all("dst"), port: all("port") };
+    subject = { ids, kind: finding.kind, scanned: scannedMode(finding), src: all("src"), port: all("port") };
     refresh();
     return { ...model, components, ids, findings };
   }
@@ -88,16 +88,19 @@ export function campaignPage(refresh, id) {
     const notes = [
       !components.length && "No component holds this finding, so others like it may have been missed.",
       ids.length > findings.length && `These are ${count(findings.length)} of its ${count(ids.length)} findings.`,
-      Object.values(victimsQuery(subject)).some((it) => it.length >= MOST_LABELS) &&
-        "The victims are those of its strongest hosts and ports.",
     ];
     return {
       body: [leftOut(model), notes.filter(Boolean).map(caveat), findingsTable(findings, cluster)],
       below: components.map((it) => el("div", { class: "columns" }, ["src", "dst", "port"].map((mode) => plot(it, mode)))),
     };
   });
-  const queryAt = (version) => ({ ...victimsQuery(subject), ...allStored(version), order_by: "count" });
-  const victims = queryCard("Its victims", refresh, queryAt, { link: (body) => queryLink("Open as a query", body) });
+  const queryAt = (version) => ({
+    findings: subject.ids,
+    group_by: [subject.kind === "beacon" ? "src" : "dst"],
+    order_by: "count",
+    ...allStored(version),
+  });
+  const victims = queryCard("Its victims", refresh, queryAt, { link: (body) => victimsLinks(subject, body) });
   victims.element.classList.add("victims");
 
   async function update(version, cluster) {

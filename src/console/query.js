@@ -93,7 +93,7 @@ export function fieldsOfPage() {
 export function filterOf(fields, cluster) {
   const filter = {};
   for (const [name, text] of fields) {
-    if (cluster.modes.includes(name)) filter[name] = text.split(/[\s,]+/).filter(Boolean);
+    if (cluster.modes.includes(name) || name === "findings") filter[name] = text.split(/[\s,]+/).filter(Boolean);
     if (name === "from" || name === "to") filter[name] = timeOf(text);
   }
   return filter;
@@ -123,6 +123,7 @@ function queryForm(fields, cluster) {
     location.hash = `#/query?${asked}`;
   };
   const listed = cluster.modes.filter((mode) => mode !== "hour").map((mode) => field(mode, modeTitle(mode)));
+  if (fields.has("findings")) listed.push(field("findings", "Findings"));
   return el(
     "form",
     { class: "card query", onsubmit },

@@ -3,51 +3,15 @@
 #include <set>
 
 #include "decompose/finding_cells.h"
-#include "flows/number.h"
 #include "query/boxes.h"
 #include "serve/cell_filter.h"
+#include "serve/chosen_findings.h"
 #include "serve/routes.h"
 
 namespace tidecp::serve {
 namespace {
 
-using findings::Packed;
-
 constexpr uint64_t kMaxRank = 64;
-
-// The field `findings`: nothing if it is false, and otherwise the ids that it lists, if any.
-std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows::Schema& schema) {
-  const json::value* field = body.fields().if_contains("findings");
-  if (field == nullptr || field->is_null() || *field == false) return std::nullopt;
-  if (!schema.is_flows()) throw Error(Code::kInvalid, "only a tensor of flows has findings");
-  std::set<uint64_t> ids;
-  if (*field == true) return ids;
-  for (const std::string& text :
-       field->is_array() ? *body.list("findings") : std::vector<std::string>()) {
-    ids.insert(flows::parse_number<uint64_t>(text).value_or(0));
-  }
-  if (ids.empty() || ids.contains(0)) {
-    throw Error(Code::kInvalid, "findings must be true, false or a list of some findings' ids");
-  }
-  return ids;
-}
-
-std::vector<const Packed*> findings_of(const View& view, std::set<uint64_t> ids, bool also_ended) {
-  const Version version = view.info().version;
-  const bool takes_any = ids.empty();
-  std::map<uint64_t, const Packed*> found;
-  const auto offer = [&](const Packed& it) {
-    if (takes_any || ids.erase(it.id) > 0) found.emplace(it.id, &it);
-  };
-  view.findings().for_each_in(version, offer);
-  for (const findings::Revision& it : view.findings().history().all()) {
-    const bool has_expired = it.until <= version && it.cause == findings::Cause::kExpired;
-    if (!takes_any || (also_ended && has_expired)) offer(it.finding);
-  }
-  if (!ids.empty()) throw Error(Code::kNotFound, "no finding {} is remembered", *ids.begin());
-  const auto all = std::views::values(found);
-  return {all.begin(), all.end()};
-}
 
 json::object component_json(const decompose::Component& component, std::span<const uint64_t> ids,
                             const flows::Notation& notation) {
@@ -95,9 +59,8 @@ void post_decompose(const Services& services, Call& call) {
   const auto plan = [&](const View& view) {
     query::Query query = filter.at(view, modes);
     if (!wanted) return query;
-    const bool reaches_back = query.times.first < view.info().window_start;
     chosen =
-        decompose::cells_of(findings_of(view, *wanted, reaches_back), query.times,
+        decompose::cells_of(findings_of(view, *wanted, query.times), query.times,
                             view.info().window_start.value_or(Key()), services.queries.policy());
     query::keep_to(std::move(chosen.boxes), settings.schema.modes(), query);
     return query;

@@ -2,7 +2,10 @@
 #include <fmt/ranges.h>
 
 #include "base/bytes.h"
+#include "findings/reach.h"
+#include "query/boxes.h"
 #include "serve/cell_filter.h"
+#include "serve/chosen_findings.h"
 #include "serve/routes.h"
 
 namespace tidecp::serve {
@@ -71,10 +74,46 @@ json::array rows_json(const Answer& answer, const flows::Notation& notation) {
   return rows;
 }
 
+// The cells between each finding's own hosts and ports, from its first bin to its last.
+struct FindingBoxes {
+  std::vector<query::Box> boxes;
+  size_t rough = 0;  // The findings that know their labels only roughly.
+};
+
+FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, size_t most_ranges) {
+  FindingBoxes all;
+  size_t ranges = 0;
+  for (const findings::Packed* packed : chosen) {
+    const findings::Finding it = packed->unpack();
+    bool is_exact = it.detail.hosts.is_exact && it.detail.ports.is_exact && it.scanners.is_exact;
+    query::Box& box = all.boxes.emplace_back();
+    const auto add_mode = [&](const findings::Networks& own, const findings::KeySet& expired) {
+      is_exact &= expired.is_exact;
+      ranges += box.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges()).all().size();
+    };
+    add_mode(sources_of(it), it.expired.sources);
+    add_mode(destinations_of(it), it.expired.hosts);
+    add_mode(ports_of(it), it.expired.ports);
+    box.push_back(flows::KeyRanges({{it.first_seen, it.hours.back()}}));
+    all.rough += !is_exact;
+    if (ranges > most_ranges) {
+      throw Error(Code::kTooLarge, "these findings have over {} ranges of labels: ask for fewer", most_ranges);
+    }
+  }
+  return all;
+}
+
+void warn_of_rough_findings(size_t count, json::object& document) {
+  json::value& warning = document["warning"];
+  warning = fmt::format("{}the hosts and ports of {} of these findings are known only roughly",
+                        warning.is_null() ? "" : std::string(warning.as_string()) + ", and ", count);
+}
+
 void post_query(const Services& services, Call& call) {
   const Body& body = call.body();
   const flows::Schema schema = services.cluster.settings().schema;
   const CellFilter filter(body, schema);
+  const auto wanted = wanted_findings(body, schema);
   const std::vector<uint8_t> group_by = group_by_of(body, schema);
   const query::Order order = order_of(body);
   const size_t limit = body.integer("limit", 1, kMaxCells).value_or(kUsualRows);
@@ -83,7 +122,15 @@ void post_query(const Services& services, Call& call) {
   const uint64_t question = question_of(body);
 
   const auto least = services.versions.view(call.query());
-  const auto plan = [&](const View& view) { return filter.at(view, group_by); };
+  size_t rough = 0;
+  const auto plan = [&](const View& view) {
+    query::Query query = filter.at(view, group_by);
+    if (!wanted) return query;
+    FindingBoxes own = boxes_of(findings_of(view, *wanted, query.times), services.queries.policy().most_finding_ranges);
+    rough = own.rough;
+    query::keep_to(std::move(own.boxes), schema.modes(), query);
+    return query;
+  };
   const Answer answer = ticket ? services.queries.resume(*ticket, limit)
                                : services.queries.ask(least, plan, order, question, limit, [&call] {
                                    return call.exchange().is_abandoned();
@@ -93,6 +140,7 @@ void post_query(const Services& services, Call& call) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
   }
   json::object document = filter.describe(heading.version, heading.times, heading.complete_from);
+  if (rough > 0) warn_of_rough_findings(rough, document);
   json::array& names = document["group_by"].emplace_array();
   for (const uint8_t mode : heading.group_by) names.emplace_back(schema.mode_name(mode));
   document["total"] = heading.group_by.empty() ? 1 : answer.page.total;
@@ -108,7 +156,7 @@ void post_query(const Services& services, Call& call) {
 
 Routes query_routes(const Services& services) {
   return {
-      {"POST", "/v1/query", CellFilter::with({"group_by", "order_by", "limit", "after"}),
+      {"POST", "/v1/query", CellFilter::with({"findings", "group_by", "order_by", "limit", "after"}),
        Audience::kReader, std::bind_front(post_query, services), Work::kQuery},
   };
 }
