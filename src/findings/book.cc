@@ -59,7 +59,7 @@ Extent Book::extent(Version version) const {
 // A summary that an event shares with a revision counts twice.
 size_t Book::bytes() const {
   constexpr size_t kBlobOverhead = 128;
-  size_t bytes = 0;
+  size_t bytes = events_.whole_bytes();
   for (const Pages<Revision>* list : {&last_, &older_}) {
     for (const Revision& it : list->all()) bytes += sizeof it + kBlobOverhead + it.finding.bytes();
   }
@@ -87,7 +87,7 @@ Book Book::excerpt(Version version) const {
 
 uint64_t Book::announce(Event event) {
   event.number = next_id_++;
-  event.finding.whole = {};
+  if (is_of_one_source(event.finding.kind)) event.finding.whole = {};
   events_.add(std::move(event));
   return events_.last();
 }
@@ -137,13 +137,13 @@ void Book::put(const Update::Put& put, Version from) {
   last_.edit(put.finding.id) = std::move(next);
 }
 
-void Book::apply(const Update& update, Version from, double share) {
+void Book::apply(const Update& update, Version from, double share, bool keeps_whole_events) {
   for (const Update::End& it : update.ended) end(it, from);
   for (const Update::Put& it : update.put) {
     if (static_cast<size_t>(it.finding.kind) < kKindNames.size()) put(it, from);
   }
   extents_[from] = update.extent;
-  events_.trim();
+  events_.trim(keeps_whole_events ? share * kPolicy.most_whole_event_bytes : 0);
   if (!update.ended.empty()) trim_history(share);
 }
 
@@ -239,7 +239,8 @@ void Book::write(wire::Writer& writer) const {
   }
   blobs.shares_more = false;
   writer.varint(events_.kept().size());
-  events_.kept().visit_from(0, [&](const Event& event) {
+  events_.kept().visit_from(0, [&](Event event) {
+    event.finding = events_.whole_finding_of(event);
     write_event(writer, event, &blobs);
     return true;
   });

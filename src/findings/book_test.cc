@@ -106,6 +106,38 @@ TEST_F(BookTest, KeepsIdsAndWhatEachReadableVersionListed) {
   EXPECT_EQ(book.bytes_kept_for(readable), 0);
 }
 
+// Opens so many beacons, of a mebibyte each.
+Update large_beacons(uint32_t count) {
+  Update update;
+  for (uint32_t server = 1; server <= count; ++server) {
+    update.put.push_back({Packed::of(beacon(server))});
+    update.put.back().finding.whole = Blob(Bytes(1 << 20, static_cast<char>(server)));
+  }
+  return update;
+}
+
+bool is_whole(const Book& book, uint64_t event) {
+  return !book.events().whole_finding_of(book.events().kept().find(event).value()).whole.empty();
+}
+
+TEST_F(BookTest, TheWholeFindingsOfEventsKeepToTheirOwnRoom) {
+  book.apply(large_beacons(20), 1);
+  book = wire::decode<Book>(wire::encode(book));
+  EXPECT_EQ(book.events().kept().size(), 20);
+  EXPECT_LE(book.events().whole_bytes(), kPolicy.most_whole_event_bytes);
+  EXPECT_TRUE(is_whole(book, 20));
+}
+
+TEST_F(BookTest, EventsHaveNoWholeFindingsBesideAnEarlierRelease) {
+  book.apply(large_beacons(1), 1, 1, false);
+  EXPECT_FALSE(is_whole(book, 1));
+}
+
+TEST_F(BookTest, DISABLED_EveryEventKeepsWhatHideNeeds) {
+  book.apply(large_beacons(20), 1);
+  EXPECT_TRUE(is_whole(book, 1));
+}
+
 TEST_F(BookTest, GivesANewIdOnlyToNewActivity) {
   survey({scan(1, 100, 5), scan(2, 200, 5)});
   survey({});

@@ -2,6 +2,7 @@
 
 #include "findings/networks.h"
 #include "findings/policy.h"
+#include "findings/reach.h"
 #include "findings/runs.h"
 
 namespace tidecp::findings {
@@ -22,13 +23,13 @@ Labels labels_of(uint64_t count, std::span<const Key> list, const KeySet& set, b
   return {count, (set.is_exact ? all : listed).ranges(), all};
 }
 
-Growth::Mode gain(const Labels& before, const Labels& now) {
+Growth::Mode gain(const Labels& before, const Labels& now, size_t most_labels) {
   Growth::Mode mode;
   if (before.at_most) {
     const std::vector<KeyRange> fresh = before.at_most->left_of(now.sure);
     for (const auto& [first, last] : fresh)
       mode.count += absl::Uint128Low64(number_of(last) - number_of(first)) + 1;
-    mode.first = keys_of(fresh, kPolicy.labels_of_growth);
+    mode.first = keys_of(fresh, most_labels);
   }
   mode.count = std::max(mode.count, now.count - std::min(now.count, before.count));
   return mode;
@@ -56,7 +57,17 @@ Growth Growth::between(const Finding& before, const Finding& now) {
   };
   const std::array old = modes_of(before);
   const std::array next = modes_of(now);
-  return {gain(old[0], next[0]), gain(old[1], next[1]), gain(old[2], next[2])};
+  const size_t most = is_of_one_source(now.kind) ? kPolicy.labels_of_growth : kPolicy.hideable_labels_of_growth;
+  return {gain(old[0], next[0], most), gain(old[1], next[1], most), gain(old[2], next[2], most)};
+}
+
+void Growth::hide(const Networks& hosts, const Finding& rest) {
+  const auto keep = [&](Mode& mode, const Networks& left, bool is_hideable) {
+    mode.count -= std::erase_if(mode.first, [&](Key it) { return !left.contains(it) || (is_hideable && hosts.contains(it)); });
+  };
+  keep(src, sources_of(rest), true);
+  keep(dst, destinations_of(rest), false);
+  keep(port, ports_of(rest), false);
 }
 
 }  // namespace tidecp::findings

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "findings/finding.h"
+#include "findings/networks.h"
 
 namespace tidecp::findings {
 
@@ -18,6 +19,9 @@ struct Growth {
 
   // Where `before` knows its labels only roughly, the count is the least that can be true.
   static Growth between(const Finding& before, const Finding& now);
+
+  // Leaves the labels of `rest`, which is the finding with these hosts hidden.
+  void hide(const Networks& hosts, const Finding& rest);
 
   bool empty() const { return src.count + dst.count + port.count == 0; }
 };

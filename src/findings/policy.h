@@ -177,7 +177,9 @@ struct Policy {
   size_t most_ended_bytes = 16 << 20;
   size_t most_events = 300'000;  // More than it takes to replace a full list.
   size_t most_event_bytes = 128 << 20;
+  size_t most_whole_event_bytes = 16 << 20;
   size_t labels_of_growth = 64;
+  size_t hideable_labels_of_growth = 1 << 16;  // Kept unshown, for the sake of `hide`.
   size_t most_known_good = 4096;
 
   double least_model_change = 0.005;   // Of the energy, before findings get their components anew.

@@ -44,7 +44,7 @@ class Lookback {
     if (found == pasts_.end()) return;
     Past& past = found->second;
     if (event.type == Event::Type::kOpened) past = Past::kFailed;
-    if (past != Past::kPassed && filter_.passes(event.finding)) past = Past::kPassed;
+    if (past != Past::kPassed && filter_.passes(filter_.finding_of(event, events_))) past = Past::kPassed;
   }
 
   const findings::Events& events_;
@@ -61,13 +61,17 @@ uint64_t visit_matches(const findings::Events& events, const FindingFilter& filt
   Lookback lookback(events, filter, after);
   events.kept().visit_from(after + 1, [&](const Event& event) {
     after = event.number;
-    const bool passes = filter.passes(event.finding);
+    const findings::Packed finding = filter.finding_of(event, events);
+    const bool passes = filter.passes(finding);
     if (event.type != (passes ? Event::Type::kGrew : Event::Type::kEnded) ||
         !filter.may_vary_for(event.finding)) {
       return !passes || visit(event, Match::kPlain);
     }
     const Past past = lookback.before(event);
-    if (past == Past::kPassed) return visit(event, Match::kPlain);
+    if (past == Past::kPassed) {
+      const bool is_hidden = passes && filter.growth_of(event, finding).empty();
+      return is_hidden || visit(event, Match::kPlain);
+    }
     if (passes) return visit(event, Match::kFirst);
     return past == Past::kFailed || visit(event, Match::kUnknown);
   });

@@ -1,6 +1,5 @@
 #include "serve/finding_documents.h"
 
-#include "findings/growth.h"
 #include "findings/policy.h"
 
 namespace tidecp::serve {
@@ -81,16 +80,16 @@ json::object FindingWriter::in_history(const findings::Revision& revision,
   return item;
 }
 
-json::object FindingWriter::event(const findings::Event& event, const Finding& finding) const {
+json::object FindingWriter::event(const findings::Event& event, const Finding& finding, const findings::Growth& growth) const {
   using findings::Event;
   json::object item{{"id", event.number},
                     {"type", Event::kTypeNames.at(static_cast<size_t>(event.type))},
                     {"version", event.version}};
   if (event.type == Event::Type::kGrew) {
-    const auto growth = wire::decode<findings::Growth>(event.growth.view());
-    item["new"] = json::object{{"src", labels(flows::kSrc, growth.src.first)},
-                               {"dst", labels(flows::kDst, growth.dst.first)},
-                               {"port", labels(flows::kPort, growth.port.first)},
+    const size_t most = findings::kPolicy.labels_of_growth;
+    item["new"] = json::object{{"src", labels(flows::kSrc, growth.src.first, most)},
+                               {"dst", labels(flows::kDst, growth.dst.first, most)},
+                               {"port", labels(flows::kPort, growth.port.first, most)},
                                {"counts", json::object{{"sources", growth.src.count},
                                                        {"destinations", growth.dst.count},
                                                        {"ports", growth.port.count}}}};

@@ -3,6 +3,7 @@
 // Findings and events as replies show them.
 
 #include "findings/book.h"
+#include "findings/growth.h"
 #include "findings/triage.h"
 #include "serve/documents.h"
 
@@ -20,7 +21,7 @@ struct FindingWriter {
   json::object listed(const findings::Finding& finding) const;
   json::object in_history(const findings::Revision& revision,
                           const findings::Finding& finding) const;
-  json::object event(const findings::Event& event, const findings::Finding& finding) const;
+  json::object event(const findings::Event& event, const findings::Finding& finding, const findings::Growth& growth) const;
 
  private:
   json::array labels(int mode, std::span<const Key> keys, size_t most = SIZE_MAX) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "findings/book.h"
+#include "findings/growth.h"
 #include "findings/triage.h"
 #include "serve/call.h"
 
@@ -40,6 +41,12 @@ class FindingFilter {
 
   // A finding that has passed, less the hidden hosts.
   findings::Finding shown(const findings::Packed& finding) const;
+
+  // The finding by which an event is filtered and shown. It is whole if hidden hosts may change it.
+  findings::Packed finding_of(const findings::Event& event, const findings::Events& events) const;
+
+  // What such a finding, which has passed, gained by its event, less what the hidden hosts added.
+  findings::Growth growth_of(const findings::Event& event, const findings::Packed& finding) const;
 
  private:
   bool has_component(const findings::Packed& finding) const;
