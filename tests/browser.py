@@ -6,8 +6,10 @@ import re
 import subprocess
 import time
 import urllib.request
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 from promises.nemesis import PORTS, reserve_ports
@@ -32,15 +34,17 @@ def _call(url: str, body: object = None, method: str = "POST") -> Any:
         return json.load(response)["value"]
 
 
-class Browser:
-    def __init__(self, session_url: str) -> None:
-        self.session_url = session_url
+class Tab(ABC):
+    """What a test can do in any browser."""
 
-    def open(self, url: str) -> None:
-        _call(f"{self.session_url}/url", {"url": url})
+    @abstractmethod
+    def open(self, url: str) -> None: ...
 
-    def run(self, script: str, *args: object) -> Any:
-        return _call(f"{self.session_url}/execute/sync", {"script": script, "args": args})
+    @abstractmethod
+    def run(self, script: str, *args: object) -> Any: ...
+
+    @abstractmethod
+    def press(self, selector: str, keys: str) -> None: ...
 
     def texts(self, selector: str) -> list[str]:
         script = "return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)"
@@ -61,9 +65,22 @@ class Browser:
         """Replaces a field's text, and presses Enter."""
         self.wait_for(selector)
         self.run("document.querySelector(arguments[0]).select()", selector)
-        found = _call(f"{self.session_url}/element", {"using": "css selector", "value": selector})
-        (element,) = found.values()
-        _call(f"{self.session_url}/element/{element}/value", {"text": text + ENTER})
+        self.press(selector, text + ENTER)
+
+
+class Browser(Tab):
+    def __init__(self, session_url: str) -> None:
+        self.session_url = session_url
+
+    def open(self, url: str) -> None:
+        _call(f"{self.session_url}/url", {"url": url})
+
+    def run(self, script: str, *args: object) -> Any:
+        return _call(f"{self.session_url}/execute/sync", {"script": script, "args": args})
+
+    def press(self, selector: str, keys: str) -> None:
+        (element,) = _call(f"{self.session_url}/element", {"using": "css selector", "value": selector}).values()
+        _call(f"{self.session_url}/element/{element}/value", {"text": keys})
 
     def resize(self, width: int, height: int) -> None:
         _call(f"{self.session_url}/window/rect", {"width": width, "height": height})
@@ -80,12 +97,13 @@ class Browser:
 
 
 @contextmanager
-def start_browser(chromium: str, chromedriver: str) -> Iterator[Browser]:
+def start_browser(chromium: str, chromedriver: str, home: Path | None = None) -> Iterator[Browser]:
+    """Given a home folder, it checks certificates, and trusts those in that folder's .pki/nssdb."""
     # Left to itself, the driver takes a port that is free in IPv6, and gives up if it is not in IPv4.
     with (
         reserve_ports(PORTS) as block,
         subprocess.Popen(
-            [chromedriver, f"--port={block.getsockname()[1] + 1}"], stdout=subprocess.PIPE, text=True
+            [chromedriver, f"--port={block.getsockname()[1] + 1}"], stdout=subprocess.PIPE, text=True, env={**os.environ, "HOME": str(home)} if home else None
         ) as driver,
     ):
         try:
@@ -93,7 +111,7 @@ def start_browser(chromium: str, chromedriver: str) -> Iterator[Browser]:
             ports = (re.search(r"successfully on port (\d+)", line) for line in driver.stdout)
             url = f"http://127.0.0.1:{next(filter(None, ports))[1]}/session"
             wanted = {
-                "acceptInsecureCerts": True,
+                "acceptInsecureCerts": home is None,
                 "goog:chromeOptions": {"binary": chromium, "args": FLAGS},
             }
             url += "/" + _call(url, {"capabilities": {"alwaysMatch": wanted}})["sessionId"]
