@@ -408,7 +408,7 @@ def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(
     browser.click("tbody a")
     browser.wait_for(".by-src tbody tr", TOGETHER[3])
 
-    browser.run("history.go(-2)")
+    browser.run("history.go(-3)")
     browser.wait_for(".hosts", TOGETHER[0])
     browser.enter("[name=note]", f"It reached {EARLY_VICTIM} last week")
     browser.click("#triage button")

@@ -39,11 +39,11 @@ Growth::Mode gain(const Labels& before, const Labels& now, size_t most_labels) {
 
 void Growth::Mode::write(wire::Writer& writer) const {
   writer.put(count);
-  put_keys(writer, first, {});
+  put_runs(writer, runs_of(first), {});
 }
 
 Growth::Mode Growth::Mode::read(wire::Reader& reader) {
-  return {reader.get<uint64_t>(), get_keys(reader, {})};
+  return {reader.get<uint64_t>(), keys_of(get_runs(reader, {}), kPolicy.hideable_labels_of_growth)};
 }
 
 Growth Growth::between(const Finding& before, const Finding& now) {
