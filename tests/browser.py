@@ -103,7 +103,10 @@ def start_browser(chromium: str, chromedriver: str, home: Path | None = None) ->
     with (
         reserve_ports(PORTS) as block,
         subprocess.Popen(
-            [chromedriver, f"--port={block.getsockname()[1] + 1}"], stdout=subprocess.PIPE, text=True, env={**os.environ, "HOME": str(home)} if home else None
+            [chromedriver, f"--port={block.getsockname()[1] + 1}"],
+            stdout=subprocess.PIPE,
+            text=True,
+            env={**os.environ, "HOME": str(home)} if home else None,
         ) as driver,
     ):
         try:

@@ -78,7 +78,9 @@ def start_firefox(firefox: str, profile: Path) -> Iterator[Firefox]:
         lines = [f'user_pref("{name}", {json.dumps(value)});\n' for name, value in preferences.items()]
         (profile / "user.js").write_text("".join(lines))
         command = [firefox, "--headless", "--offline", "--marionette", "--no-remote", "--profile", str(profile)]
-        with subprocess.Popen(command, env={**os.environ, "HOME": str(profile), "MOZ_CRASHREPORTER_DISABLE": "1"}) as process:
+        with subprocess.Popen(
+            command, env={**os.environ, "HOME": str(profile), "MOZ_CRASHREPORTER_DISABLE": "1"}
+        ) as process:
             try:
                 with eventually("Firefox", lambda: _connect(port)) as connection, connection.makefile("rwb") as stream:
                     yield Firefox(stream)

@@ -30,7 +30,9 @@ def start_tab(request: pytest.FixtureRequest, tmp_path: Path) -> StartTab:
     subprocess.run([certutil, "-d", f"sql:{store}", "-N", "--empty-password"], check=True)
 
     def start(authority: Path) -> AbstractContextManager[Tab]:
-        subprocess.run([certutil, "-d", f"sql:{store}", "-A", "-n", authority, "-t", "C,,", "-i", authority], check=True)
+        subprocess.run(
+            [certutil, "-d", f"sql:{store}", "-A", "-n", authority, "-t", "C,,", "-i", authority], check=True
+        )
         if request.param == "chromium":
             return start_browser(browser, program("chromedriver"), home)
         return start_firefox(browser, store)

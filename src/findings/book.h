@@ -100,8 +100,8 @@ class Book {
   // A book that has only the list of one version.
   Book excerpt(Version version) const;
 
-  // Makes the changes for the versions from `from` on. Ended findings, and the whole ones of events,
-  // keep to that share of Policy's limits on their bytes. 0.6.0 keeps none of the latter.
+  // Makes the changes for the versions from `from` on. Ended findings, and the whole ones of
+  // events, keep to that share of Policy's limits on their bytes. 0.6.0 keeps none of the latter.
   void apply(const Update& update, Version from, double share = 1, bool keeps_whole_events = true);
 
   // Lets go of what none of these versions lists, nor the next. They ascend.

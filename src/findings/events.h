@@ -15,7 +15,8 @@ class Events {
 
   void add(Event event);
 
-  // An event's finding, with its `whole` if that was added and is still kept. To hide hosts takes it.
+  // An event's finding, with its `whole` if that was added and is still kept. To hide hosts takes
+  // it.
   Packed whole_finding_of(const Event& event) const;
   size_t whole_bytes() const { return whole_bytes_; }
 

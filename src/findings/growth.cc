@@ -57,13 +57,16 @@ Growth Growth::between(const Finding& before, const Finding& now) {
   };
   const std::array old = modes_of(before);
   const std::array next = modes_of(now);
-  const size_t most = is_of_one_source(now.kind) ? kPolicy.labels_of_growth : kPolicy.hideable_labels_of_growth;
+  const size_t most =
+      is_of_one_source(now.kind) ? kPolicy.labels_of_growth : kPolicy.hideable_labels_of_growth;
   return {gain(old[0], next[0], most), gain(old[1], next[1], most), gain(old[2], next[2], most)};
 }
 
 void Growth::hide(const Networks& hosts, const Finding& rest) {
   const auto keep = [&](Mode& mode, const Networks& left, bool is_hideable) {
-    mode.count -= std::erase_if(mode.first, [&](Key it) { return !left.contains(it) || (is_hideable && hosts.contains(it)); });
+    mode.count -= std::erase_if(mode.first, [&](Key it) {
+      return !left.contains(it) || (is_hideable && hosts.contains(it));
+    });
   };
   keep(src, sources_of(rest), true);
   keep(dst, destinations_of(rest), false);

@@ -44,7 +44,8 @@ class Lookback {
     if (found == pasts_.end()) return;
     Past& past = found->second;
     if (event.type == Event::Type::kOpened) past = Past::kFailed;
-    if (past != Past::kPassed && filter_.passes(filter_.finding_of(event, events_))) past = Past::kPassed;
+    if (past != Past::kPassed && filter_.passes(filter_.finding_of(event, events_)))
+      past = Past::kPassed;
   }
 
   const findings::Events& events_;

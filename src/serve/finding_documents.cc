@@ -80,7 +80,8 @@ json::object FindingWriter::in_history(const findings::Revision& revision,
   return item;
 }
 
-json::object FindingWriter::event(const findings::Event& event, const Finding& finding, const findings::Growth& growth) const {
+json::object FindingWriter::event(const findings::Event& event, const Finding& finding,
+                                  const findings::Growth& growth) const {
   using findings::Event;
   json::object item{{"id", event.number},
                     {"type", Event::kTypeNames.at(static_cast<size_t>(event.type))},

@@ -21,7 +21,8 @@ struct FindingWriter {
   json::object listed(const findings::Finding& finding) const;
   json::object in_history(const findings::Revision& revision,
                           const findings::Finding& finding) const;
-  json::object event(const findings::Event& event, const findings::Finding& finding, const findings::Growth& growth) const;
+  json::object event(const findings::Event& event, const findings::Finding& finding,
+                     const findings::Growth& growth) const;
 
  private:
   json::array labels(int mode, std::span<const Key> keys, size_t most = SIZE_MAX) const;

@@ -107,11 +107,14 @@ Finding FindingFilter::shown(const Packed& finding) const {
   return rest;
 }
 
-Packed FindingFilter::finding_of(const findings::Event& event, const findings::Events& events) const {
-  return findings::may_hide(event.finding, hidden_) ? events.whole_finding_of(event) : event.finding;
+Packed FindingFilter::finding_of(const findings::Event& event,
+                                 const findings::Events& events) const {
+  return findings::may_hide(event.finding, hidden_) ? events.whole_finding_of(event)
+                                                    : event.finding;
 }
 
-findings::Growth FindingFilter::growth_of(const findings::Event& event, const Packed& finding) const {
+findings::Growth FindingFilter::growth_of(const findings::Event& event,
+                                          const Packed& finding) const {
   if (event.type != findings::Event::Type::kGrew) return {};
   auto growth = wire::decode<findings::Growth>(event.growth.view());
   if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, shown(finding));

@@ -177,7 +177,8 @@ void get_events(const Services& services, Call& call) {
     // To hide hosts may leave nothing of a finding that no longer passes, so its end shows it
     // whole.
     const Packed it = filter.finding_of(event, events);
-    json::object item = writer.event(event, filter.passes(it) ? filter.shown(it) : it.unpack(), filter.growth_of(event, it));
+    json::object item = writer.event(event, filter.passes(it) ? filter.shown(it) : it.unpack(),
+                                     filter.growth_of(event, it));
     if (match == Match::kFirst) item["first_match"] = true;
     (match == Match::kUnknown ? other_ends : page).add(std::move(item));
     return !page.is_full() && !other_ends.is_full();

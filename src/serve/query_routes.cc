@@ -89,7 +89,9 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, size_t mo
     query::Box& box = all.boxes.emplace_back();
     const auto add_mode = [&](const findings::Networks& own, const findings::KeySet& expired) {
       is_exact &= expired.is_exact;
-      ranges += box.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges()).all().size();
+      ranges += box.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges())
+                    .all()
+                    .size();
     };
     add_mode(sources_of(it), it.expired.sources);
     add_mode(destinations_of(it), it.expired.hosts);
@@ -97,7 +99,8 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, size_t mo
     box.push_back(flows::KeyRanges({{it.first_seen, it.hours.back()}}));
     all.rough += !is_exact;
     if (ranges > most_ranges) {
-      throw Error(Code::kTooLarge, "these findings have over {} ranges of labels: ask for fewer", most_ranges);
+      throw Error(Code::kTooLarge, "these findings have over {} ranges of labels: ask for fewer",
+                  most_ranges);
     }
   }
   return all;
@@ -105,8 +108,9 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, size_t mo
 
 void warn_of_rough_findings(size_t count, json::object& document) {
   json::value& warning = document["warning"];
-  warning = fmt::format("{}the hosts and ports of {} of these findings are known only roughly",
-                        warning.is_null() ? "" : std::string(warning.as_string()) + ", and ", count);
+  warning =
+      fmt::format("{}the hosts and ports of {} of these findings are known only roughly",
+                  warning.is_null() ? "" : std::string(warning.as_string()) + ", and ", count);
 }
 
 void post_query(const Services& services, Call& call) {
@@ -126,7 +130,8 @@ void post_query(const Services& services, Call& call) {
   const auto plan = [&](const View& view) {
     query::Query query = filter.at(view, group_by);
     if (!wanted) return query;
-    FindingBoxes own = boxes_of(findings_of(view, *wanted, query.times), services.queries.policy().most_finding_ranges);
+    FindingBoxes own = boxes_of(findings_of(view, *wanted, query.times),
+                                services.queries.policy().most_finding_ranges);
     rough = own.rough;
     query::keep_to(std::move(own.boxes), schema.modes(), query);
     return query;
@@ -156,8 +161,9 @@ void post_query(const Services& services, Call& call) {
 
 Routes query_routes(const Services& services) {
   return {
-      {"POST", "/v1/query", CellFilter::with({"findings", "group_by", "order_by", "limit", "after"}),
-       Audience::kReader, std::bind_front(post_query, services), Work::kQuery},
+      {"POST", "/v1/query",
+       CellFilter::with({"findings", "group_by", "order_by", "limit", "after"}), Audience::kReader,
+       std::bind_front(post_query, services), Work::kQuery},
   };
 }
 

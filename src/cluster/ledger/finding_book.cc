@@ -83,7 +83,8 @@ void FindingBook::apply(const Entry& entry, const PackedSurvey& survey) {
   if (survey.attempt != state.work.attempt || keeps_old(state)) return;
   change_book([&](findings::Book& next) {
     next.skip_to(state.versions.least);
-    next.apply(survey.update, state.next_version(), share_of_limits(state), state.roster.protocol() >= kLevel7);
+    next.apply(survey.update, state.next_version(), share_of_limits(state),
+               state.roster.protocol() >= kLevel7);
   });
   const std::vector<Version> readable = choose_listed_versions(state);
   change_book([&](findings::Book& next) { next.keep_lists_of(readable); });
