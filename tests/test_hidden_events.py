@@ -50,4 +50,6 @@ def test_hide_corrects_the_figures_of_events(
 
     kill(cluster.nodes)
     start(cluster.nodes)
-    eventually("the same events", lambda: list(ask(cluster, "GET", f"/v1/events?{HIDE}").json()["events"]) == list(events))
+    eventually(
+        "the same events", lambda: list(ask(cluster, "GET", f"/v1/events?{HIDE}").json()["events"]) == list(events)
+    )
