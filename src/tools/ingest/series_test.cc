@@ -385,16 +385,22 @@ TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   EXPECT_EQ(send(), 20);
 }
 
-// Known issue: a feed's first log does not shelve the flows that it counts midway.
-TEST_F(SeriesTest, DISABLED_FlowsCountOnceIfTheNewestLogComesFirst) {
+// Known issue: such a record does not show that an earlier log has more of its flow.
+TEST_F(SeriesTest, DISABLED_UdpFlowsCountOnceIfTheNewestLogComesFirst) {
+  for (const int start : {300, 0}) {
+    add("a", {.start = start, .kind = "UDP,"});
+    EXPECT_EQ(send(), 10);
+  }
+}
+
+TEST_F(SeriesTest, FlowsCountOnceIfTheNewestLogComesFirst) {
   add("a", {.start = 300});
   send();
   add("a", {.kind = "TCP,APS"});
   EXPECT_EQ(send(), 10);
 }
 
-// Known issue: the action "accept" is not read as an end.
-TEST_F(SeriesTest, DISABLED_AFortiGatesUdpSessionSpansTwoLogs) {
+TEST_F(SeriesTest, AFortiGatesUdpSessionSpansTwoLogs) {
   for (const int age : {0, 180}) {
     write("a", fmt::format("date=2026-01-01 devname=fg logid=00000000{} type=traffic eventtime={} "
                            "srcip=10.0.0.1 srcport=40000 dstip=10.0.0.2 dstport=53 sessionid=7 "

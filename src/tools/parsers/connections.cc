@@ -181,7 +181,7 @@ std::optional<Counted> Connections::counted_late(const Sighting& record, const E
                          (past_->is_roster_whole(record) && past_->may_lack_begin(record));
     return is_late ? ended_by(record, ends.key) : std::nullopt;
   }
-  if (!past_->is_roster_whole(record) || midway_of(record) != Midway::kYes) return {};
+  if (midway_of(record) != Midway::kYes || !past_->takes_late_flow(record)) return {};
   return Counted{Counted::key_of(session_of(record, ends.key)), false,
                  record.start - kMaxSilence + kMaxCutGap,
                  std::min(record.start, past_->first()) - kSecond};
@@ -202,8 +202,10 @@ bool Connections::is_named_as_begun(const Sighting& record, const Ends& ends) co
 // Whether a log that was sent by itself has counted another event of the record's session.
 bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
                                        const Connection* known) {
-  const bool stays_open = (record.flags & (kSyn | kAck | kFin | kRst)) == (kSyn | kAck) &&
-                          record.phase == Phase::kNone && !record.has_count;
+  const bool stays_open =
+      (record.flags & (kFin | kRst)) == 0 &&
+      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) == Midway::kYes) &&
+      record.phase == Phase::kNone && !record.has_count;
   if (record.phase == Phase::kBegin || stays_open) {
     return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
            nullptr;

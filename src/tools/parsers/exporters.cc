@@ -304,6 +304,7 @@ constexpr Exporter kExporters[] = {
      .event = "action",
      .flow_kinds = "traffic",
      .interim_values = "0000000020 20",
+     .end_values = "accept",
      .ts_is_end = true},
 
     // The same in CEF.
@@ -318,6 +319,7 @@ constexpr Exporter kExporters[] = {
      .id = "externalId",
      .flow_kinds = "traffic",
      .interim_values = "0000000020 20",
+     .end_values = "accept",
      .ts_is_end = true},
 
     // Juniper's SRX.

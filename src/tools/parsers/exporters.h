@@ -77,6 +77,7 @@ struct Exporter {
   std::string_view empty_kinds;     // Those of `kind` that mark a time with no flow.
   std::string_view interim_values;  // Those of `interim` that mark a record.
   std::string_view begin_values;    // Those of `event` that open a connection, besides the usual.
+  std::string_view end_values;      // Those that close one.
   std::string_view undirected_values;  // Those of `event` that do not say which end is the client.
 
   bool is_zeek = false;

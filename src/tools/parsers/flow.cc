@@ -72,6 +72,7 @@ uint64_t whole_number(std::string_view text) {
 Phase phase_of(std::string_view event, const Exporter& exporter) {
   if (event.empty()) return Phase::kNone;
   if (is_among(event, exporter.begin_values)) return Phase::kBegin;
+  if (is_among(event, exporter.end_values)) return Phase::kEnd;
   if (exporter.unit == Unit::kFlow && event.size() == 1) {  // IPFIX's firewallEvent is a number.
     if (event == "1") return Phase::kBegin;
     if (event == "2") return Phase::kEnd;

@@ -172,7 +172,14 @@ class Past {
   // Whether the roster would name the record's connection, had an earlier log counted it.
   bool is_roster_whole(const Sighting& record) const;
 
-  // The first and the last day in which it would.
+  // Whether a flow that counts at this further record is to go on the shelf. An exporter that shows
+  // few SYNs would fill that.
+  bool takes_late_flow(const Sighting& record) {
+    return (is_roster_whole(record) || record.start <= feed_.since + kMaxReportGap) &&
+           ++late_flows_ <= Counted::kMaxInLog;
+  }
+
+  // The first and the last day in which the roster would name it.
   std::pair<int64_t, int64_t> roster_days(const Sighting& record) const;
 
   // The names that the connection of this end may have, if an earlier log had its beginning.
@@ -209,6 +216,7 @@ class Past {
   int64_t now_ = 0;                // The end of the last record.
   uint64_t lacked_observers_ = 0;  // It lacks connections of these,
   int64_t lacks_until_ = 0;        // whose last records had ended by this time.
+  uint64_t late_flows_ = 0;
   uint64_t begins_ = 0;
   uint64_t lone_ends_ = 0;
   uint64_t early_ends_ = 0;  // Other lone ends, which may well have begun before the feed.
