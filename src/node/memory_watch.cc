@@ -21,6 +21,14 @@ double price_of_ids(const ledger::BatchBook& book) {
          kProducerBytes * book.producers.size();
 }
 
+// Those that can spill are left out while the disk has room for them, and for all their copies in
+// the control log and in a snapshot that is being made.
+double priced_bytes(const ledger::CursorBook& book, double spill_room_bytes) {
+  constexpr double kCopiesOnDisk = 10;
+  return std::max<double>(std::min(book.warm_bytes(), book.bytes()),
+                          book.bytes() - spill_room_bytes / kCopiesOnDisk);
+}
+
 }  // namespace
 
 MemoryWatch::MemoryWatch(const engine::Site& site, engine::Worker& worker, intake::Intake& intake,
@@ -65,7 +73,7 @@ void MemoryWatch::note_work() {
 
 void MemoryWatch::describe(leader::Report& report) {
   if (!has_limit()) return;
-  excess_allowed_ = plan_.excess_allowed(report.disk_room_bytes.value.value_or(0) + spill::bytes());
+  spill_room_bytes_ = report.disk_room_bytes.value.value_or(0) + spill::bytes();
   look();
   Env& env = site_.rpc.env();
   const engine::Progress& progress = worker_.progress();
@@ -128,12 +136,13 @@ void MemoryWatch::look() {
     price_of_dense_rows_ = prices().of_dense_rows(*held);
   }
   const std::optional<double> shares = held ? shares_like_own() : std::nullopt;
-  const double room = cluster_room(excess_allowed_);
+  const double room = cluster_room(plan_.excess_allowed(spill_room_bytes_));
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
-  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.cursors.bytes()) +
-                     price_of_ids(state_.batches);
+  price_of_ledger_ =
+      policy.ledger_copies * (finding_bytes_ + priced_bytes(state_.cursors, spill_room_bytes_)) +
+      price_of_ids(state_.batches);
   spill::set_ceilings(plan_.ceilings(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ = options_.memory_limit_bytes *

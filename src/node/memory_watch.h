@@ -66,7 +66,7 @@ class MemoryWatch {
   std::atomic<double> price_of_dense_rows_ = 0;
   std::atomic<double> price_of_ledger_ = 0;
   size_t finding_bytes_ = 0;
-  double excess_allowed_ = 0;
+  uint64_t spill_room_bytes_ = 0;
   uint64_t needed_bytes_ = 0;
   uint64_t entries_applied_ = 0;  // At the last look.
   bool is_full_ = false;

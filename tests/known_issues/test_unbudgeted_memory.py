@@ -1,12 +1,11 @@
 """What takes a node's memory without being counted against its limit."""
 
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from promises.cap import MIB, peak_bytes
-from promises.nemesis import eventually
-from promises.workload import FIRST_HOUR
+from test_cursor_memory import send_logs
 from test_ledger import put
 from test_long_refreshes import patternless
 from test_outage import settled
@@ -15,19 +14,17 @@ from trial import StartCluster
 pytestmark = pytest.mark.xfail(reason="a known issue")
 
 
-def test_cursors_do_not_fill_a_node(start_cluster: StartCluster) -> None:
-    """cursors_grow_without_bound. The tensor has one cell."""
-    limit_mb, step = 80, 2000
-    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=2)
+@pytest.mark.usefixtures("at_scale")
+def test_new_cursors_cost_the_same_however_many_are_kept(start_cluster: StartCluster) -> None:
+    """cursors_grow_without_bound. Each snapshot writes all of them again."""
+    cluster, step = start_cluster(1, "--memory-limit-mb", 80, rank=2), 6000
 
-    def send(log: int) -> None:
-        batch, row = f"log-{log}/0?cursor={'c' * 1000}", f"10.0.0.1,10.0.0.2,443,{FIRST_HOUR},1\n"
-        eventually(f"room for log {log}", lambda: put(cluster, batch, row).status == 200, patience=10)
+    def written_after(first: int) -> int:
+        send_logs(cluster, range(first, first + step))
+        return int(Path(f"/proc/{cluster.nodes[0].pid}/io").read_text().partition("wchar:")[2].split()[0])
 
-    with ThreadPoolExecutor(32) as pool:
-        for first in range(0, 100_000, step):
-            list(pool.map(send, range(first, first + step)))
-            assert peak_bytes(cluster.nodes[0]) / MIB <= limit_mb, f"after {first + step} logs"
+    totals = [written_after(first) for first in range(0, 6 * step, step)]
+    assert totals[-1] - totals[-2] < 2 * totals[0]
 
 
 @pytest.mark.usefixtures("at_scale")

@@ -56,6 +56,9 @@ struct CursorBook {
   Version forgotten_through = 0;  // No later version was the first to cover a batch of those.
 
   size_t bytes() const { return cursors.bytes() + by_time.bytes() + by_due.bytes(); }
+  size_t warm_bytes() const {
+    return cursors.warm_bytes() + by_time.warm_bytes() + by_due.warm_bytes();
+  }
 
   std::optional<Cursor> find(std::string_view producer) const;
   CursorPage list(const CursorQuery& query, const Policy& policy = kPolicy) const;

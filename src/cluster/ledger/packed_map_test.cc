@@ -40,5 +40,30 @@ TEST(PackedMap, ActsAsAMapWhileItGrowsAndShrinks) {
   EXPECT_EQ(wire::encode(packed), wire::encode(PackedMap()));
 }
 
+TEST(PackedMap, ACopyKeepsItsItemsWhilePagesMoveBetweenSlabs) {
+  std::mt19937_64 random(1);
+  PackedMap packed;
+  std::map<std::string, Bytes> truth;
+  for (const uint64_t puts_in_ten : {10, 5, 0, 0, 9}) {
+    const PackedMap copy = packed;
+    const auto copied = truth;
+    for (int step = 0; step < 20'000; ++step) {
+      const std::string key = std::to_string(random() % 20'000);
+      if (random() % 10 < puts_in_ten) {
+        packed.put(key, truth[key] = Bytes(random() % 1000, static_cast<char>(step)));
+      } else {
+        packed.erase(key);
+        truth.erase(key);
+      }
+    }
+    ASSERT_EQ(items_from(copy, ""), copied);
+    ASSERT_EQ(items_from(packed, ""), truth);
+    const size_t bytes = packed.bytes();
+    packed = wire::decode<PackedMap>(wire::encode(packed));
+    ASSERT_EQ(packed.bytes(), bytes);
+  }
+  EXPECT_LT(packed.warm_bytes(), packed.bytes() / 3);
+}
+
 }  // namespace
 }  // namespace tidecp::ledger
