@@ -17,6 +17,9 @@ std::pair<std::string_view, BytesView> take_item(wire::Reader& reader) {
   return {key, reader.raw(reader.count())};
 }
 
+// A gathering walks all pages, so a larger map waits longer for it.
+size_t most_loose_bytes(size_t bytes) { return std::max(kSlabBytes, bytes / 32); }
+
 std::shared_ptr<const Bytes> make_slab(const std::vector<BytesView>& pages) {
   size_t bytes = 0;
   for (const BytesView page : pages) bytes += page.size();
@@ -30,7 +33,7 @@ std::shared_ptr<const Bytes> make_slab(const std::vector<BytesView>& pages) {
 }  // namespace
 
 size_t PackedMap::warm_bytes() const {
-  return std::min(bytes_, kSlabBytes) + kIndexBytesPerPage * pages_.size();
+  return std::min(bytes_, most_loose_bytes(bytes_)) + kIndexBytesPerPage * pages_.size();
 }
 
 PackedMap::Pages::const_iterator PackedMap::page_for(std::string_view key) const {
@@ -100,7 +103,8 @@ void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
 
 // A new slab takes the loose pages, and empties a few slabs that are mostly waste.
 void PackedMap::gather_if_due() {
-  if (std::max(loose_bytes_, dropped_bytes_ / 2) < kSlabBytes) return;
+  const size_t most_loose = most_loose_bytes(bytes_);
+  if (std::max(loose_bytes_, dropped_bytes_ / 2) < most_loose) return;
   std::unordered_map<const Bytes*, size_t> used;
   for (const Page& page : std::views::values(pages_)) used[page.block.get()] += page.items.size();
   std::vector<Pages::const_iterator> moving;
@@ -109,7 +113,7 @@ void PackedMap::gather_if_due() {
   for (auto it = pages_.begin(); it != pages_.end(); ++it) {
     const Page& page = it->second;
     if (!page.is_loose()) {
-      if (salvaged > 4 * kSlabBytes || 2 * used[page.block.get()] >= page.block->size()) continue;
+      if (salvaged > 2 * most_loose || 2 * used[page.block.get()] >= page.block->size()) continue;
       salvaged += page.items.size();
     }
     moving.emplace_back(it);
