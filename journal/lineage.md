@@ -25,12 +25,12 @@ URLs were not enough: a trial can have a sender's only one. Nor can a copy judge
 
 | The descendant has | The client |
 |---|---|
-| All of those machines, and was resumed | Is answered at once |
+| Some of those machines, has seen the others leave, and was resumed | Is answered at once |
 | Most of them | Follows by the rule above |
-| None that it ever saw, and does not list the URL | The same, since somebody has turned a proxy to it |
+| None that it ever saw, and does not list the URL | The same, since somebody has turned a proxy to it. It first asks for 3 s, in case that is a balancer |
 | Anything else | Stays with the original |
 
-A client that starts knows no machines, so it sends its URLs. A restore or a moved copy remembers its original's, and answers 421 if one of them is there and is not its own. The rule above then decides. That works in an outage too, but not for other names of a node, nor for a copy that moved below protocol 7. So a command that meets a descendant also asks the given URLs that this does not list, for up to 1.5 s, and prefers an original that answers there. The Python client does not, since its first request may be a batch.
+A client that starts knows no machines, so it sends its URLs. A restore or a moved copy remembers its original's, and answers 421 if one of them is there and is not its own. The rule above then decides, but a restore on most of its original's machines needs only one URL. That works in an outage too, but not for other names of a node, nor for a copy that moved below protocol 7. So a command that meets a descendant also asks the given URLs that this does not list, for up to 1.5 s, and prefers an original that answers there. The Python client does not, since its first request may be a batch.
 
 A Kafka group has the newest id, and a running consumer changes its group when that changes.
 

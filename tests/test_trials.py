@@ -1,12 +1,13 @@
 """A trial or a copy gets none of its original's clients, wherever it runs and whenever they start."""
 
+import itertools
 import select
 import shutil
 import signal
 import socket
 import socketserver
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +28,11 @@ __all__ = ["machines", "plant"]
 
 def urls(nodes: Iterable[Node]) -> str:
     return ",".join(node.url for node in nodes)
+
+
+def count_requests(machines: Machines, node: Node, *labels: str) -> int:
+    lines = machines.transport.get(f"{node.url}/metrics").text.splitlines()
+    return sum(int(line.split()[-1]) for line in lines if all(label in line for label in labels))
 
 
 class Senders:
@@ -60,8 +66,7 @@ class Senders:
 
     def are_refused_by(self, trial: Node, status: int = 421) -> bool:
         def refusals() -> int:
-            lines = self.machines.transport.get(f"{trial.url}/metrics").text.splitlines()
-            return sum(int(line.split()[-1]) for line in lines if f'"{status}"' in line)
+            return count_requests(self.machines, trial, f'"{status}"')
 
         before, enough = self.stored(trial), refusals() + 8
         self.write()
@@ -76,12 +81,38 @@ def retire(machines: Machines, nodes: list[Node], node: Node) -> None:
     kill([node])
 
 
+def found_on(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.wipe()
+        node.set_flag("--peers", ",".join(map(address, nodes)))
+    start(nodes)
+    tidecp("init", "--url", nodes[0].url)
+
+
 def restore_alone(node: Node, backup: Path) -> None:
-    node.wipe()
-    node.set_flag("--peers", address(node))
-    node.start()
-    tidecp("init", "--url", node.url)
+    found_on([node])
     tidecp("restore", "--url", node.url, backup)
+
+
+def restore_in_place(nodes: list[Node], kept: list[Node], backup: Path) -> None:
+    tidecp("backup", "--url", urls(nodes), backup)
+    kill(nodes)
+    found_on(kept)
+    tidecp("restore", "--url", urls(nodes), backup)
+
+
+def balancer(plant: Plant, backend: Callable[[], Node]) -> str:
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError), socket.create_connection(("127.0.0.1", int(flag(backend(), "--port")))) as node:
+                other = {node: self.request, self.request: node}
+                while data := (end := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+                    other[end].sendall(data)
+
+    proxy = plant.stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy))
+    threading.Thread(target=proxy.serve_forever).start()
+    plant.stack.callback(proxy.shutdown)
+    return f"http://127.0.0.1:{proxy.server_address[1]}"
 
 
 def test_a_copy_on_retired_machines_gets_no_rows(machines: Machines, plant: Plant) -> None:
@@ -176,23 +207,12 @@ def test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows(machines: Machines
 
 def test_senders_follow_a_proxy_to_a_restore_on_new_machines(machines: Machines, plant: Plant) -> None:
     (lost,), (new,) = machines.found(1), machines.found(1)
-    target = lost
-
-    class Proxy(socketserver.BaseRequestHandler):
-        def handle(self) -> None:
-            with suppress(OSError), socket.create_connection(("127.0.0.1", int(flag(target, "--port")))) as node:
-                other = {node: self.request, self.request: node}
-                while data := (end := select.select(list(other), [], [])[0][0]).recv(1 << 16):
-                    other[end].sendall(data)
-
-    proxy = plant.stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy))
-    threading.Thread(target=proxy.serve_forever).start()
-    plant.stack.callback(proxy.shutdown)
-    (senders := Senders(machines, plant, f"http://127.0.0.1:{proxy.server_address[1]}")).send(lost)
+    backends = [lost]
+    (senders := Senders(machines, plant, balancer(plant, lambda: backends[-1]))).send(lost)
     tidecp("backup", "--url", lost.url, plant.folder / "backup")
     kill([lost])
     tidecp("restore", "--url", new.url, plant.folder / "backup")
-    target = new
+    backends.append(new)
     senders.send(new)
 
 
@@ -200,14 +220,109 @@ def test_a_restore_on_most_machines_gets_old_and_new_senders(machines: Machines,
     nodes = machines.found(3)
     kept = nodes[:2]
     (senders := Senders(machines, plant, urls(nodes))).send(nodes[0])
-    tidecp("backup", "--url", urls(nodes), plant.folder / "backup")
-    kill(nodes)
-    for node in kept:
-        node.wipe()
-        node.set_flag("--peers", ",".join(map(address, kept)))
-    start(kept)
-    tidecp("init", "--url", kept[0].url)
-    tidecp("restore", "--url", urls(nodes), plant.folder / "backup")
+    restore_in_place(nodes, kept, plant.folder / "backup")
     senders.send(kept[0])
     tidecp("backup", "--url", urls(nodes), plant.folder / "backup")
     assert len(Client(urls(nodes)).query(src=["10.9.9.9"])) == 2
+
+
+@pytest.mark.parametrize("kept", [2, 3])
+def test_a_restore_in_place_serves_a_client_that_names_a_former_member(
+    machines: Machines, plant: Plant, kept: int
+) -> None:
+    live, _, former = nodes = machines.found(3)
+    machines.publish(live, "early")
+    restore_in_place(nodes, nodes[:kept], plant.folder / "backup")
+    if kept == 3:
+        machines.grow(nodes)
+        retire(machines, nodes, former)
+    Senders(machines, plant, urls([live, former])).send(live)
+
+
+def test_a_restored_cluster_sends_no_client_to_its_own_trial(machines: Machines, plant: Plant) -> None:
+    live, *retired = nodes = machines.found(3)
+    given = urls(nodes)
+    machines.publish(live, "early")
+    restore_in_place(nodes, nodes, plant.folder / "backup")
+    for node in retired:
+        machines.grow(nodes)
+        retire(machines, nodes, node)
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    found_on(retired)
+    tidecp("restore", "--url", urls(retired), plant.folder / "backup")
+    senders = Senders(machines, plant, given)
+    eventually("an acknowledgement", senders.is_acknowledged)
+    assert "python" in machines.publish(live, "late")
+
+
+def test_idle_senders_go_on_after_a_resume_and_a_removal(machines: Machines, plant: Plant) -> None:
+    live, former = nodes = machines.found(2)
+    (senders := Senders(machines, plant, urls(nodes))).send(live)
+    senders.follower.send_signal(signal.SIGSTOP)
+    try:
+        kill(nodes, signal.SIGTERM)
+        for node in nodes:
+            node.back_up()
+            node.restore()
+        start(nodes)
+        machines.resume(nodes)
+        retire(machines, nodes, former)
+    finally:
+        senders.follower.send_signal(signal.SIGCONT)
+    senders.send(live)
+
+
+def test_a_balancer_that_also_leads_to_a_trial_gives_it_no_rows(machines: Machines, plant: Plant) -> None:
+    (live,), (trial,) = machines.found(1), machines.found(1)
+    turns = itertools.cycle([live])
+    (senders := Senders(machines, plant, balancer(plant, lambda: next(turns)))).send(live)
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    tidecp("restore", "--url", trial.url, plant.folder / "backup")
+    kill([live], signal.SIGTERM)  # It ends the follower's connections.
+    live.start()
+    machines.await_up([live])
+    turns = itertools.cycle([*10 * [trial], live])
+    senders.write()
+    eventually("an acknowledgement", senders.is_acknowledged)
+    eventually("the row", lambda: senders.stored(live) + senders.stored(trial) > 2)
+    assert senders.stored(trial) == 1
+    machines.publish(trial, "late")
+    assert machines.transport.get(f"{trial.url}/v1/versions/latest").json()["covers"]["python"] == [[1, 1]]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_commands_prefer_the_original_under_other_names(machines: Machines, plant: Plant, step: int) -> None:
+    (live,), (trial,) = machines.found(1), machines.found(1)
+    machines.publish(live, "early")
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    tidecp("restore", "--url", trial.url, plant.folder / "backup")
+    Senders(machines, plant, live.url).send(live)
+    both = urls([live, trial][::step]).replace("127.0.0.1", "localhost")
+    assert "192.0.2.2" in run("query", "--url", both, "--src", "10.9.9.9").stdout
+    assert live.url in run("status", "--url", both).stdout
+
+
+def test_a_forwarder_leaves_a_new_cluster_that_becomes_a_trial(machines: Machines, plant: Plant) -> None:
+    live, trial = nodes = machines.found(2)
+    hook, state = plant.webhook(), plant.folder / "state"
+    plant.start("forward", TIDECP, "forward", "--url", trial.url, "--state", state, "--webhook", hook.url)
+
+    def scan(number: int) -> None:
+        source = f"198.51.100.{number}"
+        rows = {"src": 200 * [source], "dst": 200 * ["192.0.2.2"], "port": list(range(1000, 1200)), "ts": 200 * [START]}
+        Client(live.url).send("scans", number, rows)
+        hook.await_source(source)
+
+    scan(1)
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    retire(machines, nodes, trial)
+    scan(2)
+    kill([live], signal.SIGTERM)
+    found_on([trial])
+    eventually("the forwarder", lambda: count_requests(machines, trial, "/v1/events", '"200"'))
+    enough = count_requests(machines, trial, '"421"') + 8
+    tidecp("restore", "--url", trial.url, plant.folder / "backup")
+    eventually("its verdict", lambda: hook.events[2:] or count_requests(machines, trial, '"421"') > enough)
+    assert {it["type"] for it in hook.events} == {"opened"}
+    live.start()
+    scan(3)

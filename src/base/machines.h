@@ -19,6 +19,9 @@ inline constexpr const char* kGenerationHeader = "Tidecp-Generation";
 // The URLs that a client was given, until it knows a cluster.
 inline constexpr const char* kUrlsHeader = "Tidecp-Urls";
 
+// A refusal of those URLs has this if the cluster was restored on most of its original's machines.
+inline constexpr const char* kInPlaceHeader = "Tidecp-In-Place";
+
 // A header has only the first so many.
 inline constexpr size_t kMachinesInHeader = 64;
 

@@ -61,7 +61,11 @@ serve::Identity ClusterService::identity(bool caught_up) {
                              .since_founding = ids,
                              .branch = state.lineage.branch,
                              .generation = state.lineage.generation,
-                             .originals_urls = {left.begin(), left.end()}};
+                             .originals_urls = {left.begin(), left.end()},
+                             .is_in_place = state.lineage.is_in_place};
+    for (const std::string& address : state.lineage.former_addresses) {
+      identity.former_machines.insert(machine_at(address));
+    }
     for (const ledger::Member& member : std::views::values(state.roster.members)) {
       identity.machines.insert(machine_at(member.address));
       identity.originals_urls.erase(member.url);

@@ -83,6 +83,8 @@ struct Identity {
   Machines machines;
   uint64_t generation = 0;               // It rises whenever the machines change.
   std::set<std::string> originals_urls;  // Of its original, and not its own.
+  bool is_in_place = false;              // It was restored on most of its original's machines.
+  Machines former_machines;              // Of members that have left.
 };
 
 struct ClusterStatus {

@@ -11,6 +11,17 @@
 #include "serve/routes.h"
 
 namespace tidecp::serve {
+namespace {
+
+// Whether it has some of these machines, and has seen the others leave.
+bool has_stayed_on(const Identity& cluster, const Machines& known) {
+  return std::ranges::find_first_of(known, cluster.machines) != known.end() &&
+         std::ranges::all_of(known, [&](const std::string& it) {
+           return cluster.machines.contains(it) || cluster.former_machines.contains(it);
+         });
+}
+
+}  // namespace
 
 class Server::Impl {
  public:
@@ -141,7 +152,7 @@ class Server::Impl {
     const auto is_meant = [&] {
       const Kinship kin = kinship(meant, own.since_founding);
       return kin == Kinship::kSame || (kin != Kinship::kAncestor && kin != Kinship::kForeign &&
-                                       std::ranges::includes(own.machines, known));
+                                       (known.empty() || has_stayed_on(own, known)));
     };
     // A copy has its original's id until its resume, and its addresses a moment longer.
     if (is_meant() &&
@@ -162,6 +173,7 @@ class Server::Impl {
     }
     for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {
       if (!own.originals_urls.contains(url)) continue;
+      if (own.is_in_place) exchange.set_header(kInPlaceHeader, "1");
       throw Rejection(421, fmt::format("this cluster is a copy or a restore of the one at {}: give "
                                        "the URLs of only one of the two",
                                        url));

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 _RETRIED = (None, 408, 421, 429, 503)
 _LEAST_SECONDS = 12  # For the last attempt, since a node may need nearly that long to say why it cannot serve.
 _SURVIVOR_SECONDS = 5  # For a node to show that its cluster is not lost.
+_PROXY_SECONDS = 3  # A balancer may lead to both a trial and its original, so it is asked again and again.
 _URLS_IN_HEADER = 64
 # A timeout is for a whole piece. The kernel holds no more unsent, or a slow link would look like silence.
 _PIECE_BYTES = 64 << 10
@@ -108,24 +109,35 @@ class Transport:
         self._lineage = response.getheader("Tidecp-Cluster", "")
 
     def _follow_restore(self, node: int, meant: str, refusal: http.client.HTTPResponse) -> bool:
-        """Moves on to a restore in the cluster's place, if most URLs lead to it and none to the original."""
+        """Moves on to a restore in the cluster's place."""
         met = refusal.getheader("Tidecp-Cluster", "")
         known, ids = _names(meant), met.split(",")
-        if met and (not known or (ids[-1] not in known and not known.isdisjoint(ids))):
-            answers = [self._identify(other) for other in range(len(self._nodes))]
-            has_urls = 2 * answers.count((421, met)) > len(answers) and all(status != 200 for status, _ in answers)
-            if has_urls and self._is_in_place(node, _names(refusal.getheader("Tidecp-Machines", ""))):
-                self._keep_to(refusal)
+        is_kin = not known or (ids[-1] not in known and not known.isdisjoint(ids))
+        if met and is_kin and self._is_heir(node, refusal):
+            self._keep_to(refusal)
         return self._lineage != meant
 
-    def _is_in_place(self, node: int, machines: set[str]) -> bool:
-        """Whether the cluster there has most of the known one's machines, or somebody has turned a proxy to it."""
-        known = _names(self._machines)
-        if not known or 2 * len(known & machines) > len(known):
-            return True
+    def _is_heir(self, node: int, refusal: http.client.HTTPResponse) -> bool:
+        """Whether it has the original's machines or its proxy, and no URL still leads to the original."""
+        known, machines = _names(self._machines), _names(refusal.getheader("Tidecp-Machines", ""))
+        is_in_place = not known or 2 * len(known & machines) > len(known)
+        is_proxied = bool(known) and (is_in_place or machines.isdisjoint(self._ever)) and self._is_behind_proxy(node)
+        if not is_in_place and not is_proxied:
+            return False
+        end = time.monotonic() + (_PROXY_SECONDS if is_proxied else 0)
+        while True:
+            answers = [self._identify(other) for other in range(len(self._nodes))]
+            if any(status == 200 for status, _ in answers):
+                return False
+            if time.monotonic() >= end:
+                has_urls = 2 * answers.count((421, refusal.getheader("Tidecp-Cluster", ""))) > len(answers)
+                return has_urls or bool(refusal.getheader("Tidecp-In-Place"))
+            time.sleep(0.02)
+
+    def _is_behind_proxy(self, node: int) -> bool:
         with suppress(OSError, http.client.HTTPException, ValueError, KeyError):
             nodes = json.loads(self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None, {})[1])["nodes"]
-            return machines.isdisjoint(self._ever) and all(it["url"] != self._urls[node] for it in nodes)
+            return all(it["url"] != self._urls[node] for it in nodes)
         return False
 
     def _meant(self) -> dict[str, str]:

@@ -1,6 +1,7 @@
 #include "cluster/ledger/lineage_book.h"
 
 #include "base/bytes.h"
+#include "base/machines.h"
 #include "cluster/ledger/producers.h"
 
 namespace tidecp::ledger {
@@ -40,9 +41,23 @@ void LineageBook::note_change(const Roster& roster, const std::vector<consensus:
   if (roster.protocol() < kLevel7) return;
   const auto address = &consensus::Member::address;
   generation += !std::ranges::equal(roster.control_members(), next, {}, address, address);
-  if (2 * moved <= roster.members.size()) return;
+  if (2 * moved <= roster.members.size()) {
+    for (const Member& member : std::views::values(roster.members)) {
+      if (std::ranges::count(next, member.address, address) == 0) note_departure(member);
+    }
+    return;
+  }
   branch = next_branch(branch, next);
   originals_urls = urls_of(roster);
+  is_in_place = false;
+  former_addresses.clear();
+}
+
+void LineageBook::note_departure(const Member& member) {
+  std::erase(originals_urls, member.url);
+  if (former_addresses.size() >= kMachinesInHeader)
+    former_addresses.erase(former_addresses.begin());
+  former_addresses.push_back(member.address);
 }
 
 void LineageBook::note_restore(const Roster& backup, const Roster& own) {
@@ -51,8 +66,11 @@ void LineageBook::note_restore(const Roster& backup, const Roster& own) {
     return std::ranges::count(members, it.second.address, &consensus::Member::address) > 0;
   });
   if (own.protocol() < kLevel7) return;
-  if (2 * kept <= backup.members.size()) branch = next_branch(branch, members);
+  is_in_place = 2 * kept > backup.members.size();
+  if (!is_in_place) branch = next_branch(branch, members);
   originals_urls = urls_of(backup);
+  for (const std::string& url : urls_of(own)) std::erase(originals_urls, url);
+  former_addresses.clear();
 }
 
 void LineageBook::note_fork(const State& state) {

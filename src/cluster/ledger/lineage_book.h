@@ -32,8 +32,13 @@ struct LineageBook {
   // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
   uint32_t branch = 0;
 
-  // Those of the cluster that it was last copied or restored from.
+  // Those of the cluster that it was last copied or restored from, but none of a member that has
+  // left.
   std::vector<std::string> originals_urls;
+  bool is_in_place = false;  // Whether it was restored on most of that cluster's machines.
+
+  // Of the last members that were removed or replaced, since the cluster moved or was restored.
+  std::vector<std::string> former_addresses;
 
   uint64_t generation = 0;  // How often the members' addresses have changed.
 
@@ -55,6 +60,9 @@ struct LineageBook {
   bool has_passed(const State& state, const Milestone& milestone) const;
 
   Flaw flaw(const State& state) const;
+
+ private:
+  void note_departure(const Member& member);
 };
 
 }  // namespace tidecp::ledger

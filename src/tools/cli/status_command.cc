@@ -136,6 +136,7 @@ void print_nodes(const json::value& cluster) {
 
 void run(const StatusOptions& options) {
   client::Cluster cluster = options.client.cluster();
+  cluster.keep_to_one(8s);
   // A node waits 3 s before it says what the cluster awaits, and one of several gets half the time.
   const json::value document = cluster.get_json("/v1/cluster", 8s);
   const json::value version = latest_version(cluster);

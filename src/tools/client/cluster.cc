@@ -27,6 +27,10 @@ constexpr Duration kProbeConnectLimit = 700ms;
 
 constexpr Duration kSurvivorLimit = 5s;  // For a node to show that its cluster is not lost.
 
+// A balancer may lead to both a trial and its original, so it is asked again and again.
+constexpr Duration kProxyCensus = 3s;
+constexpr Duration kBetweenCensuses = 20ms;
+
 // Neighbours in the list tend to fail together, as a zone does. So the turn skips this share of the
 // list after a failure. The golden section spreads successive tries most evenly.
 constexpr double kSkipAfterFailure = 0.382;
@@ -277,19 +281,22 @@ bool Cluster::should_leave(const std::string& url, Duration waited) {
   return is_silent;
 }
 
-Cluster::Census Cluster::take_census(const Lineage& restored) const {
-  const std::vector<Response> responses = describe_all(urls(), credentials(), kSurvivorLimit);
-  Census census;
-  for (size_t node = 0; node < responses.size(); ++node) {
-    const Response& response = responses[node];
-    if (response.lineage() == restored) {
-      census.given_to_restored += node < given_;
-    } else if (response.status == 200) {
-      census.has_survivor = true;
-      census.has_leader |= names_leader(response);
+// It is repeated for that long, unless it finds a survivor.
+Cluster::Census Cluster::take_census(const Lineage& restored, Duration length) const {
+  for (const Time end = Clock::now() + length;; std::this_thread::sleep_for(kBetweenCensuses)) {
+    const std::vector<Response> responses = describe_all(urls(), credentials(), kSurvivorLimit);
+    Census census;
+    for (size_t node = 0; node < responses.size(); ++node) {
+      const Response& response = responses[node];
+      if (response.lineage() == restored) {
+        census.given_to_restored += node < given_;
+      } else if (response.status == 200) {
+        census.has_survivor = true;
+        census.has_leader |= names_leader(response);
+      }
     }
+    if (census.has_survivor || Clock::now() >= end) return census;
   }
-  return census;
 }
 
 // Whether the cluster there has no node of that URL.
@@ -319,9 +326,11 @@ bool Cluster::follow_restore(const std::string& url, const Response& refusal) {
   const bool is_in_place = is_first || has_most_of(machines, credentials_.machines);
   const bool is_all_new = std::ranges::find_first_of(machines, ever_) == machines.end();
   lock.unlock();
-  const Census census = take_census(met);
-  const bool is_heir = !census.has_survivor && 2 * census.given_to_restored > given_ &&
-                       (is_in_place || (is_all_new && is_behind_proxy(url)));
+  const bool is_proxied = !is_first && (is_in_place || is_all_new) && is_behind_proxy(url);
+  const Census census = take_census(met, is_proxied ? kProxyCensus : 0s);
+  const bool has_urls =
+      2 * census.given_to_restored > given_ || !refusal.header(kInPlaceHeader).empty();
+  const bool is_heir = !census.has_survivor && has_urls && (is_in_place || is_proxied);
   lock.lock();
   if (credentials_.cluster == met) return true;  // Another thread has followed it.
   if (census.has_leader) trials_.push_back(met.back());

@@ -49,6 +49,11 @@ class Cluster {
   // on, requests are only for this cluster, or one that has taken its place.
   Settings discover(bool adopt_nodes = true, Duration patience = 10s);
 
+  // Several URLs may lead to an original and its trial. From now on, requests are for one of them.
+  void keep_to_one(Duration patience = 10s) {
+    if (given_ > 1) discover(false, patience);
+  }
+
   // As discover() learnt it, and empty until then.
   Lineage lineage() const;
 
@@ -88,7 +93,7 @@ class Cluster {
   };
 
   void add(std::string_view url);
-  Census take_census(const Lineage& restored) const;
+  Census take_census(const Lineage& restored, Duration length) const;
   std::optional<boost::json::value> original_of(const boost::json::value& document) const;
   bool is_behind_proxy(const std::string& url) const;
   void keep_to(const Response& response);

@@ -53,9 +53,22 @@ void Feed::connect() {
       return;
     }
     if (other->lineage().empty()) throw Error(Code::kNotFound, "its release has no events");
+    if (cluster_ && !left_ && kinship(cluster_->lineage(), other->lineage()) == Kinship::kForeign) {
+      left_ = std::move(cluster_);
+    }
     cluster_ = std::move(other);
   }
-  lineage_ = cluster_->lineage();
+  note_lineage(cluster_->lineage());
+}
+
+// Every trial is a new cluster until its restore. The client of its original must then judge it.
+void Feed::note_lineage(Lineage lineage) {
+  if (left_ && kinship(left_->lineage(), lineage) != Kinship::kForeign) {
+    cluster_ = std::move(left_);
+    throw Error(Code::kUnavailable,
+                "it is the earlier cluster, or a restore of that, which may be a trial");
+  }
+  if (!lineage.empty()) lineage_ = std::move(lineage);
 }
 
 // A restore or a copy is left to the known client, which follows it unless it is a trial.
@@ -70,7 +83,7 @@ bool Feed::is_replacement(client::Cluster& other) const {
 std::optional<json::value> Feed::events_after(uint64_t after, std::string_view arguments) try {
   const client::Response response =
       cluster_->get(fmt::format("/v1/events?after={}{}", after, arguments));
-  if (Lineage now = response.lineage(); !now.empty()) lineage_ = std::move(now);
+  note_lineage(response.lineage());
   return response.json();
 } catch (const Error& error) {
   if (error.code() != Code::kGone || after == 0) throw;

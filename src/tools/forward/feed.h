@@ -70,6 +70,7 @@ class Feed {
     std::set<uint64_t> unsettled;  // The findings that a later event is about.
   };
 
+  void note_lineage(Lineage lineage);
   bool is_replacement(client::Cluster& other) const;
   std::optional<boost::json::value> events_after(uint64_t after, std::string_view arguments);
   bool has_event(uint64_t id);
@@ -85,6 +86,7 @@ class Feed {
 
   const Selection selection_;
   std::unique_ptr<client::Cluster> cluster_;
+  std::unique_ptr<client::Cluster> left_;  // The one that it left for a cluster that was no kin.
   Lineage lineage_;
   std::string name_;
 };
