@@ -258,7 +258,7 @@ def test_a_restored_cluster_sends_no_client_to_its_own_trial(machines: Machines,
 def test_idle_senders_go_on_after_a_resume_and_a_removal(machines: Machines, plant: Plant) -> None:
     live, former = nodes = machines.found(2)
     (senders := Senders(machines, plant, urls(nodes))).send(live)
-    senders.follower.send_signal(signal.SIGSTOP)
+    senders.follower.process.send_signal(signal.SIGSTOP)
     try:
         kill(nodes, signal.SIGTERM)
         for node in nodes:
@@ -268,7 +268,7 @@ def test_idle_senders_go_on_after_a_resume_and_a_removal(machines: Machines, pla
         machines.resume(nodes)
         retire(machines, nodes, former)
     finally:
-        senders.follower.send_signal(signal.SIGCONT)
+        senders.follower.process.send_signal(signal.SIGCONT)
     senders.send(live)
 
 

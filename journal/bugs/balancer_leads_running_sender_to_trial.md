@@ -6,7 +6,7 @@
 
 **Cause:** The search for a survivor asked the balancer once, and could reach the trial again.
 
-**Fix:** Behind a proxy, a client searches for 3 s, on a new connection every 20 ms. One answer of the original settles it.
+**Fix:** Behind a proxy, a client searches for 3 s, on a new connection every 20 ms. One answer of the original settles it. The Python client then leaves off for 3 s: at first its searches took all of the original's turns in a strict round robin.
 
 **Cost:** Senders follow a restore behind a proxy 3 s later.
 

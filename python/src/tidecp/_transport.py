@@ -53,6 +53,7 @@ class Transport:
         self._machines = ""  # Where it last ran, as a hash of each member's address.
         self._generation = ""  # How often those had changed.
         self._ever: set[str] = set()
+        self._next_search = 0.0  # Searches must not take all of the original's turns at a balancer.
         self._urls = [url.rstrip("/") for url in urls]
 
     def request(self, method: str, target: str, deadline: float | None, body: bytes | None = None) -> bytes:
@@ -119,6 +120,8 @@ class Transport:
 
     def _is_heir(self, node: int, refusal: http.client.HTTPResponse) -> bool:
         """Whether it has the original's machines or its proxy, and no URL still leads to the original."""
+        if time.monotonic() < self._next_search:
+            return False
         known, machines = _names(self._machines), _names(refusal.getheader("Tidecp-Machines", ""))
         is_in_place = not known or 2 * len(known & machines) > len(known)
         is_proxied = bool(known) and (is_in_place or machines.isdisjoint(self._ever)) and self._is_behind_proxy(node)
@@ -128,6 +131,7 @@ class Transport:
         while True:
             answers = [self._identify(other) for other in range(len(self._nodes))]
             if any(status == 200 for status, _ in answers):
+                self._next_search = time.monotonic() + (_PROXY_SECONDS if is_proxied else 0)
                 return False
             if time.monotonic() >= end:
                 has_urls = 2 * answers.count((421, refusal.getheader("Tidecp-Cluster", ""))) > len(answers)
