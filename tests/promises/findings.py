@@ -46,14 +46,18 @@ def finding_ids_last(history: History, retain_hours: int | None) -> Verdicts:
     identities: dict[int, tuple[object, ...]] = {}
     ids: dict[int, dict[tuple[object, ...], int]] = {0: {}}  # By version and subject.
     last_seen: dict[int, int] = {}
+    cut: set[int] = set()  # The versions whose lists go on past the page that was read.
     for previous, version in itertools.pairwise([0, *sorted(lists)]):
-        findings = json.loads(history.record.texts[lists[version]])["findings"]
+        page = json.loads(history.record.texts[lists[version]])
+        findings = page["findings"]
+        if page.get("next"):
+            cut.add(version)
         ids[version] = {_subject(finding): finding["id"] for finding in findings}
         yield unless(len(ids[version]) == len(findings), f"version {version} lists one twice")
         for finding in findings:
             number, born, subject = finding["id"], finding["born"], _subject(finding)
             held = identities.setdefault(number, (born, subject)) == (born, subject) and born <= version
-            held &= born not in ids or ids[born].get(subject) == number
+            held &= born not in ids or ids[born].get(subject, number if born in cut else None) == number
             if (before := ids[previous].get(subject)) is not None:
                 is_new = _start_of(finding, retain_hours) > last_seen[before]
                 if before == number:

@@ -94,9 +94,10 @@ class Sensors:
 
     def _poll_events(self, choose_node: Callable[[], str]) -> None:
         """Follows the events, each time through another node, and now and then reads some again."""
-        after = 0
+        after, are_many = 0, False
         while not self._stop.wait(2 * RETRY_SECONDS):
             start = random.randint(0, after) if random.random() < 0.2 else after
-            path = f"/events?after={start}&limit={random.choice((3, 100))}"
+            path = f"/events?after={start}&limit={random.choice((3, 1000 if are_many else 100))}"
             if (found := self._client.look_up(choose_node(), path)).status == 200:
                 after = max(after, found.reply["after"])
+                are_many |= len(found.reply["events"]) == 100

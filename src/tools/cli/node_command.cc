@@ -199,6 +199,15 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   return bound.is_unspecified() ? boost::asio::ip::host_name() : flags.host;
 }
 
+void start_spilling(const Flags& flags, const node::Options& options, Env& env) {
+  spill::start(
+      flags.dir, options.memory.trimmed_bytes(options.memory_limit_bytes),
+      [&env, quota = flags.node.disk_limit_bytes(), reserve = options.log.reserve_bytes] {
+        return quota == 0 || env.disk().used_bytes() + reserve <= quota;
+      },
+      []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
+}
+
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   set_thread_count(flags.node.threads());
@@ -244,13 +253,7 @@ std::string advertised_name(const Flags& flags, const boost::asio::ip::address& 
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
   os::RealEnv env(machine);
-  spill::start(
-      flags.dir, options.memory.trimmed_bytes(options.memory_limit_bytes),
-      [&] {
-        const uint64_t quota = machine.disk_quota_bytes;
-        return quota == 0 || env.disk().used_bytes() + options.log.reserve_bytes <= quota;
-      },
-      []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
+  start_spilling(flags, options, env);
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
