@@ -341,7 +341,8 @@ Admission Intake::write_here(Batch batch) {
                 cause);
   }
   if (ticket->failure->code() != Code::kBusy) throw Error(*ticket->failure);
-  if (loan) reserve_.give_back(*loan);
+  // If the disk had no room for it, its resends must be refused at once, so that their cells count.
+  if (loan && std::string_view(ticket->failure->what()) == kQueueIsFull) reserve_.give_back(*loan);
   return turn_away(*ticket->failure);
 }
 
