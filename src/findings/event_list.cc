@@ -12,7 +12,7 @@ size_t blob_bytes(const Event& event) { return event.finding.summary.size() + ev
 void EventList::visit_from(uint64_t id, absl::FunctionRef<bool(const Event&)> visit) const {
   for (const Block& block : blocks_) {
     if (block.last < id) continue;
-    for (wire::Reader reader(block.kept); !reader.rest().empty();) {
+    for (wire::Reader reader(block.kept()); !reader.rest().empty();) {
       const Event event = read_event(reader);
       if (event.number >= id && !visit(event)) return;
     }
@@ -57,15 +57,15 @@ void EventList::seal() {
   const Bytes encoded = writer.take();
   const spill::Scope cold(spill::Scope::kCold);
   block.bytes = std::make_shared<const Bytes>(encoded);
-  block.kept = *block.bytes;
+  block.all = ColdView(*block.bytes);
 }
 
 void EventList::drop_first(size_t count) {
   size_ -= count;
-  for (; count > 0 && !blocks_.empty(); --count) {
-    wire::Reader reader(blocks_.front().kept);
-    read_event(reader);
-    blocks_.front().kept = reader.rest();
+  while (count > 0 && !blocks_.empty()) {
+    wire::Reader reader(blocks_.front().kept());
+    for (; count > 0 && !reader.rest().empty(); --count) read_event(reader);
+    blocks_.front().dropped_bytes = blocks_.front().all.size() - reader.rest().size();
     if (reader.rest().empty()) blocks_.erase(blocks_.begin());
   }
   for (const Event& event : newest_.all() | std::views::take(count))

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/cold_view.h"
 #include "findings/event.h"
 #include "findings/pages.h"
 
@@ -29,8 +30,11 @@ class EventList {
  private:
   struct Block {
     std::shared_ptr<const Bytes> bytes;
-    BytesView kept;  // The end of those.
+    ColdView all;
+    size_t dropped_bytes = 0;
     uint64_t last = 0;
+
+    BytesView kept() const { return all.checked().substr(dropped_bytes); }
   };
 
   void seal();

@@ -8,7 +8,7 @@ namespace tidecp::ledger {
 namespace {
 
 constexpr size_t kMostPageBytes = 3000;  // Unless it has a single item.
-constexpr size_t kIndexBytesPerPage = 80;
+constexpr size_t kIndexBytesPerPage = 112;  // Without its key.
 constexpr size_t kSlabBytes = spill::kLeastBlockBytes * 3 / 2;
 
 // An item is its key and its value, each after its size.
@@ -33,7 +33,7 @@ std::shared_ptr<const Bytes> make_slab(const std::vector<BytesView>& pages) {
 }  // namespace
 
 size_t PackedMap::warm_bytes() const {
-  return std::min(bytes_, most_loose_bytes(bytes_)) + kIndexBytesPerPage * pages_.size();
+  return std::min(bytes_, most_loose_bytes(bytes_)) + kIndexBytesPerPage * pages_.size() + key_bytes_;
 }
 
 PackedMap::Pages::const_iterator PackedMap::page_for(std::string_view key) const {
@@ -52,7 +52,7 @@ std::optional<BytesView> PackedMap::find(std::string_view key) const {
 
 void PackedMap::scan(std::string_view least, Visit visit) const {
   for (auto page = page_for(least); page != pages_.end(); ++page) {
-    for (wire::Reader reader(page->second.items); !reader.rest().empty();) {
+    for (wire::Reader reader(page->second.items.checked()); !reader.rest().empty();) {
       const auto [key, value] = take_item(reader);
       if (key >= least && !visit(key, value)) return;
     }
@@ -61,7 +61,7 @@ void PackedMap::scan(std::string_view least, Visit visit) const {
 
 void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
   const auto first = page_for(key);
-  const BytesView page = first == pages_.end() ? BytesView() : first->second.items;
+  const BytesView page = first == pages_.end() ? BytesView() : first->second.items.checked();
   BytesView before = page;
   BytesView after;
   for (wire::Reader reader(page); !reader.rest().empty();) {
@@ -85,12 +85,13 @@ void PackedMap::replace(std::string_view key, std::optional<BytesView> value) {
 
   auto end = first == pages_.end() ? first : std::next(first);
   if (end != pages_.end() && items.size() < kMostPageBytes / 4) {
-    items.raw(end->second.items.data(), end->second.items.size());
+    items.raw(end->second.items.checked().data(), end->second.items.size());
     ++end;
   }
   for (auto old = first; old != end; ++old) {
     const size_t size = old->second.items.size();
     bytes_ -= size;
+    key_bytes_ -= old->first.size();
     if (old->second.is_loose()) {
       loose_bytes_ -= size;
     } else {
@@ -117,14 +118,15 @@ void PackedMap::gather_if_due() {
       salvaged += page.items.size();
     }
     moving.emplace_back(it);
-    items.push_back(page.items);
+    items.push_back(page.items.checked());
   }
   const std::shared_ptr<const Bytes> slab = make_slab(items);
   wire::Reader reader(*slab);
   for (const auto old : moving) {
     const BytesView moved = reader.raw(old->second.items.size());
     bytes_ -= moved.size();
-    add_page(pages_.erase(old), {moved, slab});
+    key_bytes_ -= old->first.size();
+    add_page(pages_.erase(old), {ColdView(moved), slab});
   }
   loose_bytes_ = moving.size() == 1 ? slab->size() : 0;
   dropped_bytes_ = 0;
@@ -133,8 +135,8 @@ void PackedMap::gather_if_due() {
 void PackedMap::add_page(Pages::const_iterator before, Page page) {
   bytes_ += page.items.size();
   if (page.is_loose()) loose_bytes_ += page.items.size();
-  wire::Reader reader(page.items);
-  pages_.emplace_hint(before, take_item(reader).first, std::move(page));
+  wire::Reader reader(page.items.checked());
+  key_bytes_ += pages_.emplace_hint(before, take_item(reader).first, std::move(page))->first.size();
 }
 
 void PackedMap::add_pages(Pages::const_iterator before, BytesView items) {
@@ -146,7 +148,7 @@ void PackedMap::add_pages(Pages::const_iterator before, BytesView items) {
       size -= reader.rest().size();
     }
     const auto block = std::make_shared<const Bytes>(items.substr(0, size));
-    add_page(before, {*block, block});
+    add_page(before, {ColdView(*block), block});
     items.remove_prefix(size);
   }
 }
@@ -154,7 +156,7 @@ void PackedMap::add_pages(Pages::const_iterator before, BytesView items) {
 void PackedMap::write(wire::Writer& writer) const {
   writer.put(pages_.size());
   for (const auto& page : std::views::values(pages_)) {
-    writer.put(page.items);
+    writer.put(page.items.checked());
     spill::trim();
   }
 }
@@ -176,7 +178,7 @@ PackedMap PackedMap::read(wire::Reader& reader) {
     const std::shared_ptr<const Bytes> slab = make_slab(pages);
     wire::Reader copies(*slab);
     for (const BytesView one : pages)
-      map.add_page(map.pages_.end(), {copies.raw(one.size()), slab});
+      map.add_page(map.pages_.end(), {ColdView(copies.raw(one.size())), slab});
     pages.clear();
     bytes = 0;
   }

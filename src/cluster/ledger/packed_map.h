@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/cold_view.h"
 #include "base/wire.h"
 
 namespace tidecp::ledger {
@@ -36,14 +37,14 @@ class PackedMap {
 
  private:
   struct Page {
-    BytesView items;
+    ColdView items;
     std::shared_ptr<const Bytes> block;  // They lie in it.
 
     bool is_loose() const { return items.size() == block->size(); }
   };
 
-  // By their first keys, which lie in them. None is empty.
-  using Pages = std::map<std::string_view, Page>;
+  // By their first keys. None is empty.
+  using Pages = std::map<std::string, Page, std::less<>>;
 
   Pages::const_iterator page_for(std::string_view key) const;
   void replace(std::string_view key, std::optional<BytesView> value);
@@ -54,6 +55,7 @@ class PackedMap {
   Pages pages_;
   size_t size_ = 0;
   size_t bytes_ = 0;
+  size_t key_bytes_ = 0;  // Of the index.
   size_t loose_bytes_ = 0;
   size_t dropped_bytes_ = 0;  // From slabs, since the last gathering.
 };

@@ -40,6 +40,14 @@ TEST(PackedMap, ActsAsAMapWhileItGrowsAndShrinks) {
   EXPECT_EQ(wire::encode(packed), wire::encode(PackedMap()));
 }
 
+TEST(PackedMap, APageThatHasRottedIsNeitherReadNorSaved) {
+  PackedMap packed;
+  packed.put("key", "value");
+  const_cast<char*>(packed.find("key")->data())[0] ^= 1;
+  EXPECT_DEATH(packed.find("key"), "");
+  EXPECT_DEATH(wire::encode(packed), "");
+}
+
 TEST(PackedMap, ACopyKeepsItsItemsWhilePagesMoveBetweenSlabs) {
   std::mt19937_64 random(1);
   PackedMap packed;
