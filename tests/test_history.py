@@ -213,6 +213,21 @@ def test_components_that_were_set_aside_outlast_a_merge(start_cluster: StartClus
     assert components() == before
 
 
+def test_a_stray_in_the_feeds_own_pack_does_not_let_misdated_bins_delete_it(start_cluster: StartCluster) -> None:
+    account = Account(start_cluster(1, "--retain-hours", 2, "--history-hours", 720, rank=2))
+    day = -(time_of(0) % 86_400) // 3600
+
+    def send(cells_by_hour: dict[int, int]) -> None:
+        lines = "".join(rows(cells, time_of(day + hour), hour) for hour, cells in cells_by_hour.items())
+        account.note(lines, put(account.cluster, f"p/{account.batches}", lines).json())
+
+    send({0: 1} | dict.fromkeys(range(18, 24), 2000) | dict.fromkeys((24, 25), 400))
+    account.await_spans(day + 26 - 720, day + 24)
+    send(dict.fromkeys(range(1000, 1010), 400))
+    eventually("the window to cross", lambda: bool(latest(account.cluster)["window_start"] == time_of(day + 1008)))
+    account.check()
+
+
 def test_a_full_disk_refuses_batches_and_drops_nothing(start_cluster: StartCluster) -> None:
     account = ten_hours(start_cluster)
     cluster = account.cluster

@@ -7,7 +7,7 @@
 namespace tidecp::ledger {
 namespace {
 
-constexpr size_t kMostPageBytes = 3000;  // Unless it has a single item.
+constexpr size_t kMostPageBytes = 3000;     // Unless it has a single item.
 constexpr size_t kIndexBytesPerPage = 112;  // Without its key.
 constexpr size_t kSlabBytes = spill::kLeastBlockBytes * 3 / 2;
 
@@ -33,7 +33,8 @@ std::shared_ptr<const Bytes> make_slab(const std::vector<BytesView>& pages) {
 }  // namespace
 
 size_t PackedMap::warm_bytes() const {
-  return std::min(bytes_, most_loose_bytes(bytes_)) + kIndexBytesPerPage * pages_.size() + key_bytes_;
+  return std::min(bytes_, most_loose_bytes(bytes_)) + kIndexBytesPerPage * pages_.size() +
+         key_bytes_;
 }
 
 PackedMap::Pages::const_iterator PackedMap::page_for(std::string_view key) const {

@@ -85,6 +85,29 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
           .stored_end = state.history.span ? state.history.span->traffic_end : end};
 }
 
+// The ledger does not say how a pack's cells are spread over its bins. So before anything is
+// deleted, each pack that the newest bin could expire is counted bin by bin, if it can be read.
+void count_filed_bins(const Attempt& attempt, int64_t clock, Traffic& traffic) {
+  if (choose_stored_end(traffic, clock) <= traffic.stored_end) return;
+  const uint64_t kept = latest_stored_start(traffic, clock);
+  std::vector<ledger::Pack>& packs = traffic.filed.packs;
+  for (const ledger::Pack& pack : std::exchange(packs, {})) {
+    if (pack.times.first.low >= kept || pack.times.first == pack.times.last) {
+      packs.push_back(pack);
+      continue;
+    }
+    try {
+      const auto contents = attempt.site.archive.contents(pack);
+      for (const auto& [bin, cells] : contents->cells) {
+        if (pack.times.contains(bin))
+          packs.push_back({.times = {bin, bin}, .cells = static_cast<uint64_t>(cells)});
+      }
+    } catch (const Error&) {
+      packs.push_back(pack);
+    }
+  }
+}
+
 // Whether a bin can be filed, and so stay stored, although no traffic has moved the window past it.
 bool may_file_early(const ledger::State& state, std::optional<Key> window_start) {
   return state.roster.protocol() >= kLevel7 && state.founding.settings->schema.is_flows() &&
@@ -157,7 +180,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                        const Share& share) {
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
-  const auto [traffic, history_may_lag, is_overdue] = locked(attempt.env(), [&]() LOCKED {
+  auto [traffic, history_may_lag, is_overdue] = locked(attempt.env(), [&]() LOCKED {
     const ledger::State& state = attempt.state();
     return std::tuple(
         traffic_of(state, check, bins, share.window_start),
@@ -165,6 +188,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
         check.overdue && bins.has_waiting_sender && may_file_early(state, share.window_start));
   });
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
+  count_filed_bins(attempt, clock, traffic);
   WindowMove move = follow_traffic(traffic, clock, share.window_start, history_may_lag, is_overdue);
   std::optional<Key> end = std::max(move.start, share.window_start);
   if (end) end->low += check.bins * traffic.bin_seconds;

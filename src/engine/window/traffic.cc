@@ -253,6 +253,12 @@ uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds) {
                 traffic.stored_bins);
 }
 
+uint64_t latest_stored_start(const Traffic& traffic, int64_t wall_seconds) {
+  const CellsByTime seen = seen_cells(traffic, wall_seconds);
+  const uint64_t end = seen.empty() ? 0 : seen.rbegin()->first.low + traffic.bin_seconds;
+  return start_of(traffic, std::max(end, traffic.window_end), traffic.stored_bins);
+}
+
 std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock) {
   const CellsByTime& cells = traffic.modelled;
   double wanted = kShareOfStrays * usual_bin(traffic, current.low, UINT64_MAX);

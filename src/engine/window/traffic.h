@@ -33,6 +33,9 @@ std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds);
 // The time from which the stored bins count back, by the same rule. This alone deletes cells.
 uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds);
 
+// The first time that would still be stored if the newest bin counted.
+uint64_t latest_stored_start(const Traffic& traffic, int64_t wall_seconds);
+
 // A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin that
 // frees some room is filed, once the clock has left it behind. The window never starts after the
 // traffic's end.
