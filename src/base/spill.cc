@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -76,9 +77,11 @@ class Spill {
     if (wanted <= most) return nullptr;
     // Optional work leaves some of the disk to the blocks that are needed meanwhile.
     const bool is_optional = purpose == Scope::kOptional && kind == kArray;
-    const size_t slack = is_optional ? std::min(most_resident_ / 4, kMostHeadroom) : 0;
+    size_t slack = is_optional ? std::min(most_resident_ / 4, kMostHeadroom) : 0;
+    // A cold block never comes back, so while it fits in memory it leaves checkpoints their room.
+    if (purpose == Scope::kCold && wanted <= ceilings_[kArray]) slack = kMostHeadroom;
     bytes_ += bytes + slack;
-    const bool has_disk = is_within_quota_();
+    const bool has_disk = is_within_quota_() && free_disk_bytes() >= bytes + slack;
     bytes_ -= slack;
     void* const block = has_disk ? map_new_file(bytes, kind) : nullptr;
     if (block == nullptr) {
@@ -127,6 +130,11 @@ class Spill {
     if (purpose == Scope::kCold) return cold_ceiling_;
     const size_t most = ceilings_[kind];
     return kind == kOther ? most : most - std::min({bytes_ + bytes, most / 4, kMostHeadroom});
+  }
+
+  size_t free_disk_bytes() const {
+    struct statvfs drive{};
+    return statvfs(folder_.c_str(), &drive) == 0 ? drive.f_bavail * drive.f_frsize : 0;
   }
 
   Size process_size() const {

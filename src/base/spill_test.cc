@@ -44,6 +44,15 @@ TEST(Spill, ABlockPastTheCeilingLeavesTheProcessAndKeepsItsContent) {
   EXPECT_EQ(spill::bytes(), 0);
 }
 
+TEST(Spill, AColdBlockTakesTheLastOfTheDiskOnlyIfMemoryIsShort) {
+  spill::start(testing::TempDir(), 1, [] { return spill::bytes() <= 8 * spill::kLeastBlockBytes; });
+  const spill::Scope cold(spill::Scope::kCold);
+  spill::set_ceilings({.cold = 0});
+  EXPECT_EQ(spill::allocate(spill::kLeastBlockBytes), nullptr);
+  spill::set_ceilings({.arrays = 0, .cold = 0});
+  EXPECT_TRUE(spill::release(spill::allocate(spill::kLeastBlockBytes)));
+}
+
 TEST(Spill, OnlyOptionalWorkIsGivenUpForWantOfRoom) {
   spill::start(testing::TempDir(), 1, [] { return false; });
   SoloTeam team;

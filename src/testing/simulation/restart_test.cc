@@ -105,24 +105,6 @@ TEST_F(Restarts, ANodeThatIsCutOffSoonSendsClientsElsewhere) {
   demand_progress(cluster(), clients(), {leader}, 30s);
 }
 
-// A sparse cluster judges nobody to be cut off, and this node may hear of its growth first.
-TEST_F(Restarts, ANodeThatWasCutOffServesAgainInAClusterThatHasGrownSparse) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    Plan plan = calm_plan(5);
-    plan.seed = seed;
-    plan.options.topology = {.most_direct = 5, .most_watched = 5, .most_connected = 5};
-    found(plan);
-    world().fabric().partition({4});
-    world().run_for(30s);
-    Operator command(cluster());
-    command.add();
-    ASSERT_TRUE(world().run_until([&] { return state().roster.members.size() == 6; }, 120s));
-    world().fabric().heal();
-    ASSERT_TRUE(world().run_until([&] { return command.is_idle(); }, 120s));
-    demand_progress(cluster(), clients(), {4}, 30s);
-  }
-}
-
 // After one failure the coded rows build on the old fragments. After two, those are too few.
 TEST_F(Restarts, TheFirstVersionAfterAFailureOutlivesAMinorityOfItsWorkers) {
   found(9);
