@@ -6,7 +6,7 @@
 - **Fix:** A scan is counted again if the survey lacks any of its sources, hosts or ports. Whether it stays is now apart from what it has: polls and jobs are no evidence for the first, but a firm scan that stays keeps every label that has a cell.
 - **Wrong guess:** That this was all. The new property test then ended a scan whose long attack on a minority of its hosts left too few others. A scan now passes for a monitor or a job only if most of its fibres do.
 - **Cost:** A scan that loses labels to expiry is counted again once, which was not timed. Ordinary use of a target that begins after the scan counts among its flows.
-- **What is left:** A sweep of several ports keeps an attacked host through its other ports, and then does not count the attack's flows. A finding does not say which pairs it had, and to take all would [count ordinary traffic](port_scan_counts_ordinary_traffic.md).
+- **What was left:** [The flows of an attack after a sweep of several ports](attack_after_two_port_sweep_is_uncounted.md).
 - **Test:** `Held.AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows`, whose first form failed for 54 of 60 seeds before. Also `Held.ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts`, `Held.ASweepKeepsItsEndInTheNextBlock` and `tests/test_held_scans.py`.
 
 ## False alarms

@@ -49,7 +49,9 @@ bool is_urgent(const Finding& before, const Finding& now, const Growth& growth) 
          now.sources < before.sources || now.hours != before.hours;
 }
 
-Expired expired_of(const Finding& before, const Finding& now) {
+Expired expired_of(const Finding& before, const Finding& now, const KnownGood& known_good) {
+  // What an entry has just taken out was never part of the scan.
+  if (known_good.touches(before) && !known_good.touches(now)) return before.expired;
   const auto lost = [](const Networks& all, const Networks& left, bool is_exact) {
     const std::vector<KeyRange> ranges = left.left_of(all.ranges());
     KeySet set = KeySet::of(ranges, kPolicy.most_ranges);
@@ -93,7 +95,8 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   if (before.first_seen < now.oldest_bin &&
       !known.finding.has_source_among(now.known_good.hosts())) {
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
-    if (next.kind != Kind::kBeacon && now.keeps_extras) next.expired = expired_of(before, next);
+    if (next.kind != Kind::kBeacon && now.keeps_extras)
+      next.expired = expired_of(before, next, now.known_good);
   }
   if (!is_full) next.components = before.components;
   // Only deep surveys read the history.
@@ -112,7 +115,7 @@ struct Known {
   const Revision* ended = nullptr;  // The newest that has ended.
 };
 
-void recall_routine(const Known& known, Candidate& candidate, uint64_t retained_seconds) {
+void recall_routine(const Known& known, Candidate& candidate, const Circumstances& now) {
   if (!is_of_one_source(candidate.finding.kind) ||
       candidate.finding.summary == known.last->finding.summary) {
     return;
@@ -121,16 +124,19 @@ void recall_routine(const Known& known, Candidate& candidate, uint64_t retained_
   if (scan.seen_before) return;
   const Finding before = known.last->finding.unpack();
   const bool goes_on = candidate.before != nullptr;
-  std::optional<uint64_t> bin = earlier_pass(before, scan, retained_seconds);
+  std::optional<uint64_t> bin = earlier_pass(before, scan, now.retained_seconds);
   if (!bin && goes_on && before.seen_before && keeps_to_targets(before, scan))
     bin = before.seen_before;
-  if (!bin && known.ended != nullptr)
-    bin = earlier_pass(known.ended->finding.unpack(), scan, retained_seconds);
-  if (goes_on && is_still_widened(before, scan, retained_seconds)) {
+  const Finding ended = known.ended != nullptr ? known.ended->finding.unpack() : Finding();
+  if (!bin && known.ended != nullptr) bin = earlier_pass(ended, scan, now.retained_seconds);
+  // Without the expired labels, the rest of an ordinary pass would look new.
+  const bool has_widened =
+      bin && now.keeps_extras && adds_targets(std::array{&before, &ended}, scan);
+  if (!has_widened && goes_on && is_still_widened(before, scan, now.retained_seconds)) {
     scan.standing.widened_bin = before.standing.widened_bin;
-  } else if (bin) {
+  } else if (!has_widened && bin) {
     mark_as_routine(scan, *bin);
-  } else if (goes_on && before.seen_before) {
+  } else if (has_widened || (goes_on && before.seen_before)) {
     scan.standing.widened_bin = scan.hours.back().low;
   } else {
     return;
@@ -198,7 +204,7 @@ void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
     const Revision* last = known[i].last;
     if (last == nullptr) continue;
     carry_on(*last, candidates[i], surveyed.scope.is_full(), now);
-    if (now.recalls_routines) recall_routine(known[i], candidates[i], now.retained_seconds);
+    if (now.recalls_routines) recall_routine(known[i], candidates[i], now);
     if (candidates[i].before == nullptr && last->is_current())
       update.ended.push_back({last->id(), Cause::kExpired});
   }

@@ -114,6 +114,17 @@ bool lacks_any(const Finding& scan, const Finding& other) {
          (!scan.detail.targets.empty() && !without(targets_of(other), targets_of(scan)).empty());
 }
 
+// Sums of fractions depend a little on their order.
+bool has_fewer_flows(const Finding& scan, const Finding& other) {
+  return scan.flows < other.flows * (1 - 1e-12);
+}
+
+// Whether a survey may have missed fibres of a listed scan, though it found their labels in others.
+bool may_lack_fibres(const Finding& found, const Finding& listed) {
+  const bool has_lost_bins = found.first_seen > listed.hours.front();
+  return listed.standing.matched_bin || (has_fewer_flows(found, listed) && !has_lost_bins);
+}
+
 // A listed scan that a survey has missed, or has found only a part of.
 struct Missing {
   Packed listed;
@@ -134,6 +145,9 @@ class Hold {
     if (is_of_one_source(found.kind)) found_targets = targets_of(found);
     found_sources = sources_of(found);
     found_labels_ = tried_by(found);
+    found_from_ = found.first_seen;
+    if (may_lack_fibres(found, listed))
+      pivots_ = scans_ports(listed) ? destinations_of(listed) : ports_of(listed);
   }
 
   // Whether the fibre helps to keep the scan on the list. A monitor's or a job's does not.
@@ -143,14 +157,19 @@ class Hold {
            !is_job(beats) && may_be_rescanned(beats, port, terms.retained_bins, terms.bin_seconds);
   }
 
-  // Whether it has a label that the scan would lose. A scan of several hosts and ports need not
-  // have every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
-  bool has_lost_label(Key host, Key port, std::span<const Beat> beats) const {
-    const Key label = scans_ports(listed) ? port : host;
-    return !listed.standing.is_provisional && listed.detail.hosts.is_exact &&
-           tried_.contains(label) && !found_labels_.contains(label) &&
-           (std::min(listed.destinations, listed.ports) == 1 ||
-            beats.front().bin >= listed.first_seen.low);
+  // Whether the scan had it, and would lose it. A scan of several hosts and ports need not have
+  // every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
+  bool is_lost(Key host, Key port, std::span<const Beat> beats) const {
+    const auto [label, pivot] = scans_ports(listed) ? std::pair(port, host) : std::pair(host, port);
+    const bool may_be_ordinary = listed.standing.is_provisional && !found_from_;
+    if (may_be_ordinary || !listed.detail.hosts.is_exact || !tried_.contains(label)) return false;
+    const bool is_older = beats.front().bin < listed.first_seen.low;
+    if (!found_labels_.contains(label))
+      return std::min(listed.destinations, listed.ports) == 1 || !is_older;
+    // Once the scan's first bin has expired, no fibre looks older.
+    const bool may_be_older =
+        listed.first_seen < found_from_ && beats.front().flows > kPolicy.most_flows_per_cell;
+    return pivots_.contains(pivot) && !is_older && !may_be_older;
   }
 
   Finding listed;
@@ -160,6 +179,8 @@ class Hold {
  private:
   Networks tried_;
   Networks found_labels_ = Networks::of({});
+  std::optional<Key> found_from_;       // The first bin of what the survey found.
+  Networks pivots_ = Networks::of({});  // The victims or swept ports whose fibres it may lack.
 };
 
 std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const Scans& scans) {
@@ -175,7 +196,9 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
     } else if (const Packed* now = place->second; now != nullptr && now->summary != it.summary) {
       const Finding found = now->unpack();
       const bool has_too_many_targets = is_of_one_source(it.kind) && found.detail.targets.empty();
-      if (!has_too_many_targets && lacks_any(found, it.unpack())) missing.push_back({it, *now});
+      if (has_too_many_targets) continue;
+      const Finding listed = it.unpack();
+      if (lacks_any(found, listed) || may_lack_fibres(found, listed)) missing.push_back({it, *now});
     }
   }
   return missing;
@@ -211,7 +234,7 @@ std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
       const Hold& hold = holds.at(subject);
       const auto is_held = [&](Key host, Key port, std::span<const Beat> beats) {
         return hold.is_evidence(host, port, beats, terms) ||
-               (with_lost && hold.has_lost_label(host, port, beats));
+               (with_lost && hold.is_lost(host, port, beats));
       };
       mine.values[subject] = count(counter, subject.host, targets, keep, is_held);
     }
@@ -288,7 +311,7 @@ struct Crew {
           (!target.is_network() ||
            may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds));
       if (counts) probes.push_back(&it);
-      if (counts || hold.has_lost_label(it.destination, it.port, it.beats)) all.push_back(&it);
+      if (counts || hold.is_lost(it.destination, it.port, it.beats)) all.push_back(&it);
     }
     const auto label = target.is_network() ? &Track::destination : &Track::port;
     if (!all.empty()) kept.values[source].add(Share::of(source, all, label));
@@ -325,7 +348,7 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
   for (const auto& [subject, missing] : held) {
     if (subject.kind != Kind::kDistributedScan) continue;
     const Finding& scan = holds.emplace(subject, missing).first->second.listed;
-    if (scan.standing.is_provisional) continue;
+    if (scan.standing.is_provisional && !missing.found) continue;
     add_sources(scan);
     if (missing.found) add_sources(missing.found->unpack());
   }
@@ -366,7 +389,8 @@ std::optional<Standing> standing_of(const Finding& scan, const Missing& missing)
   uint64_t matched = matched_bin(before);
   if (missing.found) {
     const Finding found = missing.found->unpack();
-    if (!lacks_any(found, scan) || lacks_any(scan, found)) return std::nullopt;
+    const bool has_more = lacks_any(found, scan) || has_fewer_flows(found, scan);
+    if (!has_more || lacks_any(scan, found)) return std::nullopt;
     is_provisional &= found.standing.is_provisional;
     matched = std::max(matched, matched_bin(found));
   }

@@ -203,6 +203,82 @@ TEST(Held, ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts) {
   }
 }
 
+// Tries the same ports of each host.
+Traffic grid(uint32_t hosts, uint64_t ports, uint64_t hour, double flows = 1) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < hosts * ports; ++i)
+    traffic.add(kAttacker, ipv4(kNetwork + i % hosts), 22 + i / hosts, hour, flows);
+  return traffic;
+}
+
+TEST(Held, AScanOfSeveralHostsAndPortsCountsAnAttackOnSomePairs) {
+  for (const auto [hosts, ports] : {std::pair(200U, 2U), {4, 100}}) {
+    for (const uint64_t hour : {0, 1}) {
+      study::run_team(2, [&](Team& team) {
+        Watch watch(team);
+        watch.add(grid(hosts, ports, 0));
+        watch.add(grid(2, 1, hour, 50));
+        EXPECT_EQ(watch.first().flows, 500);
+        EXPECT_EQ(watch.first().hours.back().low, hour * kHour);
+        watch.add(grid(hosts, ports, 2));
+        EXPECT_EQ(watch.first().flows, 900);
+      });
+    }
+  }
+}
+
+// A known issue: see journal/bugs/attack_after_two_port_sweep_is_uncounted.md.
+TEST(Held, DISABLED_AScanCountsAnAttackThatComesWithMoreProbes) {
+  SoloTeam team;
+  Watch watch(team);
+  watch.add(grid(200, 2, 0));
+  Traffic traffic = grid(200, 2, 1);
+  traffic.add(kAttacker, ipv4(kNetwork), 22, 1, 50);
+  watch.add(traffic);
+  EXPECT_EQ(watch.first().flows, 850);
+}
+
+TEST(Held, ExpiryBringsNoOrdinaryUseIntoAScan) {
+  SoloTeam team;
+  Watch watch(team);
+  for (uint64_t hour = 0; hour < 6; ++hour) {
+    Traffic traffic = grid(200 - hour, 2, hour);
+    traffic.add(kAttacker, ipv4(kNetwork), 22, hour, 900);
+    watch.add(traffic);
+    if (hour >= 2) watch.expire_before(hour - 1);
+    EXPECT_LT(watch.first().flows, 800) << hour;
+  }
+}
+
+TEST(Held, ASweepOfAMonitoringPortKeepsTheVictimsThatItAttacks) {
+  study::run_team(2, [&](Team& team) {
+    Watch watch(team);
+    watch.add(pass(Shape::kBlock, 0, 1, 161));
+    Traffic attack;
+    for (uint32_t i = 0; i < 10; ++i) probe(attack, Shape::kBlock, i, i, 1, 50, 161);
+    watch.add(attack);
+    EXPECT_EQ(watch.first().destinations, 200);
+    EXPECT_EQ(watch.first().flows, 700);
+  });
+}
+
+TEST(Held, ACrewWhoseSharesOverlapKeepsTheVictimsThatItAttacks) {
+  study::run_team(2, [&](Team& team) {
+    Watch watch(team);
+    Traffic sweep = pass(Shape::kSharedHosts, 0, 2);
+    Traffic attack;
+    for (uint32_t i = 0; i < 10; ++i) {
+      probe(sweep, Shape::kSharedHosts, 100 + i, i + 1, 0, 2);
+      probe(attack, Shape::kSharedHosts, i, i, 1, 50);
+    }
+    watch.add(sweep);
+    EXPECT_TRUE(watch.first().standing.is_provisional);
+    watch.add(attack);
+    EXPECT_EQ(watch.first().destinations, 200);
+    EXPECT_EQ(watch.first().flows, 920);
+  });
+}
+
 TEST(Held, ALargeSourceThatSpansWorkersJoinsADistributedScan) {
   // Its parts are small, large, or so large that they are amended.
   for (const uint32_t fibres : {9000, 20'000, 220'000}) {

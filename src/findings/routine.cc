@@ -111,6 +111,16 @@ bool keeps_to_targets(const Finding& before, const Finding& now) {
          hosts_beyond(before, now) < kPolicy.hosts_in_network;
 }
 
+bool adds_targets(std::span<const Finding* const> earlier, const Finding& now) {
+  const bool of_ports = scans_ports(now);
+  const KeySet& tried = of_ports ? now.detail.ports : now.detail.hosts;
+  if (!tried.is_exact) return false;
+  std::vector<KeyRange> added = tried.ranges();
+  for (const Finding* it : earlier)
+    added = (of_ports ? all_ports_of(*it) : all_destinations_of(*it)).left_of(added);
+  return keys_of(added, kPolicy.labels_of_precedent).size() == kPolicy.labels_of_precedent;
+}
+
 // The slack lets a pass that comes a window later count, though the last widened only at its end.
 bool is_still_widened(const Finding& before, const Finding& now, uint64_t retained_seconds) {
   const std::optional<uint64_t> bin = before.standing.widened_bin;

@@ -21,6 +21,9 @@ std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
 // been away for too long. `before` may have lost most of its labels to expiry.
 bool keeps_to_targets(const Finding& before, const Finding& now);
 
+// Whether a scan has enough targets for a new one that none of these had, even in expired bins.
+bool adds_targets(std::span<const Finding* const> earlier, const Finding& now);
+
 // Whether the window still has the targets that ended a scan's routine. Until they expire, only a
 // pass that repeats them makes it routine again.
 bool is_still_widened(const Finding& before, const Finding& now, uint64_t retained_seconds);

@@ -150,6 +150,42 @@ TEST(Routine, AnAuditIsOneAgainOnceItsNewHostsAreRepeatedOrOld) {
   EXPECT_TRUE(last_listed(audit(4, {42}), 80).seen_before);
 }
 
+// A nightly audit, whose source also sweeps a further block of the same /16 from each of these
+// hours.
+Traffic audit_with_attacks(std::initializer_list<uint32_t> hours) {
+  Traffic traffic;
+  for (uint64_t day = 0; day < 5; ++day) add_sweep(traffic, 0x0a010000, 445, 3 + 24 * day);
+  for (const uint32_t hour : hours) {
+    for (uint32_t i = 0; i < 250; ++i)
+      traffic.add(kAttacker, ipv4(0x0a010000 + 256 * hour + i), 445, hour);
+  }
+  return traffic;
+}
+
+TEST(Routine, TheBookRecallsNoPassForNewHostsInAnAuditsNetwork) {
+  const Traffic traffic = audit_with_attacks({64});
+  EXPECT_TRUE(last_listed(traffic, 60).seen_before);
+  EXPECT_FALSE(last_listed(traffic, 66).seen_before);
+  EXPECT_FALSE(last_listed(traffic, 80).seen_before);
+  EXPECT_TRUE(last_listed(traffic, 104).seen_before);
+}
+
+// This and the next are known issues: see journal/bugs/audit_hides_attack_without_history.md.
+TEST(Routine, DISABLED_AttacksWithTwoPassesInARowAreNew) {
+  EXPECT_FALSE(audit_with_attacks({75, 99}).survey().at(0).seen_before);
+}
+
+TEST(Routine, DISABLED_NewHostsAddUpOverSurveys) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 250; ++i) {
+    const Key host = ipv4(0x0a010000 + i);
+    if (i >= 170) traffic.add(kAttacker, host, 445, 52 + i / 20);
+    for (uint64_t day = 0; day < 3 && i < 170; ++day)
+      traffic.add(kAttacker, host, 445, 3 + 24 * day);
+  }
+  EXPECT_FALSE(last_listed(traffic, 70).seen_before);
+}
+
 TEST(Routine, AnAuditOfHostsThatComeAndGoIsOne) {
   Traffic traffic;
   for (uint32_t day = 0; day < 5; ++day) {

@@ -80,23 +80,32 @@ struct FindingBoxes {
   size_t rough = 0;  // The findings that know their labels only roughly.
 };
 
-FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, size_t most_ranges) {
+FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key window_start,
+                      size_t most_ranges) {
   FindingBoxes all;
   size_t ranges = 0;
   for (const findings::Packed* packed : chosen) {
     const findings::Finding it = packed->unpack();
     bool is_exact = it.detail.hosts.is_exact && it.detail.ports.is_exact && it.scanners.is_exact;
-    query::Box& box = all.boxes.emplace_back();
+    query::Box box;
+    query::Box with_expired;
     const auto add_mode = [&](const findings::Networks& own, const findings::KeySet& expired) {
       is_exact &= expired.is_exact;
-      ranges += box.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges())
-                    .all()
-                    .size();
+      box.emplace_back(own.ranges());
+      with_expired.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges());
+      ranges += std::max(box.back().all().size(), with_expired.back().all().size());
+    };
+    const auto add_box = [&](query::Box labels, Key last_bin) {
+      labels.push_back(flows::KeyRanges({{it.first_seen, last_bin}}));
+      all.boxes.push_back(std::move(labels));
     };
     add_mode(sources_of(it), it.expired.sources);
     add_mode(destinations_of(it), it.expired.hosts);
     add_mode(ports_of(it), it.expired.ports);
-    box.push_back(flows::KeyRanges({{it.first_seen, it.hours.back()}}));
+    add_box(std::move(box), it.hours.back());
+    // The scan has no cells of its expired labels in the window.
+    if (it.expired != findings::Expired() && it.first_seen < window_start)
+      add_box(std::move(with_expired), std::min(it.hours.back(), Key{0, window_start.low - 1}));
     all.rough += !is_exact;
     if (ranges > most_ranges) {
       throw Error(Code::kTooLarge, "these findings have over {} ranges of labels: ask for fewer",
@@ -130,8 +139,9 @@ void post_query(const Services& services, Call& call) {
   const auto plan = [&](const View& view) {
     query::Query query = filter.at(view, group_by);
     if (!wanted) return query;
-    FindingBoxes own = boxes_of(findings_of(view, *wanted, query.times),
-                                services.queries.policy().most_finding_ranges);
+    FindingBoxes own =
+        boxes_of(findings_of(view, *wanted, query.times), view.info().window_start.value_or(Key()),
+                 services.queries.policy().most_finding_ranges);
     rough = own.rough;
     query::keep_to(std::move(own.boxes), schema.modes(), query);
     return query;
