@@ -11,3 +11,5 @@
 **Still open:** The guess stands where the roster is not whole: after a follower or a Kafka consumer, and beyond 100,000 open connections in a day (`DISABLED_AConnectionThatIsIdleWhileAFollowerRunsCounts`).
 
 **Tests:** `src/tools/ingest/roster_test.cc`, and `AConnectionThatIsIdleAtTheFeedsStartCounts` in `series_test.cc`.
+
+**Seen since,** by a model's fuzzer, on builds before and after the roster, and not traced. A FortiGate that logs starts for only some policies lost 12 and 19 of 600 sessions. After a missing firewall log, 19 to 31 of 600 were lost.
