@@ -21,6 +21,11 @@ constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
 }  // namespace
 
+const char* why_queue_is_full(const ledger::State& state) {
+  return state.overload.queue_entries(state) ? "the next version waits for a long refresh"
+                                             : "batches arrive faster than they are published";
+}
+
 StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store)
     : rpc_(rpc), env_(rpc.env()), ledger_(ledger), store_(store), wake_(env_.make_signal()) {}
 
@@ -139,7 +144,7 @@ void StripeWriter::carry(const Tickets& tickets) {
       ledger_.petition(request,
                        [&] { return decided() || !ledger_.state().accepts(request.offer); });
       if (!decided() && is_turned_away(request.offer)) {
-        fail(tickets, Error(Code::kBusy, "{}", kQueueIsFull));
+        fail(tickets, Error(Code::kBusy, "{}", why_queue_is_full(ledger_.state())));
         cache_.erase(receipt.id);
         break;
       }

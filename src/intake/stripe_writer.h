@@ -10,7 +10,8 @@
 
 namespace tidecp::intake {
 
-inline constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
+// The cause that a batch is given if the queue has no room for it.
+const char* why_queue_is_full(const ledger::State& state);
 
 // Packs batches into stripes, makes each durable, and offers it to the leader until it is admitted.
 // Use it under the node's lock. It lives as long as the node.

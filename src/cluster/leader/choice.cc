@@ -62,28 +62,4 @@ Choice choose_workers(std::span<const Candidate> candidates, const Reports& repo
   return take({candidates.begin(), candidates.end()}, majority, has_memory);
 }
 
-bool pardon_holders(std::span<Candidate> candidates, const Choice& choice,
-                    absl::FunctionRef<bool(const fragments::NodeSet&)> is_readable_from) {
-  fragments::NodeSet kept;
-  fragments::NodeSet left_out;
-  for (const Candidate& one : candidates) {
-    kept.insert(one.node);
-    if (one.standing != Standing::kSound && !std::ranges::binary_search(choice.workers, one.node))
-      left_out.insert(one.node);
-  }
-  if (choice.workers.empty() || left_out.size() == 0 || is_readable_from(kept - left_out) ||
-      !is_readable_from(kept)) {
-    return false;
-  }
-  for (Candidate& one : candidates) {
-    if (!left_out.contains(one.node)) continue;
-    if (const auto rest = kept - fragments::NodeSet{one.node}; is_readable_from(rest)) {
-      kept = rest;
-    } else {
-      one.standing = Standing::kSound;
-    }
-  }
-  return true;
-}
-
 }  // namespace tidecp::leader

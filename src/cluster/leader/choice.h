@@ -5,7 +5,6 @@
 #include <span>
 
 #include "cluster/leader/report.h"
-#include "fragments/node_set.h"
 
 namespace tidecp::leader {
 
@@ -40,10 +39,5 @@ using HasMemory = absl::FunctionRef<bool(std::span<const NodeId>)>;
 // are back, and would then leave them out of what they must have a part in.
 Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports,
                       size_t majority, HasMemory has_memory);
-
-// If stored rows cannot be read without some unsound candidates that the choice left out, this
-// makes those count as sound. It returns whether there were any.
-bool pardon_holders(std::span<Candidate> candidates, const Choice& choice,
-                    absl::FunctionRef<bool(const fragments::NodeSet&)> is_readable_from);
 
 }  // namespace tidecp::leader

@@ -9,7 +9,6 @@
 #include "cluster/leader/own_links.h"
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/releases.h"
-#include "cluster/ledger/safety.h"
 #include "consensus/timing.h"
 
 namespace tidecp::leader {
@@ -210,11 +209,6 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
     if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
   }
   choice_ = choose_of_one_release(candidates, state_, reports_);
-  const auto is_readable_from = [this](const fragments::NodeSet& nodes) {
-    return ledger::Safety(state_).is_readable_from(nodes);
-  };
-  if (pardon_holders(candidates, choice_, is_readable_from))
-    choice_ = choose_of_one_release(candidates, state_, reports_);
 }
 
 std::optional<ledger::Record> Supervisor::next_attempt() {

@@ -93,13 +93,9 @@ bool Safety::can_read(int kinds, const NodeSet& nodes) const {
 // A lone voter has no other folder to wait for, so rot in its history does not stop its window.
 int Safety::awaited_kinds() const { return state_.roster.voters().size() > 1 ? kRows : kWindow; }
 
-bool Safety::is_readable_from(const NodeSet& nodes) const {
-  return can_read(awaited_kinds(), nodes);
-}
+bool Safety::must_refuse() const { return !can_read(awaited_kinds(), running_); }
 
-bool Safety::must_refuse() const { return !is_readable_from(running_); }
-
-bool Safety::may_write() const { return is_readable_from(audited_); }
+bool Safety::may_write() const { return can_read(awaited_kinds(), audited_); }
 
 bool Safety::may_save_window() const { return may_write() || !can_read(kWindow, running_); }
 

@@ -27,9 +27,6 @@ class Safety {
   // Whether batches must be refused, since acknowledged rows are unreadable.
   bool must_refuse() const;
 
-  // Whether all acknowledged rows could be read from these nodes, which are a majority.
-  bool is_readable_from(const fragments::NodeSet& nodes) const;
-
   // Whether the nodes that have compared their disks with the ledger are known to hold all those
   // rows. If not, most may run on folders that will be swapped for the original ones, and whatever
   // is written now would go with them. So nothing is admitted, and nothing readable is replaced.

@@ -75,7 +75,7 @@ TEST_F(BacklogAfterAStream, ManyMinutesOfItAreALoad) {
   EXPECT_GT(most_in_a_version_when_behind_by(6min), 2 * kMostInFlight);
 }
 
-// Its first two batches are small, since it had only just started, and so is its last.
+// Its first three batches are small, since it had only just started, and so is its last.
 TEST_F(Backlog, OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh) {
   Plan plan = calm_plan(3);
   plan.options.engine.round_entries = 300;
@@ -84,15 +84,19 @@ TEST_F(Backlog, OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefres
   for (const NodeId node : cluster().members())
     cluster().machine(node).conditions().background_delay = 2s;
   std::vector<Version> promised;
-  for (const uint64_t size : {3, 30, 1000, 1000, 20}) {
+  for (const uint64_t size : {3, 30, 30, 1000, 1000, 20}) {
     const uint64_t seq = promised.size();
+    if (seq == 2) {
+      ASSERT_TRUE(world().run_until([&] { return state().latest_version() == 1; }, 60s, 1ms));
+    }
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < size; ++i) entries.append({{seq, i % 7}, {0, i}, {0, seq}, {}}, 1);
     ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) {
       promised.push_back(node.batches().put("p", seq, entries).version);
     }));
   }
-  EXPECT_EQ(promised, (std::vector<Version>{1, 1, 2, 2, 2}));  // The second is small enough.
+  // The second joins the first refresh. The third is as small, but its version awaits the rest.
+  EXPECT_EQ(promised, (std::vector<Version>{1, 1, 2, 2, 2, 2}));
   EXPECT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 30s));
   trial_.reset();  // The clients' record lacks those batches.
 }

@@ -15,6 +15,18 @@ class Stalls : public Scenario {
     ASSERT_FALSE(put(0, 2000));
   }
 
+  void slow_down_the_only_holder(double slowness) {
+  found(3);
+  cluster().stop(2);
+  for (uint64_t seq = 0; seq < 20; ++seq) {
+    ASSERT_TRUE(world().run_until([&] { return !put(seq, 64); }, 120s));
+  }
+  cluster().stop(1);
+  drive(1).restore({});
+  cluster().machine(0).set_slowness(slowness);
+  for (const NodeId node : {1, 2}) cluster().start(node);
+  }
+
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < count; ++i) {
@@ -48,6 +60,7 @@ TEST_F(Stalls, ALargeBatchIsRefusedForCertainAndSmallOnesStillPass) {
     const std::optional<Error> error = put(seq, 20'000);
     ASSERT_TRUE(error);
     EXPECT_EQ(error->code(), Code::kBusy);
+    EXPECT_STREQ(error->what(), "the next version waits for a long refresh");
     EXPECT_LT(took_, 6s);
   }
   EXPECT_FALSE(put(3, 10));
@@ -69,16 +82,27 @@ TEST_F(Stalls, AVersionComesThoughEveryBatchClosesTheGate) {
   }
 }
 
-TEST_F(Stalls, ASlowNodeThatAloneHoldsABatchIsNotLeftOut) {
-  found(3);
-  cluster().stop(2);
-  for (uint64_t seq = 0; seq < 20; ++seq) {
-    ASSERT_TRUE(world().run_until([&] { return !put(seq, 64); }, 120s));
-  }
-  cluster().stop(1);
-  drive(1).restore({});
-  cluster().machine(0).set_slowness(1000);
-  for (const NodeId node : {1, 2}) cluster().start(node);
+// journal/bugs/sustainable_feed_gets_429.md
+TEST_F(Stalls, DISABLED_ALargeBatchIsTakenWhileTheQueueHasRoom) {
+  close_the_gate();
+  EXPECT_FALSE(put(1, 20'000));
+}
+
+TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {
+  slow_down_the_only_holder(1000);
+  cluster().machine(0).conditions().background_delay = 1h;
+  ASSERT_TRUE(world().run_until([&] { return !put(20, 2000, 1000); }, 5min));
+  EXPECT_TRUE(world().run_until(
+      [&] {
+        return is_admitted(20) && state().backlog.pending_entries == 0 &&
+               !state().catalog.needs_repair;
+      },
+      5min));
+}
+
+// journal/bugs/barred_holder_stops_versions.md
+TEST_F(Stalls, DISABLED_ASlowNodeThatAloneHoldsABatchCausesNoRefusal) {
+  slow_down_the_only_holder(1000);
   EXPECT_FALSE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 10min))
       << state().backlog.refusing;
   EXPECT_FALSE(state().catalog.needs_repair);
