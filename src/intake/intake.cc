@@ -71,7 +71,8 @@ void Intake::refuse_unread(const ledger::BatchId& id) {
   if (was_sent(id)) return;
   ++refused_;
   throw Error(Code::kBusy, "{}",
-              cluster_refuses_all() ? ledger_.state().backlog.refusing : why_queue_is_full(ledger_.state()));
+              cluster_refuses_all() ? ledger_.state().backlog.refusing
+                                    : why_queue_is_full(ledger_.state()));
 }
 
 // A sender would split a resend that is refused, and its rows would count twice.
@@ -155,7 +156,8 @@ void Intake::note_lack_of_room(bool for_large_batch) {
 std::string Intake::refusing() const {
   const ledger::State& state = ledger_.state();
   const bool is_overloaded = !has_room_in_queue(1) || state.overload.queue_entries(state);
-  return state.backlog.refusing.empty() && is_overloaded ? why_queue_is_full(state) : state.backlog.refusing;
+  return state.backlog.refusing.empty() && is_overloaded ? why_queue_is_full(state)
+                                                         : state.backlog.refusing;
 }
 
 std::optional<Error> Intake::refusal(const Batch& batch) {

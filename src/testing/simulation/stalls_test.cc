@@ -16,15 +16,15 @@ class Stalls : public Scenario {
   }
 
   void slow_down_the_only_holder(double slowness) {
-  found(3);
-  cluster().stop(2);
-  for (uint64_t seq = 0; seq < 20; ++seq) {
-    ASSERT_TRUE(world().run_until([&] { return !put(seq, 64); }, 120s));
-  }
-  cluster().stop(1);
-  drive(1).restore({});
-  cluster().machine(0).set_slowness(slowness);
-  for (const NodeId node : {1, 2}) cluster().start(node);
+    found(3);
+    cluster().stop(2);
+    for (uint64_t seq = 0; seq < 20; ++seq) {
+      ASSERT_TRUE(world().run_until([&] { return !put(seq, 64); }, 120s));
+    }
+    cluster().stop(1);
+    drive(1).restore({});
+    cluster().machine(0).set_slowness(slowness);
+    for (const NodeId node : {1, 2}) cluster().start(node);
   }
 
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
