@@ -2,7 +2,7 @@
 
 **Partly open.** Found by a model measuring 0.6.0. Versions stopped for 18 to 127 s after a minority was cut off. See journal/promises.md and journal/failover.md.
 
-**Fixed.** In the run of 127 s, the one node with some data was barred: [barred_holder_stops_versions](barred_holder_stops_versions.md).
+**Explained, and still open.** In the run of 127 s, the one node with some data was barred: [barred_holder_stops_versions](barred_holder_stops_versions.md).
 
 **Tried on one machine,** once each:
 

@@ -84,7 +84,7 @@ TEST_F(Backlog, OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefres
   for (const NodeId node : cluster().members())
     cluster().machine(node).conditions().background_delay = 2s;
   std::vector<Version> promised;
-  for (const uint64_t size : {3, 30, 30, 1000, 1000, 20}) {
+  for (const uint64_t size : {3, 3, 30, 1000, 1000, 20}) {
     const uint64_t seq = promised.size();
     if (seq == 2) {
       ASSERT_TRUE(world().run_until([&] { return state().latest_version() == 1; }, 60s, 1ms));
@@ -95,7 +95,7 @@ TEST_F(Backlog, OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefres
       promised.push_back(node.batches().put("p", seq, entries).version);
     }));
   }
-  // The second joins the first refresh. The third is as small, but its version awaits the rest.
+  // The second joins the first refresh. The third begins version 2, which awaits the rest.
   EXPECT_EQ(promised, (std::vector<Version>{1, 1, 2, 2, 2, 2}));
   EXPECT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 30s));
   trial_.reset();  // The clients' record lacks those batches.
