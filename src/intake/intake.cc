@@ -344,7 +344,8 @@ Admission Intake::write_here(Batch batch) {
   }
   if (ticket->failure->code() != Code::kBusy) throw Error(*ticket->failure);
   // If the disk had no room for it, its resends must be refused at once, so that their cells count.
-  if (loan && std::string_view(ticket->failure->what()) == kQueueIsFull) reserve_.give_back(*loan);
+  const std::string_view why = ticket->failure->what();
+  if (loan && (why == kQueueIsFull || why == kAwaitsRefresh)) reserve_.give_back(*loan);
   return turn_away(*ticket->failure);
 }
 

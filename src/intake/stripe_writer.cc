@@ -22,8 +22,7 @@ constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 }  // namespace
 
 const char* why_queue_is_full(const ledger::State& state) {
-  return state.overload.queue_entries(state) ? "the next version waits for a long refresh"
-                                             : "batches arrive faster than they are published";
+  return state.overload.queue_entries(state) ? kAwaitsRefresh : kQueueIsFull;
 }
 
 StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store)

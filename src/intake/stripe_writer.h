@@ -10,6 +10,9 @@
 
 namespace tidecp::intake {
 
+inline constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
+inline constexpr const char* kAwaitsRefresh = "the next version waits for a long refresh";
+
 // The cause that a batch is given if the queue has no room for it.
 const char* why_queue_is_full(const ledger::State& state);
 
