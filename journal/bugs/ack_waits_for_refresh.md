@@ -11,3 +11,5 @@ Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one nod
   Rounds beside refreshes took nearly full nodes of 120 MB to between 120 and 124 MB, from 110 to 114, in five runs each. So above 70% of its planned room, a cluster admits nothing beside a closed gate, and even small batches get 429 after 4 s. Three runs then peaked at 107 to 110 MB.
 - **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/test_long_refreshes.py`.
   `OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh` demanded that a batch of 30 entries wait out a refresh, and now demands that it joins that version.
+
+**Open in a nearly full cluster.** Refusing its small batches also refused the new bins that move its window, and `test_later_hours_get_into_a_cluster_that_a_surge_has_filled` failed on a busy machine. They now wait for the refresh, as in 0.6.0.

@@ -19,7 +19,11 @@ constexpr uint64_t kBacklogVersions = 4;
 constexpr Duration kLongestWait = 4s;
 
 // A round beside a refresh copies rows and labels, for which so full a cluster may lack the memory.
-constexpr double kNearlyFull = 0.7;
+// Its small batches wait instead, since they may be the ones that move its window.
+bool is_nearly_full(const ledger::Sizing& sizing) {
+  constexpr double kShare = 0.7;
+  return sizing.planned_bytes > 0 && sizing.tensor_bytes > kShare * sizing.planned_bytes;
+}
 
 }  // namespace
 
@@ -95,7 +99,8 @@ ledger::Advance Admitter::compose() {
 
   if (!offers_.empty()) {
     const bool open = may_admit(advance.publish.has_value());
-    const bool is_beside = !advance.publish && now >= pace_.next_admission(freshness());
+    const bool is_beside = !advance.publish && now >= pace_.next_admission(freshness()) &&
+                           !is_nearly_full(ledger_.state().work.sizing);
     const std::optional<uint64_t> room = is_beside ? room_beside_refresh() : std::nullopt;
     if ((open || room) && ledger::Safety(ledger_.state()).may_write()) {
       advance.admit = take_offers(open ? UINT64_MAX : *room);
@@ -138,9 +143,6 @@ std::optional<uint64_t> Admitter::room_beside_refresh() const {
       held_.version != state.next_version()) {
     return std::nullopt;
   }
-  const ledger::Sizing& sizing = state.work.sizing;
-  if (sizing.planned_bytes > 0 && sizing.tensor_bytes > kNearlyFull * sizing.planned_bytes)
-    return 0;
   return *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
 }
 
