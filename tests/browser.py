@@ -48,7 +48,10 @@ class Tab(ABC):
 
     def texts(self, selector: str) -> list[str]:
         script = "return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)"
-        return list(self.run(script, selector))
+        # Firefox answers null if the page goes away under the script. The next page is then asked.
+        while (found := self.run(script, selector)) is None:
+            pass
+        return list(found)
 
     def wait_for(self, selector: str, text: str = "") -> None:
         deadline = time.monotonic() + 60

@@ -97,3 +97,14 @@ def test_trusts_a_renewed_certificate_and_no_other_clusters(start_tab: StartTab,
                 tab.open(url)
             page = tab.run("return document.documentURI + document.documentElement.textContent")
             assert "ERR_CERT_AUTHORITY_INVALID" in page or page.startswith("about:certerror")
+
+
+def test_the_driver_reads_a_page_that_reloads_as_signing_out_does(start_tab: StartTab, tmp_path: Path) -> None:
+    tidecp("keys", "--dir", tmp_path / "keys")
+    with local_cluster(1) as url, start_tab(tmp_path / "keys" / "ca.pem") as tab:
+        tab.open(url)
+        for delay in range(30):
+            tab.run("document.body.id = 'old'; setTimeout(() => location.reload(), arguments[0])", delay)
+            while tab.texts("#old"):
+                pass
+            tab.wait_for("nav", "Findings")
