@@ -177,6 +177,16 @@ def test_a_sent_log_of_one_time_that_is_joined_to_its_own_copy(site: Site) -> No
     site.await_rows(range(1, 60))
 
 
+def test_a_copy_of_a_files_last_rows_counts_once(site: Site) -> None:
+    site.ingest(site.write("all.json", json_rows(site, range(1, 40), 1) + json_rows(site, range(20, 40), 1)))
+    site.await_rows(range(1, 40))
+
+
+def test_a_copy_of_rows_of_one_time_counts_as_flows_that_repeat(site: Site) -> None:
+    site.ingest(site.write("all.json", 2 * json_rows(site, range(1, 40))))
+    site.await_rows(range(1, 40), range(1, 40))
+
+
 def test_flows_that_repeat_around_one_of_another_time_all_count(site: Site) -> None:
     cycle = json_rows(site, range(1, 20))
     site.ingest(site.write("a.json", 2 * cycle + json_rows(site, [20], step=1) + 2 * cycle))

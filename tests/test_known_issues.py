@@ -127,6 +127,24 @@ def test_a_small_node_is_full_only_once_it_holds_about_half_of_its_limit(start_c
 
 
 @pytest.mark.usefixtures("at_scale")
+def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> None:
+    """restart_ends_memory_refusal, which shows on about one node in five."""
+    stream, step = ("generate", "--entries", "200M", "--hours", 8), 25_000
+
+    def cells_when_full(cluster: Cluster) -> int:
+        fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
+        cells = int(settled(cluster)["nonzeros"])
+        cluster.down()
+        return cells
+
+    for _ in range(15):
+        cluster = start_cluster(1, "--memory-limit-mb", 300, rank=16)
+        before = cells_when_full(cluster)
+        cluster.up()
+        assert cells_when_full(cluster) <= 1.05 * before
+
+
+@pytest.mark.usefixtures("at_scale")
 def test_small_nodes_stay_within_their_limit_under_flows_with_no_pattern(start_cluster: StartCluster) -> None:
     cluster, draw = start_cluster(3, "--memory-limit-mb", 300, rank=32), random.Random(1).randrange
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from machines import machines_in
+from promises.cap import MIB, peak_bytes
 from promises.client import Client
 from promises.nemesis import PATIENCE, Cluster, eventually, kill, start
 from promises.record import Json
@@ -80,6 +81,16 @@ def test_they_do_so_although_one_member_never_starts_again(archive: Path, tmp_pa
         assert machines.publish(present[0], "new") == {"new", *held["latest"]["covers"]}
 
 
+def test_a_pin_that_a_release_lost_keeps_no_node_from_being_up(start_cluster: StartCluster, tmp_path: Path) -> None:
+    with tarfile.open(RELEASED / "lost_pins" / "0.4.0.tar.xz") as packed:
+        packed.extractall(tmp_path / "cluster-0")
+    pinned = json.loads((tmp_path / "cluster-0" / "held.json").read_text())["pinned"]
+    cluster = start_cluster(3)
+    cluster.await_repair()
+    urls = [f"{cluster.urls[0]}/v1/versions/{version}/factors/port" for version in pinned]
+    eventually("a lost pin", lambda: any(cluster.transport.get(url).status == 410 for url in urls))
+
+
 def unpack_poor_model(name: str, tmp_path: Path) -> Json:
     """Returns the last version of release 0.4.0."""
     with tarfile.open(RELEASED / "poor_model" / f"{name}.tar.xz") as packed:
@@ -118,6 +129,7 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
     eventually("a refusal", lambda: "needs a higher limit" in cluster.describe().get("refusal", ""))
     assert version_of(cluster, f"{last['version']}/components")["components"]
     assert not any(node["refreshes"] for node in cluster.describe()["nodes"])
+    assert max(map(peak_bytes, cluster.nodes)) < 60 * MIB
 
     kill(cluster.nodes)
     for node in cluster.nodes:
