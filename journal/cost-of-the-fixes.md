@@ -7,10 +7,14 @@ Each comparison ran 64f563a4 and the candidate in turn, three times each, on an 
 | 875b0980 | 1, 738291, 28 | 151 to 175 | 149 to 159 | 2.2 to 4.4 | 3.5 to 4.4 |
 | f4edde9f | 1, 551907, 25 | 155, 140, 151 | 146, 100, 153 | 4.4, 5.2, 5.6 | 8.5, 15.8, 5.2 |
 | f4edde9f | 9, 551907, 25 | 73, 72, 83 | 62, 40, 55 | 1.7, 2.3, 1.4 | 4.1, 19.3, 7.8 |
+| 483d7a2e | 1, 904417, 25 | 144, 137, 145 | 108, 111, 109 | 4.6, 5.4, 8.5 | 17.7, 17.2, 21.7 |
+| 483d7a2e | 9, 904417, 25 | 79, 76, 60 | 61, 53, 55 | 2.0, 2.7, 3.7 | 7.5, 7.8, 8.4 |
 
 On one node f4edde9f also raised the median of p50 from 0.7 s to 4.6 s. Its second run on nine nodes had refusals, and reached 601,000 flows a second. All twelve audits of those runs passed.
 
-The cause was not traced. Background work rose from 64 to 71% of the processor time to 73 to 80% in five of six runs. That points to [inventories](inventory.md), which a replay showed to make looks 3.7 times as dear.
+With 483d7a2e the median of p50 went from 1.2 to 8.3 s on one node, and from 0.8 to 3.9 s on nine. One node refused 1,146 to 1,269 requests a run, and nine up to 400, where 0.6.0 refused none.
+
+The cause was not traced at first. Background work rose from 64 to 71% of the processor time to 73 to 80% in five of six runs. That points to [inventories](inventory.md), which a replay showed to make looks 3.7 times as dear.
 
 `test_batch_traffic.py` twice waited over 120 s for the first version of 2.5 million entries, at a load average over 130. It passed in 64 s at about 60. `./dev test` now runs that file after the C++ tests, with its limits unchanged.
 
