@@ -18,6 +18,24 @@ class RosterTest : public OnceTest, public testing::WithParamInterface<std::stri
  protected:
   RosterTest() { plan_.batch_entries = 1000; }
 
+  static std::string fortigate_row(int port, int start, int time, int id) {
+    return fmt::format(
+        "date=2026-01-01 devname=fg logid=00000000{} type=traffic eventtime={} srcip=10.0.0.1 "
+        "srcport=50000 dstip=10.0.0.2 dstport={} sessionid={} proto=6 action={} duration={}",
+        id, kStart + time, port, port,
+        std::map<int, std::string>{{13, "close"}, {15, "start"}, {20, "accept"}}.at(id),
+        time - start);
+  }
+
+  static std::string flow_row(int port, int time, int flags, bool is_reply = false) {
+    return fmt::format(
+        R"({{"src_addr":"10.0.0.{0}","dst_addr":"10.0.0.{1}","src_port":{2},"dst_port":{3},)"
+        R"("proto":6,"tcp_flags":{4},"packets":{5},"time_flow_start_ns":{6}000000000,)"
+        R"("time_flow_end_ns":{6}000000000}})",
+        1 + is_reply, 2 - is_reply, is_reply ? port : 50000, is_reply ? 50000 : port, flags,
+        flags == parsers::kAck ? 1 : 9, kStart + time);
+  }
+
   static std::string row(int port, int start, int time, bool is_end) {
     const std::string stamp = flows::format_timestamp(kStart + time);
     if (GetParam() == "nsel") {
@@ -32,6 +50,7 @@ class RosterTest : public OnceTest, public testing::WithParamInterface<std::stri
           R"(protocol-id="6" session-id-32="{}" elapsed-time="{}"])",
           stamp, is_end ? "CLOSE" : "CREATE", port, port, time - start);
     }
+    if (GetParam() == "fortigate") return fortigate_row(port, start, time, is_end ? 13 : 15);
     if (GetParam() == "asa") {
       const int lasted = time - start;
       return fmt::format(
@@ -39,12 +58,21 @@ class RosterTest : public OnceTest, public testing::WithParamInterface<std::stri
           is_end ? "302014: Teardown" : "302013: Built inbound", port, port,
           is_end ? fmt::format(" duration 0:{:02}:{:02} bytes 9", lasted / 60, lasted % 60) : "");
     }
-    return fmt::format(
-        R"({{"src_addr":"10.0.0.1","dst_addr":"10.0.0.2","src_port":50000,"dst_port":{0},"proto":6,)"
-        R"("tcp_flags":{1},"packets":9,"time_flow_start_ns":{2}000000000,)"
-        R"("time_flow_end_ns":{2}000000000}})",
-        port, parsers::kAck | parsers::kPush | (is_end ? parsers::kFin : parsers::kSyn),
-        kStart + time);
+    return flow_row(port, time,
+                    parsers::kAck | parsers::kPush | (is_end ? parsers::kFin : parsers::kSyn));
+  }
+
+  // Reports on the session, or keep-alives with their answers.
+  void add_middle(int port, int start, int end) {
+    for (int time = start + 120; time < end; time += 120) {
+      if (GetParam() == "fortigate") {
+        rows_.emplace(time, std::pair(2100, fortigate_row(port, start, time, 20)));
+      }
+      if (GetParam() != "keepalives") continue;
+      for (const bool is_reply : {false, true}) {
+        rows_.emplace(time, std::pair(port, flow_row(port, time, parsers::kAck, is_reply)));
+      }
+    }
   }
 
   // After the first minute, one beginning in `one_in` is not logged.
@@ -56,6 +84,7 @@ class RosterTest : public OnceTest, public testing::WithParamInterface<std::stri
       if (start < 60 || random() % one_in != 0) {
         rows_.emplace(start, std::pair(port, row(port, start, start, false)));
       }
+      add_middle(port, start, end);
       rows_.emplace(end, std::pair(port, row(port, start, end, true)));
     }
   }
@@ -111,6 +140,14 @@ TEST_P(RosterTest, AFileMayComeLate) {
   expect_each_once();
 }
 
+TEST_P(RosterTest, AFileMayBeMissing) {
+  make_files(UINT32_MAX);
+  for (const int file : {0, 1, 2, 4, 5, 8, 9, 10, 11}) send(file);
+  expect_each_once();
+  for (const int file : {7, 3, 6}) send(file);
+  expect_each_once();
+}
+
 TEST_P(RosterTest, ARunMayDieBeforeItHasNamedWhatIsOpen) {
   make_files(UINT32_MAX);
   for (int file = 0; file < kFiles; ++file) {
@@ -121,7 +158,7 @@ TEST_P(RosterTest, ARunMayDieBeforeItHasNamedWhatIsOpen) {
   expect_each_once();
 }
 
-INSTANTIATE_TEST_SUITE_P(Exporters, RosterTest, testing::Values("srx", "nsel", "asa", "flows"));
+INSTANTIATE_TEST_SUITE_P(Exporters, RosterTest, testing::Values("srx", "nsel", "asa", "fortigate", "flows", "keepalives"));
 
 }  // namespace
 }  // namespace tidecp::ingest

@@ -181,7 +181,11 @@ std::optional<Counted> Connections::counted_late(const Sighting& record, const E
                          (past_->is_roster_whole(record) && past_->may_lack_begin(record));
     return is_late ? ended_by(record, ends.key) : std::nullopt;
   }
-  if (midway_of(record) != Midway::kYes || !past_->takes_late_flow(record)) return {};
+  const Midway midway = midway_of(record);
+  if (midway == Midway::kNo || (midway == Midway::kPerhaps && !past_->is_roster_whole(record)) ||
+      !past_->takes_late_flow(record)) {
+    return {};
+  }
   return Counted{Counted::key_of(session_of(record, ends.key)), false,
                  record.start - kMaxSilence + kMaxCutGap,
                  std::min(record.start, past_->first()) - kSecond};
@@ -204,18 +208,19 @@ bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
                                        const Connection* known) {
   const bool stays_open =
       (record.flags & (kFin | kRst)) == 0 &&
-      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) == Midway::kYes) &&
+      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) != Midway::kNo) &&
       record.phase == Phase::kNone && !record.has_count;
   if (record.phase == Phase::kBegin || stays_open) {
     return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
            nullptr;
   }
   if (record.phase != Phase::kEnd || known != nullptr || keeps_repeats_ ||
-      !past_->may_lack_record(record)) {
+      !past_->lacks_rows(record)) {
     return false;
   }
   return is_named_as_begun(record, ends) ||
-         find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;
+         (past_->may_lack_record(record) &&
+          find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr);
 }
 
 Connection* Connections::find_or_recall(const Sighting& record, const Ends& ends) {
