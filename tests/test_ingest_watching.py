@@ -512,6 +512,20 @@ def test_a_log_may_be_touched_just_after_its_truncation(site: Site) -> None:
         site.await_rows([1, 2])
 
 
+@pytest.mark.xfail(reason="sound_rotation_fails_follower: its events are those of a truncation between two writes")
+def test_a_row_may_come_just_after_the_rotators_header(site: Site) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log), log.open("ab", buffering=0) as writer:
+        site.await_rows([1])
+        with site.between_two_looks():
+            with log.open("r+b", buffering=0) as held:
+                (site.folder / "flows.csv.1").write_bytes(held.read())
+                held.truncate(held.seek(0))
+                held.write(HEADER.encode())
+            writer.write(site.rows([2]).encode())
+        site.await_rows([1, 2])
+
+
 @pytest.mark.parametrize("start", ["", HEADER], ids=["empty", "header"])
 def test_a_log_is_filled_and_copied_to_an_unrelated_name(site: Site, tmp_path: Path, start: str) -> None:
     log = site.write("flows.csv", start)
