@@ -165,6 +165,16 @@ TEST_F(FortiGateTest, APolicyWithNoStartsMayHaveSessionsOfNoSeconds) {
   expect_each_once();
 }
 
+TEST_F(FortiGateTest, ALogMayComeLateIfFewPoliciesLogStarts) {
+  for (int time = 0; time < 3 * kFileSeconds; ++time) {
+    const int port = 2100 + time;
+    if (time % 2 == 0) rows_.emplace(time, std::pair(port, fortigate_row(port, time, time, 15)));
+    rows_.emplace(time + 90, std::pair(port, fortigate_row(port, time, time + 90, 13)));
+  }
+  for (const int file : {0, 2, 1, 3}) send(file);
+  expect_each_once();
+}
+
 // Known issue: a report on an open session is no entry, so only its start or its end can count.
 TEST_F(FortiGateTest, DISABLED_ASessionCountsIfItsEndIsInAMissingLog) {
   rows_.emplace(1, std::pair(2100, fortigate_row(2100, 0, 1, 13)));
