@@ -183,7 +183,8 @@ TEST_F(FortiGateTest, DISABLED_ASessionCountsIfItsEndIsInAMissingLog) {
   expect_each_once();
 }
 
-INSTANTIATE_TEST_SUITE_P(Exporters, RosterTest, testing::Values("srx", "nsel", "asa", "fortigate", "flows", "keepalives"));
+INSTANTIATE_TEST_SUITE_P(Exporters, RosterTest,
+                         testing::Values("srx", "nsel", "asa", "fortigate", "flows", "keepalives"));
 
 }  // namespace
 }  // namespace tidecp::ingest

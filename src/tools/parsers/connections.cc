@@ -178,7 +178,8 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
 std::optional<Counted> Connections::counted_late(const Sighting& record, const Ends& ends) const {
   if (record.phase > Phase::kBegin) {
     const bool is_late = past_->may_begin_before_feed(record) ||
-                         (past_->is_roster_whole(record) && (past_->may_lack_begin(record) || record.start <= past_->first()));
+                         (past_->is_roster_whole(record) &&
+                          (past_->may_lack_begin(record) || record.start <= past_->first()));
     return is_late ? ended_by(record, ends.key) : std::nullopt;
   }
   const Midway midway = midway_of(record);

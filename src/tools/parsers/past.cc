@@ -36,7 +36,9 @@ bool is_cut_blindly(const Connection& connection) {
 }
 
 // Without a duration, the time of an end may be that of the event.
-bool tells_start(const Sighting& end) { return end.end > end.start || end.is_instant || end.is_undirected; }
+bool tells_start(const Sighting& end) {
+  return end.end > end.start || end.is_instant || end.is_undirected;
+}
 
 // An unknown exporter may give a duration beside the time of the event.
 bool is_dated(const Sighting& end) {

@@ -138,8 +138,8 @@ class Past {
 
   // Whether it may lack an earlier record of this one's connection.
   bool may_lack_record(const Sighting& record) const {
-    return lacks_rows(record) &&
-           record.start + kMaxSkew >= feed_.since && record.start <= lacks_until_ + kMaxSilence;
+    return lacks_rows(record) && record.start + kMaxSkew >= feed_.since &&
+           record.start <= lacks_until_ + kMaxSilence;
   }
 
   // The same, for the event that began the connection which this one ends.
