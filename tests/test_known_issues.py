@@ -129,7 +129,7 @@ def test_a_small_node_is_full_only_once_it_holds_about_half_of_its_limit(start_c
 @pytest.mark.usefixtures("at_scale")
 def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> None:
     """restart_ends_memory_refusal, which shows on about one node in five."""
-    stream, step = ("generate", "--entries", "200M", "--hours", 8), 25_000
+    stream, step = ("generate", "--entries", "200M", "--hours", 8), 20_000
 
     def cells_when_full(cluster: Cluster) -> int:
         fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
