@@ -300,3 +300,23 @@ def test_a_history_knows_a_scan_of_two_days_ago_but_not_its_new_victims(start_cl
     eventually("the precedent", lambda: seen_before() == [START + 192 * 3600])
     feed.send(port_scan("198.51.100.1", "10.0.1.2", 200, 240))
     assert seen_before() == [None]
+
+
+def test_a_filter_gets_past_many_ends_that_it_leaves_out(start_cluster: StartCluster) -> None:
+    cluster, scans = start_cluster(1, rank=2), 50_000
+    feed, url = Feed(cluster), cluster.urls[0]
+
+    def await_events(count: int) -> None:
+        eventually("events", lambda: cluster.transport.get(f"{url}/v1/events?limit=1").json()["last"] >= count)
+
+    pairs = [(str(IPv4Address((16 << 24) + it)), str(IPv4Address((17 << 24) + 256 * it))) for it in range(scans)]
+    feed.send((*pair, port, 0, 1) for pair in pairs for port in range(1, 21))
+    await_events(scans)
+    for turn, change in enumerate(["--add", "--remove", "--add"]):
+        tidecp("known-good", "--url", url, change, "16.0.0.0/8")
+        await_events((turn + 2) * scans)
+    feed.send(("198.51.100.2", "10.0.0.1", port, 0, 1) for port in range(1, 101))
+    await_events(4 * scans + 1)
+    reply = cluster.transport.get(f"{url}/v1/events?host=198.51.100.0/24")
+    assert reply.status == 200
+    assert [it["finding"]["src"] for it in reply.json()["events"]] == [["198.51.100.2"]]

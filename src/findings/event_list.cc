@@ -9,24 +9,36 @@ size_t blob_bytes(const Event& event) { return event.finding.summary.size() + ev
 
 }  // namespace
 
-void EventList::visit_from(uint64_t id, absl::FunctionRef<bool(const Event&)> visit) const {
-  for (const Block& block : blocks_) {
-    if (block.last < id) continue;
-    for (wire::Reader reader(block.kept()); !reader.rest().empty();) {
-      const Event event = read_event(reader);
-      if (event.number >= id && !visit(event)) return;
+std::optional<Event> EventList::Cursor::next() {
+  while (!rest_.empty() || next_block_ < list_.blocks_.size()) {
+    if (rest_.empty()) {
+      const Block& block = list_.blocks_[next_block_++];
+      if (block.last >= id_) rest_ = block.kept();
+      continue;
     }
+    wire::Reader reader(rest_);
+    Event event = read_event(reader);
+    rest_ = reader.rest();
+    if (event.number >= id_) return event;
   }
-  newest_.visit_from(id, visit);
+  std::optional<Event> found;
+  list_.newest_.visit_from(id_, [&](const Event& event) {
+    found = event;
+    return false;
+  });
+  if (found) id_ = found->number + 1;
+  return found;
+}
+
+void EventList::visit_from(uint64_t id, absl::FunctionRef<bool(const Event&)> visit) const {
+  for (Cursor cursor(*this, id); const std::optional event = cursor.next();) {
+    if (!visit(*event)) return;
+  }
 }
 
 std::optional<Event> EventList::find(uint64_t id) const {
-  std::optional<Event> found;
-  visit_from(id, [&](const Event& event) {
-    if (event.number == id) found = event;
-    return false;
-  });
-  return found;
+  const std::optional event = Cursor(*this, id).next();
+  return event && event->number == id ? event : std::nullopt;
 }
 
 std::vector<Event> EventList::all() const {

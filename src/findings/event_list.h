@@ -14,6 +14,21 @@ namespace tidecp::findings {
 // of memory keeps on its disk (base/spill.h). Copies are cheap.
 class EventList {
  public:
+  // Reads on from the first event with that id or a later one. To start takes as long as to read a
+  // block, so a caller that goes in steps keeps its cursor. The list must not change meanwhile.
+  class Cursor {
+   public:
+    Cursor(const EventList& list, uint64_t id) : list_(list), id_(id) {}
+
+    std::optional<Event> next();
+
+   private:
+    const EventList& list_;
+    uint64_t id_;
+    size_t next_block_ = 0;
+    BytesView rest_;  // Of the block before that.
+  };
+
   size_t size() const { return size_; }
 
   // Calls `visit` from the first with that id or a later one, for as long as it returns true.

@@ -17,26 +17,23 @@ class Lookback {
       : events_(events), filter_(filter), after_(after) {}
 
   Past before(const Event& event) {
-    if (pasts_.empty()) choose_findings();
-    events_.kept().visit_from(next_, [&](const Event& earlier) {
-      if (earlier.number == event.number) return false;
-      note(earlier);
-      return true;
-    });
-    next_ = event.number;
+    if (!cursor_) next_ = cursor_.emplace(events_.kept(), choose_findings()).next();
+    for (; next_ && next_->number < event.number; next_ = cursor_->next()) note(*next_);
     return pasts_.at(event.finding.id);
   }
 
  private:
   // A poll asks for few events, and so the filter is applied to few findings. None has an event
-  // before its own id.
-  void choose_findings() {
+  // before its own id, of which this returns the least.
+  uint64_t choose_findings() {
+    uint64_t least = UINT64_MAX;
     events_.kept().visit_from(after_ + 1, [&](const Event& event) {
       if (event.type == Event::Type::kOpened) return true;
       pasts_.emplace(event.finding.id, Past::kForgotten);
-      next_ = std::min(next_, event.finding.id);
+      least = std::min(least, event.finding.id);
       return true;
     });
+    return least;
   }
 
   void note(const Event& event) {
@@ -52,7 +49,8 @@ class Lookback {
   const FindingFilter& filter_;
   const uint64_t after_;
   absl::flat_hash_map<uint64_t, Past> pasts_;  // By finding, as of the event `next_`.
-  uint64_t next_ = UINT64_MAX;
+  std::optional<findings::EventList::Cursor> cursor_;
+  std::optional<Event> next_;
 };
 
 }  // namespace
