@@ -8,4 +8,5 @@
 - **Cost:** A held scan is counted again by each survey, which was not timed. After an attack, ordinary use of its hosts and ports that began with or after the scan counts too.
 - **False alarms:** The [three real runs](sweep_drops_victims_it_then_attacks.md#false-alarms), sent in up to nine parts, ended with as many findings of each kind as before. The scans of one host's 72 hours had 46,440 flows for 45,817, which was not traced.
 - **What is left:** If the same survey sees enough new probes, or an expiry, the fall is hidden. A finding does not say which pairs it had. `Held.DISABLED_AScanCountsAnAttackThatComesWithMoreProbes` shows it.
+- **Failed attempt:** Every changed scan of several hosts and ports was counted again. That test then passed, but a scan beside ordinary use had 2,600 flows for 798 (`Held.MoreProbesBringNoOrdinaryUseIntoAScan`), and `Held.ExpiryBringsNoOrdinaryUseIntoAScan` failed too.
 - **Test:** `Held.AScanOfSeveralHostsAndPortsCountsAnAttackOnSomePairs`, which failed before. `Held.ExpiryBringsNoOrdinaryUseIntoAScan` guards the other side.

@@ -245,6 +245,14 @@ TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOf
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 
+TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesRepeatThousandsOfPorts) {
+  Traffic traffic;
+  divide(traffic, true, 1, 0);
+  for (uint32_t i = 0; i < 16 * 9000; ++i)
+    traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 1024 + i / 64, 0);
+  EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
+}
+
 TEST(Escalation, AScatteredScanStaysWhenItTakesDozensOfPorts) {
   Traffic traffic;
   for (uint64_t port = 1; port <= 24; ++port) Scatter{.port = port}.add_to(traffic, port);

@@ -238,6 +238,17 @@ TEST(Held, DISABLED_AScanCountsAnAttackThatComesWithMoreProbes) {
   EXPECT_EQ(watch.first().flows, 850);
 }
 
+TEST(Held, MoreProbesBringNoOrdinaryUseIntoAScan) {
+  SoloTeam team;
+  Watch watch(team);
+  for (uint64_t hour = 0; hour < 2; ++hour) {
+    Traffic traffic = grid(200, 2, hour);
+    traffic.add(kAttacker, ipv4(kNetwork), 22, hour, 900);
+    watch.add(traffic);
+  }
+  EXPECT_EQ(watch.first().flows, 798);
+}
+
 TEST(Held, ExpiryBringsNoOrdinaryUseIntoAScan) {
   SoloTeam team;
   Watch watch(team);

@@ -195,6 +195,26 @@ TEST(Routine, AnAuditOfHostsThatComeAndGoIsOne) {
   }
 }
 
+TEST(Routine, AnAuditThatMeetsNoGuestsOnOneDayIsOne) {
+  Traffic traffic;
+  for (uint32_t day = 0; day < 5; ++day) {
+    for (uint32_t i = 0; i < (day == 2 ? 4000 : 4200); ++i)
+      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : 200 * day)), 445, 24 * day);
+  }
+  EXPECT_TRUE(traffic.survey().at(0).seen_before);
+}
+
+TEST(Routine, ASlowAuditOfHostsThatComeAndGoIsOne) {
+  Traffic traffic;
+  for (uint32_t day = 0; day < 4; ++day) {
+    for (uint32_t i = 0; i < 1080; ++i) {
+      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 1000 ? 0 : 80 * day)), 445,
+                  24 * day + i % 4);
+    }
+  }
+  EXPECT_TRUE(last_listed(traffic, 80).seen_before);
+}
+
 TEST(Routine, AVictimBeyondTheListedOnesIsNew) {
   Traffic traffic;
   for (uint32_t i = 0; i < 300; ++i)
