@@ -307,7 +307,7 @@ def test_a_filter_gets_past_many_ends_that_it_leaves_out(start_cluster: StartClu
     feed, url = Feed(cluster), cluster.urls[0]
 
     def await_events(count: int) -> None:
-        eventually("events", lambda: cluster.transport.get(f"{url}/v1/events?limit=1").json()["last"] >= count)
+        eventually("events", lambda: int(cluster.transport.get(f"{url}/v1/events?limit=1").json()["last"]) >= count)
 
     pairs = [(str(IPv4Address((16 << 24) + it)), str(IPv4Address((17 << 24) + 256 * it))) for it in range(scans)]
     feed.send((*pair, port, 0, 1) for pair in pairs for port in range(1, 21))
