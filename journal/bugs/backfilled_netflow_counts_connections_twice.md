@@ -13,3 +13,5 @@
 **Still open:** Parallel runs look before the others have shelved. And a UDP record does not show that it is a further one (`DISABLED_UdpFlowsCountOnceIfTheNewestLogComesFirst`). No fix was tried for either.
 
 **Test:** `FlowsCountOnceIfTheNewestLogComesFirst` in `src/tools/ingest/series_test.cc`.
+
+**Two more cases,** seen by a model running a tester's random feeds, and not traced. Lasting UDP flows counted twice after a log that 0.6.0 had sent alone (11 of 600), and across a missing file (2 to 4 of 600). Neither has a test of its own.

@@ -9,3 +9,25 @@ Found by a model testing admission. One node with one thread kept up with 100,00
   - Never turning an offer away gave none. But large batches then wait out the refresh, which is the older bug.
 - **Not run.** A long refresh in every five minutes may fire `TidecpRefusing`.
 - **Test.** `Stalls.DISABLED_ALargeBatchIsTakenWhileTheQueueHasRoom`.
+
+## A trace of the benchmark
+
+One run of each build on one node, side by side, with 12 threads, seed 904417 and debug logs. The counts include the preload.
+
+| | 0.6.0 | 011442b1 |
+|---|---|---|
+| Freshness, p50 and p99 | 0.45 and 1.7 s | 6.5 and 11.2 s |
+| Refusals | 0 | 800 |
+| Versions | 115 | 15 |
+| Full refreshes | 8 | 8 |
+| Inventories | 0 | 12 |
+| Passes that solve hosts | 20 | 43 |
+
+So refreshes are no more frequent, but each does more. Two leads from reading the code were not tried:
+
+- `Leeway` admits 1% of the nonzeros during a refresh, which is under a quarter of a second of this feed. After 4 s `TurnAway` refuses all that waits, whatever room the queue has.
+- `ready_for_rounds` solves the hosts inside the refresh that a version waits for. Two refreshes used all five passes, which took 0.9 and 1.3 s.
+
+## The test of a sender's backlog
+
+A second model read `Backlog.OfASender…`. It still checks that a version waits for its sender's batches. But 6c904f93 cut its second batch from 30 entries to 3, because with 30 the third batch got a version to itself. Nobody traced why, so **the reader did not accept that change**.
