@@ -40,6 +40,13 @@ Probes and looks take an inventory too if their finds could gain 0.4 of the allo
 
 The two misses were seeds 30 and 48. In the first, three components should have become one blend and two services. We first blamed the lead that a fold must have, and lowered it, and then a miniature's noise. Neither helped. The residuals of older blends outweighed the services in the inventory, by negative entries that the model could not use. With those discounted, both scenes have 1.000.
 
+A later build ran twenty new scenes, which makes 1,025 versions in all. **Three were under 0.98,** of which [the last is open](bugs/nonnegative_version_misses_a_tie.md).
+
+| Factors | Seeds | Versions | Over a million cells | Under 0.98 | Worst | Fit error |
+|---|---|---|---|---|---|---|
+| Signed | 88001 to 88010 | 122 | 122 | 0 | 0.9971 | 0.0000 |
+| Nonnegative | 88011 to 88020 | 123 | 123 | 1 | 0.9765 | 0.0000 |
+
 On the new kind of scene, NumPy's signed refits are a weak judge: versions often lead them by 10 to 25%. `CrossingPatternsTest` compares with the planted optimum instead.
 
 ## The cost
