@@ -10,6 +10,7 @@ import ssl
 import struct
 import subprocess
 import threading
+import time
 from contextlib import suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -196,6 +197,25 @@ def test_a_syslog_server_that_confirms_nothing_gets_every_event(
     events += [events[0] | {"id": number, "filler": 10_000 * "x"} for number in range(4, 5001)]
     eventually("50 MB of lines", lambda: set(seen) == set(range(1, 5001)))
     eventually("a bookmark", lambda: any(map(int, bookmarks(plant))))
+
+
+def test_a_relay_that_drops_a_large_backlog_loses_none_of_it(feed: Feed, plant: Plant) -> None:
+    server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    server.settimeout(120)
+    scan(feed, 1)
+    (first,) = feed.events(0, 1)
+    events = [first | {"id": number, "filler": 10_000 * "x"} for number in range(1, 4001)]
+    flags = ["--url", serve_events(plant, events), "--state", plant.folder / "state"]
+    plant.start("forward", TIDECP, "forward", *flags, "--syslog", f"127.0.0.1:{server.getsockname()[1]}")
+    for _ in range(6):
+        with server.accept()[0] as connection, connection.makefile("rb") as lines:
+            end, line = time.monotonic() + 10, lines.readline()
+            assert json.loads(line[line.index(b"{") :])["id"] == 1
+            connection.settimeout(0.05)
+            while time.monotonic() < end:
+                with suppress(OSError):
+                    if not connection.recv(1 << 20):
+                        time.sleep(0.05)
 
 
 def test_a_line_that_syslog_never_confirms_holds_up_no_other(feed: Feed, plant: Plant) -> None:

@@ -25,6 +25,7 @@ struct Policy {
   // A balancer accepts a connection before it has a server, and closes it if it finds none. HAProxy
   // takes 3 s for that if it is refused. The trial avoids the round values of timeouts.
   Duration syslog_trial = 6500ms;
+  Duration syslog_long_trial = 65s;   // Before lines count as delivered with no close.
   Duration syslog_prompt_close = 1s;  // A later close may be no answer to ours.
   Duration syslog_longest_quiet = 2min;
   Duration syslog_least_hold = 1min;           // Of a connection to a server that confirms nothing.

@@ -38,7 +38,8 @@ std::string line_of(Event event) {
 // trial, and is then closed in answer to our side. See journal/forwarding.md.
 //
 // Some servers never close so. Their connections are held open for new lines, for longer each time,
-// and a line has arrived once more bytes have followed it than any buffer holds.
+// and a line has arrived once more bytes have followed it than any buffer holds. A relay with no
+// server may read them too, so that counts only after a long trial.
 class Syslog final : public Receiver {
  public:
   Syslog(std::string host, std::string port) : host_(std::move(host)), port_(std::move(port)) {}
@@ -47,19 +48,22 @@ class Syslog final : public Receiver {
     // A relay may not tell that its server has gone, so a close confirms only the lines that came
     // without a pause. After a failure, new lines go along with those that are sent again.
     if (stream_ && is_held()) {
-      insist_on_open_for(is_full() ? std::max<Duration>(trial_end_ - Clock::now(), 0s) : 0s);
+      is_full() ? await_long_trial() : insist_on_open_for(0s);
       if (!early_lines_) early_lines_ = lines_.size();
     } else if (stream_ &&
                (is_full() ||
                 Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
       confirm();
     }
-    if (!stream_) connect();
+    while (!stream_) {
+      connect();
+      if (is_full() && !is_held()) confirm();  // Or each attempt would add to the lines.
+    }
     std::vector<std::string> lines(events.size());
     std::ranges::transform(events, lines.begin(), line_of);
     write(absl::StrJoin(lines, ""));
     for (std::string& line : lines) bytes_ += lines_.emplace_back(std::move(line)).size();
-    if (Clock::now() >= trial_end_) forget_read_lines();
+    if (Clock::now() >= long_trial_end_) forget_read_lines();
     return events.size();
   }
 
@@ -83,6 +87,15 @@ class Syslog final : public Receiver {
     first_sent_.reset();
   }
 
+  void hold_past_long_trial() {
+    hold_end_ = std::max(hold_end_, long_trial_end_ + kPolicy.syslog_least_hold);
+  }
+
+  void await_long_trial() {
+    hold_past_long_trial();
+    insist_on_open_for(std::max<Duration>(long_trial_end_ - Clock::now(), 0s));
+  }
+
   // It stays full, so that the next connection is paced too.
   void forget_read_lines() {
     while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) forget_first();
@@ -104,23 +117,26 @@ class Syslog final : public Receiver {
     const Time now = Clock::now();
     if (!first_sent_) first_sent_ = now;
     trial_end_ = now + kPolicy.syslog_trial;
+    long_trial_end_ = now + kPolicy.syslog_long_trial;
     early_lines_.reset();
     hold_end_ = failures_ < 2
                     ? now
                     : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
     if (is_held()) quiet_ = 0s;
+    if (is_held() && is_full()) hold_past_long_trial();
     repeat();
   }
 
   // A full backlog is spread over the trial, which an idle timeout would otherwise cut short.
   void repeat() {
     const Time began = Clock::now();
+    const Duration trial = is_held() ? kPolicy.syslog_long_trial : kPolicy.syslog_trial;
     size_t sent = 0;
     for (const std::string& line : lines_) {
       write(line);
       sent += line.size();
       if (is_full())
-        std::this_thread::sleep_until(began + kPolicy.syslog_trial * (1.0 * sent / bytes_));
+        std::this_thread::sleep_until(began + trial * (1.0 * sent / bytes_));
     }
     trial_end_ = (is_full() ? began : Clock::now()) + kPolicy.syslog_trial;
   }
@@ -133,7 +149,8 @@ class Syslog final : public Receiver {
 
   void insist_on_open_for(Duration wait) {
     pollfd peer{.fd = stream_->socket().native_handle(), .events = POLLRDHUP};
-    if (poll(&peer, 1, static_cast<int>(wait / 1ms)) == 0) return;
+    const auto whole = std::chrono::ceil<std::chrono::milliseconds>(wait);
+    if (poll(&peer, 1, static_cast<int>(whole.count())) == 0) return;
     quiet_ = 0s;
     late_close_.reset();
     fail("the connection was closed from the other side, as by a balancer that has no server");
@@ -168,6 +185,8 @@ class Syslog final : public Receiver {
   [[noreturn]] void fail(const std::string& cause) {
     const Time now = Clock::now();
     failures_ += now >= trial_end_;
+    // A relay that cuts every connection may have a server again, which only a close can show.
+    if (is_held() && is_full() && now < long_trial_end_) failures_ = 0;
     next_repeat_ = trial_end_ - kPolicy.syslog_trial +
                    std::min<Duration>((now - *first_sent_) / 4, kPolicy.syslog_longest_gap);
     give_up(cause);
@@ -189,6 +208,7 @@ class Syslog final : public Receiver {
   Time next_repeat_;
   Time hold_end_;
   Time trial_end_;
+  Time long_trial_end_;
   Time written_at_;
   Duration quiet_ = 0s;  // A pause before closing, in which a slow server can catch up.
   Duration prompt_close_ = kPolicy.syslog_prompt_close;  // It allows for this server's delay.
