@@ -135,8 +135,7 @@ class Syslog final : public Receiver {
     for (const std::string& line : lines_) {
       write(line);
       sent += line.size();
-      if (is_full())
-        std::this_thread::sleep_until(began + trial * (1.0 * sent / bytes_));
+      if (is_full()) std::this_thread::sleep_until(began + trial * (1.0 * sent / bytes_));
     }
     trial_end_ = (is_full() ? began : Clock::now()) + kPolicy.syslog_trial;
   }
