@@ -31,6 +31,6 @@ These were weighed on paper, and only the last was built.
 ## Costs and limits
 
 - A run stores one empty batch more, and another for each 152 new names. It reads up to eight days of pages. A day holds 100,000 names, in 658 cursors. The time was not measured.
-- Many flows with TCP flags never show their close. A busy router can fill each day's pages, and then gains nothing from them.
+- Flows with TCP flags are named only in a feed's first day, and until its first gap. Too many never show their close.
 - Followers and Kafka consumers store none.
 - An NSEL session with no start time counts twice if it lasts for over a week, or for over a day after a log with no seal.

@@ -29,3 +29,22 @@
 **Cost:** A connection that began in a late log counts in the later log's hour, and an ASA's takes its direction from its ports. It counts twice if the two logs are sent at one moment, or beyond the shelf's 32,768. Flows take up to 658 cursors on every day.
 
 **Also open:** The fuzzer's other FortiGate sessions, up to 25 of 600, had only interim reports in the logs that were sent (`DISABLED_ASessionCountsIfItsEndIsInAMissingLog`). To count those would move every long session from its end to its first report, which a partly sent log may have passed already. That was not built, and nor was a roster for followers.
+
+## The second fix was undone
+
+A model testing it found six cases that the build before it gets right. All but the last send logs in the order 0, 2, 1, 3.
+
+| Case | Result |
+|---|---|
+| Two connections on one pair of ports in the late log, the second lasting | 50 of 100 lost |
+| A last ACK or RST in the log after the late one | 50 count as 100 |
+| 50,000 lasting flows that begin in the late log | They count as 67,232, with exit 0 |
+| As many sessions of an ASA | The same, with exit 1 |
+| An ASA's calls from port 3000 to 8443 | All 50 are turned round |
+| Logs in order, and a connection that is idle for nine days | 20 count as 40 |
+
+The fix also had to weaken the test that a connection counts in its first hour. It mended feeds that lack a log, and harmed feeds whose logs all arrive, so all five changes were undone. cd6cf4c2, b95bd16b and b1385dc7 have the code. The FortiGate's two changes may be sound by themselves, which was not tested.
+
+**Tests,** expected to fail: those in `roster_test.cc` that begin with `DISABLED_`.
+
+The same model found two older cases, which have no test yet. After a missing or late hourly log of flows, lasting connections count twice, since `leads_up_to` allows only 30 minutes. And if an ASA's logs 1 and 3 are sent in one run after 0 and 2, sessions from log 2 into 3 count twice.

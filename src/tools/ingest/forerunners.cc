@@ -35,6 +35,15 @@ bool is_outage_after(const Cursor& cursor, int64_t pause) {
   return pause > kRowsOfOutage * pace;
 }
 
+// Whether a file of flows may lie between the two. That one is to count the connections that it
+// begins.
+bool may_lack_flows(const Cursor& cursor, const parsers::Sighting& record) {
+  const Extent& log = *cursor.extent;
+  return log.prelude.has_begins != true &&
+         (record.start > log.last_end + parsers::kMaxCutGap ||
+          is_outage_after(cursor, record.end - log.last_end - kMaxDisorder / 2));
+}
+
 // The log must lead up to the record.
 std::optional<parsers::Gap> gap_after(const Cursor& cursor, const parsers::Sighting& record) {
   const Extent& log = *cursor.extent;
@@ -184,7 +193,7 @@ int64_t Forerunners::named_since(const Known& known, const parsers::Span& start,
   for (const auto& [name, cursor] : std::map(last)) last.erase(cursor->extent->follows);
   int64_t since = 0;
   for (const auto& [name, cursor] : last) {
-    if (!roster_.has_all_of(*cursor->extent, reading)) return 0;
+    if (may_lack_flows(*cursor, record) || !roster_.has_all_of(*cursor->extent, reading)) return 0;
     since = std::max(since, cursor->extent->prelude.named_since);
   }
   return since;

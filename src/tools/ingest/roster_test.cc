@@ -135,7 +135,7 @@ TEST_P(RosterTest, AFileMayComeLate) {
   expect_each_once();
 }
 
-TEST_P(RosterTest, AFileMayBeMissing) {
+TEST_P(RosterTest, DISABLED_AFileMayBeMissing) {
   make_files(UINT32_MAX);
   for (const int file : {0, 1, 2, 4, 5, 8, 9, 10, 11}) send(file);
   expect_each_once();
@@ -155,7 +155,7 @@ TEST_P(RosterTest, ARunMayDieBeforeItHasNamedWhatIsOpen) {
 
 using FortiGateTest = RosterTest;
 
-TEST_F(FortiGateTest, APolicyWithNoStartsMayHaveSessionsOfNoSeconds) {
+TEST_F(FortiGateTest, DISABLED_APolicyWithNoStartsMayHaveSessionsOfNoSeconds) {
   for (int time = 0; time < 2 * kFileSeconds; ++time) {
     const int port = 2100 + time;
     if (time % 20 != 19) rows_.emplace(time, std::pair(port, fortigate_row(port, time, time, 15)));
@@ -165,7 +165,7 @@ TEST_F(FortiGateTest, APolicyWithNoStartsMayHaveSessionsOfNoSeconds) {
   expect_each_once();
 }
 
-TEST_F(FortiGateTest, ALogMayComeLateIfFewPoliciesLogStarts) {
+TEST_F(FortiGateTest, DISABLED_ALogMayComeLateIfFewPoliciesLogStarts) {
   for (int time = 0; time < 3 * kFileSeconds; ++time) {
     const int port = 2100 + time;
     if (time % 2 == 0) rows_.emplace(time, std::pair(port, fortigate_row(port, time, time, 15)));

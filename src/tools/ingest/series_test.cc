@@ -187,11 +187,11 @@ TEST_F(SeriesTest, AFileThatComesLateBeginsNoConnectionAgain) {
   EXPECT_EQ(send(), 20);
 }
 
-TEST_F(SeriesTest, ConnectionsCountOnceBeforeAndAfterTheirLateFile) {
+TEST_F(SeriesTest, ALateFileCountsTheConnectionsThatWereLeftToIt) {
   add("a", {.kind = "TCP,APSF", .host = 2});
   add("c", {.start = 600});
   send("a");
-  EXPECT_EQ(send("c"), 20);
+  EXPECT_EQ(send("c"), 10);
   add("b", {.start = 300, .kind = "TCP,APS"});
   EXPECT_EQ(send(), 20);
 }
@@ -383,17 +383,6 @@ TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
   send();
   add("a", {.start = 300, .host = 2});
   EXPECT_EQ(send(), 20);
-}
-
-TEST_F(SeriesTest, AConnectionWithNoStartCountsOnAnyDay) {
-  size_t flows = 10;
-  for (int hour = 0; hour < 60; ++hour) {
-    add("a", {3600 * hour, 0, "TCP,APSF", 2, "0.0.0.0", 1});
-    append("a", Rows{3600 * hour + 1, 0, "TCP,AP", 10 + hour}.text());
-    if (hour % 10 == 0) append("a", Rows{3600 * hour + 9, 0}.text());
-    append("a", Rows{3600 * hour + 3599, 0, "TCP,APSF", 100 + hour, "0.0.0.0", 1}.text());
-    ASSERT_EQ(send(), flows += 12) << hour;
-  }
 }
 
 // Known issue: such a record does not show that an earlier log has more of its flow.

@@ -178,15 +178,10 @@ const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int6
 std::optional<Counted> Connections::counted_late(const Sighting& record, const Ends& ends) const {
   if (record.phase > Phase::kBegin) {
     const bool is_late = past_->may_begin_before_feed(record) ||
-                         (past_->is_roster_whole(record) &&
-                          (past_->may_lack_begin(record) || record.start <= past_->first()));
+                         (past_->is_roster_whole(record) && past_->may_lack_begin(record));
     return is_late ? ended_by(record, ends.key) : std::nullopt;
   }
-  const Midway midway = midway_of(record);
-  if (midway == Midway::kNo || (midway == Midway::kPerhaps && !past_->is_roster_whole(record)) ||
-      !past_->takes_late_flow(record)) {
-    return {};
-  }
+  if (midway_of(record) != Midway::kYes || !past_->takes_late_flow(record)) return {};
   return Counted{Counted::key_of(session_of(record, ends.key)), false,
                  record.start - kMaxSilence + kMaxCutGap,
                  std::min(record.start, past_->first()) - kSecond};
@@ -209,19 +204,18 @@ bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
                                        const Connection* known) {
   const bool stays_open =
       (record.flags & (kFin | kRst)) == 0 &&
-      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) != Midway::kNo) &&
+      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) == Midway::kYes) &&
       record.phase == Phase::kNone && !record.has_count;
   if (record.phase == Phase::kBegin || stays_open) {
     return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
            nullptr;
   }
   if (record.phase != Phase::kEnd || known != nullptr || keeps_repeats_ ||
-      !past_->lacks_rows(record)) {
+      !past_->may_lack_record(record)) {
     return false;
   }
   return is_named_as_begun(record, ends) ||
-         (past_->may_lack_record(record) &&
-          find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr);
+         find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;
 }
 
 Connection* Connections::find_or_recall(const Sighting& record, const Ends& ends) {

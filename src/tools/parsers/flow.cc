@@ -186,8 +186,6 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
   record.start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]);
   const int64_t duration = duration_of(fields, columns);
   record.end = record.start + duration;
-  record.is_instant =
-      exporter.ts_is_end && exporter.unit == Unit::kSession && fields[kDuration] == "0";
   if (duration == 0 && !is_unset(fields[kEnd])) {
     const auto end = static_cast<int64_t>(read_time(fields, kEnd, mark, columns, options).value);
     record.end = std::max(record.start, end * kSecond + microseconds_of(fields[kEnd]));

@@ -36,9 +36,7 @@ bool is_cut_blindly(const Connection& connection) {
 }
 
 // Without a duration, the time of an end may be that of the event.
-bool tells_start(const Sighting& end) {
-  return end.end > end.start || end.is_instant || end.is_undirected;
-}
+bool tells_start(const Sighting& end) { return end.end > end.start || end.is_undirected; }
 
 // An unknown exporter may give a duration beside the time of the event.
 bool is_dated(const Sighting& end) {
@@ -108,7 +106,7 @@ bool Past::may_lack_begin(const Sighting& end) const {
   if (has_only_ends()) return false;
   // Only the beginning names the client, so it is left to an earlier log, whenever that is sent.
   if (end.is_undirected && end.start <= first_ + kMaxSkew) return true;
-  return lacks_rows(end) && !began_before_feed(end) &&
+  return (lacked_observers_ & observer_bit(end)) != 0 && !began_before_feed(end) &&
          (tells_start(end) ? end.start <= lacks_until_ + kMaxSkew : may_lack_record(end));
 }
 
@@ -149,15 +147,18 @@ std::vector<Counted> Past::all_lasting() const {
   return longest;
 }
 
+// A flow that was idle at the feed's start has a record within a day.
 std::optional<std::vector<uint64_t>> Past::names() const {
-  if (begins_ == 0 && !has_tcp_flags_ && !has_roster_) return {};
-  const size_t most = has_ends_ || has_tcp_flags_ ? kMaxNames : kNamesWithoutEnds;
+  const bool is_young = feed_.named_since <= feed_.since && now_ <= feed_.since + kMaxSilence;
+  const bool names_flows = has_tcp_flags_ && is_young;
+  if (begins_ == 0 && !names_flows && !(has_roster_ && is_young)) return {};
+  const size_t most = has_ends_ || names_flows ? kMaxNames : kNamesWithoutEnds;
   std::vector<uint64_t> names;
   for (const auto& [ends, it] : connections_) {
     const bool is_flow = it.phase == Phase::kNone;
     if (it.unended > 0 || it.phase == Phase::kBegin) {
       names.push_back(name_of_begun(ends, has_dated_ends_ && it.unended == 1 ? it.earliest() : 0));
-    } else if ((!is_flow || has_tcp_flags_) &&
+    } else if ((!is_flow || names_flows) &&
                (!it.is_closed() ||
                 it.end() + (is_flow ? kFlowAfterlife : kSessionAfterlife) >= now_) &&
                (!is_flow || it.is_tcp)) {
@@ -170,11 +171,13 @@ std::optional<std::vector<uint64_t>> Past::names() const {
 
 bool Past::is_roster_whole(const Sighting& record) const {
   if (!has_roster_) return false;
-  if (is_dated(record)) {
-    return record.start > std::max(feed_.named_since + kMaxSkew, first_ - kRosterTime);
-  }
-  if (record.phase == Phase::kEnd && record.unit == Unit::kSession) return false;
-  return feed_.named_since <= feed_.since || feed_.named_since + kMaxSilence <= record.start;
+  const bool is_of_all = feed_.named_since <= feed_.since;
+  if (record.phase != Phase::kEnd) return is_of_all && first_ <= feed_.since + kMaxSilence;
+  if (!is_dated(record) && record.unit == Unit::kSession) return false;
+  if (!is_dated(record)) return is_of_all || feed_.named_since + kMaxSilence <= record.start;
+  // Only an ASA's beginning names the client, so it is left to the log that may yet fill a gap.
+  return record.start > std::max(feed_.named_since + kMaxSkew, first_ - kRosterTime) &&
+         !began_before_feed(record);
 }
 
 std::pair<int64_t, int64_t> Past::roster_days(const Sighting& record) const {

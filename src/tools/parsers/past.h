@@ -131,15 +131,10 @@ class Past {
   // Takes from `other` each connection that it lacks, or has only an earlier record of.
   void absorb(const Past& other);
 
-  // Whether it lacks some earlier rows of the record's observer.
-  bool lacks_rows(const Sighting& record) const {
-    return (lacked_observers_ & observer_bit(record)) != 0;
-  }
-
   // Whether it may lack an earlier record of this one's connection.
   bool may_lack_record(const Sighting& record) const {
-    return lacks_rows(record) && record.start + kMaxSkew >= feed_.since &&
-           record.start <= lacks_until_ + kMaxSilence;
+    return (lacked_observers_ & observer_bit(record)) != 0 &&
+           record.start + kMaxSkew >= feed_.since && record.start <= lacks_until_ + kMaxSilence;
   }
 
   // The same, for the event that began the connection which this one ends.

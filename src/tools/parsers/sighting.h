@@ -60,7 +60,6 @@ struct Sighting {
   bool names_observer = false;
   bool id_may_be_users = false;  // The id may be that of a user's session of many connections.
   bool is_undirected = false;    // It does not say which of its ends is the client.
-  bool is_instant = false;       // It says that its session began in the second of this row.
 };
 
 }  // namespace tidecp::parsers
