@@ -9,6 +9,10 @@ Each comparison ran 64f563a4 and the candidate in turn, three times each, on an 
 | f4edde9f | 9, 551907, 25 | 73, 72, 83 | 62, 40, 55 | 1.7, 2.3, 1.4 | 4.1, 19.3, 7.8 |
 | 483d7a2e | 1, 904417, 25 | 144, 137, 145 | 108, 111, 109 | 4.6, 5.4, 8.5 | 17.7, 17.2, 21.7 |
 | 483d7a2e | 9, 904417, 25 | 79, 76, 60 | 61, 53, 55 | 2.0, 2.7, 3.7 | 7.5, 7.8, 8.4 |
+| 4384ac75, with the nodes of 0.7.0 | 1, 615283, 25 | 156, 156, 148 | 104, 118, 94 | 7.2, 6.9, 8.3 | 18.3, 23.0, 35.2 |
+| The same | 9, 615283, 25 | 76, 66, 71 | 49, 62, 63 | 2.3, 4.4, 5.5 | 19.2, 9.1, 7.1 |
+
+With 4384ac75 the median of p50 went from 1.7 to 12.5 s on one node, and from 0.9 to 3.4 s on nine. One node refused 922 to 1,307 requests a run, and nine up to 733, where 0.6.0 refused none. All audits passed. That machine's host was busy, so the sizes are rough.
 
 On one node f4edde9f also raised the median of p50 from 0.7 s to 4.6 s. Its second run on nine nodes had refusals, and reached 601,000 flows a second. All twelve audits of those runs passed.
 
