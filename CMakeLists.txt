@@ -24,6 +24,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 enable_testing()
+include(cmake/precompiled.cmake)
 include(cmake/folder.cmake)
 
 # Each folder under src/ names the libraries that it links in its own CMakeLists.txt.

@@ -17,7 +17,7 @@ from trial import TIDECP, publish, tidecp
 
 PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
 # A cluster that opens the folders of 0.5.0 stays at level 5 until every node has started. These two hold it there.
-LEVEL5, LEVEL6 = TIDECP.with_name("tidecp_level5"), TIDECP.with_name("tidecp_previous")
+LEVEL5, LEVEL6 = TIDECP.with_name("tidecp_level5"), TIDECP.with_name("tidecp_level6")
 
 
 @pytest.fixture
@@ -41,7 +41,7 @@ def found(machines: Machines, programs: list[Path], rank: int = 4, flags: Sequen
 def test_a_founder_of_this_release_leaves_the_cluster_at_the_level_of_the_others(machines: Machines) -> None:
     nodes = found(machines, [TIDECP, PREVIOUS, PREVIOUS])
     machines.publish(nodes[1], "early")
-    assert machines.describe(nodes[0])["protocol"] == 6
+    assert machines.describe(nodes[0])["protocol"] == 7
 
 
 def upgrade(machines: Machines, nodes: list[Node], node: Node, program: Path = TIDECP) -> None:

@@ -2,6 +2,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 6, .newest = 7};
+constinit const Protocol kProtocol{.oldest = 7, .newest = 8};
 
 }  // namespace tidecp

@@ -4,6 +4,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 5, .newest = 6};
+constinit const Protocol kProtocol{.oldest = 6, .newest = 7};
 
 }  // namespace tidecp

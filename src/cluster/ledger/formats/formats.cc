@@ -7,14 +7,16 @@ namespace tidecp::ledger {
 namespace {
 
 constexpr uint32_t kOldestFormat = 2;
-constexpr uint32_t kFormat = kLevel7;
+constexpr uint32_t kFormat = kLevel8;
 
 // From level 6 on, a format has the number of its level, and only adds records and books.
 uint32_t format_at(uint32_t level) { return std::min(level, kFormat); }
 
 uint32_t level_of(const Record& record) {
   static const size_t last_of_level6 = Record(Excuse{}).index();
-  return record.index() <= last_of_level6 ? kLevel6 : kLevel7;
+  static const size_t last_of_level7 = Record(Imprint{}).index();
+  if (record.index() <= last_of_level6) return kLevel6;
+  return record.index() <= last_of_level7 ? kLevel7 : kLevel8;
 }
 
 // A section is the book's name and version, the size of its encoding in eight bytes, and that.
