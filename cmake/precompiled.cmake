@@ -6,7 +6,7 @@
 
 option(TIDECP_PRECOMPILE "Parse the common headers of libraries once" ON)
 
-function(make_precompiled name)
+function(make_precompiled name library_flags)
   string(TOUPPER "${CMAKE_BUILD_TYPE}" type)
   separate_arguments(flags UNIX_COMMAND "${CMAKE_CXX_FLAGS} ${CMAKE_CXX_FLAGS_${type}}")
   get_directory_property(options COMPILE_OPTIONS)
@@ -17,6 +17,7 @@ function(make_precompiled name)
     OUTPUT ${file}
     COMMAND ${CMAKE_CXX_COMPILER} ${flags} ${options} -std=c++${CMAKE_CXX_STANDARD}
             "-D$<JOIN:$<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_COMPILE_DEFINITIONS>,;-D>"
+            ${library_flags}
             -fpch-instantiate-templates -Xclang -fno-pch-timestamp ${includes}
             -MD -MF ${file}.d -x c++-header ${Boost_INCLUDE_DIRS}/boost/version.hpp -o ${file}
     DEPFILE ${file}.d
@@ -41,5 +42,5 @@ set(common_headers
     future list map memory mutex numeric optional random ranges set span string thread variant vector
     absl/cleanup/cleanup.h absl/container/flat_hash_map.h absl/container/flat_hash_set.h
     absl/functional/function_ref.h boost/pfr/core.hpp fmt/format.h fmt/ranges.h spdlog/spdlog.h)
-make_precompiled(common ${common_headers})
-make_precompiled(common_of_tests ${common_headers} gmock/gmock.h gtest/gtest.h)
+make_precompiled(common "" ${common_headers})
+make_precompiled(common_of_tests -DGTEST_HAS_PTHREAD=1 ${common_headers} gmock/gmock.h gtest/gtest.h)
