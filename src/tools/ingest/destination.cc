@@ -3,7 +3,9 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "base/protocol.h"
 #include "flows/batch.h"
+#include "flows/unsure.h"
 #include "tools/client/sender.h"
 
 namespace tidecp::ingest {
@@ -15,6 +17,7 @@ using client::percent_encode;
 constexpr std::string_view kNoCursors = "/v1/cursors?prefix=::";
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kQuickPatience = 1s;
+constexpr size_t kNamedRows = 3;
 
 // A node of release 0.5.0 knows no such path.
 json::value get_once(client::Cluster& cluster, std::string_view target, Duration patience) try {
@@ -44,6 +47,19 @@ std::string read_page(const json::value& document, Slots& into) try {
   return next == nullptr || next->is_null() ? "" : json::value_to<std::string>(*next);
 } catch (const std::exception&) {
   throw Error(Code::kCorrupt, "the cluster's list of cursors is malformed");
+}
+
+// The first few, as in "10.0.0.1 to 10.0.0.2 port 443 at 2026-01-01T00:00:00Z".
+std::string name_unsure(const flows::Schema& schema, const tensor::Entries& entries) {
+  std::vector<std::string> names;
+  for (size_t i = 0; i < entries.size() && names.size() < kNamedRows; ++i) {
+    const Key port = entries.keys[flows::kPort][i];
+    if (!flows::is_unsure(port)) continue;
+    const auto label = [&](int mode) { return schema.format_label(mode, entries.keys[mode][i]); };
+    names.push_back(fmt::format("{} to {} port {} at {}", label(flows::kSrc), label(flows::kDst),
+                                flows::plain_port(port).low, label(flows::kHour)));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 class ToCluster final : public Destination {
@@ -78,6 +94,10 @@ class ToCluster final : public Destination {
     if (settings_.keep && slot.cursor.empty()) query += "&keep=true";
     if (time) query += fmt::format("&time={}", *time);
     if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
+    if (count_unsure(settings_.schema, entries) > 0) {
+      require_unsure(entries);
+      query += "&unsure=true";
+    }
     const tensor::Entries none(settings_.schema.modes());
     const client::Ack ack =
         client::Sender(cluster_, {.patience = settings_.patience, .can_split = can_split})
@@ -117,6 +137,22 @@ class ToCluster final : public Destination {
   }
 
  private:
+  // A cluster never goes back to an older protocol.
+  void require_unsure(const tensor::Entries& entries) {
+    if (takes_unsure_) return;
+    const json::value document = get("/v1/cluster");
+    const json::value* const protocol = document.as_object().if_contains("protocol");
+    takes_unsure_ = protocol != nullptr && protocol->to_number<uint32_t>() >= kLevel8;
+    if (takes_unsure_) return;
+    std::this_thread::sleep_for(kRetryPause);
+    throw Error(Code::kUnavailable,
+                "{} of its next {} entries are unsure, which the cluster can store only once all "
+                "its nodes run 0.8.0. It can be sent on from here after that upgrade. They begin "
+                "with {}",
+                count_unsure(settings_.schema, entries), entries.size(),
+                name_unsure(settings_.schema, entries));
+  }
+
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   json::value get(std::string_view target) {
     const Time deadline = std::chrono::steady_clock::now() + settings_.patience;
@@ -134,9 +170,15 @@ class ToCluster final : public Destination {
 
   client::Cluster& cluster_;
   const ClusterSettings settings_;
+  std::atomic<bool> takes_unsure_ = false;
 };
 
 }  // namespace
+
+uint64_t count_unsure(const flows::Schema& schema, const tensor::Entries& entries) {
+  if (!schema.is_flows() || entries.empty()) return 0;
+  return std::ranges::count_if(entries.keys[flows::kPort], flows::is_unsure);
+}
 
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, ClusterSettings settings) {
   return std::make_unique<ToCluster>(cluster, std::move(settings));

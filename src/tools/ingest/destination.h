@@ -28,6 +28,9 @@ struct Outside {
   uint64_t history = 0;  // These are not stored either.
 };
 
+// How many of the entries are unsure rows. A generic tensor has none.
+uint64_t count_unsure(const flows::Schema& schema, const tensor::Entries& entries);
+
 // What retention has done so far, in seconds, or 0 for nothing. Cursors store it.
 struct Retained {
   uint64_t history_start = 0;  // No earlier row is stored.
@@ -70,7 +73,8 @@ class Destination {
 
   // Stores the entries and moves the slot's cursor to `cursor`, both or neither. Returns how many
   // of the entries retention leaves out. Throws kConflict unless the cluster had the slot as it is
-  // given, and kTooLarge if `can_split` and there is room only for a smaller batch.
+  // given, and kTooLarge if `can_split` and there is room only for a smaller batch. Throws
+  // kUnavailable, and names them, if some entries are unsure and the cluster is yet to be upgraded.
   virtual Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
                       const tensor::Entries& entries, bool can_split) = 0;
 

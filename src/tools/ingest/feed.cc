@@ -126,6 +126,7 @@ void Feed::update() {
     found_ = stream_->sent_before();
   }
   now_.sent = sent_.entries;
+  now_.unsure = sent_.unsure;
   now_.outside_window = sent_.outside_window;
   now_.outside_history = sent_.outside_history;
   now_.safe = std::min(now_.tally.entries, found_ + proven_ + now_.sent - sent_earlier_);

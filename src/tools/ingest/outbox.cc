@@ -107,6 +107,7 @@ void Outbox::put(Lane& lane, const Batch& batch) {
   lane.slot.epoch.clear();
   ++lane.slot.next_seq;
   sent_.entries += batch.entries.size();
+  sent_.unsure += count_unsure(traffic_.schema, batch.entries);
 }
 
 bool Outbox::pass_fence(Lane& lane) {

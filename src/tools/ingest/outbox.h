@@ -28,9 +28,11 @@ struct Batch {
 
 // What the uploads of one run share.
 struct Traffic {
-  Traffic(Destination& destination, size_t jobs) : destination(destination), turns(jobs) {}
+  Traffic(Destination& destination, flows::Schema schema, size_t jobs)
+      : destination(destination), schema(schema), turns(jobs) {}
 
   Destination& destination;
+  const flows::Schema schema;
   std::counting_semaphore<> turns;  // For a batch to be in flight.
   std::atomic<size_t> flights = 0;
 };
@@ -38,6 +40,7 @@ struct Traffic {
 // Entries that have been acknowledged.
 struct Sent {
   std::atomic<uint64_t> entries = 0;
+  std::atomic<uint64_t> unsure = 0;
   std::atomic<uint64_t> outside_window = 0;  // See Outside for these two.
   std::atomic<uint64_t> outside_history = 0;
 };

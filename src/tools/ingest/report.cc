@@ -37,6 +37,7 @@ std::string Totals::summary() const {
   const auto mention = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };
+  mention(unsure, "of them as unsure");
   mention(outside_window, "of them outside the window that the cluster retains");
   mention(outside_history, "outside the history too and so not stored");
   mention(safe - std::min(sent, safe), "sent before");

@@ -12,7 +12,8 @@ struct Totals {
   parsers::Tally tally;
   uint64_t safe = 0;             // Of the tally's entries, those that the cluster has.
   uint64_t sent = 0;             // Of those, the ones that it has from this run.
-  uint64_t outside_window = 0;   // Of those, the ones that are not modelled.
+  uint64_t unsure = 0;           // Of those, the ones that may or may not begin a connection.
+  uint64_t outside_window = 0;   // Of the sent, the ones that are not modelled.
   uint64_t outside_history = 0;  // Of those, the ones that are not stored either.
   uint64_t bytes = 0;            // Read so far, of `expected_bytes`.
   uint64_t expected_bytes = 0;

@@ -20,7 +20,7 @@ struct Run {
         forerunners(catalog, neighbours, roster, plan),
         shelf(destination, plan),
         series(plan, neighbours, forerunners),
-        traffic(destination, plan.jobs) {}
+        traffic(destination, plan.options.schema, plan.jobs) {}
 
   const Plan& plan;
   Report& report;

@@ -57,8 +57,12 @@ void Upload::advance(Duration timeout) {
 
 void Upload::land() try {
   const ingest::Outside outside = flight_.get();
+  uint64_t unsure = 0;
+  for (const Piece& piece : batch_)
+    unsure += ingest::count_unsure(run_.options.schema, piece.entries);
   run_.report.add({.safe = batch_entries_,
                    .sent = batch_entries_,
+                   .unsure = unsure,
                    .outside_window = outside.window,
                    .outside_history = outside.history});
   stored_ = std::move(batch_.back().cursor);
