@@ -9,18 +9,20 @@ bool is_binary(std::string_view content_type, BytesView body) {
 }
 
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
-                             std::string_view content_type, BytesView body) {
-  return is_binary(content_type, body) ? decode_binary(schema, values, body)
-                                       : decode_csv(schema, values, body);
+                             std::string_view content_type, BytesView body, Ports ports) {
+  return is_binary(content_type, body) ? decode_binary(schema, values, body, ports)
+                                       : decode_csv(schema, values, body, ports);
 }
 
 tensor::Entries sample_batch(const Schema& schema, tensor::Values values,
                              std::string_view content_type, BytesView head) {
   constexpr size_t kMostEntries = 5000;
   constexpr size_t kMostCsvBytes = size_t{256} << 10;
+  constexpr Ports kAny = Ports::kWithUnsure;
   try {
-    if (is_binary(content_type, head)) return decode_binary(schema, values, head, kMostEntries);
-    return decode_csv(schema, values, head.substr(0, head.rfind('\n', kMostCsvBytes) + 1));
+    if (is_binary(content_type, head))
+      return decode_binary(schema, values, head, kAny, kMostEntries);
+    return decode_csv(schema, values, head.substr(0, head.rfind('\n', kMostCsvBytes) + 1), kAny);
   } catch (const Error&) {
     return tensor::Entries(schema.modes());
   }

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "flows/schema.h"
+#include "flows/unsure.h"
 #include "tensor/entries.h"
 #include "tensor/values.h"
 
@@ -26,7 +27,8 @@ bool is_binary(std::string_view content_type, BytesView body);
 // Decodes a body of either form. Times are binned. Throws kInvalid, naming the line or entry and
 // the cause.
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
-                             std::string_view content_type, BytesView body);
+                             std::string_view content_type, BytesView body,
+                             Ports ports = Ports::kPlain);
 
 // Some of the first entries of a body that starts with `head`. There are none if they are faulty,
 // or if it is a binary one that is not whole.
@@ -38,9 +40,10 @@ size_t most_entries(const Schema& schema, std::string_view content_type, BytesVi
 size_t most_csv_entries(BytesView body);
 size_t binary_entries(const Schema& schema, BytesView body);
 
-tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body);
+tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body,
+                           Ports ports = Ports::kPlain);
 tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body,
-                              size_t most = kMaxBatchEntries);
+                              Ports ports = Ports::kPlain, size_t most = kMaxBatchEntries);
 
 // The time mode of flows may hold any second: the receiver bins it.
 Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header = true);

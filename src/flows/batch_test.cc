@@ -204,5 +204,21 @@ TEST(Batch, BothFormsReadBackAndSurviveDamage) {
   }
 }
 
+TEST(Batch, UnsurePortsNeedToBeAskedFor) {
+  for (const auto encode : {encode_binary, +[](const Schema& schema, const Entries& entries) {
+                              return encode_csv(schema, entries);
+                            }}) {
+    const auto with_unsure = [&](const Entries& entries) {
+      return decode_batch({}, Values::kLog1p, "", encode({}, entries), Ports::kWithUnsure);
+    };
+    for (const uint64_t label : {65'536, 65'536 + 443, 131'071}) {
+      const Entries entries = one_flow(label, 3600, 2);
+      EXPECT_EQ(with_unsure(entries), entries);
+      EXPECT_THAT(fault(encode({}, entries)), HasSubstr("65535"));
+    }
+    EXPECT_THROW(with_unsure(one_flow(131'072, 3600, 2)), Error);
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::flows

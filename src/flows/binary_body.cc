@@ -125,11 +125,13 @@ void read_counts(uint8_t bytes, const char* column, std::vector<double>& counts)
   });
 }
 
-void check_ports_and_bin_times(const Schema& schema, tensor::Entries& entries) {
+void check_ports_and_bin_times(const Schema& schema, Ports ports, tensor::Entries& entries) {
   for (size_t i = 0; i < entries.size(); ++i) {
     const uint64_t port = entries.keys[kPort][i].low;
     const uint64_t seconds = entries.keys[kHour][i].low;
-    if (port > 65535) throw Error(Code::kInvalid, "entry {}: port {} is beyond 65535", i + 1, port);
+    if (port > last_label(ports)) {
+      throw Error(Code::kInvalid, "entry {}: port {} is beyond {}", i + 1, port, last_label(ports));
+    }
     if (seconds > kMaxTimestamp) {
       throw Error(Code::kInvalid, "entry {}: ts {} is beyond the year 9999", i + 1, seconds);
     }
@@ -180,7 +182,7 @@ size_t binary_entries(const Schema& schema, BytesView body) {
 }
 
 tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body,
-                              size_t most) {
+                              Ports ports, size_t most) {
   const Header header = read_header(schema, body);
   const size_t size = std::min<size_t>(header.entries, most);
   tensor::Entries entries(schema.modes());
@@ -194,7 +196,7 @@ tensor::Entries decode_binary(const Schema& schema, tensor::Values values, Bytes
   entries.counts.assign(size, 1);
   read_counts(header.count_bytes, column, entries.counts);
 
-  if (schema.is_flows()) check_ports_and_bin_times(schema, entries);
+  if (schema.is_flows()) check_ports_and_bin_times(schema, ports, entries);
   for (size_t i = 0; i < entries.size(); ++i) {
     if (const char* fault = count_fault(schema, values, entries.counts[i]))
       throw Error(Code::kInvalid, "entry {}: count {} {}", i + 1, entries.counts[i], fault);

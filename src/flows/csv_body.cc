@@ -31,8 +31,8 @@ std::string header_of(const Schema& schema) {
 
 class CsvDecoder {
  public:
-  CsvDecoder(const Schema& schema, tensor::Values values, BytesView body)
-      : schema_(schema), values_(values), rest_(body) {}
+  CsvDecoder(const Schema& schema, tensor::Values values, BytesView body, Ports ports)
+      : schema_(schema), values_(values), ports_(ports), rest_(body) {}
 
   tensor::Entries decode() && {
     consume(rest_, "\xef\xbb\xbf");
@@ -135,7 +135,7 @@ class CsvDecoder {
     const int modes = schema_.modes();
     if (schema_.is_flows()) {
       for (const int mode : {kSrc, kDst}) add(mode, checked(mode, read_address(field(mode))));
-      add(kPort, {0, checked(kPort, read_port(field(kPort), mark))});
+      add(kPort, {0, port_label(mark)});
       add(kHour, schema_.bin_of(checked(kHour, times_.read(field(kHour), mark, Epoch::kSeconds))));
     } else {
       for (int mode = 0; mode < modes; ++mode) {
@@ -148,6 +148,11 @@ class CsvDecoder {
       if (count && count.value == 0) count.fault = count_fault(schema_, values_, 0);
     }
     entries_.counts.push_back(checked(modes, count));
+  }
+
+  uint64_t port_label(DecimalMark mark) const {
+    if (ports_ == Ports::kPlain) return checked(kPort, read_port(field(kPort), mark));
+    return checked(kPort, read_port_label(field(kPort), mark));
   }
 
   // Not push_back, which would take the key through memory.
@@ -171,6 +176,7 @@ class CsvDecoder {
 
   const Schema& schema_;
   const tensor::Values values_;
+  const Ports ports_;
   const TimeReader times_;
   std::string_view rest_;
   size_t lines_ = 0;
@@ -192,8 +198,9 @@ size_t most_csv_entries(BytesView body) {
   return std::min<size_t>(rows, kMaxBatchEntries);
 }
 
-tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body) {
-  return CsvDecoder(schema, values, body).decode();
+tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body,
+                           Ports ports) {
+  return CsvDecoder(schema, values, body, ports).decode();
 }
 
 Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header) {

@@ -87,6 +87,18 @@ std::optional<uint64_t> parse_whole(std::string_view text) {
   return static_cast<uint64_t>(*real);
 }
 
+template <class T>
+Reading<T> read_up_to(uint64_t last, std::string_view text, DecimalMark mark, const char* fault) {
+  if (const auto whole = parse_few_digits(text); whole && *whole <= last) {
+    return {static_cast<T>(*whole)};
+  }
+  return read_number(text, mark, [=](std::string_view plain) -> Reading<T> {
+    const auto whole = parse_whole(plain);
+    if (!whole || *whole > last) return {.fault = fault};
+    return {static_cast<T>(*whole)};
+  });
+}
+
 // The number of digits tells seconds from finer units. Lengths that fit none are more likely to be
 // dates without punctuation.
 Reading<uint64_t> read_epoch(std::string_view text, Epoch epoch) {
@@ -141,14 +153,14 @@ bool is_packed_date(uint64_t number) {
 }
 
 Reading<uint16_t> read_port(std::string_view text, DecimalMark mark) {
-  if (const auto port = parse_few_digits(text); port && *port <= 65'535) {
-    return {static_cast<uint16_t>(*port)};
-  }
-  return read_number(text, mark, [](std::string_view plain) -> Reading<uint16_t> {
-    const auto port = parse_whole(plain);
-    if (!port || *port > 65'535) return {.fault = "is not a port from 0 to 65535"};
-    return {static_cast<uint16_t>(*port)};
-  });
+  return read_up_to<uint16_t>(last_label(Ports::kPlain), text, mark,
+                              "is not a port from 0 to 65535");
+}
+
+Reading<uint32_t> read_port_label(std::string_view text, DecimalMark mark) {
+  return read_up_to<uint32_t>(
+      last_label(Ports::kWithUnsure), text, mark,
+      "is not a port from 0 to 65535, or an unsure one from 65536 to 131071");
 }
 
 Reading<uint64_t> read_index(std::string_view text, DecimalMark mark) {

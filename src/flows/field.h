@@ -35,6 +35,7 @@ inline Reading<Key> read_address(std::string_view text) {
 
 // Whole numbers may be written as "80.0" or "8e+01", as pandas and NumPy do.
 Reading<uint16_t> read_port(std::string_view text, DecimalMark mark);
+Reading<uint32_t> read_port_label(std::string_view text, DecimalMark mark);  // It may be unsure.
 Reading<uint64_t> read_index(std::string_view text, DecimalMark mark);
 
 // Zero is read without a fault, although a batch of flows may not hold it.

@@ -80,6 +80,10 @@ std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& serv
   const Settings settings = services.cluster.settings();
   Exchange& exchange = call.exchange();
   const std::string_view type = exchange.header("Content-Type");
+  const auto ports = call.flag("unsure") ? flows::Ports::kWithUnsure : flows::Ports::kPlain;
+  if (ports == flows::Ports::kWithUnsure && !settings.schema.is_flows()) {
+    throw Error(Code::kInvalid, "this tensor is not of flows, so none of its rows is unsure");
+  }
   Bytes body = exchange.take_body();
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
@@ -95,7 +99,7 @@ std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& serv
     if (more > share) check_memory(services, call, body, body.size() + more);
   }
   tensor::Entries entries =
-      flows::decode_batch(settings.schema.unbinned(), settings.values, type, body);
+      flows::decode_batch(settings.schema.unbinned(), settings.values, type, body, ports);
   entry_memory.settle(entries.size() * entry_bytes);
   const auto form =
       flows::is_binary(type, body) ? BatchService::Form::kBinary : BatchService::Form::kCsv;
@@ -192,7 +196,7 @@ Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_byt
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}",
-       taking({{"site"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
+       taking({{"site"}, {"unsure"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
        Audience::kCollector,
        [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
        Work::kBatch, std::bind_front(check_memory, services)},
