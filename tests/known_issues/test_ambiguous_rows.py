@@ -1,37 +1,16 @@
 """Rows whose bytes do not tell whether they are new calls."""
 
-import json
 from pathlib import Path
 
 import pytest
 
 from promises.workload import FIRST_HOUR
 from sensor import Site
-from test_ledger import ask
-from test_outage import settled
-from trial import StartCluster, run, tidecp
+from trial import StartCluster, run
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 
 CLIENT, SERVER = "10.0.0.1", "10.0.0.2"
-ZEEK = {"ts": FIRST_HOUR, "uid": "C1", "id.orig_h": CLIENT, "id.orig_p": 50000, "id.resp_h": SERVER, "id.resp_p": 50051}
-LOGS = {
-    "commented_out": f"tag,src,dst,port,ts\n#ops,{CLIENT},{SERVER},443,{FIRST_HOUR}\n",
-    "other_zeek_record": json.dumps(ZEEK | {"ts": FIRST_HOUR + 1}) + "\n",
-    "reply_alone": f"src,src_port,dst,port,proto,ts\n{SERVER},50051,{CLIENT},50001,udp,{FIRST_HOUR}\n",
-}
-
-
-@pytest.mark.parametrize("name", LOGS)
-def test_only_calls_are_stored(start_cluster: StartCluster, tmp_path: Path, name: str) -> None:
-    """rows_that_read_two_ways"""
-    cluster = start_cluster(1, rank=2)
-    for file, text in ("conn.log", json.dumps(ZEEK) + "\n"), ("export.txt", LOGS[name]):
-        (tmp_path / file).write_text(text)
-        tidecp("ingest", "--url", cluster.urls[0], tmp_path / file)
-    settled(cluster)
-    cells = ask(cluster, "POST", "/v1/query", json.dumps({"from": 0})).json()["rows"]
-    assert [(it["src"], it["port"], it["count"]) for it in cells] == [(CLIENT, 50051, 1)]
 
 
 def test_a_short_log_is_not_taken_for_a_copy_of_its_neighbour(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "flows/csv.h"
 #include "tools/parsers/flow.h"
 #include "tools/parsers/text.h"
@@ -8,6 +9,7 @@ namespace tidecp::parsers {
 namespace {
 
 constexpr size_t kMinFields = 8;
+constexpr size_t kDirectionField = 6;  // Whether it came in or went out.
 
 Columns columns_named(std::string_view list, const Options& options) {
   std::vector<std::string_view> names;
@@ -18,7 +20,8 @@ Columns columns_named(std::string_view list, const Options& options) {
 }
 
 // A blob is one JSON object, on one line or printed over many. No other string in it looks like a
-// flow, so its structure does not matter.
+// flow, so its structure does not matter. The flows are those of the last interface and set of
+// rules that it has named.
 class AzureFormat final : public Format {
  public:
   explicit AzureFormat(const Options& options)
@@ -28,6 +31,7 @@ class AzureFormat final : public Format {
 
   Row parse(std::string_view line) override {
     Row all{.kind = Row::Kind::kSeveral};
+    std::string_view name;  // The string before the one in hand.
     for (size_t open = line.find('"'); open != line.npos;) {
       size_t close = open + 1;
       while (close < line.size() && line[close] != '"') close += line[close] == '\\' ? 2 : 1;
@@ -38,7 +42,12 @@ class AzureFormat final : public Format {
       const std::string_view text = line.substr(open + 1, close - open - 1);
       if (!text.empty() && absl::ascii_isdigit(text[0]) && contains(text, ",")) {
         all.rows.emplace_back(parse_tuple(text)).text = text;
+      } else if (name == "mac" || name == "macAddress") {
+        mac_ = text;
+      } else if (name == "resourceId" || name == "aclID") {
+        rules_ = checksum(text);
       }
+      name = text;
       open = line.find('"', close + 1);
     }
     if (!all.rows.empty()) return all;
@@ -47,6 +56,8 @@ class AzureFormat final : public Format {
   }
 
   std::unique_ptr<Format> clone() const override { return std::make_unique<AzureFormat>(*this); }
+
+  uint64_t state() const override { return checksum(mac_, rules_); }
 
  private:
   // A virtual network's protocols are numbers, and a security group's are letters.
@@ -61,6 +72,10 @@ class AzureFormat final : public Format {
     Fields fields = gather(
         columns, [&](size_t at) { return at < values.size() ? values[at] : std::string_view(); });
     if (is_letter) fields[kProto] = protocol == "T" ? "tcp" : protocol == "U" ? "udp" : "icmp";
+    const std::string rules = fmt::to_string(rules_);
+    fields[kObserver] = mac_;
+    fields[kInput] = values[kDirectionField];
+    fields[kOutput] = rules;
     return parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
   }
 
@@ -68,6 +83,8 @@ class AzureFormat final : public Format {
   const Columns of_network_;
   const Columns of_group_;
   flows::Csv csv_;
+  std::string mac_;
+  uint64_t rules_ = 0;
 };
 
 }  // namespace

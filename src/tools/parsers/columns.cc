@@ -173,6 +173,18 @@ std::vector<std::string> named_as_protocol(const Header& header) {
   return {};
 }
 
+// A name such as "flow_start_ms", unless a start has a usual name.
+std::vector<std::string> named_as_start(const Header& header) {
+  std::vector<std::string> usual = names_for(kTs, header, usual_names());
+  if (!usual.empty() && std::ranges::count(plain_list(kLoggingTimes), usual[0]) == 0) return usual;
+  for (const std::string& stem : plain_list(kStartStems)) {
+    for (const std::string& unit : plain_list(kTimeUnits)) {
+      if (header.has(stem + unit)) return {stem + unit};
+    }
+  }
+  return usual;
+}
+
 // The columns of a role, given those of the roles before it.
 std::vector<std::string> candidates(Role role, const Header& header, const Columns& columns,
                                     const Mapping& mapping) {
@@ -180,6 +192,8 @@ std::vector<std::string> candidates(Role role, const Header& header, const Colum
     return header.has(mapped) ? std::vector{mapped} : std::vector<std::string>();
   }
   if (role == kFirstFlags && !mapping[kFlags].empty()) return {};
+  if (role == kArrival && !mapping[kTs].empty()) return {};
+  if (role == kTs && columns.exporter == &usual_names()) return named_as_start(header);
   if (role == kEvent && columns.exporter == &usual_names()) return named_as_events(header);
   if (role == kOutcome && columns.exporter == &usual_names()) return named_as_outcomes(header);
   std::vector<std::string> names = names_for(role, header, *columns.exporter);

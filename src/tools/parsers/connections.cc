@@ -406,7 +406,7 @@ bool Connections::is_late_copy(const Connection* known, const Sighting& record, 
   }
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
   const bool is_copy =
-      past_->departed().has_copy(start) ||
+      past_->departed().has_copy(start, record.skew()) ||
       ((known != nullptr || starts_) && past_->has_aside(ends.key, ends.src_is_first, record));
   may_have_counted_copy_ |= !is_copy && past_->departed().may_lack_copy(start);
   if (known != nullptr) {

@@ -24,13 +24,13 @@ void Departed::add(const Start& start, int64_t end) {
   }
 }
 
-bool Departed::has_copy(const Start& start) const {
-  const int64_t own = start.time / kMaxSkew;
-  for (auto it = slices_.lower_bound(own - 1); it != slices_.end() && it->first <= own + 1; ++it) {
+bool Departed::has_copy(const Start& start, int64_t skew) const {
+  const auto end = slices_.upper_bound((start.time + skew) / kMaxSkew);
+  for (auto it = slices_.lower_bound((start.time - skew) / kMaxSkew); it != end; ++it) {
     const auto other = it->second.entries.find(entry_of(start));
     if (other == it->second.entries.end() || other->observer == start.observer) continue;
     const int64_t time = it->first * kMaxSkew + static_cast<int64_t>(other->tick) * kTick;
-    if (std::abs(time - start.time) <= kMaxSkew) return true;
+    if (std::abs(time - start.time) <= skew) return true;
   }
   return false;
 }

@@ -26,8 +26,8 @@ class Departed {
   // The connection's last record had ended by `end`.
   void add(const Start& start, int64_t end);
 
-  // Whether another observer saw the same connection begin at about that time.
-  bool has_copy(const Start& start) const;
+  // Whether another observer saw the same connection begin within `skew` of that time.
+  bool has_copy(const Start& start, int64_t skew = kMaxSkew) const;
 
   // Whether that may be so, but it had no room.
   bool may_lack_copy(const Start& start) const;

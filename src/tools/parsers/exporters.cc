@@ -92,7 +92,7 @@ constexpr Exporter kExporters[] = {
      .unit = Unit::kFlow,
      .ts = "start",
      .kind = "log-status",
-     .observer = "tgw-attachment-id",
+     .router = "tgw-attachment-id",
      .empty_kinds = "NODATA SKIPDATA",
      .only_ip_protocols = true,
      .has_windows = true},
@@ -108,7 +108,8 @@ constexpr Exporter kExporters[] = {
      .dst = "pkt-dstaddr dstaddr",
      .ts = "start",
      .kind = "log-status",
-     .observer = "interface-id",
+     .router = "interface-id",
+     .observer = "instance-id",
      .empty_kinds = "NODATA SKIPDATA",
      .only_ip_protocols = true,
      .ack_marks_reply = true,
@@ -122,9 +123,14 @@ constexpr Exporter kExporters[] = {
      .port = "event.dest_port",
      .ts = "event.netflow.start event.timestamp",
      .proto = "event.proto",
+     .flags = "event.tcp.tcp_flags",
      .kind = "event.event_type",
+     .packets = "event.netflow.pkts",
+     .bytes = "event.netflow.bytes",
      .end = "event.netflow.end",
+     .observer = "firewall_name",
      .flow_kinds = "netflow",
+     .flags_form = FlagsForm::kHex,
      .only_ip_protocols = true},
 
     // Google Cloud's VPC flow logs. Both ends may report a flow.
@@ -141,9 +147,10 @@ constexpr Exporter kExporters[] = {
      .only_ip_protocols = true,
      .port_is_optional = true},
 
-    // Azure's flow logs. Each connection has one record that begins it or denies it.
+    // Azure's flow logs. Each interface and set of rules has one record that begins a connection
+    // or denies it.
     {.marks = {"azure.state"},
-     .unit = Unit::kConnection,
+     .unit = Unit::kSession,
      .interim = "azure.state",
      .interim_values = "C E"},
 
@@ -152,8 +159,13 @@ constexpr Exporter kExporters[] = {
      .unit = Unit::kFlow,
      .ts = "ts firstSeen tr received",
      .count = "!",
+     .arrival = "tr received",
+     .nat_event = "nevt natEvent",
+     .reply_packets = "opkt outPackets",
      .id = "nfc connID",
-     .observer = "ra routerIP",
+     .router = "ra routerIP",
+     .input = "in input",
+     .output = "out output",
      .only_ip_protocols = true},
 
     // nfdump's JSON.
@@ -162,9 +174,13 @@ constexpr Exporter kExporters[] = {
      .src = "src4_addr src6_addr",
      .dst = "dst4_addr dst6_addr",
      .ts = "first t_first t_event received",
+     .arrival = "received",
+     .nat_event = "nat_event",
+     .reply_packets = "out_packets",
      .end = "last t_last",
-     .event = "event nat_event",
-     .observer = "ip4_router ip6_router",
+     .router = "ip4_router ip6_router",
+     .input = "input_snmp",
+     .output = "output_snmp",
      .only_ip_protocols = true},
 
     // goflow2, and Akvorado's table of flows, which keeps only the time of arrival.
@@ -172,8 +188,11 @@ constexpr Exporter kExporters[] = {
                "TimeReceived SrcAddr"},
      .unit = Unit::kFlow,
      .ts = "time_flow_start_ns TimeFlowStart TimeFlowStartMs time_received_ns TimeReceived",
+     .arrival = "time_received_ns TimeReceived",
      .end = "time_flow_end_ns TimeFlowEnd TimeFlowEndMs",
-     .observer = "sampler_address ExporterAddress",
+     .router = "sampler_address ExporterAddress",
+     .input = "in_if InIfName",
+     .output = "out_if OutIfName",
      .sampled = "type",
      .only_ip_protocols = true},
 
@@ -181,9 +200,13 @@ constexpr Exporter kExporters[] = {
     {.marks = {"SRC_IP TIMESTAMP_START", "SRC_IP TIMESTAMP_MIN", "SRC_IP TIMESTAMP_ARRIVAL",
                "ip_src port_dst"},
      .unit = Unit::kFlow,
-     .ts = "timestamp_start timestamp_min timestamp_arrival stamp_inserted",
+     .ts = "timestamp_start timestamp_min timestamp_arrival timestamp_export stamp_inserted",
+     .arrival = "timestamp_export timestamp_arrival",
+     .nat_event = "nat_event",
      .end = "timestamp_end timestamp_max",
-     .observer = "peer_ip_src PEER_SRC_IP",
+     .router = "peer_ip_src PEER_SRC_IP",
+     .input = "iface_in IN_IFACE",
+     .output = "iface_out OUT_IFACE",
      .only_ip_protocols = true},
 
     // SiLK's rwcut, which cuts a title to the width of its column. The attribute C marks a record
@@ -192,11 +215,14 @@ constexpr Exporter kExporters[] = {
      .unit = Unit::kFlow,
      .interim = "attributes attribut",
      .first_flags = "initialFlags initialF",
-     .observer = "sensor sen",
+     .router = "sensor sen",
+     .input = "in",
+     .output = "out",
      .interim_values = "C TC CF TCF CS TCS",
      .only_ip_protocols = true},
 
-    // nProbe. Without --json-labels, its JSON names each element by its number in NetFlow 9.
+    // nProbe. Without --json-labels, its JSON names each element by its number in NetFlow 9. It
+    // may put both directions in one record, whose TCP_FLAGS then has the flags of both.
     {.marks = {"IPV4_SRC_ADDR", "IPV6_SRC_ADDR", "8 12 11", "27 28 11"},
      .unit = Unit::kFlow,
      .src = "IPV4_SRC_ADDR IPV6_SRC_ADDR 8 27",
@@ -205,15 +231,21 @@ constexpr Exporter kExporters[] = {
      .ts = "FLOW_START_MILLISECONDS FLOW_START_SEC FIRST_SWITCHED 152 150 22",
      .proto = "PROTOCOL 4",
      .src_port = "L4_SRC_PORT 7",
-     .flags = "TCP_FLAGS 6",
+     .flags = "CLIENT_TCP_FLAGS 57550 TCP_FLAGS 6",
+     .nat_event = "NAT_EVENT 230",
      .packets = "IN_PKTS 2",
+     .reply_packets = "OUT_PKTS 24",
      .bytes = "IN_BYTES 1",
      .end = "FLOW_END_MILLISECONDS FLOW_END_SEC LAST_SWITCHED 153 151 21",
      .end_reason = "FLOW_END_REASON 136",
      .event = "FIREWALL_EVENT FW_EVENT 233",
-     .observer = "EXPORTER_IPV4_ADDRESS 130",
+     .router = "EXPORTER_IPV4_ADDRESS 130",
+     .observer = "EXPORTER_IPV6_ADDRESS 131",
+     .input = "INPUT_SNMP 10",
+     .output = "OUTPUT_SNMP 14",
      .sampling_rate = "SAMPLING_INTERVAL 34",
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .has_biflows = true},
 
     // Filebeat's NetFlow input. Its `flow.id` is the same for every connection between two ports.
     {.marks = {"netflow.type source.ip", "netflow.exporter.address source.ip",
@@ -222,13 +254,19 @@ constexpr Exporter kExporters[] = {
      .ts = "event.start netflow.flow_start_milliseconds timestamp",
      .flags = "netflow.tcp_control_bits",
      .fragment = "netflow.fragment_offset",
+     .arrival = "netflow.exporter.timestamp",
+     .nat_event = "netflow.nat_event",
      .packets = "source.packets network.packets",
+     .reply_packets = "destination.packets",
      .bytes = "source.bytes network.bytes",
      .end = "event.end netflow.flow_end_milliseconds",
      .end_reason = "netflow.flow_end_reason",
      .event = "netflow.firewall_event netflow.fw_event",
      .id = "netflow.flow_id",
-     .observer = "observer.ip",
+     .router = "observer.ip",
+     .observer = "netflow.exporter.address",
+     .input = "netflow.ingress_interface",
+     .output = "netflow.egress_interface",
      .sampling_rate = "netflow.sampling_interval netflow.sampling_packet_interval",
      .only_ip_protocols = true,
      .port_is_optional = true},
@@ -239,15 +277,23 @@ constexpr Exporter kExporters[] = {
      .src = "sourceIPv4Address sourceIPv6Address",
      .dst = "destinationIPv4Address destinationIPv6Address",
      .port = "destinationTransportPort",
-     .ts = "flowStartMilliseconds flowStartSeconds flowStartMicroseconds flowStartNanoseconds",
+     .ts = "flowStartMilliseconds flowStartSeconds flowStartMicroseconds flowStartNanoseconds "
+           "observationTimeMilliseconds",
      .proto = "protocolIdentifier",
      .flags = "tcpControlBits",
+     .nat_event = "natEvent",
      .first_flags = "initialTCPFlags",
-     .packets = "packetDeltaCount packetTotalCount",
+     .packets = "packetDeltaCount packetTotalCount initiatorPackets",
+     .reply_packets = "reversePacketDeltaCount reversePacketTotalCount responderPackets",
      .bytes = "octetDeltaCount octetTotalCount",
      .end = "flowEndMilliseconds flowEndSeconds flowEndMicroseconds flowEndNanoseconds",
+     .observer = "originalExporterIPv4Address originalExporterIPv6Address exporterIPv4Address "
+                 "exporterIPv6Address ipfix:srcAddr",
+     .input = "ingressInterface",
+     .output = "egressInterface",
      .sampling_rate = "samplingInterval samplingPacketInterval",
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .has_biflows = true},
 
     // Packetbeat reports a flow every ten seconds, and once more when it has ended.
     {.marks = {"flow.final", "final flow_id"},
@@ -263,13 +309,17 @@ constexpr Exporter kExporters[] = {
      .kind = "type",
      .flow_kinds = "flow"},
 
-    // Argus reports a lasting connection at intervals.
+    // Argus reports a lasting connection at intervals. With `ra -Zb`, its state is the TCP flags.
     {.marks = {"SrcAddr Sport Dir DstAddr Dport"},
      .unit = Unit::kSession,
-     .flags = "!",
+     .flags = "State",
      .packets = "TotPkts",
      .end = "LastTime",
-     .event = "!"},
+     .end_reason = "State",
+     .event = "!",
+     .observer = "SrcId",
+     .open_values = "ACC CON EST",
+     .flags_form = FlagsForm::kBothSides},
 
     // Cilium's Hubble, which may report a packet at several points of its way.
     {.marks = {"verdict IP.source IP.destination", "node_name IP.source", "IP.source IP.ipVersion"},
@@ -280,6 +330,7 @@ constexpr Exporter kExporters[] = {
      .syn_flag = "l4.TCP.flags.SYN",
      .ack_flag = "l4.TCP.flags.ACK",
      .is_reply = "is_reply reply",
+     .omits_unset_flags = true,
      .port_is_optional = true},
 
     // Palo Alto's PAN-OS, exported as CSV or sent by syslog. Its flags are not TCP's.
@@ -341,12 +392,13 @@ constexpr Exporter kExporters[] = {
      .ts_is_end = true},
 
     // The packet filter of pfSense and OPNsense, which logs only the first packet that it passes.
-    {.marks = {"pf.action"}, .unit = Unit::kPacket, .event = "pf.action", .begin_values = "pass"},
+    {.marks = {"pf.action"}, .unit = Unit::kPacket, .ipv6_payload = "pf.payload", .event = "pf.action", .begin_values = "pass"},
 
     // Windows Firewall, which does the same.
     {.marks = {"src-ip tcpflags tcpsyn"},
      .unit = Unit::kPacket,
      .kind = "action",
+     .bytes = "size",
      .event = "action",
      .flow_kinds = "ALLOW DROP OPEN OPEN-INBOUND",
      .begin_values = "ALLOW OPEN-INBOUND"},
@@ -358,12 +410,20 @@ constexpr Exporter kExporters[] = {
      .dst = "ip.dst ipv6.dst",
      .port = "tcp.dstport udp.dstport",
      .ts = "frame.time_epoch",
-     .src_port = "tcp.srcport udp.srcport"},
+     .src_port = "tcp.srcport udp.srcport",
+     .flags = "tcp.flags tcp.flags.str",
+     .syn_flag = "tcp.flags.syn",
+     .ack_flag = "tcp.flags.ack",
+     .udp_port = "udp.dstport",
+     .bytes = "ip.len frame.len",
+     .ipv6_payload = "ipv6.plen"},
 
-    // The LOG target of Linux's iptables and nftables, as in ufw.log.
-    {.marks = {"IN OUT SRC DST LEN"},
+    // The LOG target of Linux's iptables and nftables, as in ufw.log. A rule's prefix may run into
+    // "IN". The first LEN is that of the IP packet.
+    {.marks = {"OUT SRC DST LEN"},
      .unit = Unit::kPacket,
      .fragment = "FRAG",
+     .bytes = "LEN",
      .only_ip_protocols = true},
 };
 

@@ -24,20 +24,28 @@ enum Role : uint8_t {
   kFragment,  // The offset of a packet in its datagram.
   kInterim,   // It marks the records that never count, since another of their connection does.
   kDuration,  // In seconds, unless its name ends in another unit.
+  kArrival,   // When the router sent the record, or when its collector got it.
+  kNatEvent,  // IPFIX's natEvent, as a number or in words.
 
   // The rest serve only to tie the records of one connection together.
   kFirstFlags,  // The TCP flags of the first packet alone.
   kSynFlag,
   kAckFlag,
+  kUdpPort,  // In a table with a column of ports for each protocol.
   kPackets,
-  kBytes,  // With their IP headers.
+  kReplyPackets,
+  kBytes,        // With their IP headers.
+  kIpv6Payload,  // The bytes behind that header.
   kEnd,
   kEndReason,
   kEvent,    // What befell the connection, as in "start" or "flow_deleted".
   kOutcome,  // A column that may name such an event, or what a probe has found.
   kId,       // What the exporter calls the connection.
   kIsReply,
-  kObserver,   // The router or interface that saw it.
+  kRouter,     // The device that saw it. Cursors hold its hash, so it can get no further names.
+  kObserver,   // Any other name of that device.
+  kInput,      // The router's interface by which it came,
+  kOutput,     // and that by which it left.
   kDirection,  // A router's way in or out, or else a request or a reply.
   kSampled,
   kSamplingRate,
@@ -58,6 +66,13 @@ enum class Unit : uint8_t {
   kPacket,
 };
 
+// How an exporter writes TCP's flags.
+enum class FlagsForm : uint8_t {
+  kUsual,      // A number, letters or words.
+  kHex,        // With no "0x".
+  kBothSides,  // The source's, "_" and the destination's. Any other text is a state.
+};
+
 // Lists are separated by spaces. Names match whatever their case and punctuation.
 struct Exporter {
   // A log is this exporter's if it has all the names of one of these lists.
@@ -69,8 +84,9 @@ struct Exporter {
   // Its names for each role, which go before the usual ones. If a log has several of them, each
   // stands in wherever those before it are unset. "!" means that no column has the role.
   std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, date, zone, fragment,
-      interim, duration, first_flags, syn_flag, ack_flag, packets, bytes, end, end_reason, event,
-      outcome, id, is_reply, observer, direction, sampled, sampling_rate;
+      interim, duration, arrival, nat_event, first_flags, syn_flag, ack_flag, udp_port, packets,
+      reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id, is_reply, router, observer,
+      input, output, direction, sampled, sampling_rate;
 
   // Values, which match whatever their case.
   std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
@@ -79,11 +95,16 @@ struct Exporter {
   std::string_view begin_values;    // Those of `event` that open a connection, besides the usual.
   std::string_view end_values;      // Those that close one.
   std::string_view undirected_values;  // Those of `event` that do not say which end is the client.
+  std::string_view open_values;  // Those of `end_reason` that say that a TCP connection goes on.
+
+  FlagsForm flags_form = FlagsForm::kUsual;
 
   bool is_zeek = false;
   bool is_sampled = false;
   bool only_ip_protocols = false;  // `proto` never names an application, such as "dns".
   bool ack_marks_reply = false;    // `flags` has both SYN and ACK only if one packet had.
+  bool omits_unset_flags = false;  // A record with `syn_flag` and no `ack_flag` has no ACK.
+  bool has_biflows = false;        // A record with `reply_packets` begins at the client's packet.
   bool has_windows = false;        // It reports each flow once a minute, at most.
   bool ts_is_end = false;          // A connection began `duration` before `ts`.
   bool port_is_optional = false;   // A record with no port is of a protocol that has none.
@@ -94,9 +115,9 @@ struct Exporter {
   std::string_view names(Role role) const {
     return std::array<std::string_view, kRoles>{
         src,      dst,      port,      ts,       count,        proto,    src_port,    flags,
-        kind,     date,     zone,      fragment, interim,      duration, first_flags, syn_flag,
-        ack_flag, packets,  bytes,     end,      end_reason,   event,    outcome,     id,
-        is_reply, observer, direction, sampled,  sampling_rate}[role];
+        kind,     date,     zone,      fragment, interim, duration, arrival, nat_event, first_flags, syn_flag,
+        ack_flag, udp_port, packets, reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id,
+        is_reply, router, observer, input, output, direction, sampled,  sampling_rate}[role];
   }
 };
 
@@ -141,14 +162,20 @@ inline constexpr std::string_view kNoIds = "-1 n/a na nan null none nil unknown 
 // In one-way flows, only these columns name an event. A `status` or a `type` is something else.
 inline constexpr std::string_view kNetflowEvents = "event evt fw_event firewall_event";
 
+// A column whose name is one of these and then a unit has a flow's start.
+inline constexpr std::string_view kStartStems = "flow.start event.start start_time first_seen";
+inline constexpr std::string_view kTimeUnits =
+    "s sec secs seconds ms msec millis milliseconds us usec micros microseconds ns nsec nanos "
+    "nanoseconds epoch unix utc time timestamp";
+
 // The names of times that say when a record was written, and not when its flow began.
 inline constexpr std::string_view kLoggingTimes = "timestamp datetime time rt syslog.time";
 
 // The fields of records that name none. "_" stands for one that is not used.
 inline constexpr std::string_view kPfIpv4Fields =
-    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ fragment_offset _ proto _ _ src dst sport port _ flags";
+    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ fragment_offset _ proto _ bytes src dst sport port _ flags";
 inline constexpr std::string_view kPfIpv6Fields =
-    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ proto _ src dst sport port _ flags";
+    "_ _ _ _ _ _ pf.action _ _ _ _ _ _ proto pf.payload src dst sport port _ flags";
 inline constexpr std::string_view kPanOsFields =
     "_ receive_time serial type subtype _ _ src dst natsrc _ _ _ _ _ _ _ _ _ _ _ _ sessionid "
     "repeatcnt sport dport _ _ _ proto _ _ _ _ _ start elapsed";

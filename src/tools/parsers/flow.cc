@@ -69,7 +69,19 @@ uint64_t whole_number(std::string_view text) {
   return text.empty() ? 0 : flows::read_index(text, DecimalMark::kPoint).value;
 }
 
-Phase phase_of(std::string_view event, const Exporter& exporter) {
+// By IANA's numbers, or in nfdump's words, such as "NAT44 session create" and "DEL44".
+Phase nat_phase(std::string_view event) {
+  if (event.empty()) return Phase::kNone;
+  const std::string name = lowered(event);
+  if (is_among(name, "1 4 6") || contains(name, "create") || name.starts_with("add")) {
+    return Phase::kBegin;
+  }
+  return is_among(name, "2 5 7") || contains(name, "del") ? Phase::kEnd : Phase::kNone;
+}
+
+Phase phase_of(const Fields& fields, const Exporter& exporter) {
+  const std::string_view event = fields[kEvent];
+  if (const Phase phase = nat_phase(fields[kNatEvent]); phase != Phase::kNone) return phase;
   if (event.empty()) return Phase::kNone;
   if (is_among(event, exporter.begin_values)) return Phase::kBegin;
   if (is_among(event, exporter.end_values)) return Phase::kEnd;
@@ -103,6 +115,10 @@ Kind kind_of(const Fields& fields, const Columns& columns, const Options& option
       !is_among(fields[kKind], exporter.flow_kinds)) {
     return Kind::kOther;
   }
+  // A NAT also logs its bindings, blocks of ports and quotas, which name no destination.
+  if (!is_unset(fields[kNatEvent]) && is_unset(fields[kDst]) && is_unset(fields[kPort])) {
+    return Kind::kOther;
+  }
   return is_among(fields[kInterim], exporter.interim_values) ? Kind::kRepeat : Kind::kEntry;
 }
 
@@ -123,8 +139,34 @@ Reading<uint64_t> read_time(const Fields& fields, Role role, DecimalMark mark,
       columns.epoch);
 }
 
+// A router gives a flow's times by its uptime, whose milliseconds wrap at 32 bits. A collector that
+// misses the wrap puts the time 49.7 days from the record's arrival. All are in microseconds.
+int64_t unwrapped(int64_t time, int64_t arrival) {
+  constexpr int64_t kPeriod = (int64_t{1} << 32) / 1000 * kSecond;
+  for (const int64_t shift : {kPeriod, -kPeriod}) {
+    if (arrival != 0 && std::abs(time + shift - arrival) <= kMaxReportGap) return time + shift;
+  }
+  return time;
+}
+
+// In microseconds, or 0 if the row has no such time.
+int64_t time_of(const Fields& fields, Role role, DecimalMark mark, const Columns& columns,
+                const Options& options) {
+  if (is_unset(fields[role])) return 0;
+  const Reading<uint64_t> time = read_time(fields, role, mark, columns, options);
+  return time ? static_cast<int64_t>(time.value) * kSecond + microseconds_of(fields[role]) : 0;
+}
+
+// From the columns that each have one flag. SYN and ACK tell something only together.
+uint8_t single_flags(const Fields& fields, const Exporter& exporter) {
+  if (!exporter.omits_unset_flags && (fields[kSynFlag].empty() || fields[kAckFlag].empty())) return 0;
+  constexpr std::string_view kSet = "1 true set";
+  return (is_among(fields[kSynFlag], kSet) ? kSyn : 0) | (is_among(fields[kAckFlag], kSet) ? kAck : 0);
+}
+
 // Reads the flags, and sets what they tell of the record's direction.
-void read_flags(const Fields& fields, const Exporter& exporter, Key src, Sighting& record) {
+void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, Key src,
+                Sighting& record) {
   if (record.protocol == kUdp) {
     // No service answers with empty datagrams, and scanners ask with them.
     const uint64_t header_bytes = flows::is_ipv4(src) ? 28 : 48;
@@ -133,15 +175,35 @@ void read_flags(const Fields& fields, const Exporter& exporter, Key src, Sightin
     return;
   }
   const uint8_t first = fields[kFirstFlags].empty() ? 0 : parse_flags(fields[kFirstFlags]);
-  record.flags = first | (fields[kFlags].empty() ? 0 : parse_flags(fields[kFlags])) |
-                 (fields[kSynFlag] == "true" ? kSyn : 0) | (fields[kAckFlag] == "true" ? kAck : 0);
+  record.flags = first | parse_flags(fields[kFlags], form) | single_flags(fields, exporter);
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
-  // An exporter that reports PSH beside SYN has added up the flags of all packets.
+  const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]);
+  // No packet has PSH or RST beside SYN, so such flags have been added up.
   const bool is_of_one_packet =
       first != 0 || exporter.unit == Unit::kPacket ||
-      ((exporter.ack_marks_reply || record.packets == 1) && (record.flags & kPush) == 0);
-  if (handshake == kSyn) record.way = Way::kRequest;
-  if (handshake == (kSyn | kAck) && is_of_one_packet) record.way = Way::kReply;
+      (exporter.ack_marks_reply && (record.flags & kPush) == 0) ||
+      (record.packets == 1 && (record.flags & (kPush | kRst)) == 0);
+  if (handshake == kSyn || (handshake == (kSyn | kAck) && is_biflow)) {
+    record.way = Way::kRequest;
+  } else if (handshake == (kSyn | kAck) && is_of_one_packet) {
+    record.way = Way::kReply;
+  }
+}
+
+// A reply leaves by the interface at which its request came in, and gets the same observer.
+void read_observer(const Row& row, const Fields& fields, const Exporter& exporter, Sighting& record) {
+  record.names_router = !is_unset(fields[kRouter]);
+  record.names_observer = record.names_router || !is_unset(fields[kObserver]);
+  if (!fields[kRouter].empty()) record.router = checksum(fields[kRouter]);
+  if (exporter.unit == Unit::kFlow && !fields[kDirection].empty()) {
+    record.router = checksum(fields[kDirection], record.router);
+  }
+  record.observer = record.router;
+  if (!record.names_router && record.names_observer) record.observer += checksum(fields[kObserver]);
+  const bool rises = std::pair(row.cell[flows::kSrc].low, uint64_t{record.src_port}) <
+                     std::pair(row.cell[flows::kDst].low, row.cell[flows::kPort].low);
+  if (!fields[kInput].empty()) record.observer += checksum(fields[kInput], rises);
+  if (!fields[kOutput].empty()) record.observer += checksum(fields[kOutput], !rises);
 }
 
 // The direction that a column of the record states in so many words.
@@ -158,16 +220,20 @@ Way stated_way(const Fields& fields) {
   return Way::kUnknown;
 }
 
-Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, const Columns& columns,
-                     const Options& options, uint8_t protocol) {
+Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, DecimalMark mark,
+                     const Columns& columns, const Options& options, uint8_t protocol) {
   const Exporter& exporter = *columns.exporter;
+  if (protocol == kUnnamed && columns.protocol != 0) {
+    protocol = fields[kUdpPort].empty() ? columns.protocol : kUdp;
+  }
   Sighting record{
+      .start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]),
       .packets = whole_number(fields[kPackets]),
       .bytes = whole_number(fields[kBytes]),
       .id = id_of(fields[kId]),
-      .protocol = protocol == kUnnamed && columns.protocol != 0 ? columns.protocol : protocol,
+      .protocol = protocol,
       .unit = exporter.unit,
-      .phase = phase_of(fields[kEvent], exporter),
+      .phase = phase_of(fields, exporter),
       .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
                     is_among(fields[kSampled], "1 true SFLOW_5"),
       .has_start = columns.ts_is_start,
@@ -176,30 +242,29 @@ Sighting sighting_of(const Row& row, const Fields& fields, DecimalMark mark, con
       .has_count =
           !options.mapping[kCount].empty() || (columns.index[kCount] && exporter.count.empty()),
       .was_cut = is_among(fields[kEndReason], "2 active active_timeout ActiveTimeout") ||
-                 fields[kEndReason] == "active timeout",
+                 fields[kEndReason] == "active timeout" ||
+                 (protocol == kTcp && is_among(fields[kEndReason], exporter.open_values)),
       .hides_ack = exporter.ack_marks_reply && !fields[kFlags].empty() && fields[kFlags] != "-",
-      .names_observer = !is_unset(fields[kObserver]),
       .is_undirected = is_among(fields[kEvent], exporter.undirected_values)};
   if (options.one_way == true && !exporter.is_one_way()) record.unit = Unit::kFlow;
   if (options.one_way == false) record.unit = Unit::kSession;
 
-  record.start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]);
   const int64_t duration = duration_of(fields, columns);
-  record.end = record.start + duration;
-  if (duration == 0 && !is_unset(fields[kEnd])) {
-    const auto end = static_cast<int64_t>(read_time(fields, kEnd, mark, columns, options).value);
-    record.end = std::max(record.start, end * kSecond + microseconds_of(fields[kEnd]));
-  }
-  if (!fields[kObserver].empty()) record.observer = checksum(fields[kObserver]);
-  if (exporter.unit == Unit::kFlow && !fields[kDirection].empty()) {
-    record.observer = checksum(fields[kDirection], record.observer);
-  }
+  const int64_t end =
+      duration != 0 ? record.start + duration : time_of(fields, kEnd, mark, columns, options);
+  record.end = std::max(record.start, unwrapped(end, arrival));
+  if (!is_unset(fields[kIpv6Payload])) record.bytes = 40 + whole_number(fields[kIpv6Payload]);
+  if (exporter.unit == Unit::kPacket && record.bytes > 0) record.packets = 1;
 
-  read_flags(fields, exporter, row.cell[flows::kSrc], record);
+  const FlagsForm form = options.mapping[kFlags].empty() ? exporter.flags_form : FlagsForm::kUsual;
+  read_flags(fields, exporter, form, row.cell[flows::kSrc], record);
   if (const Way way = stated_way(fields); way != Way::kUnknown) record.way = way;
-  // A firewall names first the end that began a connection.
+  // A firewall names first the end that began a connection. But PAN-OS's NetFlow has events for
+  // each direction, and counts the packets of only that one.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
-  if (is_event) record.way = Way::kRequest;
+  const bool is_of_one_direction = exporter.unit == Unit::kFlow && record.packets > 0 &&
+                                   is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
+  if (is_event && !is_of_one_direction) record.way = Way::kRequest;
   return record;
 }
 
@@ -224,10 +289,10 @@ bool seems_rounded(std::string_view time) {
 
 // Fills in the row's time, or gives a broken row instead.
 std::optional<Row> read_start(const Fields& fields, DecimalMark mark, const Columns& columns,
-                              const Options& options, Row& row) {
+                              const Options& options, int64_t arrival, Row& row) {
   if (options.mapping[kTs].empty() && !options.times.guesses()) {
     constexpr std::string_view kAdvice = "; --column ts=NAME takes a column as it is";
-    if (columns.exporter->unit == Unit::kFlow && is_in_1970(fields[kTs])) {
+    if (columns.exporter->unit == Unit::kFlow && fields[kTs].size() > 1 && is_unset(fields[kTs])) {
       return broken(fields, kTs, "is what the exporter writes for a time that it does not know",
                     kAdvice);
     }
@@ -239,6 +304,9 @@ std::optional<Row> read_start(const Fields& fields, DecimalMark mark, const Colu
   row.seconds = time.value;
   if (columns.exporter->ts_is_end && options.mapping[kTs].empty()) {
     row.seconds -= std::min<uint64_t>(row.seconds, duration_of(fields, columns) / kSecond);
+  }
+  if (arrival != 0) {
+    row.seconds = unwrapped(static_cast<int64_t>(row.seconds) * kSecond, arrival) / kSecond;
   }
   row.cell[flows::kHour] = options.schema.bin_of(row.seconds);
   return {};
@@ -295,7 +363,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
       is_unset(fields[kDst])) {
     return Row::broken("the exporter gave it no addresses");
   }
-  if (auto fault = read_start(fields, mark, columns, options, row)) return *fault;
+  const int64_t arrival = time_of(fields, kArrival, mark, columns, options);
+  if (auto fault = read_start(fields, mark, columns, options, arrival, row)) return *fault;
 
   // An empty `count` is one flow. But a column that the user named holds bytes or the like.
   if (columns.index[kCount] && !(fields[kCount].empty() && options.mapping[kCount].empty())) {
@@ -318,8 +387,9 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                   ", so this may be a reply; --two-way sends it anyway");
   }
   Sighting& record =
-      row.sighting.emplace(sighting_of(row, fields, mark, columns, options, protocol.value_or(0)));
+      row.sighting.emplace(sighting_of(row, arrival, fields, mark, columns, options, protocol.value_or(0)));
   record.src_port = src_port.value;
+  read_observer(row, fields, exporter, record);
   if (record.src_port == 0 && exporter.unit == Unit::kUnknown) {
     record.id_may_be_users = columns.id_is_of_session;
     const bool may_be_probe = fields[kEvent] == fields[kOutcome] && record.id == 0 &&

@@ -231,6 +231,7 @@ bool Message::split_pairs(std::string_view text) {
     if (size > 0 && size < text.size() && text[size] == '=') {
       const std::string_view name = text.substr(0, size);
       text.remove_prefix(size + 1);
+      if (name == "SRC") flags_.clear();  // The words before it are a rule's prefix.
       add(is_cef && name == "cnt" ? "count" : name, take_value(text, is_cef));
       if (is_cef && name == "cat")
         add("cef.category", values_.back().substr(0, values_.back().find(':')));

@@ -210,11 +210,14 @@ void Past::set_aside(const Start& start) {
 }
 
 bool Past::has_aside(uint64_t ends, bool client_is_first, const Sighting& record) {
-  return std::ranges::any_of(std::array{-kMaxSkew, int64_t{0}, kMaxSkew}, [&](int64_t skew) {
+  for (int64_t skew = -record.skew(); skew <= record.skew(); skew += kMaxSkew) {
     const Connection* const other = find(aside_key(ends, client_is_first, record.start + skew));
-    return other != nullptr && other->observer != record.observer &&
-           std::abs(other->start - record.start) <= kMaxSkew;
-  });
+    if (other != nullptr && other->observer != record.observer &&
+        std::abs(other->start - record.start) <= record.skew()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void Past::absorb(const Past& other) {

@@ -72,7 +72,7 @@ struct Prelude {
 
 // The lowest bit stands for the records that name no observer.
 inline uint64_t observer_bit(const Sighting& record) {
-  return record.names_observer ? uint64_t{2} << record.observer % 63 : 1;
+  return record.names_router ? uint64_t{2} << record.router % 63 : 1;
 }
 
 // The recent connections of a series of logs. They take about 50 MB, or up to 200 MB while millions

@@ -11,9 +11,6 @@ constexpr int64_t kMaxPacketGap = 20 * kSecond;
 // No active timeout is shorter than Argus's 5 s, whose records end a little earlier.
 constexpr int64_t kMinCutRecord = 9 * kSecond / 2;
 
-// An exporter with windows may report a flow anywhere in each.
-constexpr int64_t kWindow = 60 * kSecond;
-
 // The headers of IP and TCP, with the usual options, are no longer.
 constexpr uint64_t kMaxBareBytes = 72;
 
@@ -142,7 +139,7 @@ bool continues(const Connection& connection, const Sighting& record) {
   // Each record's count is its own share. With no source port, a log adds up many connections.
   if (record.has_count || record.src_port == 0) return false;
 
-  if (record.observer != connection.observer && gap <= kMaxSkew) return true;
+  if (record.observer != connection.observer && gap <= record.skew()) return true;
   if (const int64_t most = max_packet_gap(connection, record); most > 0 && gap <= most) {
     return !connection.is_closed() || (record.flags & kSyn) == 0 || starts_alike;
   }
@@ -189,9 +186,10 @@ void extend(Connection& connection, const Sighting& record) {
     return std::min<int64_t>((time - earliest) / kSecond, UINT32_MAX);
   };
   connection.age = age_at(connection.start);
-  // A record that comes late or from a second observer says nothing of what comes next.
+  // A record that comes late or from a second observer says nothing of what comes next, unless
+  // the flow has taken another route.
   const bool is_copy =
-      record.observer != connection.observer && record.start <= connection.end() + kMaxSkew;
+      record.observer != connection.observer && record.end <= connection.end() + record.skew();
   if (record.start < connection.start || is_copy) return;
   connection.start = record.start;
   connection.age = age_at(record.start);

@@ -11,6 +11,9 @@ inline constexpr int64_t kSecond = 1'000'000;  // In the microseconds of a recor
 // Two observers may put one connection this far apart.
 inline constexpr int64_t kMaxSkew = 5 * kSecond;
 
+// An exporter with windows may report a flow anywhere in each.
+inline constexpr int64_t kWindow = 60 * kSecond;
+
 // An exporter that reports on a connection does so at least this often.
 inline constexpr int64_t kMaxReportGap = 1900 * kSecond;
 
@@ -42,7 +45,8 @@ struct Sighting {
   uint64_t packets = 0;
   uint64_t bytes = 0;
   uint32_t id = 0;        // A hash of what the exporter calls the connection.
-  uint16_t observer = 0;  // A hash of the router or interface.
+  uint16_t observer = 0;  // A hash of the router, and of the interfaces at which it saw the flow.
+  uint16_t router = 0;    // A hash of kRouter alone. Cursors store it.
   uint16_t text = 0;      // A hash of the whole row, if its exporter is unknown.
   uint16_t src_port = 0;
   uint8_t protocol = 0;
@@ -58,8 +62,12 @@ struct Sighting {
   bool was_cut = false;        // The exporter says that its active timeout ended the record.
   bool hides_ack = false;      // It has TCP flags, but would show an ACK only beside a SYN.
   bool names_observer = false;
+  bool names_router = false;
   bool id_may_be_users = false;  // The id may be that of a user's session of many connections.
   bool is_undirected = false;    // It does not say which of its ends is the client.
+
+  // How far from this record another observer may put its connection.
+  int64_t skew() const { return has_windows ? kWindow : kMaxSkew; }
 };
 
 }  // namespace tidecp::parsers

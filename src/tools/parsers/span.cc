@@ -10,7 +10,7 @@ namespace tidecp::parsers {
 void Span::add(const Sighting& record, uint64_t ends) {
   if (records_ == 0) {
     first_record_ = record;
-    name_ = hash(Key{ends, static_cast<uint64_t>(record.end)}, record.observer) | 1;
+    name_ = hash(Key{ends, static_cast<uint64_t>(record.end)}, record.router) | 1;
   }
   if (records_ < kSample) first_ends_[records_] = record.end;
   last_starts_[records_ % kSample] = record.start;

@@ -60,16 +60,18 @@ const absl::flat_hash_map<std::string, Phase>& event_words() {
   return kWords;
 }
 
-}  // namespace
-
+// Exporters write such a date for a time that they do not know.
 bool is_in_1970(std::string_view time) {
   return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
          (time.starts_with("1970") ||
           time.starts_with("1969"));  // The latter is west of Greenwich.
 }
 
+}  // namespace
+
 bool is_unset(std::string_view text) {
-  return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
+  const auto is_nought = [](char c) { return c == '0' || c == '.'; };
+  return std::ranges::all_of(text, is_nought) || text == "-" || text == "::" ||
          is_in_1970(text) || text.starts_with("0000-") || text == "<unknown>.0";
 }
 
@@ -102,12 +104,14 @@ Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
   return named ? Reading<uint16_t>{*named} : port;
 }
 
-uint8_t parse_flags(std::string_view text) {
+uint8_t parse_flags(std::string_view text, FlagsForm form) {
   uint32_t flags = 0;
-  if (text.empty() || absl::ascii_isdigit(text[0])) {
-    if (!text.starts_with("0x")) return flows::read_port(text, DecimalMark::kPoint).value;
+  if (form == FlagsForm::kBothSides) text = text.substr(0, contains(text, "_") ? text.find('_') : 0);
+  if (text.empty()) return 0;
+  if (form == FlagsForm::kHex || text.starts_with("0x")) {
     return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
   }
+  if (absl::ascii_isdigit(text[0])) return flows::read_port(text, DecimalMark::kPoint).value;
   constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
   bool only_letters = true;
   for (const char letter : text) {

@@ -13,9 +13,6 @@ namespace tidecp::parsers {
 // Whether exporters write this for a value that they do not have.
 bool is_unset(std::string_view text);
 
-// Whether this is a date in 1970, as exporters write for a time that they do not know.
-bool is_in_1970(std::string_view time);
-
 bool is_address(std::string_view text);
 
 // Whether a line has two addresses among its fields, as a flow does, whatever separates them.
@@ -28,7 +25,7 @@ bool is_among(std::string_view word, std::string_view list);
 flows::Reading<uint16_t> read_port_or_name(std::string_view text, flows::DecimalMark mark);
 
 // TCP's flags from a number, from letters as in "...A..S.", or from words as in "SYN,ACK".
-uint8_t parse_flags(std::string_view text);
+uint8_t parse_flags(std::string_view text, FlagsForm form = FlagsForm::kUsual);
 
 // From the digits after the decimal mark, or after the ten of an epoch time in finer units.
 uint32_t microseconds_of(std::string_view time);
