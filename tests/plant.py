@@ -199,12 +199,30 @@ def await_cells(cluster: Cluster, cells: Iterable[Cell]) -> None:
     assert eventually("the flows", enough) == wanted
 
 
+def frame_of(packet: Flow) -> bytes:
+    tcp = struct.pack(">HHIIBBHHH", packet.src_port, packet.port, 1, 1, 0x50, packet.flags, 1024, 0, 0)
+    ip = struct.pack(">BBHHHBBH", 0x45, 0, 40, 0, 0, 64, 6, 0)
+    return bytes(12) + b"\x08\x00" + ip + ip_address(packet.src).packed + ip_address(packet.dst).packed + tcp
+
+
 def write_capture(path: Path, packets: Iterable[Flow]) -> None:
     """A pcap file with one TCP packet for each."""
     with path.open("wb") as file:
         file.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1))
         for number, it in enumerate(packets):
-            tcp = struct.pack(">HHIIBBHHH", it.src_port, it.port, 1, 1, 0x50, it.flags, 1024, 0, 0)
-            ip = struct.pack(">BBHHHBBH", 0x45, 0, 40, 0, 0, 64, 6, 0)
-            frame = bytes(12) + b"\x08\x00" + ip + ip_address(it.src).packed + ip_address(it.dst).packed + tcp
+            frame = frame_of(it)
             file.write(struct.pack("<IIII", HOUR + it.second, number, len(frame), len(frame)) + frame)
+
+
+def sflow_datagram(packets: list[Flow]) -> bytes:
+    """In sFlow 5, with a sample of each TCP packet at a rate of 1 in 1,000."""
+
+    def words(*values: int) -> bytes:
+        return struct.pack(f">{len(values)}I", *values)
+
+    datagram = words(5, 1, int(ip_address("192.0.2.254")), 0, 1, 1000, len(packets))
+    for number, frame in enumerate(map(frame_of, packets), 1):
+        header = words(1, len(frame) + 4, 4, len(frame)) + frame + bytes(-len(frame) % 4)
+        sample = words(number, 3, 1000, 1000 * number, 0, 3, 4, 1) + words(1, len(header)) + header
+        datagram += words(1, len(sample)) + sample
+    return datagram

@@ -21,8 +21,8 @@ import pytest
 from plant import Program
 from promises.nemesis import eventually
 from promises.record import Json
+from receivers import Plant, Webhook, await_alerts, plant
 from test_events import Feed, port_scan
-from test_forward import Plant, Webhook, await_alerts, plant
 from trial import TIDECP, StartCluster, tidecp
 
 __all__ = ["plant"]

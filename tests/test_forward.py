@@ -6,100 +6,24 @@ import signal
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
 from urllib.request import urlopen
 
 import pytest
 
-from plant import ACK, FIN, RST, SYN, Flow, Kafka, Program, await_cells, consumer_command, running, write_capture
-from promises.nemesis import PORTS, Cluster, eventually, kill, reserve_ports, start
+from plant import ACK, FIN, RST, SYN, Flow, Kafka, await_cells, consumer_command, sflow_datagram, write_capture
+from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
+from receivers import Plant, await_alerts, plant
 from sensor import Site
 from test_events import Feed, calls, port_scan
 from test_ingest_restores import back_up, restoring
 from trial import ROOT, TIDECP, StartCluster, run, tidecp
 
-
-class Webhook(ThreadingHTTPServer):
-    def __init__(self) -> None:
-        self.status, self.refusals = 200, 0
-        self.events: list[Json] = []
-        self.requests: set[tuple[str, str | None]] = set()
-        hook = self
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_POST(self) -> None:
-                event, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), hook.status
-                hook.requests.add((self.path, self.headers["Authorization"]))
-                hook.events += [event] * (status == 200)
-                hook.refusals += status != 200
-                self.send_response(status)
-                self.end_headers()
-
-        super().__init__(("127.0.0.1", 0), Handler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
-        threading.Thread(target=self.serve_forever).start()
-
-    def await_source(self, source: str) -> Json:
-        return eventually(source, lambda: next((it for it in self.events if it["finding"]["src"] == [source]), None))
-
-
-class Plant:
-    """Starts programs on ports of this test's own, and ends them with the test."""
-
-    def __init__(self, folder: Path, stack: ExitStack) -> None:
-        self.folder, self.stack = folder, stack
-        self.last_port: int = stack.enter_context(reserve_ports(PORTS)).getsockname()[1]
-
-    def port(self) -> int:
-        self.last_port += 1
-        return self.last_port
-
-    def file(self, name: str, text: str) -> Path:
-        (self.folder / name).write_text(text)
-        return self.folder / name
-
-    def start(self, name: str, *argv: object) -> Program:
-        return self.stack.enter_context(running(self.folder / f"{name}.txt", *argv))
-
-    def forward(self, cluster: Cluster, *flags: object) -> Program:
-        source = ["--url", ",".join(cluster.urls), "--state", self.folder / "state"]
-        return self.start("forward", TIDECP, "forward", *source, *flags)
-
-    def webhook(self) -> Webhook:
-        hook = self.stack.enter_context(Webhook())
-        self.stack.callback(hook.shutdown)
-        return hook
-
-    def alertmanager(self) -> tuple[Program, str]:
-        address, settings = f"127.0.0.1:{self.port()}", "route: {receiver: nobody}\nreceivers: [{name: nobody}]"
-        flags = [f"--config.file={self.file('alertmanager.yml', settings)}", f"--storage.path={self.folder}/alerts"]
-        flags += [f"--web.listen-address={address}", "--cluster.listen-address="]
-        return self.start("alertmanager", "prometheus-alertmanager", *flags), f"http://{address}"
-
-
-@pytest.fixture
-def plant(tmp_path: Path) -> Iterator[Plant]:
-    with ExitStack() as stack:
-        yield Plant(tmp_path, stack)
-
-
-def await_alerts(url: str, *sources: str, naming: str = "") -> list[Any]:
-    """Alertmanager's active alerts, once they are of just these sources."""
-
-    def attempt() -> list[Any] | None:
-        with suppress(OSError), urlopen(f"{url}/api/v2/alerts") as reply:
-            alerts = sorted(json.load(reply), key=lambda it: str(it["labels"]["src"]))
-            if tuple(it["labels"]["src"] for it in alerts) == sources and naming in json.dumps(alerts):
-                return alerts
-        return None
-
-    return eventually(f"alerts of {sources}", attempt)
+__all__ = ["plant"]
 
 
 def test_a_webhook_gets_every_event_through_outages_of_all_three(start_cluster: StartCluster, plant: Plant) -> None:
@@ -267,16 +191,33 @@ def test_syslog_gets_again_what_a_dying_server_left_unread(start_cluster: StartC
     eventually("the messages", lambda: logged() >= wanted)
 
 
+def start_collector(plant: Plant, program: str, port: int, kafka: Kafka) -> None:
+    """One of pmacct's, with the settings that the manual gives."""
+    settings = (ROOT / "docs" / "kafka.md").read_text().split("```text\n")[1].split("```")[0]
+    own = {"k1": "127.0.0.1", "9092": kafka.brokers.split(":")[1]}
+    own["nfacctd_port: 2055"] = f"{program}_port: {port}\n{program}_ip: 127.0.0.1"
+    settings = re.sub("|".join(own), lambda it: own[it[0]], settings)
+    collector = plant.start(program, f"/usr/sbin/{program}", "-f", plant.file(f"{program}.conf", settings))
+    collector.await_output("Purging cache")
+    eventually("its socket", lambda: f":{port:04X} " in Path("/proc/net/udp").read_text())
+
+
+def test_samples_of_sflow_count_from_client_to_server(start_cluster: StartCluster, plant: Plant) -> None:
+    site, port = Site(start_cluster(1, rank=2), plant.folder), plant.port()
+    kafka = plant.stack.enter_context(closing(Kafka()))
+    start_collector(plant, "sfacctd", port, kafka)
+    plant.start("consumer", *consumer_command(site.cluster, kafka))
+    web, mail = (Flow(site.host, "192.0.2.1", it, flags=ACK) for it in (443, 25))
+    with socket.socket(type=socket.SOCK_DGRAM) as router:
+        router.sendto(sflow_datagram([web, web.reply(), mail.reply()]), ("127.0.0.1", port))
+    site.await_rows([443, 25])
+
+
 def test_packets_become_an_alert_while_a_consumer_and_a_node_die(start_cluster: StartCluster, plant: Plant) -> None:
     """softflowd reads packets from files, and nfacctd has the settings that the manual gives."""
     cluster, (_, url), port = start_cluster(3, rank=2), plant.alertmanager(), plant.port()
     kafka = plant.stack.enter_context(closing(Kafka(partitions=3)))
-    settings = (ROOT / "docs" / "kafka.md").read_text().split("```text\n")[1].split("```")[0]
-    own = {"k1": "127.0.0.1", "9092": kafka.brokers.split(":")[1], "2055": f"{port}\nnfacctd_ip: 127.0.0.1"}
-    settings = re.sub("|".join(own), lambda it: own[it[0]], settings)
-    collector = plant.start("nfacctd", "/usr/sbin/nfacctd", "-f", plant.file("nfacctd.conf", settings))
-    collector.await_output("Purging cache")
-    eventually("its socket", lambda: f":{port:04X} " in Path("/proc/net/udp").read_text())
+    start_collector(plant, "nfacctd", port, kafka)
     consumers = [plant.start(f"consumer-{it}", *consumer_command(cluster, kafka)) for it in range(2)]
     plant.forward(cluster, "--alertmanager", url)
 

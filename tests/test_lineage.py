@@ -10,10 +10,10 @@ import pytest
 
 from plant import Kafka, await_cells, consumer_command
 from promises.nemesis import Cluster, eventually, kill, start
+from receivers import Plant, await_alerts, plant
 from sensor import HEADER, Site
 from test_delivery import await_bookmark, feed, scan, types_of
 from test_events import START, Feed, port_scan
-from test_forward import Plant, await_alerts, plant
 from test_ingest_restores import back_up, restoring, teeing
 from test_kafka import calls
 from test_live_backup import refusal

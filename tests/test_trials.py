@@ -15,9 +15,9 @@ import pytest
 
 from machines import Machines, address, flag, reboot
 from promises.nemesis import Node, eventually, kill, start
+from receivers import Plant, plant
 from sensor import HEADER
 from test_events import START
-from test_forward import Plant, plant
 from test_lineage import ROW
 from test_previous_protocol import PREVIOUS, found, machines
 from tidecp import Client, Error

@@ -8,7 +8,7 @@ import pytest
 
 from machines import Machines, reboot
 from promises.nemesis import kill
-from test_forward import Plant, plant
+from receivers import Plant, plant
 from test_lineage import ROW
 from test_trials import balancer, machines, restore_alone, retire, urls
 from tidecp import Client, Error

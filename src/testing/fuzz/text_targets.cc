@@ -4,12 +4,15 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "flows/batch.h"
 #include "serve/call.h"
 #include "serve/limits.h"
 #include "serve/message.h"
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
+#include "tools/forward/relp_frame.h"
 #include "tools/ingest/scanner.h"
 
 namespace tidecp::fuzz {
@@ -120,12 +123,23 @@ std::vector<Bytes> sample_logs() {
   // NOLINTEND(bugprone-suspicious-missing-comma)
 }
 
+void read_relp(BytesView bytes) {
+  std::istringstream stream{std::string(bytes)};
+  const auto frame = forward::RelpFrame::read(stream);
+  if (!frame) throw Error(Code::kInvalid, "it is no frame");
+  std::istringstream again(frame->text());
+  check(forward::RelpFrame::read(again) == frame, "a frame reads as it was written");
+}
+
+std::vector<Bytes> sample_frames() { return {"2 rsp 6 200 OK\n", "0 serverclose 0\n"}; }
+
 }  // namespace
 
 Targets text_targets() {
   return {{"request", read_request, sample_requests},
           {"body", decode_body, sample_bodies},
-          {"flow_log", read_log, sample_logs}};
+          {"flow_log", read_log, sample_logs},
+          {"relp", read_relp, sample_frames}};
 }
 
 }  // namespace tidecp::fuzz

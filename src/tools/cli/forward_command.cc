@@ -3,6 +3,7 @@
 
 #include "tools/cli/client_options.h"
 #include "tools/client/pairs.h"
+#include "tools/forward/endpoint.h"
 #include "tools/forward/forwarder.h"
 
 namespace tidecp::cli {
@@ -13,6 +14,7 @@ struct ForwardFlags {
   std::vector<std::string> webhooks;
   std::vector<std::string> alertmanagers;
   std::vector<std::string> syslogs;
+  std::vector<std::string> relps;
   std::string header_file;
   std::string receiver_ca_file;
   std::map<std::string, std::vector<std::string>> filters;
@@ -37,8 +39,7 @@ forward::Selection selection_of(const ForwardFlags& flags) {
       .urls = flags.client.urls,
       .credentials = flags.client.credentials(),
       .types = flags.types,
-      .console = flags.console.empty() ? flags.client.urls[0] : flags.console};
-  if (selection.console.ends_with('/')) selection.console.pop_back();
+      .console = forward::console_url(flags.console.empty() ? client::normal_url(flags.client.urls[0]) : flags.console)};
   for (const auto& [name, values] : flags.filters) {
     for (const std::string& value : values) {
       selection.filters += fmt::format("&{}={}", name, client::percent_encode(value));
@@ -52,7 +53,7 @@ std::vector<forward::Target> targets_of(const ForwardFlags& flags) {
   client::Credentials credentials{.ca_file = flags.receiver_ca_file};
   if (!flags.header_file.empty()) credentials.headers = client::read_pairs(flags.header_file, ':');
   std::vector<forward::Target> targets;
-  targets.reserve(flags.webhooks.size() + flags.alertmanagers.size() + flags.syslogs.size());
+  targets.reserve(flags.webhooks.size() + flags.alertmanagers.size() + flags.syslogs.size() + flags.relps.size());
   for (const std::string& url : flags.webhooks) {
     targets.push_back({"webhook", url, forward::to_webhook(url, credentials)});
   }
@@ -60,9 +61,12 @@ std::vector<forward::Target> targets_of(const ForwardFlags& flags) {
     targets.push_back({"alertmanager", url, forward::to_alertmanager(url, credentials)});
   }
   for (const std::string& address : flags.syslogs) {
-    targets.push_back({"syslog", address, forward::to_syslog(address)});
+    targets.push_back({"syslog", address, forward::to_syslog(address), /*is_numbered=*/true});
   }
-  if (targets.empty()) throw Error(Code::kInvalid, "give --webhook, --alertmanager or --syslog");
+  for (const std::string& address : flags.relps) {
+    targets.push_back({"relp", address, forward::to_relp(address), /*is_numbered=*/true});
+  }
+  if (targets.empty()) throw Error(Code::kInvalid, "give --webhook, --alertmanager, --relp or --syslog");
   return targets;
 }
 
@@ -94,7 +98,8 @@ void add_forward_command(CLI::App& app) {
   flags->client.add_to(command)->required();
   command.add_option("--webhook", flags->webhooks, "A URL to post each event to, as JSON");
   command.add_option("--alertmanager", flags->alertmanagers, "An Alertmanager's URL");
-  command.add_option("--syslog", flags->syslogs, "HOST:PORT of a syslog server, over TCP");
+  command.add_option("--relp", flags->relps, "HOST:PORT of a syslog server that speaks RELP");
+  command.add_option("--syslog", flags->syslogs, "The same over plain TCP, which can lose events");
   command.add_option("--header-file", flags->header_file,
                      "Lines of NAME: VALUE, which all receivers get with each request");
   command.add_option("--receiver-ca-file", flags->receiver_ca_file,

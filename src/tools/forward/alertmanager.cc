@@ -6,6 +6,7 @@
 #include "tools/forward/endpoint.h"
 #include "tools/forward/policy.h"
 #include "tools/forward/receiver.h"
+#include "tools/forward/warnings.h"
 #include "tools/forward/words.h"
 
 namespace tidecp::forward {
@@ -54,6 +55,7 @@ struct Alert {
   json::object document;
   Version version;
   bool has_ended;
+  bool was_rejected = false;  // When it was last sent.
   std::string starts_at = time_text();  // Alertmanager keeps the earliest that it has been given.
 };
 
@@ -93,7 +95,7 @@ class Alertmanager final : public Receiver {
     if (listing) agree_with(*listing);
     post(std::views::values(alerts_));
     std::erase_if(alerts_, [&](const auto& it) {
-      return it.second.has_ended && listing && it.second.version <= listing->version;
+      return it.second.has_ended && !it.second.was_rejected && listing && it.second.version <= listing->version;
     });
     due_ = now() + std::clamp<Duration>(10 * (now() - began - kPolicy.poll_interval),
                                         kPolicy.alert_interval, kPolicy.alert_lifetime / 4);
@@ -132,20 +134,37 @@ class Alertmanager final : public Receiver {
 
   void resolve_relabelled() {
     post(std::views::values(relabelled_));
-    relabelled_.clear();
+    std::erase_if(relabelled_, [](const auto& it) { return !it.second.was_rejected; });
   }
 
   void post(std::ranges::range auto alerts) {
-    for (auto it = alerts.begin(); it != alerts.end();) {
-      json::array part;
-      for (; it != alerts.end() && part.size() < kPolicy.alerts_in_request; ++it) {
-        const Alert& alert = *it;
-        const std::string ends_at = time_text(alert.has_ended ? 0s : kPolicy.alert_lifetime);
-        json::object& document = part.emplace_back(alert.document).as_object();
-        document["startsAt"] = std::min(alert.starts_at, ends_at);  // The clock may be set back.
-        document["endsAt"] = ends_at;
+    std::vector<Alert*> all;
+    for (Alert& alert : alerts) all.push_back(&alert);
+    for (size_t at = 0; at < all.size(); at += kPolicy.alerts_in_request) {
+      post_part(std::span(all).subspan(at, std::min(kPolicy.alerts_in_request, all.size() - at)));
+    }
+  }
+
+  // One alert, or their size together, can have a whole request rejected. So that is split.
+  void post_part(std::span<Alert*> alerts) {
+    json::array documents;
+    for (Alert* alert : alerts) {
+      const std::string ends_at = time_text(alert->has_ended ? 0s : kPolicy.alert_lifetime);
+      json::object& document = documents.emplace_back(alert->document).as_object();
+      document["startsAt"] = std::min(alert->starts_at, ends_at);  // The clock may be set back.
+      document["endsAt"] = ends_at;
+      alert->was_rejected = false;
+    }
+    try {
+      endpoint_.post(documents);
+    } catch (const Error& error) {
+      if (!is_rejection(error)) throw;
+      if (alerts.size() == 1) {
+        alerts.front()->was_rejected = true;
+        return warnings_.add("an alert is rejected, and is kept while the others go on", error);
       }
-      endpoint_.post(part);
+      post_part(alerts.first(alerts.size() / 2));
+      post_part(alerts.subspan(alerts.size() / 2));
     }
   }
 
@@ -155,6 +174,7 @@ class Alertmanager final : public Receiver {
   Time due_;
   std::optional<Time> began_;  // Of a renewal, between its listing and its posts.
   std::optional<Listing> listing_;
+  Warnings warnings_;
 };
 
 }  // namespace

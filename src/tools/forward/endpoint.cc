@@ -1,5 +1,8 @@
 #include "tools/forward/endpoint.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/url.hpp>
 
@@ -9,28 +12,65 @@
 namespace tidecp::forward {
 namespace {
 
-boost::urls::url_view parts_of(const std::string& url) {
+std::optional<boost::urls::url_view> web_url(const std::string& url) {
   const auto parts = boost::urls::parse_uri(url);
   if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") ||
-      parts->encoded_host().empty() || parts->has_userinfo()) {
-    throw Error(
-        Code::kInvalid,
-        "a receiver's URL is like https://host:port/path; a password goes in --header-file");
+      parts->encoded_host().empty() || parts->host() != parts->encoded_host() ||
+      parts->has_userinfo() || (!parts->port().empty() && parts->port_number() == 0)) {
+    return {};
   }
   return *parts;
 }
 
+boost::urls::url_view parts_of(const std::string& url) {
+  if (const auto parts = web_url(url)) return *parts;
+  throw Error(Code::kInvalid,
+              "a receiver's URL is like https://host:port/path; a password goes in --header-file");
+}
+
+// A server answers 400 to each request with a header that RFC 9110 does not allow.
+void check_header(const std::string& name, const std::string& value) {
+  const auto fits_name = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string::npos;
+  };
+  const auto fits_value = [](char c) { return c == '\t' || !absl::ascii_iscntrl(c); };
+  if (!std::ranges::all_of(name, fits_name) || !std::ranges::all_of(value, fits_value)) {
+    throw Error(Code::kInvalid,
+                "--header-file has a line with a character that no header may have, such as a "
+                "space or a quote in its name");
+  }
+}
+
 }  // namespace
+
+std::string console_url(const std::string& url) {
+  const auto parts = web_url(url);
+  if (!parts || parts->has_query() || parts->has_fragment()) {
+    throw Error(Code::kInvalid,
+                "--console-url is like https://host:port/path, with no password, ? or #");
+  }
+  return url.substr(0, url.size() - url.ends_with('/'));
+}
 
 Endpoint::Endpoint(const std::string& url, const client::Credentials& credentials)
     : connection_(std::string(parts_of(url).encoded_origin()), credentials, kPolicy.timeout),
       target_(parts_of(url).encoded_target()) {
   if (!target_.starts_with('/')) target_.insert(0, "/");
+  for (const auto& [name, value] : credentials.headers) check_header(name, value);
 }
 
 void Endpoint::post(const boost::json::value& document) {
-  connection_.notify(target_, "application/json", boost::json::serialize(document))
-      .require_success();
+  // A web firewall answers 403, a store that has the event 409, and a handler that fails on it 500.
+  constexpr int kRejections[] = {400, 403, 409, 413, 422, 500};
+  const client::Response response =
+      connection_.notify(target_, "application/json", boost::json::serialize(document));
+  try {
+    response.require_success();
+  } catch (const Error& error) {
+    if (error.code() == Code::kTooLarge) throw;
+    const bool is_rejected = std::ranges::count(kRejections, response.status) > 0;
+    throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}", error.what());
+  }
 }
 
 }  // namespace tidecp::forward

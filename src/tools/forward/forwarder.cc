@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/json/value.hpp>
+#include <fstream>
 #include <thread>
 
 #include "base/bytes.h"
@@ -27,7 +28,11 @@ Forwarder::Forwarder(const Selection& selection, Target target, std::filesystem:
                      uint64_t first)
     : feed_(selection),
       target_(std::move(target)),
-      bookmark_(std::move(folder), suffix_of(selection, target_), first) {}
+      bookmark_(std::move(folder), suffix_of(selection, target_), first),
+      count_file_(bookmark_.folder() / (suffix_of(selection, target_) + ".count")) {
+  std::ifstream(count_file_) >> sent_;
+  saved_count_ = sent_;
+}
 
 void Forwarder::run() {
   while (true) {
@@ -68,11 +73,13 @@ bool Forwarder::follow_lineage() {
   return true;
 }
 
-// No event is given up, even one that the receiver refuses: a refusal is mostly of its settings.
 void Forwarder::deliver(const Feed::Page& page) {
   std::vector<Event> events;
   for (const Event& event : page.events) {
     if (std::optional<Event> wanted = feed_.wanted(event)) events.push_back(*std::move(wanted));
+  }
+  for (size_t i = 0; target_.is_numbered && i < events.size(); ++i) {
+    events[i]["sequence"] = sent_ + i + 1;
   }
   auto passed = page.events.begin();
   for (size_t done = 0;;) {
@@ -103,17 +110,26 @@ void Forwarder::save() {
   try {
     if (confirmed == sent_) {
       pending_.reset();
+      save_count(sent_);
       bookmark_.save();
     } else if (!pending_) {
       pending_ = {sent_, bookmark_.draft()};
     } else if (pending_->sent <= confirmed) {
+      save_count(pending_->sent);
       bookmark_.save(std::exchange(pending_, {})->draft);
     }
   } catch (const Error& error) {
-    warn("a restart will repeat events", error);
+    warnings_.add("a restart will repeat events", error);
   }
   const auto& open = bookmark_.progress().open;
   next_save_ = Clock::now() + kPolicy.save_interval_for_finding * (open ? open->size() : 0);
+}
+
+// It goes before the bookmark, so that a crash between the two gives no number to a second event.
+void Forwarder::save_count(uint64_t sent) {
+  if (!target_.is_numbered || sent == saved_count_) return;
+  bookmark_.save({count_file_, fmt::format("{}\n", sent)});
+  saved_count_ = sent;
 }
 
 void Forwarder::rest() try {
@@ -131,17 +147,9 @@ void Forwarder::rest() try {
 }
 
 void Forwarder::back_off(std::string_view side, const Error& error) {
-  warn(fmt::format("waiting for {}", side), error);
+  warnings_.add(fmt::format("waiting for {}", side), error);
   pause_ = std::clamp<Duration>(2 * pause_, 100ms, kPolicy.longest_pause);
   std::this_thread::sleep_for(pause_);
-}
-
-void Forwarder::warn(const std::string& about, const Error& error) {
-  const Time now = Clock::now();
-  const auto [warned, is_first] = warned_.emplace(about, now);
-  if (!is_first && now <= warned->second + kPolicy.warning_interval) return;
-  spdlog::warn("{}: {}", about, error.what());
-  warned->second = now;
 }
 
 }  // namespace tidecp::forward

@@ -22,6 +22,8 @@ struct Policy {
   size_t short_labels = 10;      // Of each list in a short form. rsyslog cuts a message at 8 KiB.
   size_t spare_outlines = 1000;  // A file of outlines is not rewritten for fewer.
 
+  size_t relp_window = 128;  // As in rsyslog's own client.
+
   // A balancer accepts a connection before it has a server, and closes it if it finds none. HAProxy
   // takes 3 s for that if it is refused. The trial avoids the round values of timeouts.
   Duration syslog_trial = 6500ms;

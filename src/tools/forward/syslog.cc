@@ -2,39 +2,24 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/json.hpp>
-#include <boost/url/authority_view.hpp>
 #include <deque>
 #include <thread>
 
 #include "base/error.h"
 #include "tools/forward/policy.h"
 #include "tools/forward/receiver.h"
-#include "tools/forward/words.h"
+#include "tools/forward/syslog_line.h"
 
 namespace tidecp::forward {
 namespace {
 
-namespace json = boost::json;
 using boost::asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-// A message of RFC 5424, from the facility local0.
-std::string line_of(Event event) {
-  constexpr int kWarning = 132;
-  constexpr int kNotice = 133;
-  shorten_lists(event.at("finding").as_object());
-  if (event.contains("new")) shorten_lists(event.at("new").as_object());
-  const std::string type = plain(event.at("type"));
-  return fmt::format("<{}>1 {} {} tidecp - {} - {}\n", type == "ended" ? kNotice : kWarning,
-                     time_text(), boost::asio::ip::host_name(), type, json::serialize(event));
-}
-
 // Syslog has no acknowledgement. But a server closes its side as soon as it has read to the end of
 // ours, and one that dies with unread bytes resets the connection. A balancer with no server closes
-// too, though at a time of its own. So lines have arrived once their connection has outlasted a
+// too, though at a time of its own. So lines are taken to have arrived once their connection has outlasted a
 // trial, and is then closed in answer to our side. See journal/forwarding.md.
 //
 // Some servers never close so. Their connections are held open for new lines, for longer each time,
@@ -42,14 +27,12 @@ std::string line_of(Event event) {
 // server may read them too, so that counts only after a long trial.
 class Syslog final : public Receiver {
  public:
-  Syslog(std::string host, std::string port) : host_(std::move(host)), port_(std::move(port)) {}
+  explicit Syslog(SyslogServer server) : server_(std::move(server)) {}
 
   size_t deliver(std::span<const Event> events) override {
-    // A relay may not tell that its server has gone, so a close confirms only the lines that came
-    // without a pause. After a failure, new lines go along with those that are sent again.
+    // After a failure, new lines go along with those that are sent again.
     if (stream_ && is_held()) {
       is_full() ? await_long_trial() : insist_on_open_for(0s);
-      if (!early_lines_) early_lines_ = lines_.size();
     } else if (stream_ &&
                (is_full() ||
                 Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
@@ -60,7 +43,7 @@ class Syslog final : public Receiver {
       if (is_full() && !is_held()) confirm();  // Or each attempt would add to the lines.
     }
     std::vector<std::string> lines(events.size());
-    std::ranges::transform(events, lines.begin(), line_of);
+    std::ranges::transform(events, lines.begin(), [](const Event& it) { return syslog_line(it) + '\n'; });
     write(absl::StrJoin(lines, ""));
     for (std::string& line : lines) bytes_ += lines_.emplace_back(std::move(line)).size();
     if (Clock::now() >= long_trial_end_) forget_read_lines();
@@ -82,7 +65,8 @@ class Syslog final : public Receiver {
   void confirm() {
     insist_on_open_for(std::max<Duration>(trial_end_ - Clock::now(), quiet_));
     close();
-    for (size_t count = early_lines_.value_or(lines_.size()); count > 0; --count) forget_first();
+    lines_.clear();
+    bytes_ = 0;
     failures_ = 0;
     first_sent_.reset();
   }
@@ -98,18 +82,15 @@ class Syslog final : public Receiver {
 
   // It stays full, so that the next connection is paced too.
   void forget_read_lines() {
-    while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) forget_first();
-  }
-
-  void forget_first() {
-    bytes_ -= lines_.front().size();
-    lines_.pop_front();
-    if (early_lines_ > size_t{0}) --*early_lines_;
+    while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) {
+      bytes_ -= lines_.front().size();
+      lines_.pop_front();
+    }
   }
 
   void connect() {
     stream_.emplace().expires_after(kPolicy.timeout);
-    stream_->connect(host_, port_);
+    stream_->connect(server_.host, server_.port);
     if (!*stream_) give_up(stream_->error().message());
     const int limit = kPolicy.syslog_longest_quiet / 1ms;  // A firewall may forget a connection.
     setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit,
@@ -118,7 +99,6 @@ class Syslog final : public Receiver {
     if (!first_sent_) first_sent_ = now;
     trial_end_ = now + kPolicy.syslog_trial;
     long_trial_end_ = now + kPolicy.syslog_long_trial;
-    early_lines_.reset();
     hold_end_ = failures_ < 2
                     ? now
                     : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
@@ -196,12 +176,10 @@ class Syslog final : public Receiver {
     throw Error(Code::kUnavailable, "{}", cause);
   }
 
-  const std::string host_;
-  const std::string port_;
+  const SyslogServer server_;
   std::optional<tcp::iostream> stream_;  // It has been given all of `lines_`.
   std::deque<std::string> lines_;        // Not confirmed yet.
   size_t bytes_ = 0;
-  std::optional<size_t> early_lines_;  // So many came before the stream took more in its hold.
   std::optional<Time> first_sent_;     // The first connection since lines were confirmed,
   size_t failures_ = 0;                // and how many have failed after their trial.
   Time next_repeat_;
@@ -217,13 +195,7 @@ class Syslog final : public Receiver {
 }  // namespace
 
 std::unique_ptr<Receiver> to_syslog(const std::string& address) {
-  const auto parts = boost::urls::parse_authority(address);
-  if (!parts || parts->encoded_host().empty() || parts->port_number() == 0 ||
-      parts->has_userinfo()) {
-    throw Error(Code::kInvalid,
-                "'{}' is not like HOST:PORT, of a syslog server that listens on TCP", address);
-  }
-  return std::make_unique<Syslog>(parts->host_address(), std::string(parts->port()));
+  return std::make_unique<Syslog>(SyslogServer::parse(address));
 }
 
 }  // namespace tidecp::forward

@@ -2,6 +2,7 @@
 
 #include "tools/forward/endpoint.h"
 #include "tools/forward/receiver.h"
+#include "tools/forward/words.h"
 
 namespace tidecp::forward {
 namespace {
@@ -11,7 +12,12 @@ class Webhook final : public Receiver {
   explicit Webhook(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
 
   size_t deliver(std::span<const Event> events) override {
-    endpoint_.post(events.front());
+    try {
+      endpoint_.post(events.front());
+    } catch (const Error& error) {
+      if (error.code() != Code::kTooLarge) throw;
+      endpoint_.post(short_form(events.front()));
+    }
     return 1;
   }
 
@@ -23,7 +29,7 @@ class Webhook final : public Receiver {
 
 std::unique_ptr<Receiver> to_webhook(const std::string& url,
                                      const client::Credentials& credentials) {
-  return std::make_unique<Webhook>(Endpoint(url, credentials));
+  return keeping_rejected(std::make_unique<Webhook>(Endpoint(url, credentials)));
 }
 
 }  // namespace tidecp::forward

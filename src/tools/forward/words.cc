@@ -49,6 +49,12 @@ void shorten_lists(json::object& item) {
   }
 }
 
+json::object short_form(json::object event) {
+  shorten_lists(event.at("finding").as_object());
+  if (event.contains("new")) shorten_lists(event.at("new").as_object());
+  return event;
+}
+
 std::string time_text(std::chrono::nanoseconds ahead) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now() + absl::FromChrono(ahead),
                           absl::UTCTimeZone());

@@ -16,6 +16,7 @@ std::string summary_of(const boost::json::object& event);
 
 // Turns a finding, or what it has gained, into its short form.
 void shorten_lists(boost::json::object& item);
+boost::json::object short_form(boost::json::object event);
 
 // The time that is `ahead` of now, as RFC 3339 writes it.
 std::string time_text(std::chrono::nanoseconds ahead = {});
