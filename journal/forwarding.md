@@ -13,6 +13,40 @@ Over 20 findings became six alerts on a counter, with no address in them. These 
 
 A syslog server that dies between reading a line and writing it still loses that line. So does a balancer with no server that holds the connection through the trial, and closes within a second of our side: no sender can tell that from a server. [The bug](bugs/syslog_close_taken_for_delivery.md) has the reasons for the trial, and [another](bugs/syslog_slow_close_stops_alerts.md) says when a late close counts.
 
+## RELP
+
+[No sender can tell](bugs/patient_balancer_passes_for_syslog.md) a patient balancer from a syslog server, so 0.8.0 promises each event only to receivers that acknowledge, and adds one for syslog.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Which client? | Our own, of about 120 lines, tested against rsyslog's `imrelp`. | librelp, judged from its source. `relpCltSendSyslog` returns before the answer, no call says which messages were answered, and a rejected one is freed. No bookmark could rest on that. It would have brought TLS. |
+| How does a gap show? | A `sequence` in the JSON, whose count is saved just before the bookmark. | The event's id, which filters and resumes make skip. RFC 5424's `sequenceId`, which rsyslog's usual templates drop, and which begins again at a restart, hiding a loss just before it. |
+
+Most of plain syslog's guessing stays. Only the rule that a close does not confirm lines added during a hold went, which no test needed. By reading, each other rule is what makes one test of delivery pass:
+
+| Rule | Test in `tests/test_delivery.py` |
+|---|---|
+| The trial, and a prompt close | `test_a_balancers_own_close_is_no_delivery_to_syslog` |
+| A longer pause after a late close | `test_a_syslog_server_that_always_closes_late_gets_later_events` |
+| A reset confirms nothing | `test_a_relay_that_reads_nothing_loses_no_event` |
+| Holds, and pacing | `test_a_syslog_server_that_confirms_nothing_gets_every_event` |
+| The long trial | `test_a_relay_that_drops_a_large_backlog_loses_none_of_it` |
+
+A plain client that writes and forgets would be a fifth of the size, and would lose every event of an outage behind HAProxy, which 0.7.0 delivers.
+
+## Rejected events
+
+A 400 for every event is a wrong setting, and a 400 for one is that event's fault. The answers are the same, and only another event tells them apart.
+
+| Option | Outcome |
+|---|---|
+| Retry for ever, as 0.7.0 did | One event ends all alerts. |
+| Drop it | A wrong setting loses every event. |
+| Drop it once a later one is taken | It is lost although the receiver may be mended. Not built. |
+| **Keep it, and let other findings pass after 5 s** | Nothing is lost, and a finding's events keep their order. The bookmark waits, so a restart repeats more. |
+
+Until some event is taken, the oldest kept one is offered before each new one. So when a setting is mended, the order breaks only if that happens between two requests. Alertmanager's alerts are sent again anyway, so a rejected request is halved until the alert at fault is alone. That also passes a proxy's limit on sizes.
+
 ## A silent sensor
 
 Each node notes when it last acknowledged rows of each sensor, and the rule takes the maximum over nodes and over a day. The ledger could hold one figure for the cluster,

@@ -27,7 +27,15 @@ To comment a row out is an edit by hand, and `# ` with a blank is [never sent](h
 
 **Reproduced** by a model writing tests of the open bugs. `ingest` stored each as a call: a row behind `#ops`, a Zeek record with only `ts`, `uid` and `id.*`, and a lone UDP reply between high ports. The first case contradicts one in `tests/test_exporters.py`, so both cannot pass.
 
-**Test,** expected to fail: `test_only_calls_are_stored` in `tests/known_issues/test_ambiguous_rows.py`.
+**A limit.** All three count, since a lost call is worse than an extra one. Each has two histories with the same bytes:
+
+| The whole log | It must count if | It must not if |
+|---|---|---|
+| The row behind `#ops` | That is its tag | It was commented out |
+| A Zeek record with only `ts`, `uid` and `id.*` | `jq` cut it from `conn.log` | It is from `ntlm.log`, with every other field unset |
+| One UDP row from port 50000 to port 50051 | It is a call that nobody answered | It is a reply whose request no log has |
+
+**Test:** `test_a_row_that_may_be_a_call_counts` in `tests/test_exporter_fields.py`. It replaces `test_only_calls_are_stored`, which was expected to fail and wanted the opposite of `tests/test_exporters.py`.
 
 **A fix for the reply was built, and undone.** The unanswered calls of a log's last 256 rows went on [the shelf](../forgotten-connections.md#the-shelf), for the next log to look up. 25 existing tests of `ingest` then failed, among them `ThePartsOfAJoinGiveTheEntriesThatTheyGaveAlone`, and so did the new test of two logs sent in turn. Neither was traced, so the idea is not disproved.
 A reply whose request is in no log equals an unanswered call, so nothing can mend that case. The bare Zeek record equals a trimmed `conn` row, and only a stored table of every `uid` could tie it to the other log's.

@@ -10,6 +10,6 @@
 - AWS Network Firewall and tshark, SYNs from a port of a lower class: `event.tcp.tcp_flags` and `tcp.flags.syn` are not read, so the ports decide. With `tcp.flags`, tshark's 100 count.
 - iptables and ufw, UDP from port 53: `LEN` is not read, and [a run of probes](udp_scan_from_53_is_dropped.md) is known by its sizes.
 
-**Still open.** No fix has been tried. One must let a log that 0.6.0 has partly sent go on with no row sent twice.
+**Fix:** these fields, and their like in other exporters, [are read](../exporters-fields.md).
 
-**Test:** `test_each_probe_of_a_scan_counts` in `tests/known_issues/test_unread_fields.py` is expected to fail.
+**Test:** the cases of `tests/exporter_rows.py`, in `tests/test_exporter_fields.py` and `tests/test_exporter_upgrade.py`.

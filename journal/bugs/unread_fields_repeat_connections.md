@@ -9,6 +9,6 @@
 - A TCP connection with a short exchange each minute counted in each of Argus's 100 reports. `State` is not read.
 - Replies and repeated SYNs counted behind an iptables prefix with no space at its end. `DROPIN=eth0` hides `IN`, by which the exporter is known.
 
-**Still open.** No fix has been tried. One must let a log that 0.6.0 has partly sent go on with no row sent twice.
+**Fix:** these fields, and their like in other exporters, [are read](../exporters-fields.md).
 
-**Test:** `test_a_connection_counts_once` in `tests/known_issues/test_unread_fields.py` is expected to fail.
+**Test:** the cases of `tests/exporter_rows.py`, in `tests/test_exporter_fields.py` and `tests/test_exporter_upgrade.py`.

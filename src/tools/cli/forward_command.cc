@@ -39,7 +39,8 @@ forward::Selection selection_of(const ForwardFlags& flags) {
       .urls = flags.client.urls,
       .credentials = flags.client.credentials(),
       .types = flags.types,
-      .console = forward::console_url(flags.console.empty() ? client::normal_url(flags.client.urls[0]) : flags.console)};
+      .console = forward::console_url(
+          flags.console.empty() ? client::normal_url(flags.client.urls[0]) : flags.console)};
   for (const auto& [name, values] : flags.filters) {
     for (const std::string& value : values) {
       selection.filters += fmt::format("&{}={}", name, client::percent_encode(value));
@@ -53,7 +54,8 @@ std::vector<forward::Target> targets_of(const ForwardFlags& flags) {
   client::Credentials credentials{.ca_file = flags.receiver_ca_file};
   if (!flags.header_file.empty()) credentials.headers = client::read_pairs(flags.header_file, ':');
   std::vector<forward::Target> targets;
-  targets.reserve(flags.webhooks.size() + flags.alertmanagers.size() + flags.syslogs.size() + flags.relps.size());
+  targets.reserve(flags.webhooks.size() + flags.alertmanagers.size() + flags.syslogs.size() +
+                  flags.relps.size());
   for (const std::string& url : flags.webhooks) {
     targets.push_back({"webhook", url, forward::to_webhook(url, credentials)});
   }
@@ -66,7 +68,8 @@ std::vector<forward::Target> targets_of(const ForwardFlags& flags) {
   for (const std::string& address : flags.relps) {
     targets.push_back({"relp", address, forward::to_relp(address), /*is_numbered=*/true});
   }
-  if (targets.empty()) throw Error(Code::kInvalid, "give --webhook, --alertmanager, --relp or --syslog");
+  if (targets.empty())
+    throw Error(Code::kInvalid, "give --webhook, --alertmanager, --relp or --syslog");
   return targets;
 }
 

@@ -55,7 +55,7 @@ struct Alert {
   json::object document;
   Version version;
   bool has_ended;
-  bool was_rejected = false;  // When it was last sent.
+  bool was_rejected = false;            // When it was last sent.
   std::string starts_at = time_text();  // Alertmanager keeps the earliest that it has been given.
 };
 
@@ -95,7 +95,8 @@ class Alertmanager final : public Receiver {
     if (listing) agree_with(*listing);
     post(std::views::values(alerts_));
     std::erase_if(alerts_, [&](const auto& it) {
-      return it.second.has_ended && !it.second.was_rejected && listing && it.second.version <= listing->version;
+      return it.second.has_ended && !it.second.was_rejected && listing &&
+             it.second.version <= listing->version;
     });
     due_ = now() + std::clamp<Duration>(10 * (now() - began - kPolicy.poll_interval),
                                         kPolicy.alert_interval, kPolicy.alert_lifetime / 4);

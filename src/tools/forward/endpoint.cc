@@ -31,7 +31,8 @@ boost::urls::url_view parts_of(const std::string& url) {
 // A server answers 400 to each request with a header that RFC 9110 does not allow.
 void check_header(const std::string& name, const std::string& value) {
   const auto fits_name = [](char c) {
-    return absl::ascii_isalnum(c) || std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string::npos;
+    return absl::ascii_isalnum(c) ||
+           std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string::npos;
   };
   const auto fits_value = [](char c) { return c == '\t' || !absl::ascii_iscntrl(c); };
   if (!std::ranges::all_of(name, fits_name) || !std::ranges::all_of(value, fits_value)) {

@@ -19,8 +19,8 @@ using Clock = std::chrono::steady_clock;
 
 // Syslog has no acknowledgement. But a server closes its side as soon as it has read to the end of
 // ours, and one that dies with unread bytes resets the connection. A balancer with no server closes
-// too, though at a time of its own. So lines are taken to have arrived once their connection has outlasted a
-// trial, and is then closed in answer to our side. See journal/forwarding.md.
+// too, though at a time of its own. So lines are taken to have arrived once their connection has
+// outlasted a trial, and is then closed in answer to our side. See journal/forwarding.md.
 //
 // Some servers never close so. Their connections are held open for new lines, for longer each time,
 // and a line has arrived once more bytes have followed it than any buffer holds. A relay with no
@@ -43,7 +43,8 @@ class Syslog final : public Receiver {
       if (is_full() && !is_held()) confirm();  // Or each attempt would add to the lines.
     }
     std::vector<std::string> lines(events.size());
-    std::ranges::transform(events, lines.begin(), [](const Event& it) { return syslog_line(it) + '\n'; });
+    std::ranges::transform(events, lines.begin(),
+                           [](const Event& it) { return syslog_line(it) + '\n'; });
     write(absl::StrJoin(lines, ""));
     for (std::string& line : lines) bytes_ += lines_.emplace_back(std::move(line)).size();
     if (Clock::now() >= long_trial_end_) forget_read_lines();
@@ -180,8 +181,8 @@ class Syslog final : public Receiver {
   std::optional<tcp::iostream> stream_;  // It has been given all of `lines_`.
   std::deque<std::string> lines_;        // Not confirmed yet.
   size_t bytes_ = 0;
-  std::optional<Time> first_sent_;     // The first connection since lines were confirmed,
-  size_t failures_ = 0;                // and how many have failed after their trial.
+  std::optional<Time> first_sent_;  // The first connection since lines were confirmed,
+  size_t failures_ = 0;             // and how many have failed after their trial.
   Time next_repeat_;
   Time hold_end_;
   Time trial_end_;

@@ -392,7 +392,11 @@ constexpr Exporter kExporters[] = {
      .ts_is_end = true},
 
     // The packet filter of pfSense and OPNsense, which logs only the first packet that it passes.
-    {.marks = {"pf.action"}, .unit = Unit::kPacket, .ipv6_payload = "pf.payload", .event = "pf.action", .begin_values = "pass"},
+    {.marks = {"pf.action"},
+     .unit = Unit::kPacket,
+     .ipv6_payload = "pf.payload",
+     .event = "pf.action",
+     .begin_values = "pass"},
 
     // Windows Firewall, which does the same.
     {.marks = {"src-ip tcpflags tcpsyn"},

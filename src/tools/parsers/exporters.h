@@ -85,8 +85,8 @@ struct Exporter {
   // stands in wherever those before it are unset. "!" means that no column has the role.
   std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, date, zone, fragment,
       interim, duration, arrival, nat_event, first_flags, syn_flag, ack_flag, udp_port, packets,
-      reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id, is_reply, router, observer,
-      input, output, direction, sampled, sampling_rate;
+      reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id, is_reply, router,
+      observer, input, output, direction, sampled, sampling_rate;
 
   // Values, which match whatever their case.
   std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
@@ -114,10 +114,14 @@ struct Exporter {
 
   std::string_view names(Role role) const {
     return std::array<std::string_view, kRoles>{
-        src,      dst,      port,      ts,       count,        proto,    src_port,    flags,
-        kind,     date,     zone,      fragment, interim, duration, arrival, nat_event, first_flags, syn_flag,
-        ack_flag, udp_port, packets, reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id,
-        is_reply, router, observer, input, output, direction, sampled,  sampling_rate}[role];
+        src,        dst,           port,     ts,           count,
+        proto,      src_port,      flags,    kind,         date,
+        zone,       fragment,      interim,  duration,     arrival,
+        nat_event,  first_flags,   syn_flag, ack_flag,     udp_port,
+        packets,    reply_packets, bytes,    ipv6_payload, end,
+        end_reason, event,         outcome,  id,           is_reply,
+        router,     observer,      input,    output,       direction,
+        sampled,    sampling_rate}[role];
   }
 };
 

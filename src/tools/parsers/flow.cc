@@ -159,9 +159,11 @@ int64_t time_of(const Fields& fields, Role role, DecimalMark mark, const Columns
 
 // From the columns that each have one flag. SYN and ACK tell something only together.
 uint8_t single_flags(const Fields& fields, const Exporter& exporter) {
-  if (!exporter.omits_unset_flags && (fields[kSynFlag].empty() || fields[kAckFlag].empty())) return 0;
+  if (!exporter.omits_unset_flags && (fields[kSynFlag].empty() || fields[kAckFlag].empty()))
+    return 0;
   constexpr std::string_view kSet = "1 true set";
-  return (is_among(fields[kSynFlag], kSet) ? kSyn : 0) | (is_among(fields[kAckFlag], kSet) ? kAck : 0);
+  return (is_among(fields[kSynFlag], kSet) ? kSyn : 0) |
+         (is_among(fields[kAckFlag], kSet) ? kAck : 0);
 }
 
 // Reads the flags, and sets what they tell of the record's direction.
@@ -179,10 +181,9 @@ void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, 
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
   const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]);
   // No packet has PSH or RST beside SYN, so such flags have been added up.
-  const bool is_of_one_packet =
-      first != 0 || exporter.unit == Unit::kPacket ||
-      (exporter.ack_marks_reply && (record.flags & kPush) == 0) ||
-      (record.packets == 1 && (record.flags & (kPush | kRst)) == 0);
+  const bool is_of_one_packet = first != 0 || exporter.unit == Unit::kPacket ||
+                                (exporter.ack_marks_reply && (record.flags & kPush) == 0) ||
+                                (record.packets == 1 && (record.flags & (kPush | kRst)) == 0);
   if (handshake == kSyn || (handshake == (kSyn | kAck) && is_biflow)) {
     record.way = Way::kRequest;
   } else if (handshake == (kSyn | kAck) && is_of_one_packet) {
@@ -191,7 +192,8 @@ void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, 
 }
 
 // A reply leaves by the interface at which its request came in, and gets the same observer.
-void read_observer(const Row& row, const Fields& fields, const Exporter& exporter, Sighting& record) {
+void read_observer(const Row& row, const Fields& fields, const Exporter& exporter,
+                   Sighting& record) {
   record.names_router = !is_unset(fields[kRouter]);
   record.names_observer = record.names_router || !is_unset(fields[kObserver]);
   if (!fields[kRouter].empty()) record.router = checksum(fields[kRouter]);
@@ -386,8 +388,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     return broken(fields, kSrcPort, src_port.fault,
                   ", so this may be a reply; --two-way sends it anyway");
   }
-  Sighting& record =
-      row.sighting.emplace(sighting_of(row, arrival, fields, mark, columns, options, protocol.value_or(0)));
+  Sighting& record = row.sighting.emplace(
+      sighting_of(row, arrival, fields, mark, columns, options, protocol.value_or(0)));
   record.src_port = src_port.value;
   read_observer(row, fields, exporter, record);
   if (record.src_port == 0 && exporter.unit == Unit::kUnknown) {

@@ -40,24 +40,14 @@ enum Member : uint8_t {
   kMembers,
 };
 
-constexpr std::array<uint8_t, kMembers> kTags = {6,  7,  11,  1,   3,   9, 10, 20, 21, 22, 26,
-                                                 36, 42, 18, 19, 110, 111, 112, 2, 38, 5,  63, 64};
-constexpr std::array<std::string_view, kReceivedSeconds> kNames = {"src_addr",
-                                                                   "dst_addr",
-                                                                   "sampler_address",
-                                                                   "type",
-                                                                   "sampling_rate",
-                                                                   "bytes",
-                                                                   "packets",
-                                                                   "proto",
-                                                                   "src_port",
-                                                                   "dst_port",
-                                                                   "tcp_flags",
-                                                                   "fragment_offset",
-                                                                   "flow_direction", "in_if", "out_if",
-                                                                   "time_received_ns",
-                                                                   "time_flow_start_ns",
-                                                                   "time_flow_end_ns"};
+constexpr std::array<uint8_t, kMembers> kTags = {6,  7,  11, 1,   3,   9,   10, 20, 21, 22, 26, 36,
+                                                 42, 18, 19, 110, 111, 112, 2,  38, 5,  63, 64};
+constexpr std::array<std::string_view, kReceivedSeconds> kNames = {
+    "src_addr",           "dst_addr",        "sampler_address", "type",
+    "sampling_rate",      "bytes",           "packets",         "proto",
+    "src_port",           "dst_port",        "tcp_flags",       "fragment_offset",
+    "flow_direction",     "in_if",           "out_if",          "time_received_ns",
+    "time_flow_start_ns", "time_flow_end_ns"};
 
 constexpr auto kMemberOfTag = [] {
   std::array<Member, 128> members{};

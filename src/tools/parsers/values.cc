@@ -71,8 +71,8 @@ bool is_in_1970(std::string_view time) {
 
 bool is_unset(std::string_view text) {
   const auto is_nought = [](char c) { return c == '0' || c == '.'; };
-  return std::ranges::all_of(text, is_nought) || text == "-" || text == "::" ||
-         is_in_1970(text) || text.starts_with("0000-") || text == "<unknown>.0";
+  return std::ranges::all_of(text, is_nought) || text == "-" || text == "::" || is_in_1970(text) ||
+         text.starts_with("0000-") || text == "<unknown>.0";
 }
 
 bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
@@ -106,7 +106,8 @@ Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
 
 uint8_t parse_flags(std::string_view text, FlagsForm form) {
   uint32_t flags = 0;
-  if (form == FlagsForm::kBothSides) text = text.substr(0, contains(text, "_") ? text.find('_') : 0);
+  if (form == FlagsForm::kBothSides)
+    text = text.substr(0, contains(text, "_") ? text.find('_') : 0);
   if (text.empty()) return 0;
   if (form == FlagsForm::kHex || text.starts_with("0x")) {
     return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
