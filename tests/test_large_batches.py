@@ -57,7 +57,7 @@ def fill_partly(cluster: Cluster) -> Callable[[], int]:
             fits = size
         elif reply.status == 413:
             never_fits = size
-        return size if "only for smaller batches" in reply.json().get("error", "") else 0
+        return size if reply.json().get("code") == "only_smaller_batches" else 0
 
     return size_that_fits_only_an_empty_node
 

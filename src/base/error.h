@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <source_location>
 #include <stdexcept>
+#include <string>
 #include <string_view>
 
 namespace tidecp {
@@ -22,6 +23,15 @@ enum class Code : uint8_t {
   kTooLarge,     // It can only succeed in smaller parts. Peers know it from protocol 6.
 };
 
+// An error that programs must tell from others of its Code. The name is the `code` of an HTTP
+// reply, so it never changes. Define each kind as a constant, beside what throws it.
+struct ErrorKind {
+  Code code;
+  std::string_view name;
+
+  bool operator==(const ErrorKind&) const = default;
+};
+
 // The one type of operating error. Programmer errors crash through check() instead.
 class Error : public std::runtime_error {
  public:
@@ -29,10 +39,20 @@ class Error : public std::runtime_error {
   Error(Code code, fmt::format_string<Args...> format, Args&&... args)
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
 
+  template <class... Args>
+  Error(ErrorKind kind, fmt::format_string<Args...> format, Args&&... args)
+      : Error(kind.code, format, std::forward<Args>(args)...) {
+    name_ = kind.name;
+  }
+
   Code code() const { return code_; }
+
+  // Its name is empty if it was made from a Code. It is valid as long as this error.
+  ErrorKind kind() const { return {code_, name_}; }
 
  private:
   Code code_;
+  std::string name_;
 };
 
 [[noreturn]] void crash(std::string_view broken,

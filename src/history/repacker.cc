@@ -115,7 +115,7 @@ HistoryView Repacker::stripes_to_fold() const {
 
 HistoryView Repacker::packs_to_merge() const {
   // A merge needs room for a second copy, and gains little.
-  if (state_.backlog.refusing.ends_with(ledger::kLacksDisk)) return {};
+  if (state_.refusal() == ledger::Refusal::kDisk) return {};
   const ledger::Safety safety(state_);
   if (!safety.may_write()) return {};
   const uint64_t seconds = block_seconds(state_, policy_);

@@ -24,6 +24,9 @@ constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its 
 constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
 constexpr size_t kLargeFragmentBytes = 1024;
 
+constexpr ErrorKind kMemoryBusy{Code::kBusy, "memory_busy"};
+constexpr ErrorKind kHistoryBusy{Code::kBusy, "history_busy"};
+
 struct Deposit {
   static constexpr net::MessageKind kKind = 66;
   static constexpr Lane kLane = Lane::kRound;
@@ -32,11 +35,15 @@ struct Deposit {
 };
 
 Error no_memory(NodeId node) {
-  return Error(Code::kBusy, "node {} has no memory for more batches now", node);
+  return Error(kMemoryBusy, "node {} has no memory for more batches now", node);
 }
 
 Error only_smaller_batches(NodeId node) {
-  return Error(Code::kBusy, "node {} has {} now", node, kOnlySmallerBatches);
+  return Error(kOnlySmallerBatches, "node {} has {} now", node, kOnlySmallerBatchesText);
+}
+
+Error cluster_refusal(const ledger::State& state) {
+  return Error(ledger::error_kind(state.refusal()), "{}", state.backlog.refusing);
 }
 
 }  // namespace
@@ -70,9 +77,7 @@ bool Intake::was_sent(const ledger::BatchId& id) {
 void Intake::refuse_unread(const ledger::BatchId& id) {
   if (was_sent(id)) return;
   ++refused_;
-  throw Error(Code::kBusy, "{}",
-              cluster_refuses_all() ? ledger_.state().backlog.refusing
-                                    : why_queue_is_full(ledger_.state()));
+  throw cluster_refuses_all() ? cluster_refusal(ledger_.state()) : full_queue(ledger_.state());
 }
 
 // A sender would split a resend that is refused, and its rows would count twice.
@@ -123,9 +128,7 @@ void Intake::insist_on_no_objection(const Request& request) const {
   if (const std::optional<Error> error = objection(request)) throw Error(*error);
 }
 
-bool Intake::cluster_refuses_all() const {
-  return ledger::refuses_all(ledger_.state().backlog.refusing);
-}
+bool Intake::cluster_refuses_all() const { return ledger::refuses_all(ledger_.state().refusal()); }
 
 bool Intake::has_room_in_queue(uint64_t entries) const {
   const std::optional<uint64_t> left = ledger_.state().overload.queue_entries(ledger_.state());
@@ -156,7 +159,7 @@ void Intake::note_lack_of_room(bool for_large_batch) {
 std::string Intake::refusing() const {
   const ledger::State& state = ledger_.state();
   const bool is_overloaded = !has_room_in_queue(1) || state.overload.queue_entries(state);
-  return state.backlog.refusing.empty() && is_overloaded ? why_queue_is_full(state)
+  return state.backlog.refusing.empty() && is_overloaded ? full_queue(state).what()
                                                          : state.backlog.refusing;
 }
 
@@ -169,8 +172,8 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   if (state.history.takes(batch.times.value) &&
       state.history.late_entries() >
           std::min(late_.entries, late_.entries_per_worker * state.work.workers->size())) {
-    if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
-    return Error(Code::kBusy,
+    if (cluster_refuses_all()) return cluster_refusal(state);
+    return Error(kHistoryBusy,
                  "rows from before the window arrive faster than the history takes them in");
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
@@ -185,8 +188,8 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   if (must_split && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     return only_smaller_batches(rpc_.self());
   }
-  if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.backlog.refusing);
-  if (!has_room) return Error(Code::kBusy, "{}", why_queue_is_full(state));
+  if (cluster_refuses_all()) return cluster_refusal(state);
+  if (!has_room) return full_queue(state);
   return no_memory(rpc_.self());
 }
 
@@ -200,8 +203,7 @@ void Intake::end_refusals() {
 
 void Intake::note_refused_cells(const Batch& batch) {
   const std::optional<uint64_t> end = first_new_time(ledger_.state());
-  const bool is_full =
-      lacks_room_for_a_batch() || ledger::is_for_room(ledger_.state().backlog.refusing);
+  const bool is_full = lacks_room_for_a_batch() || ledger::is_for_room(ledger_.state().refusal());
   if (is_full) refused_cells_.last_wall_seconds = rpc_.env().wall_seconds();
   if (!end || batch.time < *end || !is_full) return;
   RefusedCells its;
@@ -344,8 +346,7 @@ Admission Intake::write_here(Batch batch) {
   }
   if (ticket->failure->code() != Code::kBusy) throw Error(*ticket->failure);
   // If the disk had no room for it, its resends must be refused at once, so that their cells count.
-  const std::string_view why = ticket->failure->what();
-  if (loan && (why == kQueueIsFull || why == kAwaitsRefresh)) reserve_.give_back(*loan);
+  if (loan && ticket->failure->kind() == kQueueIsFull) reserve_.give_back(*loan);
   return turn_away(*ticket->failure);
 }
 

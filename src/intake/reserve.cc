@@ -12,7 +12,7 @@ std::optional<uint64_t> first_new_time(const ledger::State& state) {
 
 bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
   if (!state.window_end() ||
-      !(state.backlog.refusing.empty() || ledger::is_for_room(state.backlog.refusing))) {
+      !(state.backlog.refusing.empty() || ledger::is_for_room(state.refusal()))) {
     return false;
   }
   taken_.erase(taken_.begin(), taken_.lower_bound(state.latest()->figures.window_start->low));
@@ -65,7 +65,7 @@ bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room
   const double saved_each = static_cast<double>(state.catalog.checkpoint_bytes()) /
                             std::max<size_t>(state.work.workers->size(), 1);
   const double most_bytes = kPolicy.reserve_bytes + kPolicy.reserve_share_of_saved * saved_each;
-  if (state.backlog.refusing.ends_with(ledger::kLacksDisk) && bytes > most_bytes) return false;
+  if (state.refusal() == ledger::Refusal::kDisk && bytes > most_bytes) return false;
   return weight <= room.spare() || (is_further ? room.fits(batch) : room.fits_with_spare(batch));
 }
 

@@ -19,10 +19,14 @@ constexpr Duration kMostCached = 60s;  // After that, a round reads a stripe fro
 constexpr double kMostUsualExpansion = 9;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
+constexpr ErrorKind kSlowToStore{Code::kBusy, "slow_to_store"};
+
 }  // namespace
 
-const char* why_queue_is_full(const ledger::State& state) {
-  return state.overload.queue_entries(state) ? kAwaitsRefresh : kQueueIsFull;
+Error full_queue(const ledger::State& state) {
+  if (state.overload.queue_entries(state))
+    return Error(kQueueIsFull, "the next version waits for a long refresh");
+  return Error(kQueueIsFull, "batches arrive faster than they are published");
 }
 
 StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store)
@@ -34,7 +38,7 @@ void StripeWriter::start() {
 
 std::shared_ptr<const StripeWriter::Ticket> StripeWriter::submit(Batch batch) {
   const auto ticket = std::make_shared<Ticket>(
-      Ticket{std::move(batch), ledger_.state().backlog.refusing.ends_with(ledger::kLacksDisk)});
+      Ticket{std::move(batch), ledger_.state().refusal() == ledger::Refusal::kDisk});
   check(waiting_.emplace(ticket->batch.stub.id, ticket).second, "a batch waits only once");
   waiting_entries_ += ticket->batch.stub.entries;
   unpacked_.push_back(ticket);
@@ -100,7 +104,7 @@ void StripeWriter::shed(double expansion) {
   if (end == unpacked_.end()) return;
   const Tickets refused(end, unpacked_.end());
   unpacked_.erase(end, unpacked_.end());
-  fail(refused, Error(Code::kBusy, "so many nodes are down that batches are slow to store"));
+  fail(refused, Error(kSlowToStore, "so many nodes are down that batches are slow to store"));
   settle(refused);
 }
 
@@ -143,16 +147,16 @@ void StripeWriter::carry(const Tickets& tickets) {
       ledger_.petition(request,
                        [&] { return decided() || !ledger_.state().accepts(request.offer); });
       if (!decided() && is_turned_away(request.offer)) {
-        fail(tickets, Error(Code::kBusy, "{}", why_queue_is_full(ledger_.state())));
+        fail(tickets, full_queue(ledger_.state()));
         cache_.erase(receipt.id);
         break;
       }
     }
   } catch (const Error& error) {
     const bool never_offered = receipt.segments == 0;
-    const Code code =
-        never_offered && error.code() == Code::kFull ? Code::kBusy : Code::kUnavailable;
-    fail(tickets, Error(code, "{}", error.what()));
+    fail(tickets, never_offered && error.code() == Code::kFull
+                      ? Error(ledger::error_kind(ledger::Refusal::kDisk), "{}", error.what())
+                      : Error(Code::kUnavailable, "{}", error.what()));
   }
   settle(tickets);
   bytes.reset();

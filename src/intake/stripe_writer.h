@@ -10,11 +10,10 @@
 
 namespace tidecp::intake {
 
-inline constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
-inline constexpr const char* kAwaitsRefresh = "the next version waits for a long refresh";
+inline constexpr ErrorKind kQueueIsFull{Code::kBusy, "queue_full"};
 
-// The cause that a batch is given if the queue has no room for it.
-const char* why_queue_is_full(const ledger::State& state);
+// What a batch is answered with if the queue has no room for it.
+Error full_queue(const ledger::State& state);
 
 // Packs batches into stripes, makes each durable, and offers it to the leader until it is admitted.
 // Use it under the node's lock. It lives as long as the node.

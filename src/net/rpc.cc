@@ -1,5 +1,7 @@
 #include "net/rpc.h"
 
+#include "base/causes.h"
+
 namespace tidecp::net {
 namespace {
 
@@ -38,7 +40,9 @@ Rpc::Rpc(Env& env, NodeId self, const Topology& topology)
   add_handler(kFailure, [finish](NodeId, Path, Payload body) {
     const auto call = body.take<uint64_t>();
     const auto code = body.take<Code>();
-    finish(call, Error(code, "{}", body.view()));
+    const BytesView text = body.view().substr(0, body.view().find('\0'));
+    const BytesView name = body.view().substr(std::min(text.size() + 1, body.view().size()));
+    finish(call, received_error(code, name, text));
   });
 }
 
@@ -100,8 +104,10 @@ void Rpc::answer(const Incoming& incoming, const Bytes& reply) {
   send_back(incoming, kReply, reply);
 }
 
+// The name follows a zero byte, where release 0.7.0 takes the text to end.
 void Rpc::fail(const Incoming& incoming, const Error& error) {
-  send_back(incoming, kFailure, wire::encode(error.code()) + error.what());
+  send_back(incoming, kFailure,
+            wire::encode(error.code()) + error.what() + '\0' + Bytes(error.kind().name));
 }
 
 void Rpc::send_back(const Incoming& incoming, MessageKind kind, BytesView body) {

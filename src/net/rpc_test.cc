@@ -15,6 +15,8 @@ struct Halve {
   Duration delay;
 };
 
+constexpr ErrorKind kOdd{Code::kInvalid, "odd"};
+
 struct Bulk {
   static constexpr MessageKind kKind = 14;
   static constexpr Lane kLane = Lane::kBulk;
@@ -52,7 +54,7 @@ class RpcTest : public testing::Test {
         auto rpc = std::make_shared<Rpc>(env, id);
         rpc->serve<Halve>([&env](NodeId, const Halve& request) {
           env.sleep(request.delay);
-          if (request.number % 2 != 0) throw Error(Code::kInvalid, "odd");
+          if (request.number % 2 != 0) throw Error(kOdd, "it is odd");
           return request.number / 2;
         });
         if (id == 0) caller_ = rpc.get();
@@ -82,6 +84,18 @@ TEST_F(RpcTest, ACallGivesItsOwnReplyOrErrorOrTimesOut) {
   EXPECT_EQ(call({3}), Result(Code::kInvalid));
   EXPECT_EQ(call({8, 1100ms}), Result(Code::kUnavailable));
   EXPECT_EQ(call({6, 500ms}), Result(3U));
+}
+
+TEST_F(RpcTest, AnErrorKeepsItsKindAndItsText) {
+  std::optional<Error> failure;
+  try {
+    world_.call(0, [&] { caller_->call(1, Halve{3}, 1s); });
+  } catch (const Error& error) {
+    failure = error;
+  }
+  ASSERT_TRUE(failure);
+  EXPECT_EQ(failure->kind(), kOdd);
+  EXPECT_STREQ(failure->what(), "it is odd");
 }
 
 TEST_F(RpcTest, AFloodOfRequestsIsRefusedAndThenServiceResumes) {

@@ -163,7 +163,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member, bool awa
     if (!state.is_worker(node)) return "slow";
     // No version comes while the first refresh lacks room, and the refusal says so.
     if (state.latest() != nullptr && state.latest()->attempt < member.booted_at &&
-        !state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) {
+        state.refusal() != ledger::Refusal::kMemoryForRefresh) {
       return "joining";
     }
   }

@@ -154,8 +154,7 @@ void Keeper::write_forever() {
 
 // One version may use the room that batches leave free, so that a full cluster can be exported.
 void Keeper::insist_on_room(Version version) const {
-  const bool has_room =
-      site_.log.has_room() && !state_.backlog.refusing.ends_with(ledger::kLacksDisk);
+  const bool has_room = site_.log.has_room() && state_.refusal() != ledger::Refusal::kDisk;
   const auto is_pinned = [&](const auto& kept) {
     return state_.versions.retained.at(kept.first).pins > 0;
   };
@@ -275,9 +274,9 @@ void Keeper::free_forever() {
 void Keeper::free_unclaimed() {
   const Version latest = state_.latest_version();
   const bool is_in_the_way =
-      state_.backlog.refusing.ends_with(ledger::kLacksDisk) &&
-      state_.kept.versions.contains(latest) && state_.versions.retained.at(latest).pins == 0 &&
-      !state_.work.workers->empty() && state_.work.heirs()->back() == site_.rpc.self();
+      state_.refusal() == ledger::Refusal::kDisk && state_.kept.versions.contains(latest) &&
+      state_.versions.retained.at(latest).pins == 0 && !state_.work.workers->empty() &&
+      state_.work.heirs()->back() == site_.rpc.self();
   if (!is_in_the_way) claimed_at_ = env_.now();
   if (env_.now() - claimed_at_ < kAfterFailure) return;
   claimed_at_ = env_.now();

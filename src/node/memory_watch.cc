@@ -153,7 +153,7 @@ void MemoryWatch::look() {
   const bool is_at_limit = site_.rpc.env().memory_bytes() > plan_.most_resident();
   const double ledgers = price_of_ledger_ / usual_room() * room;
   const double free = is_at_limit ? 0 : std::max(room - ledgers - tensor, 0.0);
-  const bool refuses = state_.backlog.refusing.ends_with(ledger::kLacksMemory);
+  const bool refuses = ledger::is_for_memory(state_.refusal());
   is_full_ = free < room * (refuses ? policy.free_above : policy.full_below);
   allow(shares ? free : policy.recorded_share * free, room, shares.has_value());
 }

@@ -17,7 +17,7 @@ auto of_field(std::string_view name, auto parse) {
   try {
     return parse();
   } catch (const Error& error) {
-    throw Error(error.code(), "{}: {}", name, error.what());
+    throw Error(error.kind(), "{}: {}", name, error.what());
   }
 }
 

@@ -9,15 +9,19 @@
 
 namespace tidecp::serve {
 
-// A fault of a request that has an HTTP status but no Code, such as 405.
+// A fault of a request that has an HTTP status but no Code, such as 405. `name` is a literal, and
+// is the reply's `code` in place of the usual one for that status.
 class Rejection : public std::runtime_error {
  public:
-  Rejection(int status, const std::string& cause) : std::runtime_error(cause), status_(status) {}
+  Rejection(int status, const std::string& cause, std::string_view name = {})
+      : std::runtime_error(cause), status_(status), name_(name) {}
 
   int status() const { return status_; }
+  std::string_view name() const { return name_; }
 
  private:
   int status_;
+  std::string_view name_;
 };
 
 // One HTTP request and its reply, both in memory, so that no call waits for the client. One thread

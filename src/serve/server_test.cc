@@ -179,10 +179,16 @@ TEST_F(Api, GivesEachFailureItsStatus) {
                                                {"latest/changes?since=43&allow_stale=true", 503},
                                                {"latest/pin", 405},
                                                {"42/nothing", 404}};
+  const std::map<int, json::value> codes = {{400, "invalid"},
+                                            {404, "not_found"},
+                                            {405, "wrong_method"},
+                                            {410, "gone"},
+                                            {503, "unavailable"}};
   for (const auto& [path, status] : statuses) {
     const client::Response response = get(path);
     EXPECT_EQ(response.status, status) << path;
     EXPECT_TRUE(response.json().at("error").is_string()) << path;
+    EXPECT_EQ(response.json().at("code"), codes.at(status)) << path;
   }
   EXPECT_EQ(http_.post("/v1/versions/latest/pin?seconds=3601").status, 400);
   EXPECT_EQ(http_.post("/v1/versions/latest/pin?seconds=nan").status, 400);

@@ -23,10 +23,11 @@ _PIECE_BYTES = 64 << 10
 
 
 class Error(Exception):
-    """A request failed. `status` is the HTTP status, or None if no node answered."""
+    """A request failed. `status` is the HTTP status, and `code` the node's name for the cause, if it answered."""
 
-    def __init__(self, status: int | None, cause: str) -> None:
-        super().__init__(status, cause)
+    def __init__(self, status: int | None, cause: str, code: str | None = None) -> None:
+        super().__init__(status, cause, code)
+        self.code = code
         self.status = status
         self.cause = cause
 
@@ -91,7 +92,7 @@ class Transport:
                         continue
                     if not target.startswith("/v1/batches/"):  # A sender waits for a restore.
                         foreign.add(node)
-                failure = Error(response.status, _cause(reply))
+                failure = _error(response.status, reply)
                 if response.status == 429 and (seconds := response.getheader("Retry-After", "")).isdecimal():
                     pause = float(seconds)
             if failure.status not in _RETRIED or len(foreign) == len(self._nodes):
@@ -200,8 +201,9 @@ def _names(header: str) -> set[str]:
     return set(header.split(",")) - {""}
 
 
-def _cause(reply: bytes) -> str:
+def _error(status: int, reply: bytes) -> Error:
     try:
-        return str(json.loads(reply)["error"])
+        document = json.loads(reply)
+        return Error(status, str(document["error"]), document.get("code"))
     except (ValueError, KeyError, TypeError):
-        return reply[:200].decode(errors="replace")
+        return Error(status, reply[:200].decode(errors="replace"))

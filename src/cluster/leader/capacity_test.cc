@@ -208,7 +208,7 @@ TEST_F(CapacityTest, ASparedNodeThatIsFullStopsNoIngest) {
   found({1000, 1000, 100}, 2);
   apply(ledger::SparingAttempt{{all_}, {2}});
   reports_[2].memory = Memory::kFull;
-  EXPECT_EQ(refusal(state_, reports_), "");
+  EXPECT_EQ(refusal(state_, reports_).text, "");
 }
 
 TEST_F(CapacityTest, ASparedNodeIsNoHeirWhileItIsAway) {

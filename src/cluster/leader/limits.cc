@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "cluster/ledger/refusals.h"
+#include "base/causes.h"
 #include "cluster/ledger/safety.h"
 
 namespace tidecp::leader {
 namespace {
 
-using ledger::kLacksMemory;
+using ledger::Refusal;
 
 uint64_t agreed_bins(const ledger::State& state, std::span<const uint64_t> wishes,
                      uint64_t present) {
@@ -24,27 +24,35 @@ uint64_t agreed_bins(const ledger::State& state, std::span<const uint64_t> wishe
 
 }  // namespace
 
-std::string refusal(const ledger::State& state, const Reports& reports) {
+// While a node runs release 0.7.0, the texts must be those that ledger::cause_in_text knows.
+ledger::RefuseFor refusal(const ledger::State& state, const Reports& reports) {
   if (ledger::Safety(state).must_refuse()) {
-    return "some stored data is on too few of the running nodes to be read: start the other "
-           "nodes, put their folders back, or restore a backup";
+    return {Refusal::kUnreadableData,
+            "some stored data is on too few of the running nodes to be read: start the other "
+            "nodes, put their folders back, or restore a backup"};
   }
   for (const NodeId worker : *state.work.workers) {
     const std::string& failure = reports.at(worker).failure.value;
-    if (!failure.empty()) return fmt::format("node {} cannot compute ({})", worker, failure);
+    if (!failure.empty())
+      return {Refusal::kCannotCompute, fmt::format("node {} cannot compute ({})", worker, failure)};
   }
+  const Refusal present = state.refusal();
   // This comes before other lacks of room, since the root puts off refreshes for it.
   for (const NodeId worker : *state.work.workers) {
     const Report& report = reports.at(worker);
     if (state.work.spared.contains(worker)) continue;
-    if (report.lacks_room_to_refresh.value)
-      return fmt::format("node {} {}", worker, ledger::kLacksRoomToRefresh);
-    if (report.memory == Memory::kUnknown &&
-        state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh))
-      return state.backlog.refusing;
+    if (report.lacks_room_to_refresh.value) {
+      return {Refusal::kMemoryForRefresh,
+              fmt::format("node {} needs a higher limit for its first refresh since the upgrade, "
+                          "as it is near its memory limit",
+                          worker)};
+    }
+    if (report.memory == Memory::kUnknown && present == Refusal::kMemoryForRefresh) {
+      return {present, state.backlog.refusing};
+    }
   }
   std::vector<NodeId> full_disks;
-  std::string of_large_batches;
+  ledger::RefuseFor of_large_batches;
   for (const NodeId worker : *state.work.workers) {
     const Report& report = reports.at(worker);
     if (report.disk_full) full_disks.push_back(worker);
@@ -52,21 +60,27 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
     if (state.work.spared.contains(worker)) continue;
     if (report.memory == Memory::kFull) {
       if (!report.takes_smaller_batches.value) {
-        return fmt::format("node {} {}", worker, kLacksMemory);
+        return {Refusal::kMemory, fmt::format("node {} is near its memory limit", worker)};
       }
-      of_large_batches = fmt::format("node {} has {}", worker, kOnlySmallerBatches);
+      of_large_batches = {Refusal::kMemoryForLargeBatches,
+                          fmt::format("node {} has {}", worker, kOnlySmallerBatchesText)};
     }
-    if (report.memory == Memory::kUnknown && state.backlog.refusing.ends_with(kLacksMemory)) {
-      return state.backlog.refusing;
+    if (report.memory == Memory::kUnknown && ledger::is_for_memory(present)) {
+      return {present, state.backlog.refusing};
     }
   }
   // Writing around many full disks would only fill the others faster.
   const size_t tolerated = largest_minority(state.roster.voters().size());
   if (!full_disks.empty() && (2 * full_disks.size() > tolerated ||
                               state.work.workers->size() - full_disks.size() <= tolerated)) {
-    return fmt::format("the disk of node {} {}", full_disks.front(), ledger::kLacksDisk);
+    return {Refusal::kDisk, fmt::format("the disk of node {} is full", full_disks.front())};
   }
   return of_large_batches;
+}
+
+ledger::RefuseFor too_few_nodes() {
+  return {Refusal::kTooFewNodes,
+          "too many nodes are down, and the others lack the memory for their tiles"};
 }
 
 ledger::Retain retention(const ledger::State& state, const Reports& reports) {

@@ -6,11 +6,11 @@ namespace tidecp::leader {
 
 // What the cluster may take and keep.
 
-inline constexpr std::string_view kTooFewForTensor =
-    "too many nodes are down, and the others lack the memory for their tiles";
+// Why batches must be refused, if they must. It needs some workers, and a report from each.
+ledger::RefuseFor refusal(const ledger::State& state, const Reports& reports);
 
-// Why batches must be refused, or nothing. It needs some workers, and a report from each.
-std::string refusal(const ledger::State& state, const Reports& reports);
+// For when the nodes that run cannot hold the tensor.
+ledger::RefuseFor too_few_nodes();
 
 // How many time bins to model and to store. Expiry cannot be undone, so the cluster keeps fewer
 // than it does now only when every member last asked for the same, whether it works or not. Any one

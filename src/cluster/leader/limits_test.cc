@@ -37,7 +37,12 @@ class LimitsTest : public testing::Test {
     ASSERT_EQ(state_.catalog.last(), before + 1);
   }
 
-  std::string refusal() const { return leader::refusal(state_, reports_); }
+  // Every text must also tell its cause to a cluster below level 8.
+  std::string refusal() const {
+    const ledger::RefuseFor refuse = leader::refusal(state_, reports_);
+    EXPECT_EQ(ledger::cause_in_text(refuse.text), refuse.cause) << refuse.text;
+    return refuse.text;
+  }
 
   ledger::State state_;
   Reports reports_;
@@ -63,13 +68,22 @@ TEST_F(LimitsTest, ARestartDoesNotEndARefusalForMemory) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(LimitsTest, TheCauseDecidesAndNotTheText) {
+  apply(ledger::RefuseFor{ledger::Refusal::kMemory, "the disk of node 1 is full"});
+  EXPECT_EQ(state_.refusal(), ledger::Refusal::kMemory);
+  apply(ledger::Refuse{too_few_nodes().text});
+  EXPECT_EQ(state_.refusal(), too_few_nodes().cause);
+  apply(ledger::RefuseFor{});
+  EXPECT_EQ(state_.refusal(), ledger::Refusal::kNone);
+}
+
 TEST_F(LimitsTest, ALackOfRoomToRefreshComesFirstAndOutlastsARestart) {
   reports_[0].memory = reports_[2].memory = Memory::kFull;
   reports_[2].lacks_room_to_refresh.value = true;
   apply(ledger::Refuse{refusal()});
   reports_[2] = {.memory = Memory::kUnknown};
   EXPECT_TRUE(refusal().starts_with("node 2 needs a higher limit"));
-  EXPECT_FALSE(ledger::is_for_room(refusal()));
+  EXPECT_FALSE(ledger::is_for_room(state_.refusal()));
   reports_[2].memory = Memory::kFree;
   EXPECT_EQ(refusal(), "node 0 is near its memory limit");
 }

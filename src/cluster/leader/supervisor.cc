@@ -360,19 +360,17 @@ std::optional<ledger::ModelAll> Supervisor::next_widening() {
   return ledger::ModelAll();
 }
 
-std::optional<ledger::Refuse> Supervisor::next_refusal() const {
+std::optional<ledger::Record> Supervisor::next_refusal() const {
   const std::vector<NodeId>& workers = *state_.work.workers;
   const auto reported = [this](NodeId worker) { return reports_.contains(worker); };
   const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
   if (!all_reported && !choice_.lacks_memory) return std::nullopt;
-  const std::string cause =
-      choice_.lacks_memory ? std::string(kTooFewForTensor) : refusal(state_, reports_);
-  if (cause != state_.backlog.refusing) {
-    cause.empty() ? spdlog::info("taking batches again")
-                  : spdlog::warn("refusing batches: {}", cause);
-    return ledger::Refuse{cause};
-  }
-  return std::nullopt;
+  const ledger::RefuseFor next = choice_.lacks_memory ? too_few_nodes() : refusal(state_, reports_);
+  if (next.text == state_.backlog.refusing) return std::nullopt;
+  next.text.empty() ? spdlog::info("taking batches again")
+                    : spdlog::warn("refusing batches: {}", next.text);
+  if (state_.roster.protocol() < kLevel8) return ledger::Refuse{next.text};
+  return next;
 }
 
 }  // namespace tidecp::leader

@@ -39,7 +39,7 @@ class Supervisor {
   std::optional<ledger::Relieve> next_relief() const;
   std::optional<ledger::Retain> next_retention() const;
   std::optional<ledger::ModelAll> next_widening();
-  std::optional<ledger::Refuse> next_refusal() const;
+  std::optional<ledger::Record> next_refusal() const;
 
   const net::Rpc& rpc_;
   Env& env_;

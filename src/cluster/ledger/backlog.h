@@ -6,19 +6,12 @@
 
 namespace tidecp::ledger {
 
-// Starts refusing batches everywhere, or stops if `cause` is empty.
-struct Refuse {
-  std::string cause;
-};
-
 // The book of what awaits a version, and of whether the cluster takes more.
 struct Backlog {
   static constexpr Section kSection{"backlog"};
 
   uint64_t pending_entries = 0;  // Admitted, and not covered by the latest version.
-  std::string refusing;          // The cause in the last Refuse record.
-
-  void apply(const Entry& /*entry*/, const Refuse& refuse) { refusing = refuse.cause; }
+  std::string refusing;          // For people. State::refusal() has the cause.
 
   Flaw flaw(const State& state) const;
 };

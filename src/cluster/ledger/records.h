@@ -19,6 +19,7 @@
 #include "cluster/ledger/lone_book.h"
 #include "cluster/ledger/object_book.h"
 #include "cluster/ledger/overload.h"
+#include "cluster/ledger/refusals.h"
 #include "cluster/ledger/retention.h"
 #include "cluster/ledger/roster.h"
 #include "cluster/ledger/site_book.h"
@@ -66,6 +67,7 @@ using Record =
                  PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke,
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
-                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint>;
+                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
+                 RefuseFor>;
 
 }  // namespace tidecp::ledger

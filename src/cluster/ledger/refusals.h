@@ -1,30 +1,67 @@
 #pragma once
 
-// The causes in a Refuse record that other parts must tell apart. Each ends with one of these.
+#include <optional>
+#include <string>
 
-#include <string_view>
-
-#include "base/causes.h"
+#include "base/error.h"
+#include "cluster/ledger/book.h"
 
 namespace tidecp::ledger {
 
-inline constexpr std::string_view kLacksMemory = "is near its memory limit";
-inline constexpr std::string_view kLacksRoomToRefresh =
-    "needs a higher limit for its first refresh since the upgrade, as it is near its memory limit";
-static_assert(kLacksRoomToRefresh.ends_with(kLacksMemory));
-inline constexpr std::string_view kLacksDisk = "is full";
+// Why the whole cluster refuses batches. It is stored by its place, so a new one goes at the end.
+enum class Refusal : uint8_t {
+  kNone,
+  kUnreadableData,
+  kCannotCompute,
+  kTooFewNodes,       // Those that run cannot hold the tensor.
+  kMemoryForRefresh,  // For the first one since an upgrade.
+  kMemory,            // For any batch.
+  kMemoryForLargeBatches,
+  kDisk,
+};
+
+// Starts refusing batches everywhere, or stops.
+struct RefuseFor {
+  Refusal cause = Refusal::kNone;
+  std::string text;  // For people.
+};
+
+// The same below level 8, where only the text tells the cause.
+struct Refuse {
+  std::string text;
+};
+
+struct RefusalBook {
+  static constexpr Section kSection{.name = "refusal", .level = kLevel8};
+
+  std::optional<Refusal> cause;  // Unset after a Refuse record.
+
+  Flaw flaw(const State& /*state*/) const {
+    return cause > Refusal::kDisk ? "a refusal has a known cause" : "";
+  }
+};
+
+// The cause that the text of a Refuse record stands for.
+Refusal cause_in_text(std::string_view text);
+
+// What a refused batch is answered with.
+ErrorKind error_kind(Refusal cause);
 
 // Whether expiry could end that refusal. It takes a full refresh.
-inline bool is_for_room(std::string_view cause) {
-  if (cause.ends_with(kLacksRoomToRefresh)) return false;
-  return cause.ends_with(kLacksMemory) || cause.ends_with(kLacksDisk) ||
-         cause.ends_with(kOnlySmallerBatches);
+inline bool is_for_room(Refusal cause) {
+  return cause == Refusal::kMemory || cause == Refusal::kMemoryForLargeBatches ||
+         cause == Refusal::kDisk;
+}
+
+// Whether a node is near its memory limit.
+inline bool is_for_memory(Refusal cause) {
+  return cause == Refusal::kMemory || cause == Refusal::kMemoryForRefresh;
 }
 
 // A cluster that lacks room only for a large batch moves its window as a full one does, but still
 // takes the batches that fit.
-inline bool refuses_all(std::string_view cause) {
-  return !cause.empty() && !cause.ends_with(kOnlySmallerBatches);
+inline bool refuses_all(Refusal cause) {
+  return cause != Refusal::kNone && cause != Refusal::kMemoryForLargeBatches;
 }
 
 }  // namespace tidecp::ledger

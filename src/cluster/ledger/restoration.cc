@@ -58,6 +58,7 @@ void keep_own_books(const State& own, State& next) {
   next.work = own.work;
   next.overload = own.overload;
   next.backlog.refusing = own.backlog.refusing;
+  next.refusals = own.refusals;
   next.catalog.oldest_era = own.catalog.oldest_era;
   for (Saved& saved : next.catalog.checkpoints) {
     saved.damaged = false;

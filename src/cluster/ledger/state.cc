@@ -101,6 +101,16 @@ void State::on(const Entry& /*entry*/, const Audit& audit) {
   }
 }
 
+void State::on(const Entry& /*entry*/, const Refuse& refuse) {
+  backlog.refusing = refuse.text;
+  refusals.cause.reset();
+}
+
+void State::on(const Entry& /*entry*/, const RefuseFor& refuse) {
+  backlog.refusing = refuse.text;
+  refusals.cause = refuse.cause;
+}
+
 void State::on(const Entry& /*entry*/, const Prepare& prepare) {
   if (prepare.node && roster.find(*prepare.node) == nullptr) return;
   roster.changing = prepare.node;

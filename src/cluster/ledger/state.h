@@ -29,6 +29,7 @@ struct State {
   LineageBook lineage;
   ImprintBook imprints;
   Overload overload;
+  RefusalBook refusals;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);
@@ -44,6 +45,10 @@ struct State {
   // Whether a load has saved cells that no version has yet. The latest version's own cells can then
   // not be rebuilt.
   bool is_saved_ahead() const;
+
+  Refusal refusal() const {
+    return refusals.cause ? *refusals.cause : cause_in_text(backlog.refusing);
+  }
 
   bool has_window() const { return latest() != nullptr && latest()->figures.window_start; }
 
@@ -105,6 +110,8 @@ struct State {
   void on(const Entry& entry, const Pin& pin);
   void on(const Entry& entry, const PinVersion& chosen);
   void on(const Entry& entry, const Unpin& unpin);
+  void on(const Entry& entry, const Refuse& refuse);
+  void on(const Entry& entry, const RefuseFor& refuse);
   void on(const Entry& entry, const Retain& retain);
   void on(const Entry& entry, const Skip& skip);
   void on(const Entry& entry, const Renumber& renumber);

@@ -99,7 +99,7 @@ double RefreshSchedule::pause_seconds(const cp::Summary& summary) const {
 }
 
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
-  if (attempt_.state().backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return false;
+  if (attempt_.state().refusal() == ledger::Refusal::kMemoryForRefresh) return false;
   if (cp::is_inherited(summary)) {
     return attempt_.env().now() >
            began_at_ + kWordOfRoom + kWordOfRoomByWorker * attempt_.workers->size();

@@ -189,7 +189,7 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   }
   if (occasion.through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return ledger::refuses_all(state.backlog.refusing) ||
+  return ledger::refuses_all(state.refusal()) ||
          log_bytes(state) > most_log_bytes(attempt, occasion);
 }
 
@@ -223,8 +223,7 @@ double await_checkpoint_wave(const Attempt& attempt) {
   const auto can_wait = [&] {
     const bool streaming = state.backlog.pending_entries > 0 &&
                            8 * state.backlog.pending_entries < attempt.version_entries();
-    return streaming && !state.catalog.needs_repair &&
-           !ledger::refuses_all(state.backlog.refusing) &&
+    return streaming && !state.catalog.needs_repair && !ledger::refuses_all(state.refusal()) &&
            log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt);
   };
   const ledger::StripeNumber last = state.catalog.last();

@@ -112,7 +112,7 @@ void count_filed_bins(const Attempt& attempt, int64_t clock, Traffic& traffic) {
 bool may_file_early(const ledger::State& state, std::optional<Key> window_start) {
   return state.roster.protocol() >= kLevel7 && state.founding.settings->schema.is_flows() &&
          window_start && window_start == state.latest()->figures.window_start &&
-         !state.backlog.refusing.ends_with(ledger::kLacksDisk);
+         state.refusal() != ledger::Refusal::kDisk;
 }
 
 // Where the traffic puts the window, and the history's end if that lags behind.
@@ -237,7 +237,7 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
 
 bool WindowSchedule::watch_room(Time now) {
   const ledger::State& state = attempt_.state();
-  if (!ledger::is_for_room(state.backlog.refusing)) {
+  if (!ledger::is_for_room(state.refusal())) {
     if (std::exchange(last_batch_, state.catalog.last()) != state.catalog.last()) refused_for_ = {};
     refused_at_.reset();
     return false;
@@ -258,7 +258,7 @@ std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
   const std::optional<uint64_t> filed = filed_until(state);
   if (state.latest() == nullptr || (now < next_ && filed <= filed_until_)) return std::nullopt;
   // Expiry takes a full refresh.
-  if (state.backlog.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
+  if (state.refusal() == ledger::Refusal::kMemoryForRefresh) return std::nullopt;
 
   WindowCheck check{.bins = state.retention.bins, .full = full, .opens_gate = is_gate_closed};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());

@@ -15,6 +15,7 @@
 #include <optional>
 #include <tuple>
 
+#include "base/causes.h"
 #include "base/error.h"
 
 namespace tidecp::client {
@@ -311,10 +312,13 @@ void Response::require_success() const {
   if (status / 100 == 2) return;
   beast::error_code ignored;
   const boost::json::value document = boost::json::parse(body, ignored);
-  const boost::json::value* cause = document.find_pointer("/error", ignored);
-  const bool has_cause = cause != nullptr && cause->is_string();
-  throw Error(code_of(status), "{} (HTTP {})",
-              has_cause ? BytesView(cause->get_string()) : BytesView(body).substr(0, 200), status);
+  const auto text_at = [&](std::string_view pointer, BytesView if_missing) {
+    const boost::json::value* found = document.find_pointer(pointer, ignored);
+    return found != nullptr && found->is_string() ? BytesView(found->get_string()) : if_missing;
+  };
+  const BytesView cause = text_at("/error", BytesView(body).substr(0, 200));
+  throw received_error(code_of(status), text_at("/code", {}),
+                       fmt::format("{} (HTTP {})", cause, status));
 }
 
 std::string normal_url(std::string_view url) {

@@ -66,7 +66,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     } catch (const Error& error) {
       const bool refused = error.code() == Code::kBusy;
       if (!refused && error.code() != Code::kUnavailable) throw;
-      if (refused && options_.can_split && response.body.find(kOnlySmallerBatches) != Bytes::npos) {
+      if (options_.can_split && error.kind() == kOnlySmallerBatches) {
         throw Error(Code::kTooLarge, "{}", error.what());
       }
       ++(refused ? counters_.refusals : counters_.failures);
