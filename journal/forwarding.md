@@ -32,7 +32,7 @@ Most of plain syslog's guessing stays. Only the rule that a close does not confi
 | Holds, and pacing | `test_a_syslog_server_that_confirms_nothing_gets_every_event` |
 | The long trial | `test_a_relay_that_drops_a_large_backlog_loses_none_of_it` |
 
-A plain client that writes and forgets would be a fifth of the size, and would lose every event of an outage behind HAProxy, which 0.7.0 delivers.
+A plain client that writes and forgets would be far smaller, and would lose every event of an outage behind HAProxy, which 0.7.0 delivers.
 
 ## Rejected events
 

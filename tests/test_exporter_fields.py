@@ -61,6 +61,13 @@ def test_the_sizes_under_a_banner_are_no_cell(tmp_path: Path, banner: str) -> No
     assert dry_run(tmp_path, [banner, "% A remark", "20 30 40 1", "1 2 3 4.5"], flags=("--modes", "3")) == ["1,2,3,4.5"]
 
 
+@pytest.mark.parametrize("top", [f"\x1b[32m{BANNER}", f"{BANNER}\nA title"])
+def test_a_broken_line_above_the_sizes_does_not_make_them_a_cell(tmp_path: Path, top: str) -> None:
+    (tmp_path / "a.mtx").write_text(f"{top}\n20 30 40 1\n1 2 3 4.5\n")
+    done = run("ingest", "--dry-run", "--modes", 3, tmp_path)
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (1, ["1,2,3,4.5"])
+
+
 @pytest.mark.parametrize("remark", [f"# {BANNER}", "% MatrixMarket was its first form"])
 def test_a_remark_is_no_banner(tmp_path: Path, remark: str) -> None:
     assert dry_run(tmp_path, [remark, "20 30 40 1"], flags=("--modes", "3")) == ["20,30,40,1"]

@@ -7,7 +7,7 @@ import socketserver
 import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from io import BufferedIOBase
+from typing import BinaryIO
 
 import pytest
 
@@ -29,14 +29,17 @@ def source(number: int) -> str:
     return f"198.51.{100 + number // 200}.{number % 200}"
 
 
+def last_event(cluster: Cluster) -> int:
+    return int(cluster.transport.get(f"{cluster.urls[0]}/v1/events").json().get("last", 0))
+
+
 def scan(cluster: Cluster, *numbers: int) -> None:
     """Returns once each of these sources has an event."""
-    url = cluster.urls[0]
-    last = cluster.transport.get(f"{url}/v1/events").json().get("last", 0)
+    url, last = cluster.urls[0], last_event(cluster)
     rows = [f"{source(it)},10.0.{it // 200}.{it % 200},{port},{HOUR}\n" for it in numbers for port in range(1, 41)]
     body = "src,dst,port,ts\n" + "".join(rows)
     assert cluster.transport.request("PUT", f"{url}/v1/batches/scans/{last}", body).status == 200
-    eventually("events", lambda: cluster.transport.get(f"{url}/v1/events").json().get("last", 0) >= last + len(numbers))
+    eventually("events", lambda: last_event(cluster) >= last + len(numbers))
 
 
 def event_in(line: bytes) -> Json:
@@ -74,7 +77,7 @@ class Rsyslog:
         return eventually(f"the event of {source(number)}", events)
 
 
-def read_frame(stream: BufferedIOBase) -> tuple[bytes, bytes, bytes]:
+def read_frame(stream: BinaryIO) -> tuple[bytes, bytes, bytes]:
     """A RELP command's number, name and data, or three empty strings at the end of the stream."""
     head = b""
     while head.count(b" ") < 3 and not head.endswith(b"\n") and (byte := stream.read(1)):
@@ -193,7 +196,7 @@ def test_a_findings_end_waits_for_its_rejected_opening(cluster: Cluster, plant: 
     receiver = Choosy(plant, "webhook", lambda body: 400 if event_in(body)["id"] == 1 else 200)
     scan(cluster, 1)
     tidecp("known-good", "--url", cluster.urls[0], "--add", source(1))
-    eventually("its end", lambda: cluster.transport.get(f"{cluster.urls[0]}/v1/events").json()["last"] == 2)
+    eventually("its end", lambda: last_event(cluster) == 2)
     scan(cluster, 2)
     plant.forward(cluster, "--webhook", receiver.address)
     eventually("the other finding", lambda: receiver.has(2))

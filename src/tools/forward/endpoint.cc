@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/url.hpp>
+#include <optional>
 
 #include "base/error.h"
 #include "tools/forward/policy.h"

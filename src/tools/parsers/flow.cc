@@ -149,12 +149,12 @@ int64_t unwrapped(int64_t time, int64_t arrival) {
   return time;
 }
 
-// In microseconds, or 0 if the row has no such time.
+// In microseconds but with no fraction of a second, or 0 if the row has no such time.
 int64_t time_of(const Fields& fields, Role role, DecimalMark mark, const Columns& columns,
                 const Options& options) {
   if (is_unset(fields[role])) return 0;
   const Reading<uint64_t> time = read_time(fields, role, mark, columns, options);
-  return time ? static_cast<int64_t>(time.value) * kSecond + microseconds_of(fields[role]) : 0;
+  return time ? static_cast<int64_t>(time.value) * kSecond : 0;
 }
 
 // From the columns that each have one flag. SYN and ACK tell something only together.
@@ -253,7 +253,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
 
   const int64_t duration = duration_of(fields, columns);
   const int64_t end =
-      duration != 0 ? record.start + duration : time_of(fields, kEnd, mark, columns, options);
+      duration != 0 ? record.start + duration : time_of(fields, kEnd, mark, columns, options) + microseconds_of(fields[kEnd]);
   record.end = std::max(record.start, unwrapped(end, arrival));
   if (!is_unset(fields[kIpv6Payload])) record.bytes = 40 + whole_number(fields[kIpv6Payload]);
   if (exporter.unit == Unit::kPacket && record.bytes > 0) record.packets = 1;
@@ -262,10 +262,9 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
   read_flags(fields, exporter, form, row.cell[flows::kSrc], record);
   if (const Way way = stated_way(fields); way != Way::kUnknown) record.way = way;
   // A firewall names first the end that began a connection. But PAN-OS's NetFlow has events for
-  // each direction, and counts the packets of only that one.
+  // each direction, and has the packets and flags of only that one.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
-  const bool is_of_one_direction = exporter.unit == Unit::kFlow && record.packets > 0 &&
-                                   is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
+  const bool is_of_one_direction = exporter.unit == Unit::kFlow && (record.packets > 0 || record.flags != 0) && is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
   if (is_event && !is_of_one_direction) record.way = Way::kRequest;
   return record;
 }

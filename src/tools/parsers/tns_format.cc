@@ -15,7 +15,21 @@ class TnsFormat final : public Format {
   explicit TnsFormat(const Options& options) : options_(options) {}
 
   Row parse(std::string_view line) override {
+    Row row = parse_values(line);
     if (is_banner(line)) take_banner(line);
+    return row;
+  }
+
+  std::unique_ptr<Format> clone() const override { return std::make_unique<TnsFormat>(*this); }
+
+  uint64_t state() const override {
+    return checksum(fmt::to_string(fmt::join(sizes_, " ")), sizes_follow_ + 2 * uint64_t(sizes_kind_));
+  }
+
+ private:
+  static constexpr auto kMark = flows::DecimalMark::kPoint;
+
+  Row parse_values(std::string_view line) {
     const size_t comment = line.find_first_of("#%");
     // Windows prints infinity as 1.#INF, and a spreadsheet a share as 5%.
     const bool is_in_number = comment != line.npos && comment > 0 &&
@@ -33,7 +47,11 @@ class TnsFormat final : public Format {
         is_among(fields_[0], "ktensor ttensor tensor matrix tenmat sptenmat")) {
       throw Error(Code::kInvalid, "it is a saved {}, and only an sptensor lists cells", fields_[0]);
     }
-    if (std::exchange(sizes_follow_, false) && take_sizes()) return {.kind = sizes_kind_};
+    if (!absl::ascii_isdigit(fields_[0][0])) {
+      sizes_kind_ = Row::Kind::kOther;
+    } else if (std::exchange(sizes_follow_, false) && take_sizes()) {
+      return {.kind = sizes_kind_};
+    }
     if (in_header_ && is_header()) return {};
     in_header_ = false;
     if (fields_.size() != modes + 1) {
@@ -60,15 +78,6 @@ class TnsFormat final : public Format {
     return row;
   }
 
-  std::unique_ptr<Format> clone() const override { return std::make_unique<TnsFormat>(*this); }
-
-  uint64_t state() const override {
-    return checksum(fmt::to_string(fmt::join(sizes_, " ")), sizes_follow_);
-  }
-
- private:
-  static constexpr auto kMark = flows::DecimalMark::kPoint;
-
   // It may be indented or quoted, or follow the unended last line of another file.
   static bool is_banner(std::string_view line) {
     line.remove_prefix(std::min(line.find_first_of("#%"), line.size()));
@@ -85,7 +94,6 @@ class TnsFormat final : public Format {
                   "general' list every entry with its value");
     }
     sizes_follow_ = true;
-    // Up to 0.7.0, the sizes under any other banner were a record, by which a sent file is known.
     sizes_kind_ = line.starts_with("%%MatrixMarket") ? Row::Kind::kNothing : Row::Kind::kOther;
     sizes_.clear();
   }
@@ -125,6 +133,8 @@ class TnsFormat final : public Format {
   std::vector<std::string_view> fields_;
   bool in_header_ = true;
   bool sizes_follow_ = false;
+  // Up to 0.7.0, the sizes were a record unless they came straight under a plain banner. A sent
+  // file is known by its records, so they stay one.
   Row::Kind sizes_kind_ = Row::Kind::kNothing;
   std::vector<uint64_t> sizes_;  // By mode, if a Matrix Market header gave them.
   int numeric_lines_ = 0;        // Of the header.
