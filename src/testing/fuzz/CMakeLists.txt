@@ -1,4 +1,4 @@
-tidecp_folder(fuzz USES node serve sim sealed ingest)
+tidecp_folder(fuzz USES node serve sim sealed ingest forward)
 # See target.cc.
 target_link_options(fuzz INTERFACE -Wl,--wrap=XXH3_64bits_withSeed,--wrap=XXH3_64bits_withSeed_dispatch)
 target_compile_definitions(fuzz_test PRIVATE TIDECP_CASES="${CMAKE_CURRENT_SOURCE_DIR}/cases")

@@ -253,7 +253,8 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
 
   const int64_t duration = duration_of(fields, columns);
   const int64_t end =
-      duration != 0 ? record.start + duration : time_of(fields, kEnd, mark, columns, options) + microseconds_of(fields[kEnd]);
+      duration != 0 ? record.start + duration
+                    : time_of(fields, kEnd, mark, columns, options) + microseconds_of(fields[kEnd]);
   record.end = std::max(record.start, unwrapped(end, arrival));
   if (!is_unset(fields[kIpv6Payload])) record.bytes = 40 + whole_number(fields[kIpv6Payload]);
   if (exporter.unit == Unit::kPacket && record.bytes > 0) record.packets = 1;
@@ -264,7 +265,9 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
   // A firewall names first the end that began a connection. But PAN-OS's NetFlow has events for
   // each direction, and has the packets and flags of only that one.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
-  const bool is_of_one_direction = exporter.unit == Unit::kFlow && (record.packets > 0 || record.flags != 0) && is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
+  const bool is_of_one_direction = exporter.unit == Unit::kFlow &&
+                                   (record.packets > 0 || record.flags != 0) &&
+                                   is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
   if (is_event && !is_of_one_direction) record.way = Way::kRequest;
   return record;
 }

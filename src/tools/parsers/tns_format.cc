@@ -23,7 +23,8 @@ class TnsFormat final : public Format {
   std::unique_ptr<Format> clone() const override { return std::make_unique<TnsFormat>(*this); }
 
   uint64_t state() const override {
-    return checksum(fmt::to_string(fmt::join(sizes_, " ")), sizes_follow_ + 2 * uint64_t(sizes_kind_));
+    return checksum(fmt::to_string(fmt::join(sizes_, " ")),
+                    sizes_follow_ + 2 * uint64_t(sizes_kind_));
   }
 
  private:
