@@ -25,7 +25,7 @@ The options were compared on paper. Only the last was built.
 - **Some addresses have to be given up**, since every 128-bit value was an address. Those in fff0:71de::/32 are refused, in batches and as rows of logs. They are multicast with a reserved flag and
   the reserved scope, so no network carries them, and a random address is one with a chance of 2e-10. If an earlier release stored one, it is shown as it was, unless its next 32 bits are a site and subnet in use.
 - **Subnets are limited**, because the ledger is in every node's memory. A flood with random IPv6 sources makes a new private subnet of every hundredth row or so. Refusing such a batch would let an attacker stop
-  a collector, so past the limit those hosts are stored with no site. A site that is full stays full, so a resend gets the same keys. Each site is sure of IPv4 and 16 subnets.
+  a collector, so past the limit those hosts get [hashed keys](bugs/ipv6_flood_merges_sites.md). A site that is full stays full, so a resend gets the same keys. Each site is sure of IPv4 and 16 subnets.
 - A batch with only public addresses is the same under any site, so its resend under another is no conflict.
 - Two clusters that got their sites in different orders have different `cell_digest`s for the same rows. A backup must carry the book of sites, and be restored before any site is added.
 

@@ -17,6 +17,7 @@ Subject = tuple[str, int, int]  # A kind with a source or the lowest destination
 EVERYDAY = {53, 80, 123, 443}
 WEB = {80, 443}
 SURE_BITS = 24
+UNSURE = 65_536  # The ports from here up are those of unsure rows.
 MONITORING = {161, 4949, 5666, 6556, 9100, 9182, 10050, 12489}
 
 
@@ -384,7 +385,7 @@ def callers(cells: Cells, fibres: list[Fibre], may_move: Callable[[Fibre], bool]
 
 def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list[Fibre]]:
     """The fibres of each finding."""
-    fibres = [it for it in cells if not is_good(it[0])]
+    fibres = [it for it in cells if not is_good(it[0]) and it[2] < UNSURE]
     small = {source for source, count in Counter(it[0] for it in fibres).items() if count <= 8192}
     on_port, room = Counter((it[0], it[2]) for it in fibres), Counter[int]()
     for (source, _), count in on_port.items():

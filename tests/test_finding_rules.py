@@ -212,7 +212,16 @@ def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path:
     ]
     (tmp_path / "flows.csv").write_text("src,dst,port,ts,count\n" + "".join(rows))
     tidecp("ingest", "--url", url, tmp_path / "flows.csv")
-    await_rules(rules.findings(cells, lambda _: False))
+    # Unsure rows lie beside every third fibre, and must change nothing.
+    unsure = {(src, dst, port + rules.UNSURE): cells[src, dst, port] for src, dst, port in list(cells)[::3]}
+    body = "src,dst,port,ts,count\n" + "".join(
+        f"{IPv4Address(src)},{IPv4Address(dst)},{port},{hour},{flows}\n"
+        for (src, dst, port), bins in unsure.items()
+        for hour, flows in bins.items()
+    )
+    target = f"{url}/v1/batches/unsure/0?unsure=true"
+    eventually("the unsure rows", lambda: cluster.transport.request("PUT", target, body).status == 200)
+    await_rules(rules.findings(cells | unsure, lambda _: False))
 
     tidecp("known-good", "--url", url, "--add", GOOD)
     expected = rules.findings(cells, within(GOOD))

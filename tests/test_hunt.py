@@ -37,7 +37,7 @@ def test_leads_from_an_event_to_its_campaign_last_weeks_victims_and_a_note(start
 
     began = finding["first_seen"]
     victims = client.query(src=sources, from_=began - 7 * 86400, to=began - 86400, group_by=["dst"])
-    assert victims.rows == [{"dst": EARLY_VICTIM, "count": 5, "cells": 1}]
+    assert victims.rows == [{"dst": EARLY_VICTIM, "count": 5, "cells": 1, "unsure": 0}]
     note = f"It reached {EARLY_VICTIM} last week"
     client.triage(finding["id"], status="confirmed", note=note)
 

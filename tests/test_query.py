@@ -70,7 +70,7 @@ def counted(cells: Cells, body: Json) -> dict[tuple[Any, ...], tuple[int, int]]:
 
 
 def as_groups(found: list[Json]) -> dict[tuple[Any, ...], tuple[int, int]]:
-    groups = {tuple(row.values())[:-2]: (row["count"], row["cells"]) for row in found}
+    groups = {tuple(row.values())[:-3]: (row["count"], row["cells"]) for row in found}
     assert len(groups) == len(found)
     return groups
 

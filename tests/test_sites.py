@@ -194,6 +194,32 @@ def test_sites_stay_apart_after_a_flood_of_random_sources(start_cluster: StartCl
     assert {f"{host}@{site}" for host in later for site in ("north", "south")} - set(labels(cluster)) == set()
 
 
+def test_sites_stay_apart_after_a_flood_of_likely_subnets(start_cluster: StartCluster) -> None:
+    cluster, draw, server = start_cluster(1, rank=2), random.Random(1), "2001:db8::2"
+    client = Client(cluster.urls)
+    for count, site in enumerate(("north", "south"), 2):
+        forged = [
+            str(ipaddress.IPv6Address(0xFD00 << 112 | (it + 1) << 64 | draw.getrandbits(64))) for it in range(66_000)
+        ]
+        publish(cluster, f"{site}/0?site={site}", calls(forged, "2001:db8::1"))
+        for _ in ("first", "again"):
+            publish(cluster, f"{site}/1?site={site}", calls(["fd00::1"], server, count))
+    exported = labels(cluster)
+    assert len(set(exported)) == 2 * 66_001
+    assert all("@" in it for it in exported)
+    for count, site in enumerate(("north", "south"), 2):
+        (row,) = client.query(src=f"fd00::1@{site}").rows
+        assert (row["dst"], row["count"]) == (server, count)
+        assert row["src"].endswith(f":1@{site}")
+        assert row["src"] in exported
+        for name in (row["src"], f"fd00::/64@{site}"):
+            assert client.query(src=name).rows == [row]
+        assert client.get(f"/v1/hosts/fd00::1@{site}/cells")["cells"][0]["count"] == count
+        assert client.query(src=f"fd00::/8@{site}", group_by=[]).rows[0]["cells"] == 66_001
+        with pytest.warns(UserWarning, match=f"site {site} has too many subnets"):
+            client.query(src=f"fd00::/48@{site}", group_by=[])
+
+
 def test_an_export_of_many_subnets_comes_in_few_pieces(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, rank=2)
     hosts = [f"fd00:{subnet:x}::1" for subnet in range(1, 30_000)]

@@ -16,6 +16,13 @@ export function useToken(token) {
   sessionStorage.setItem("token", token.trim().replace(/[^\x21-\x7e]/g, "?"));
 }
 
+// Drafts are for their writer alone, who may come back with a new token.
+export function keepDraftsOf(name) {
+  if (sessionStorage.getItem("writer") === `${name}`) return;
+  for (const key of Object.keys(sessionStorage)) if (key !== "token") sessionStorage.removeItem(key);
+  sessionStorage.setItem("writer", name);
+}
+
 // It also forgets that person's drafts.
 export function forgetToken() {
   sessionStorage.clear();

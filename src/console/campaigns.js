@@ -4,7 +4,7 @@ import { getJson, postCells } from "./api.js";
 import { strong } from "./components.js";
 import { card, caveat, el, empty, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badge, count, labels, modeTitle, real, scannedMode, time } from "./format.js";
+import { badge, count, label, labels, modeTitle, real, scannedMode } from "./format.js";
 import { loadingPlot } from "./plots.js";
 import { allStored, fieldsOfPage, filterOf, queryCard, queryLink, spanOf } from "./query.js";
 import { readingCard } from "./reading.js";
@@ -18,6 +18,11 @@ function labelsOf(component, mode) {
   return strong(component.top[mode]).map((it) => it.label);
 }
 
+// A component's strong labels, by mode. A mode with too many is left out, and so keeps a query's own filter.
+function listedLabels(component, modes, most) {
+  return Object.fromEntries(modes.map((mode) => [mode, labelsOf(component, mode)]).filter(([, all]) => all.length < most));
+}
+
 // Findings that have expired count too, for as long as their cells are stored.
 function readCampaigns(version, top) {
   return postCells(version, "decompose", { findings: true, top, ...allStored(version) });
@@ -27,10 +32,23 @@ function leftOut({ left_out: ids }) {
   return ids.length > 0 && caveat(`There was no room for ${count(ids.length)} of the findings.`);
 }
 
+// A component's strongest hour need not have the most flows, so each is given that of the cells
+// that `filterFor` chooses for it. It has none if those cannot be read.
+function withBusiest(version, cluster, components, filterFor) {
+  const add = async (it) => {
+    const query = { ...filterFor(it), group_by: ["hour"], order_by: "count", limit: 1 };
+    const reply = await postCells(version, "query", query).catch((error) => {
+      if (![404, 410, 413].includes(error.status)) throw error;
+    });
+    return { ...it, busiest: reply?.rows[0]?.hour };
+  };
+  return cluster.bin_seconds ? Promise.all(components.map(add)) : components;
+}
+
 // `first` and `last` give a component's cells on either side of its labels.
 function componentsTable(components, cluster, [firstTitles, first], last) {
   const modes = cluster.modes.filter((mode) => mode !== "hour");
-  const busiest = (it) => (it.top.hour ? [el("span", { class: "time" }, time(it.top.hour[0].label))] : []);
+  const busiest = (it) => (cluster.bin_seconds ? [it.busiest === undefined ? "Unknown" : label("hour", it.busiest)] : []);
   const row = (it) => [...first(it), ...modes.map((mode) => labels(mode, labelsOf(it, mode), 2)), ...busiest(it), last(it)];
   const titles = [...firstTitles, ...modes.map(modeTitle), ...(cluster.bin_seconds ? ["Busiest (UTC)"] : []), ">"];
   const whole = table(titles, components.map(row));
@@ -39,20 +57,20 @@ function componentsTable(components, cluster, [firstTitles, first], last) {
 }
 
 export function campaignsPage(refresh) {
-  async function read(version) {
+  async function read(version, _, cluster) {
     const model = await readCampaigns(version, 3);
-    const components = model.components.filter((it) => it.findings.length > 0);
+    const held = model.components.filter((it) => it.findings.length > 0);
+    const components = await withBusiest(version, cluster, held, ({ findings }) => ({ findings, ...allStored(version) }));
     const describe = async (it) => ({ ...it, kind: (await getJson(version, `findings/${it.findings[0]}`)).kind });
     const described = await Promise.all(components.map(describe));
     return { ...model, components: described.sort((a, b) => b.findings.length - a.findings.length) };
   }
 
   const { element, update } = readingCard("Campaigns", refresh, read, (model, cluster) => {
-    if (!model.components.length) return { body: [leftOut(model), empty("There are no findings to group.")] };
+    if (!model.components.length) return { body: leftOut(model) || empty("There are no findings to group.") };
     const first = [["Kind", ">Findings"], (it) => [badge(it.kind), count(it.findings.length)]];
     const last = (it) => el("a", { href: `#/campaigns/${it.findings[0]}` }, "Details");
-    const placed = new Set(model.components.flatMap((it) => it.findings)).size;
-    const note = `These hold ${count(placed)} of ${count(model.findings)} findings${spanOf(model, cluster)}.`;
+    const note = `These hold ${count(model.findings)} of ${count(model.findings + model.left_out.length)} findings${spanOf(model, cluster)}.`;
     const list = componentsTable(model.components, cluster, first, last);
     return { body: [leftOut(model), list, el("div", { class: "toolbar faint" }, note)] };
   });
@@ -113,15 +131,18 @@ export function campaignPage(refresh, id) {
 
 export function patternsPage(refresh) {
   const fields = fieldsOfPage();
-  const read = (version, _, cluster) => postCells(version, "decompose", { ...filterOf(fields, cluster), top: LISTED_LABELS });
+
+  async function read(version, _, cluster) {
+    const filter = filterOf(fields, cluster);
+    const model = await postCells(version, "decompose", { ...filter, top: MOST_LABELS });
+    const filterFor = (it) => ({ ...filter, ...listedLabels(it, cluster.modes, MOST_LABELS) });
+    return { ...model, components: await withBusiest(version, cluster, model.components, filterFor) };
+  }
 
   const { element, update } = readingCard("Patterns", refresh, read, (model, cluster) => {
     if (!model.components.length) return { body: empty("These cells have no pattern.") };
-    // A mode with more strong labels than were listed keeps the query's own filter.
-    const cellsOf = (it) => {
-      const narrow = cluster.modes.filter((mode) => mode !== "hour" && labelsOf(it, mode).length < LISTED_LABELS);
-      return queryLink("Rows", Object.fromEntries([...fields, ...narrow.map((mode) => [mode, labelsOf(it, mode)])]));
-    };
+    const modes = cluster.modes.filter((mode) => mode !== "hour");
+    const cellsOf = (it) => queryLink("Rows", { ...Object.fromEntries(fields), ...listedLabels(it, modes, LISTED_LABELS) });
     const list = componentsTable(model.components, cluster, [[">Weight"], (it) => [real(it.weight)]], cellsOf);
     const note = `The fit is ${model.fit.toFixed(3)}, on ${count(model.nonzeros)} cells${spanOf(model, cluster)}.`;
     return { body: [list, el("div", { class: "toolbar faint" }, note)] };

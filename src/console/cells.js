@@ -1,5 +1,5 @@
 import { caveat, el, empty, table } from "./dom.js";
-import { exact, label, modeTitle } from "./format.js";
+import { exact, label, modeTitle, unsureColumn } from "./format.js";
 import { readingCard } from "./reading.js";
 
 // A readingCard() whose reply has `cells`, and a `note` if it leaves any out.
@@ -13,9 +13,10 @@ export function cellsCard(title, refresh, read) {
       redraw();
     };
     const sorter = el("button", { class: "by-time", "aria-pressed": isByTime, onclick }, "Sort by time");
-    const row = (cell) => [...cluster.modes.map((mode) => label(mode, cell[mode])), exact(cell.count)];
+    const unsure = unsureColumn(cells);
+    const row = (cell) => [...cluster.modes.map((mode) => label(mode, cell[mode])), exact(cell.count), ...unsure.of(cell)];
     const list = cells.length
-      ? table([...cluster.modes.map(modeTitle), ">Count"], cells.map(row))
+      ? table([...cluster.modes.map(modeTitle), ">Count", ...unsure.titles], cells.map(row))
       : empty("No such cell is stored.");
     return { buttons: cluster.bin_seconds > 0 && sorter, body: [reply.note ? caveat(reply.note) : null, list] };
   });

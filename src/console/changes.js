@@ -3,7 +3,7 @@
 import { getJson, readHours, readJson } from "./api.js";
 import { strong } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
-import { componentLink, count, labels, modeTitle, time } from "./format.js";
+import { cancelledBadge, componentLink, count, labels, modeTitle, time } from "./format.js";
 import { fieldsOfPage, timeOf } from "./query.js";
 
 // A component's weight in an hour must change by this factor to be listed.
@@ -19,12 +19,10 @@ function topLabels(component, modes) {
 
 async function sinceVersion(version, since, components, modes) {
   const { born, retired } = await readJson(version, "changes", { since });
-  const row = (change, { id }, when) => [
-    change,
-    componentLink(id),
-    ...topLabels(components.find((it) => it.id === id) ?? {}, modes),
-    count(when),
-  ];
+  const row = (change, { id }, when) => {
+    const component = components.find((it) => it.id === id) ?? {};
+    return [change, [componentLink(id), " ", cancelledBadge(component)], ...topLabels(component, modes), count(when)];
+  };
   return {
     title: `Since version ${count(since)}`,
     last: [">In version"],
@@ -54,6 +52,17 @@ function usualPause(weights) {
   const active = weights.flatMap((weight, i) => (weight > least ? [i] : []));
   const pauses = active.slice(1).map((at, i) => at - active[i] - 1);
   return pauses.sort((a, b) => b - a)[1] ?? 0;
+}
+
+// The ids of the changed components that others take back, overall or in the hour that would be
+// reported. They describe no traffic, so their changes are none of the traffic's.
+async function cancelledAmong(version, changed, old) {
+  const hourOf = (it) => (["Began", "Grew", "Spiked"].includes(changeOf(it)) ? it.busiest : old.hour);
+  const inDoubt = changed.filter((it) => !it.cancelled);
+  const read = async (hour) => [hour, hour === old.hour ? old : await getJson(version, `hours/${hour}/components`)];
+  const models = new Map(await Promise.all([...new Set(inDoubt.map(hourOf))].map(read)));
+  const isCancelled = (it) => it.cancelled || models.get(hourOf(it)).components.some((own) => own.id === it.id && own.cancelled);
+  return changed.filter(isCancelled).map((it) => it.id);
 }
 
 // Compares the last hour up to that time with those after it. The history has the model that an hour
@@ -88,20 +97,24 @@ async function sinceTime(version, text, components, modes) {
     ...[it.then, it.now, it.peak].map((weight) => weight !== undefined && weight.toFixed(1)),
     it.peak > it.then && el("span", { class: "time" }, time(it.busiest)),
   ];
+  const changed = [...weights.values()].filter(changeOf).sort((a, b) => size(b) - size(a));
+  const cancelled = await cancelledAmong(version, changed, old);
   return {
+    cancelled,
     title: `Since ${time(old.hour)} UTC`,
     note: `Components whose weight in an hour has doubled or halved, in the hours from ${time(later[0].hour)} on`,
     last: [">Then", ">Now", ">Peak since", "At (UTC)"],
-    rows: [...weights.values()].filter(changeOf).sort((a, b) => size(b) - size(a)).map(row),
+    rows: changed.filter((it) => !cancelled.includes(it.id)).map(row),
   };
 }
 
-export function changesPage() {
+export function changesPage(refresh) {
   const since = fieldsOfPage().get("since")?.trim() ?? "";
   const result = el("div", { class: "patterns" });
   const onsubmit = (event) => {
     event.preventDefault();
     location.hash = `#/changes?${new URLSearchParams(new FormData(event.target))}`;
+    refresh();
   };
   const input = el("input", { name: "since", value: since, placeholder: "8h, 7d, 2030-01-31 08:00, or a version" });
   const fields = [el("label", {}, "What changed in the model since", input), el("button", { class: "primary" }, "Show")];
@@ -111,13 +124,15 @@ export function changesPage() {
     const modes = cluster.modes.filter((mode) => mode !== "hour");
     const { components } = await readJson(version, "components", { top: 3 });
     const compare = /^\d+$/.test(since) || !cluster.bin_seconds ? sinceVersion : sinceTime;
-    const { title, note, last, rows, fault } = await compare(version, since, components, modes).catch((error) => {
+    const { title, note, last, rows, cancelled = [], fault } = await compare(version, since, components, modes).catch((error) => {
       if (![400, 404, 410].includes(error.status)) throw error;
       return { fault: `There is nothing to compare with: ${error.message}` };
     });
     if (fault) return show(result, caveat(`${fault}.`));
     const titles = ["Change", "Component", ...modes.map(modeTitle), ...last];
-    show(result, card(title, note, rows.length ? table(titles, rows) : empty("No component has changed.")));
+    const links = el("span", { class: "labels" }, cancelled.map(componentLink));
+    const rest = cancelled.length > 0 && caveat(["This leaves out components that others cancel, since they describe no traffic: ", links]);
+    show(result, card(title, note, rows.length ? table(titles, rows) : !rest && empty("No component has changed."), rest));
   }
 
   const form = el("form", { class: "card", onsubmit }, el("div", { class: "toolbar fields" }, fields));

@@ -1,7 +1,7 @@
 import { getCells, readAllFindings, readHours, readJson } from "./api.js";
 import { card, caveat, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badgesOf, cancelledBadge, componentLink, count, exact, label, labels, modeTitle, real } from "./format.js";
+import { badgesOf, cancelledBadge, componentLink, count, exact, label, labels, modeTitle, real, unsureColumn } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
 import { noteOnCells } from "./staleness.js";
 
@@ -61,13 +61,15 @@ function modeCard(mode, top) {
 
 function cellsTable(cells, modes) {
   if (!cells.length) return empty("No stored cell lies at this component's strongest labels.");
+  const unsure = unsureColumn(cells);
   const row = (cell) => [
     ...modes.map((mode) => label(mode, cell[mode])),
     exact(cell.count),
+    ...unsure.of(cell),
     real(cell.value),
     real(cell.modelled),
   ];
-  return table([...modes.map(modeTitle), ">Count", ">Value", ">This component"], cells.map(row));
+  return table([...modes.map(modeTitle), ">Count", ...unsure.titles, ">Value", ">This component"], cells.map(row));
 }
 
 export function componentPage(refresh, id) {

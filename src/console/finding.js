@@ -49,7 +49,8 @@ async function readCells(version, finding) {
   }
   const { rows: read, total, warning, age } = await postCells(version, "query", query);
   if (warning) notes.push(`Note that ${warning}.`);
-  const cells = wide ? withoutOrdinary(read, finding) : read;
+  const sure = read.filter((it) => it.cells > 0);
+  const cells = wide ? withoutOrdinary(sure, finding) : sure;
   const isShort = read.length < total;
   if (wide && (isOpen || isShort || flowsOf(cells) > finding.counts.flows))
     notes.push("Other cells of the same source may be among these.");

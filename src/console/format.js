@@ -11,6 +11,10 @@ export const KINDS = {
 
 export const STATUSES = { new: "New", investigating: "Investigating", confirmed: "Confirmed", false: "False alarm" };
 
+// The model's label of a port's unsure rows is so much higher than the port.
+const UNSURE_OFFSET = 65536;
+const UNSURE = "Rows of a log that may or may not begin a connection";
+
 export function count(number) {
   return Math.round(number).toLocaleString("en-US");
 }
@@ -51,6 +55,9 @@ export function scannedMode({ kind, counts }) {
 
 export function label(mode, value) {
   if (mode === "hour") return el("span", { class: "time" }, time(value));
+  if (mode === "port" && value >= UNSURE_OFFSET) {
+    return el("span", { title: UNSURE }, label(mode, value - UNSURE_OFFSET), el("span", { class: "faint" }, " unsure"));
+  }
   return el("a", { class: "label", href: `#/lookup/${encodeURIComponent(value)}` }, value);
 }
 
@@ -58,6 +65,12 @@ export function labels(mode, values, most) {
   const shown = values.slice(0, most).map((value) => label(mode, value));
   const more = values.length > most && el("span", { class: "faint" }, "…");
   return el("span", { class: "labels" }, shown, more);
+}
+
+// The title and the cell of a column of unsure counts, as lists that are empty unless some row has one.
+export function unsureColumn(rows) {
+  const hasAny = rows.some((it) => it.unsure > 0);
+  return { titles: hasAny ? [">Unsure"] : [], of: (it) => (hasAny ? [el("span", { title: UNSURE }, exact(it.unsure ?? 0))] : []) };
 }
 
 export function modeTitle(mode) {

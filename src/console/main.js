@@ -3,7 +3,7 @@
 // A page is made by a function (refresh, argument) and has an `element` and an async
 // `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
 
-import { forgetToken, getCaller, getCluster, getLatest, useToken } from "./api.js";
+import { forgetToken, getCaller, getCluster, getLatest, keepDraftsOf, useToken } from "./api.js";
 import { campaignPage, campaignsPage, patternsPage } from "./campaigns.js";
 import { changesPage } from "./changes.js";
 import { componentPage, componentsPage } from "./components.js";
@@ -13,6 +13,7 @@ import { knownGoodPage } from "./known_good.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
 import { queryPage } from "./query.js";
+import { goTo, readAgain } from "./reading.js";
 import { showCondition, showFailure, showVersion, startStopwatch } from "./staleness.js";
 
 const POLL_MS = 2000;
@@ -22,7 +23,7 @@ const notice = document.querySelector("#notice");
 const login = document.querySelector("#login");
 const signOut = document.querySelector("#sign-out");
 
-let page;
+let page; // There is none until the node has said who the caller is.
 let place; // Where Back or Forward must scroll to, once the page is drawn.
 let caller;
 let drawn; // What the page shows, or undefined if it must be drawn again.
@@ -45,6 +46,7 @@ function decode(text) {
 }
 
 function route() {
+  if (!caller) return;
   const [, name, ...rest] = location.hash.split("?")[0].split("/");
   const argument = decode(rest.join("/"));
   const pages = new Map([
@@ -73,7 +75,11 @@ function say(text) {
   notice.hidden = !text;
 }
 
+// Someone else may sign in next, so all that was shown or typed goes.
 function askForToken(cause) {
+  caller = page = undefined;
+  main.replaceChildren();
+  signOut.hidden = true;
   document.querySelector("#login-cause").textContent = cause;
   login.showModal();
   return new Promise((resolve) => login.addEventListener("close", resolve, { once: true }));
@@ -108,14 +114,20 @@ async function draw(current, version, cluster, stopwatch) {
   }
 }
 
+async function greet() {
+  caller = await getCaller();
+  keepDraftsOf(caller.name);
+  signOut.hidden = !caller.name;
+  signOut.title = `Signed in as ${caller.name}`;
+  route();
+}
+
 async function update() {
   const stopwatch = startStopwatch();
   let failure;
   const latest = askLatest().catch((error) => void (failure = error));
   const [cluster, version] = await Promise.all([getCluster().finally(() => latest), latest]);
-  caller ??= await getCaller();
-  signOut.hidden = !caller.name;
-  signOut.title = `Signed in as ${caller.name}`;
+  if (!caller) await greet();
   if (failure && !page.needsNoVersion) throw failure;
   const current = page;
   const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
@@ -165,7 +177,6 @@ async function poll() {
 login.querySelector("form").addEventListener("submit", (event) => {
   useToken(event.target.token.value);
   event.target.reset();
-  caller = undefined;
   refresh();
 });
 signOut.addEventListener("click", () => {
@@ -180,9 +191,9 @@ for (const type of ["scrollend", "click", "submit"]) {
 document.querySelector("#search").addEventListener("submit", (event) => {
   event.preventDefault();
   const wanted = event.target.label.value.trim();
-  if (wanted) location.hash = `#/lookup/${encodeURIComponent(wanted)}`;
+  if (wanted) goTo(`#/lookup/${encodeURIComponent(wanted)}`);
 });
+addEventListener("click", ({ target }) => target.closest?.("a")?.href === location.href && readAgain());
 document.addEventListener("visibilitychange", refresh);
 addEventListener("hashchange", route);
-route();
 poll();

@@ -2,9 +2,9 @@
 
 import { postCells } from "./api.js";
 import { caveat, el, empty, table } from "./dom.js";
-import { brief, count, exact, label, modeTitle, time } from "./format.js";
+import { brief, count, exact, label, modeTitle, time, unsureColumn } from "./format.js";
 import { timePlot } from "./plots.js";
-import { readingCard } from "./reading.js";
+import { goTo, readingCard } from "./reading.js";
 
 const PAGE_ROWS = 100;
 const MOST_ROWS = 10000;
@@ -63,11 +63,13 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
 
   return readingCard(title, refresh, read, (reply, cluster) => {
     const { group_by: modes, rows, total, warning } = reply;
-    const row = (it) => [...modes.map((mode) => label(mode, it[mode])), exact(it.count), count(it.cells)];
-    const titles = [...modes.map(modeTitle), cluster.bin_seconds ? ">Flows" : ">Sum", ">Cells"];
+    const unsure = unsureColumn(rows);
+    const row = (it) => [...modes.map((mode) => label(mode, it[mode])), exact(it.count), count(it.cells), ...unsure.of(it)];
+    const titles = [...modes.map(modeTitle), cluster.bin_seconds ? ">Flows" : ">Sum", ">Cells", ...unsure.titles];
     const notes = [`Rows ${count(first + 1)} to ${count(first + shown)} of ${count(total)}${spanOf(reply, cluster)}.`];
     if (firstVersion !== reply.version) notes.push(`The first page was of version ${count(firstVersion)}, so rows may have moved.`);
     if (hours?.next) notes.push(`The chart has only the first ${count(MOST_ROWS)} bins.`);
+    if (hours?.rows.length > 1 && hours.rows.some((it) => it.unsure > 0)) notes.push("The chart leaves out unsure rows.");
     if (hours && hours.version !== reply.version) notes.push(`The chart is of version ${count(hours.version)}.`);
     const points = hours?.rows.map((it) => ({ label: it.hour, value: it.count })) ?? [];
     const found = [
@@ -111,7 +113,7 @@ function queryForm(fields, cluster) {
     input.checked = kept.includes(mode);
     return el("label", {}, input, modeTitle(mode));
   };
-  const orders = { count: "Largest first", cells: "Most cells first", labels: "By labels" };
+  const orders = { count: "Largest first", cells: "Most cells first", ...(cluster.bin_seconds && { unsure: "Most unsure first" }), labels: "By labels" };
   const options = Object.entries(orders).map(([value, title]) => el("option", { value }, title));
   const order = el("select", { name: "order_by", "aria-label": "Order" }, options);
   order.value = fields.get("order_by") ?? "count";
@@ -120,7 +122,7 @@ function queryForm(fields, cluster) {
     const data = new FormData(event.target);
     const asked = new URLSearchParams([...data].map(([name, text]) => [name, text.trim()]).filter(([, text]) => text));
     asked.set("group_by", data.getAll("group_by"));
-    location.hash = `#/query?${asked}`;
+    goTo(`#/query?${asked}`);
   };
   const listed = cluster.modes.filter((mode) => mode !== "hour").map((mode) => field(mode, modeTitle(mode)));
   if (fields.has("findings")) listed.push(field("findings", "Findings"));

@@ -5,21 +5,33 @@ import { card, caveat, el, empty, show } from "./dom.js";
 import { count } from "./format.js";
 import { noteOnCells } from "./staleness.js";
 
+// Asks each such part of the page to read again.
+export function readAgain() {
+  for (const it of document.querySelectorAll(".reading")) it.dispatchEvent(new Event("again"));
+}
+
+// The browser does nothing for the address that it is at, but to ask again is to want a new answer.
+export function goTo(hash) {
+  const before = location.href;
+  location.hash = hash;
+  if (location.href === before) readAgain();
+}
+
 // `read(version, after, cluster)` gives a reply with its `age`, and `next` if there is a further page.
 // `draw(reply, cluster, redraw)` gives the card's `body`, and may give `buttons` and what goes `below`.
 export function readingCard(title, refresh, read, draw) {
   const [fault, age, content] = [el("div"), el("div"), el("div")];
-  const element = el("div", {}, fault, age, content);
+  const element = el("div", { class: "reading" }, fault, age, content);
   let wanted = {};
   let isReading = false;
 
-  function button(text, after) {
-    const onclick = () => {
-      wanted = { after };
-      refresh();
-    };
-    return el("button", { onclick }, text);
+  function want(after) {
+    wanted = { after };
+    refresh();
   }
+
+  const button = (text, after) => el("button", { onclick: () => want(after) }, text);
+  element.addEventListener("again", () => want());
 
   function paint(reply, cluster) {
     const { body, buttons, below } = draw(reply, cluster, () => paint(reply, cluster));

@@ -8,7 +8,7 @@ const LATE_SECONDS = 10;
 const indicator = document.querySelector("#staleness");
 
 let shown; // The page's version and its bound. Undefined while the page has none.
-let cells; // The same for the page's card of cells, with the `note` that states it.
+let cards = []; // The same for each card of cells on the page, with the `note` that states it.
 let condition; // The node's `trouble` and its `cause`. Undefined until it has been asked.
 
 // Returns a function that gives the seconds since this call. One clock stands still while the
@@ -34,9 +34,10 @@ function draw() {
   indicator.title = cause;
   if (trouble || (shown && secondsOf(shown) > LATE_SECONDS)) indicator.className = "late";
   else indicator.className = shown ? "fresh" : "";
-  if (!cells) return;
-  cells.note.hidden = cells.version >= shown?.version;
-  cells.note.textContent = `These counts are of version ${count(cells.version)}: ${wordsFor(secondsOf(cells))}.`;
+  for (const it of cards) {
+    it.note.hidden = it.version >= shown?.version;
+    it.note.textContent = `These counts are of version ${count(it.version)}: ${wordsFor(secondsOf(it))}.`;
+  }
 }
 
 function troubleOf(staleness) {
@@ -68,9 +69,10 @@ export function showVersion(version, stopwatch) {
 
 // Cells are not read again with each version, so this note appears once the page has passed them.
 export function noteOnCells({ version, seconds, stopwatch }) {
-  cells = { version, seconds, stopwatch, note: caveat("") };
+  const note = caveat("");
+  cards = [...cards.filter((it) => it.note.isConnected), { version, seconds, stopwatch, note }];
   draw();
-  return cells.note;
+  return note;
 }
 
 setInterval(draw, 250);

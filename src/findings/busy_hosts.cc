@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "findings/policy.h"
 #include "flows/schema.h"
+#include "flows/unsure.h"
 #include "tensor/run.h"
 
 namespace tidecp::findings {
@@ -77,8 +78,9 @@ void BusyHosts::count(const tensor::Run& run, std::span<const tensor::Labels> la
         is_good = known_good_.contains(caller);
         of_caller = hash(caller);
       }
-      if (is_good || flows <= 0) continue;
-      const Marks bits = marks_of(of_caller, labels[kPort][cell[kPort]], flows);
+      const Key port = labels[kPort][cell[kPort]];
+      if (is_good || flows <= 0 || flows::is_unsure(port)) continue;
+      const Marks bits = marks_of(of_caller, port, flows);
       const tensor::Index host = cell[kDst];
       const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
       mark(callers_[shared_ + host], bits);

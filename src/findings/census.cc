@@ -42,6 +42,7 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
   std::map<Key, std::vector<Endpoint>> changed;
   const tensor::Entries entries = changes.entries();
   for (size_t i = 0; i < entries.size(); ++i) {
+    if (flows::is_unsure(entries.keys[flows::kPort][i])) continue;
     const auto it = tracks_.values.find(entries.keys[kSrc][i]);
     if (it != tracks_.values.end() && it->second.size != Tracks::Size::kSmall)
       changed[it->first].push_back({entries.keys[kDst][i], entries.keys[flows::kPort][i]});

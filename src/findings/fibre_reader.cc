@@ -59,10 +59,10 @@ void FibreReader::read_source(size_t tile, tensor::Index source, tensor::Selecti
   const Tile& whole = store.tiles()[tile];
   const std::vector parts =
       parts_of_slices(whole, slice_of(labels[kSrc][source]), terms.piece_cells);
-  if (parts.empty()) return for_each_fibre(whole, labels[kSrc], source, visitor);
+  if (parts.empty()) return for_each_fibre(whole, labels, source, visitor);
   bool wants_more = true;
   for (const Tile& piece : whole.split(parts, labels, store.atom())) {
-    for_each_fibre(piece, labels[kSrc], selection, [&](const Fibre& fibre) {
+    for_each_fibre(piece, labels, selection, [&](const Fibre& fibre) {
       return wants_more = fibre.src != source || visitor(fibre);
     });
     if (!wants_more) return;

@@ -29,7 +29,7 @@ class FibreReader {
     const Networks& good = terms.known_good.hosts();
     std::optional<tensor::Index> source;
     bool is_good = false;
-    for_each_fibre(piece, labels[flows::kSrc], selection, [&](const Fibre& fibre) {
+    for_each_fibre(piece, labels, selection, [&](const Fibre& fibre) {
       if (!good.empty() && std::exchange(source, fibre.src) != fibre.src)
         is_good = good.contains(labels[flows::kSrc][fibre.src]);
       if (!is_good) visit(fibre);

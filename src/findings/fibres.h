@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "flows/schema.h"
+#include "flows/unsure.h"
 #include "tensor/merge.h"
 #include "tensor/walk.h"
 
@@ -47,11 +48,12 @@ struct Endpoint {
 };
 
 // Joins the cells of sorted tables into fibres, and calls visit(fibre) for as long as that returns
-// true. A fibre may go on in the next table.
+// true. A fibre may go on in the next table. Unsure cells make no fibre, so no finding rests on
+// one.
 template <class Visit>
 class FibreJoiner {
  public:
-  explicit FibreJoiner(Visit& visit) : visit_(visit) {}
+  FibreJoiner(const tensor::Labels& ports, Visit& visit) : ports_(ports), visit_(visit) {}
 
   // Returns whether more is wanted.
   bool add(const tensor::Table& table) {
@@ -72,7 +74,8 @@ class FibreJoiner {
 
   void finish() {
     fibre_.cells = cells_;
-    if (wants_more_ && !cells_.empty()) wants_more_ = visit_(fibre_);
+    if (wants_more_ && !cells_.empty() && !flows::is_unsure(ports_[fibre_.port]))
+      wants_more_ = visit_(fibre_);
     cells_.clear();
   }
 
@@ -92,6 +95,7 @@ class FibreJoiner {
     return count;
   }
 
+  const tensor::Labels& ports_;
   Visit& visit_;
   std::vector<tensor::Index> starts_;
   Fibre fibre_;
@@ -100,13 +104,13 @@ class FibreJoiner {
 };
 
 // Calls visit(fibre) for the fibres of one source in a tile, in the order of their indexes, for as
-// long as it returns true. `sources` are the store's labels in that mode.
+// long as it returns true. `labels` are the store's.
 template <class Visit>
-void for_each_fibre(const tensor::Tile& tile, const tensor::Labels& sources, tensor::Index source,
-                    Visit visit) {
-  const tensor::Runs runs = tensor::runs_with_source(tile, sources[source]);
+void for_each_fibre(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
+                    tensor::Index source, Visit visit) {
+  const tensor::Runs runs = tensor::runs_with_source(tile, labels[flows::kSrc][source]);
   tensor::Merger merger(runs, {source}, {source + 1});
-  FibreJoiner joiner(visit);
+  FibreJoiner joiner(labels[flows::kPort], visit);
   while (const tensor::Table* table = merger.next_table()) {
     if (!joiner.add(*table)) return;
   }
@@ -115,10 +119,11 @@ void for_each_fibre(const tensor::Tile& tile, const tensor::Labels& sources, ten
 
 // The same for the selected cells of each source in turn.
 template <class Visit>
-void for_each_fibre(const tensor::Tile& tile, const tensor::Labels& sources,
+void for_each_fibre(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
                     tensor::Selection selection, Visit visit) {
-  FibreJoiner joiner(visit);
-  tensor::walk(tile, sources, selection, [&](const tensor::Table& table) { joiner.add(table); });
+  FibreJoiner joiner(labels[flows::kPort], visit);
+  tensor::walk(tile, labels[flows::kSrc], selection,
+               [&](const tensor::Table& table) { joiner.add(table); });
   joiner.finish();
 }
 

@@ -4,6 +4,7 @@
 
 #include "findings/policy.h"
 #include "flows/schema.h"
+#include "flows/unsure.h"
 
 namespace tidecp::findings {
 
@@ -37,6 +38,7 @@ void Repeats::watch(std::span<const tensor::Piece> pieces, std::span<const tenso
     __builtin_prefetch(&slots_[spots[i] & (slots_.size() - 1)]);
   }
   for (size_t i = 0; i < size; ++i) {
+    if (flows::is_unsure(key(i, flows::kPort))) continue;
     uint16_t& slot = slots_[spots[i] & (slots_.size() - 1)];
     const auto mark = static_cast<uint16_t>(spots[i] >> 50 << 2);
     if ((slot & ~3) != mark) slot = mark;

@@ -4,6 +4,7 @@
 #include "findings/policy.h"
 #include "findings/sites.h"
 #include "flows/schema.h"
+#include "flows/unsure.h"
 #include "tensor/run.h"
 
 namespace tidecp::findings {
@@ -51,7 +52,7 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
   size_t size = 0;
   for (const tensor::Piece& piece : pieces) {
     fresh[size] = &piece;
-    size += piece.before == 0;
+    size += int{piece.before == 0} & int{!flows::is_unsure(labels[kPort][piece.cell[kPort]])};
   }
   std::array<uint64_t, tensor::kBlockCells> spots;
   for (size_t i = 0; i < size; ++i) {

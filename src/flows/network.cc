@@ -66,7 +66,9 @@ Network parse_network(std::string_view text) {
   }
   if (at == text.npos) return {*addresses, ""};
   check_site_name(text.substr(at + 1));
-  if (std::ranges::none_of(kPrivate, [&](KeyRange it) { return it.meets(*addresses); })) {
+  const KeyRange hashed = around({kSiteMark << 32, 0}, 64);  // As such hosts are written.
+  if (!(hashed.contains(addresses->first) && hashed.contains(addresses->last)) &&
+      std::ranges::none_of(kPrivate, [&](KeyRange it) { return it.meets(*addresses); })) {
     throw Error(Code::kInvalid, "{} is public, so all sites share it: leave out {}",
                 excerpt(text.substr(0, at)), text.substr(at));
   }

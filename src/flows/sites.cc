@@ -14,6 +14,16 @@ constexpr uint64_t upper_half(uint64_t site, uint64_t subnet) {
 
 constexpr uint64_t subnet_of(Key key) { return key.high & 0xffff; }
 
+constexpr uint64_t kLowerHalf = 0xffff'ffff;
+
+// Stored keys depend on it. Neighbours stay neighbours, and an address such as fd00::1 keeps its
+// end.
+constexpr Key hashed(uint64_t site, Key address) {
+  const uint64_t of_subnet =
+      (address.high >> 56 << 62 | mix(address.high) >> 2) & ~uint64_t{0xffff};
+  return {upper_half(0, site), of_subnet ^ ((address.low ^ mix(address.low >> 32)) & kLowerHalf)};
+}
+
 constexpr uint64_t prefix_of(uint64_t subnet) { return subnet >> 16; }
 
 // Whether the ten digits that RFC 4193 wants random are mostly zeros, repeats or a count upwards,
@@ -94,18 +104,30 @@ std::optional<Key> Sites::numbered(uint16_t site, Key address) const {
   return subnet == 0 ? std::nullopt : std::optional(Key{upper_half(site, subnet), address.low});
 }
 
+size_t Sites::room_of(uint16_t site, size_t sixteenths) const {
+  const size_t own = site == 0 ? 0 : (*sites_)[site]->subnets.values.size();
+  const size_t in_all = kMostSubnetsInAll * sixteenths / 16;
+  const size_t free_in_all = in_all - std::min(subnets_, in_all);
+  const size_t most = std::clamp(own + free_in_all, kSureSubnets, kMostSubnets * sixteenths / 16);
+  return most - std::min(own, most);
+}
+
+// Whether it refuses some subnets. That never ends.
+bool Sites::is_full(uint16_t site) const {
+  return site != 0 && site <= sites_->values.size() && room_of(site, 15) == 0;
+}
+
+bool Sites::has_all(const Enrolment& wanted) const {
+  const uint16_t site = number_of(wanted.site);
+  return std::ranges::all_of(
+      wanted.subnets, [&](uint64_t subnet) { return numbered(site, {subnet, 0}).has_value(); });
+}
+
 std::optional<Enrolment> Sites::lacking(const Enrolment& wanted, Reserve reserve) const {
   const uint16_t site = number_of(wanted.site);
   if (site == 0 && sites_->values.size() == kMostSites) return std::nullopt;
-  const size_t own = site == 0 ? 0 : (*sites_)[site]->subnets.values.size();
-  const auto room_within = [&](size_t sixteenths) {
-    const size_t in_all = kMostSubnetsInAll * sixteenths / 16;
-    const size_t free_in_all = in_all - std::min(subnets_, in_all);
-    const size_t most = std::clamp(own + free_in_all, kSureSubnets, kMostSubnets * sixteenths / 16);
-    return most - std::min(own, most);
-  };
-  const size_t room = room_within(16);
-  const size_t room_for_any = reserve == Reserve::kKept ? room_within(15) : room;
+  const size_t room = room_of(site, 16);
+  const size_t room_for_any = reserve == Reserve::kKept ? room_of(site, 15) : room;
   Enrolment lacks{wanted.site};
   const auto is_planned = [&](uint64_t subnet) {
     return is_made_up(prefix_of(subnet)) || (site != 0 && (*sites_)[site]->has_prefix_of(subnet)) ||
@@ -145,18 +167,21 @@ void Sites::place(std::string_view site, std::span<Key> addresses) const {
     if (address.high == 0) {
       address.high = is_private(address) ? upper_half(number, 0) : 0;
     } else if (is_private(address)) {
-      address = numbered(number, address).value_or(address);
+      address = numbered(number, address).value_or(hashed(number, address));
     }
   }
 }
 
 Key Sites::key_of(Key address, std::string_view site) const {
-  return numbered(number_of(site), address).value_or(Key{upper_half(0, 0), address.low});
+  const uint16_t number = number_of(site);
+  if (const std::optional<Key> key = numbered(number, address)) return *key;
+  if (!is_full(number)) return {upper_half(0, 0), address.low};
+  return is_hashed(address) ? Key{upper_half(0, number), address.low} : hashed(number, address);
 }
 
 // A key that has the mark and no number is an address that release 0.5.0 or earlier stored.
 const Sites::Site* Sites::site_with(Key key) const {
-  const uint64_t number = site_of(key);
+  const uint64_t number = numbered_site_of(key);
   if (number == 0 || number > sites_->values.size()) return nullptr;
   const Site& site = *(*sites_)[number];
   return subnet_of(key) <= site.subnets.values.size() ? &site : nullptr;
@@ -178,9 +203,43 @@ std::vector<KeyRange> Sites::in_order(const Network& network) const {
   const uint64_t first_place = first.high == 0 ? 0 : site.subnets_below(first.high) + 1;
   // No private subnet is all ones.
   const uint64_t last_place = site.subnets_below(std::min(last.high, kAllOnes - 1) + 1);
-  if (last_place < first_place) return {};
-  return {
-      {{upper_half(number, first_place), first.low}, {upper_half(number, last_place), last.low}}};
+  std::vector<KeyRange> ranges = hashed_within(number, network.addresses);
+  if (last_place < first_place) return ranges;
+  ranges.push_back(
+      {{upper_half(number, first_place), first.low}, {upper_half(number, last_place), last.low}});
+  return ranges;
+}
+
+std::vector<KeyRange> Sites::hashed_within(uint16_t site, KeyRange addresses) const {
+  if (!is_full(site)) return {};
+  const auto [first, last] = addresses;
+  const auto around = [&](uint64_t low, uint64_t free_bits) {
+    return KeyRange{{upper_half(0, site), low & ~free_bits},
+                    {upper_half(0, site), low | free_bits}};
+  };
+  const uint64_t free_bits = first.low ^ last.low;
+  std::vector<KeyRange> ranges;
+  if (first.high != last.high) {
+    for (const uint64_t byte : {0xfc, 0xfd, 0xfe}) {
+      // Only the upper half of fe00::/8 is private.
+      const Key start{byte << 56 | (byte == 0xfe ? uint64_t{1} << 55 : 0), 0};
+      if (first <= start && last.high >= (start.high | kAllOnes >> 8))
+        ranges.push_back(around(byte << 62, kAllOnes >> 2));
+    }
+  } else if (first.high == upper_half(0, 0)) {
+    ranges.push_back(around(first.low, free_bits));
+  } else if (!numbered(site, first) && (free_bits == kAllOnes || free_bits <= kLowerHalf)) {
+    ranges.push_back(around(hashed(site, first).low, free_bits & kLowerHalf));
+  }
+  return ranges;
+}
+
+bool Sites::may_miss_hosts_of(const Network& network) const {
+  const uint16_t site = number_of(network.site);
+  const auto [first, last] = network.addresses;
+  return is_full(site) && is_private(first) && first.high != 0 &&
+         (first.high != last.high || !numbered(site, first)) &&
+         hashed_within(site, network.addresses).empty();
 }
 
 KeyRange Sites::stretch_from(Key place) const {
@@ -207,7 +266,7 @@ std::vector<KeyRange> Sites::keys_of(std::vector<Network> networks) const {
   std::vector<KeyRange> ranges;
   for (const Network& network : outermost(std::move(networks))) {
     for (const auto [first, last] : in_order(network)) {
-      if (network.site.empty()) {
+      if (network.site.empty() || is_hashed(first)) {
         ranges.push_back({first, last});
         continue;
       }
@@ -223,6 +282,11 @@ std::vector<KeyRange> Sites::keys_of(std::vector<Network> networks) const {
 
 void Sites::append_host(std::string& out, Key key) const {
   const Site* site = site_with(key);
+  if (is_hashed(key) && is_full(site_of(key))) {
+    append_address(out, {upper_half(0, 0), key.low});
+    out.append("@").append((*sites_)[site_of(key)]->name);
+    return;
+  }
   if (site == nullptr) return append_address(out, key);
   append_address(out, {subnet_of(key) == 0 ? 0 : site->subnets[subnet_of(key)], key.low});
   out.append("@").append(site->name);

@@ -6,8 +6,14 @@
 //   high: kSiteMark (32 bits), the site's number (16), the number of its subnet (16)
 //   low:  the lower half of the address
 //
-// A subnet is the upper half of an address. Number 0 is that of IPv4. journal/sites.md has the
-// reasons.
+// A subnet is the upper half of an address. Number 0 is that of IPv4. Once a site is *full*, a host
+// in a further subnet gets a *hashed* key:
+//
+//   high: kSiteMark (32 bits), zeros (16), the site's number (16)
+//   low:  the last 2 bits of the address's first byte, a hash of its subnet (30), and its last 32
+//         bits, mixed with a hash of the others
+//
+// journal/sites.md has the reasons.
 
 #include <optional>
 #include <span>
@@ -21,8 +27,17 @@
 
 namespace tidecp::flows {
 
+constexpr bool is_hashed(Key host) { return host.high >> 16 == kSiteMark << 16; }
+
+// The same as site_of(), but zero for a hashed key. The keys with any other result are adjacent.
+constexpr uint64_t numbered_site_of(Key host) {
+  return is_sited(host) ? host.high >> 16 & 0xffff : 0;
+}
+
 // The number of the site that a host belongs to, or zero for none.
-constexpr uint64_t site_of(Key host) { return is_sited(host) ? host.high >> 16 & 0xffff : 0; }
+constexpr uint64_t site_of(Key host) {
+  return is_hashed(host) ? host.high & 0xffff : numbered_site_of(host);
+}
 
 // What a batch needs to be known before its hosts can get their keys. Control records store it.
 struct Enrolment {
@@ -39,7 +54,7 @@ class Sites {
   static constexpr size_t kMostSites = 0xffff;
 
   // A site gets no more subnets once it has kMostSubnets, or once it has kSureSubnets and all
-  // together have kMostSubnetsInAll. Its hosts in further subnets then belong to no site.
+  // together have kMostSubnetsInAll. Its hosts in further subnets then get hashed keys.
   static constexpr size_t kMostSubnets = 0xffff;
   static constexpr size_t kSureSubnets = 16;
   static constexpr size_t kMostSubnetsInAll = 1'000'000;
@@ -56,18 +71,25 @@ class Sites {
   std::optional<Enrolment> lacking(const Enrolment& wanted, Reserve reserve = Reserve::kNone) const;
   [[nodiscard]] Sites with(const Enrolment& wanted, Reserve reserve = Reserve::kNone) const;
 
+  bool has_all(const Enrolment& wanted) const;  // Whether none of its hosts would be hashed.
+
   // Replaces each private address by the key of that host at a site that is known.
   void place(std::string_view site, std::span<Key> addresses) const;
 
-  // The key of a private address at a site. If that has no number, no stored host has the key.
+  // The key of a private address at a site. It also takes what append_host() writes for a
+  // hashed key. If the site has no number, no stored host has the key.
   Key key_of(Key address, std::string_view site) const;
 
-  // The keys of some networks' hosts. A network without a site includes no host of any site. No
-  // two of the ranges overlap, so they are at most about as many as the networks and subnets.
+  // The keys of some networks' hosts. A network without a site includes no host of any site. They
+  // are at most about as many as the networks and subnets.
   std::vector<KeyRange> keys_of(std::vector<Network> networks) const;
 
+  // Whether keys_of() may lack hashed hosts of that network. It has them for a /8 or a wider one, a
+  // /64, and a /96 or a narrower one.
+  bool may_miss_hosts_of(const Network& network) const;
+
   // A key with its subnet's place in the order of addresses, in place of that subnet's number. Any
-  // network is at most two ranges of such keys. They change as subnets are added.
+  // network is at most a few ranges of such keys. They change as subnets are added.
   Key in_order(Key key) const;
   std::vector<KeyRange> in_order(const Network& network) const;
 
@@ -105,6 +127,9 @@ class Sites {
 
   static std::string_view name_of(const Shared<Site>& site) { return site->name; }
   uint16_t number_of(std::string_view site) const;
+  size_t room_of(uint16_t site, size_t sixteenths) const;  // Within that share of the limits.
+  bool is_full(uint16_t site) const;
+  std::vector<KeyRange> hashed_within(uint16_t site, KeyRange addresses) const;
   std::optional<Key> numbered(uint16_t site, Key address) const;
   const Site* site_with(Key key) const;  // Null unless its site and subnet have a number.
 

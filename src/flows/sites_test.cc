@@ -118,11 +118,49 @@ TEST_F(SitesTest, CannotBeForgedByAnAddress) {
 TEST_F(SitesTest, LeaveRoomForEachSiteWhenOthersAreSprayed) {
   for (int site = 0; site < 16; ++site) enrol_subnets(fmt::format("sprayed-{}", site), 70'000);
   EXPECT_EQ(shown(sent("sprayed-0", "fc00:0:0:fffe::1")), "fc00:0:0:fffe::1@sprayed-0");
-  EXPECT_EQ(shown(sent("sprayed-0", "fc00:0:0:ffff::1")), "fc00:0:0:ffff::1");
+  EXPECT_TRUE(is_hashed(sent("sprayed-0", "fc00:0:0:ffff::1")));
   EXPECT_EQ(shown(sent("sprayed-0", "10.0.0.1")), "10.0.0.1@sprayed-0");
   enrol_subnets("new", 100);
   EXPECT_EQ(shown(sent("new", "fc00:0:0:f::1")), "fc00:0:0:f::1@new");
-  EXPECT_EQ(shown(sent("new", "fc00:0:0:10::1")), "fc00:0:0:10::1");
+  EXPECT_TRUE(is_hashed(sent("new", "fc00:0:0:10::1")));
+}
+
+TEST_F(SitesTest, KeepTheHostsOfFurtherSubnetsApart) {
+  std::set<Key> keys;
+  for (const std::string site : {"a", "b"}) {
+    enrol_subnets(site, 70'000);
+    for (const std::string address :
+         {"fd00::1", "fd00::2", "fd00::1:0:0:1", "fd00:0:0:1::1", "fe80::1", "fc01::1"}) {
+      const Key key = sent(site, address);
+      EXPECT_TRUE(keys.insert(key).second) << address;
+      EXPECT_EQ(site_of(key), site_of(sent(site, "10.0.0.1")));
+      EXPECT_TRUE(shown(key).ends_with("@" + site));
+      for (const std::string& text : {fmt::format("{}@{}", address, site), shown(key)}) {
+        EXPECT_EQ(notation().parse(kSrc, text), key);
+        EXPECT_EQ(sites_.keys_of({parse_network(text)}), (std::vector<KeyRange>{{key, key}}));
+      }
+    }
+  }
+  const auto count = [&](std::string_view network) {
+    EXPECT_FALSE(sites_.may_miss_hosts_of(parse_network(network))) << network;
+    return std::ranges::count_if(keys, [&](Key key) { return holds(network, key); });
+  };
+  for (const auto& [network, hosts] : std::map<std::string, int>{{"::/0", 0},
+                                                                 {"::/0@a", 6},
+                                                                 {"fc00::/7@a", 5},
+                                                                 {"fd00::/8@b", 4},
+                                                                 {"fe80::/9@a", 1},
+                                                                 {"fd00::/64@a", 3},
+                                                                 {"fd00::/120@a", 2},
+                                                                 {"fd00::2/127@a", 1},
+                                                                 {"fc00::/64@a", 0},
+                                                                 {"0.0.0.0/0@a", 0}}) {
+    EXPECT_EQ(count(network), hosts) << network;
+  }
+  for (const char* network : {"fd00::/48@a", "fd00::/80@a", "fe80::/10@b"})
+    EXPECT_TRUE(sites_.may_miss_hosts_of(parse_network(network))) << network;
+  // Stored keys depend on the hash.
+  EXPECT_EQ(shown(sent("a", "fd00::1")), "fff0:71de::4a9d:6c9b:83c9:1@a");
 }
 
 TEST_F(SitesTest, TakeNoSitePastTheLast) {

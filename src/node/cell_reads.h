@@ -30,6 +30,8 @@ class CellReads {
   template <class Request>
   Replies<Request> ask_owners(std::span<const Key> sources, Request request, Time deadline) const;
   void hold(AskCells& ask, Time deadline) const;
+  std::optional<Version> read(const AskCells& ask, Time deadline,
+                              std::vector<AskCells::Reply>& replies) const;
   std::optional<Version> common_version(std::span<const AskCells::Reply> replies,
                                         Version least) const;
 

@@ -1,5 +1,7 @@
 #include "node/cell_source.h"
 
+#include "flows/unsure.h"
+
 FILE_RUNS_LOCKED
 
 namespace tidecp::node {
@@ -12,6 +14,33 @@ constexpr Duration kHoldLife = 5s;
 std::shared_ptr<const engine::Share> whole_share(const engine::Worker& worker) {
   auto share = worker.published_share();
   return share && share->old_periods.defers_any() ? nullptr : share;
+}
+
+bool has_unsure_ports(const tensor::CellStore& store) {
+  const tensor::Labels ports = store.labels()[flows::kPort];
+  return std::ranges::any_of(std::views::iota(size_t{0}, ports.size()),
+                             [&](size_t i) { return flows::is_unsure(ports[i]); });
+}
+
+std::vector<tensor::CellStore::Found> find_flows(const tensor::CellStore& store, AskCells ask) {
+  using flows::kPort;
+  const auto find = [&](bool wants_unsure) {
+    return store.find(ask.among, ask.limit, ask.after, [&](std::span<const Key> keys) {
+      return flows::is_unsure(keys[kPort]) == wants_unsure &&
+             (ask.only.value.empty() ||
+              std::ranges::binary_search(ask.only.value, keys,
+                                         std::ranges::lexicographical_compare));
+    });
+  };
+  std::vector cells = find(false);
+  if (!has_unsure_ports(store)) return cells;
+  if (ask.among.size() > kPort) {
+    for (Key& port : ask.among[kPort]) port = flows::unsure_port(port);
+  }
+  if (ask.after && ask.after->size() > kPort)
+    (*ask.after)[kPort] = flows::unsure_port((*ask.after)[kPort]);
+  std::ranges::move(find(true), std::back_inserter(cells));
+  return cells;
 }
 
 }  // namespace
@@ -38,7 +67,10 @@ AskCells::Reply CellSource::answer(const AskCells& ask) {
     share = await_latest_share(ask.ranges);
     version = site_.ledger.state().latest_version();
   }
-  const auto find = [&] { return share->store.find(ask.among, ask.limit, ask.after); };
+  const auto find = [&, is_flows = site_.ledger.state().founding.settings->schema.is_flows()] {
+    return is_flows ? find_flows(share->store, ask)
+                    : share->store.find(ask.among, ask.limit, ask.after);
+  };
   return {unlocked(site_.rpc.env(), find), {version}};
 }
 

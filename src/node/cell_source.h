@@ -19,6 +19,10 @@ struct AskCells {
   std::vector<Range> ranges;   // Those that the asker counts on this node for.
   Version version = 0;         // The cells must be of this version or a later one.
   wire::Added<uint64_t> hold;  // If that hold has this version, they are of exactly this one.
+
+  // Of flows, `among` and `after` have plain ports. The reply has up to `limit` plain cells and as
+  // many unsure ones, under their stored labels. With this sorted list, it has only cells of that.
+  wire::Added<std::vector<std::vector<Key>>> only;
 };
 
 // Makes an owner keep its cells of each version from its latest on, until a request names the

@@ -10,10 +10,21 @@ namespace {
 constexpr Duration kPause = 100ms;  // Between tries.
 constexpr Duration kPagePatience = 5s;
 
-tensor::Entries cells_of(query::Result rows) {
+// It leaves out the unsure ones.
+tensor::Entries cells_of(query::Result rows, uint64_t most) {
+  const query::Page all = rows.page(0, rows.size());
+  if (rows.size() > most) {
+    uint64_t count = 0;
+    all.for_each([&](auto /*keys*/, const query::Total& total) { count += total.cells; });
+    if (count > most) {
+      throw Error(Code::kTooLarge,
+                  "these are {} cells, and at most {} can be decomposed: narrow the query", count,
+                  most);
+    }
+  }
   tensor::Entries cells;
-  rows.page(0, rows.size()).for_each([&](auto keys, const query::Total& total) {
-    cells.append(keys, total.count.value());
+  all.for_each([&](auto keys, const query::Total& total) {
+    if (total.cells != 0) cells.append(keys, total.count.value());
   });
   return cells;
 }
@@ -93,12 +104,7 @@ serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> 
     query::Effort effort = source_.effort();
     effort.watch_client(is_abandoned);
     auto [view, query, rows] = gather(least, plan, query::Order::kLabels, effort);
-    if (rows.size() > policy().most_decomposed_cells) {
-      throw Error(Code::kTooLarge,
-                  "these are {} cells, and at most {} can be decomposed: narrow the query",
-                  rows.size(), policy().most_decomposed_cells);
-    }
-    tensor::Entries cells = cells_of(std::move(rows));
+    tensor::Entries cells = cells_of(std::move(rows), policy().most_decomposed_cells);
     result = {
         view, query.times,
         decompose::decompose(std::move(cells), query.boxes, request, source_.memory(), effort)};

@@ -21,7 +21,8 @@ QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatc
       watch_(watch),
       memory_limit_(options.memory_limit_bytes),
       policy_(memory_limit_ == 0 ? options.queries : options.queries.within(memory_limit_)) {
-  site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) { return run(it); }, kMostRunning);
+  site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) LOCKED { return run(it); },
+                           kMostRunning);
   site.rpc.serve<ReadRows>([this](NodeId, const ReadRows& it) { return read(it); });
   site.rpc.serve<EndQuery>([this](NodeId, const EndQuery& it) { return end(it.id); });
 }
@@ -49,12 +50,13 @@ CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
 
 query::Page QuerySource::run(const RunQuery& request) {
   auto share = share_for(request);
+  const flows::Schema schema = site_.ledger.state().founding.settings->schema;
   watch_.note_work();
   query::Effort effort = this->effort();
   running_[request.id] = &effort;
   const absl::Cleanup forget = [&] { running_.erase(request.id); };
   std::optional<query::Result> rows;
-  const auto work = [&](size_t) { rows.emplace(sum(std::move(share), request, effort)); };
+  const auto work = [&](size_t) { rows.emplace(sum(std::move(share), schema, request, effort)); };
   engine::run_together(env_, 1, work, Priority::kBackground);
   effort.check();
   query::Page page = rows->page(0, request.rows);
@@ -62,11 +64,12 @@ query::Page QuerySource::run(const RunQuery& request) {
   return page;
 }
 
-query::Result QuerySource::sum(CellSource::SharePointer share, const RunQuery& request,
-                               query::Effort& effort) {
+query::Result QuerySource::sum(CellSource::SharePointer share, const flows::Schema& schema,
+                               const RunQuery& request, query::Effort& effort) {
   const auto query = wire::decode<query::Query>(request.query);
   query::Tally tally(query.group_by.size(), memory(), policy_);
-  if (share) query::scan(std::exchange(share, {})->store, request.tiles, query, tally, effort);
+  if (share)
+    query::scan(std::exchange(share, {})->store, schema, request.tiles, query, tally, effort);
   if (!request.history.empty()) query::scan(site_.archive, request.history, query, tally, effort);
   return tally.finish(std::nullopt, effort);
 }

@@ -60,9 +60,10 @@ class QuerySource {
   query::Memory& memory();
 
  private:
-  query::Page run(const RunQuery& request);
+  query::Page run(const RunQuery& request) LOCKED;
   CellSource::SharePointer share_for(const RunQuery& request);
-  query::Result sum(CellSource::SharePointer share, const RunQuery& request, query::Effort& effort);
+  query::Result sum(CellSource::SharePointer share, const flows::Schema& schema,
+                    const RunQuery& request, query::Effort& effort);
   query::Page read(const ReadRows& request);
   bool end(uint64_t id);
 

@@ -4,6 +4,16 @@ namespace tidecp::node {
 
 flows::Sites SiteService::enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                                 std::optional<ledger::CursorMove> move) {
+  flows::Sites sites = number(wanted, id, std::move(move));
+  if (sites.has(wanted.site) && !sites.has_all(wanted)) {
+    env_.locked(
+        [&]() LOCKED { readiness_.insist_on_upgrade("a full site's further subnets", kLevel8); });
+  }
+  return sites;
+}
+
+flows::Sites SiteService::number(const flows::Enrolment& wanted, const ledger::BatchId& id,
+                                 std::optional<ledger::CursorMove> move) {
   auto [known, reserve] = locked(env_, [&]() LOCKED {
     readiness_.await_intake();
     return std::pair(ledger_.state().sites.known, ledger::SiteBook::reserve(ledger_.state()));

@@ -15,6 +15,9 @@ class SiteService final : public serve::SiteService {
                      std::optional<ledger::CursorMove> move) override;
 
  private:
+  flows::Sites number(const flows::Enrolment& wanted, const ledger::BatchId& id,
+                      std::optional<ledger::CursorMove> move);
+
   Env& env_;
   ledger::Ledger& ledger_ GUARDED;
   Readiness& readiness_ GUARDED;

@@ -41,9 +41,16 @@ struct Collector::Changes {
   alignas(64) std::array<int32_t, kBlockCells> cells;
 };
 
-void Collector::add(const Block& block, const Marks& cells, const Column* before,
-                    const Column& after) {
+void Collector::add(const Block& block, Marks cells, const Column* before, const Column& after) {
   if (before != nullptr && is_small(*before) && before->coding.most() == 0) before = nullptr;
+  if (unsure_) {
+    Marks unsure = unsure_->passing(block);
+    unsure &= cells;
+    unsure.for_each([&](size_t i) {
+      hold(block, i, {before != nullptr ? before->count(i) : 0, after.count(i), 0, true});
+      cells.words[i / 64] ^= uint64_t{1} << i % 64;
+    });
+  }
   const auto add_cell = [&](size_t i, double old, double now) {
     hold(block, i, {old, now, (now != 0) - (old != 0)});
   };
@@ -130,9 +137,10 @@ void Collector::flush() {
     }
     if (is_new) total = sink_.total_of(cell, slot_);
     if (total == nullptr) continue;
-    const auto [before, after, cells] = changes_[i];
-    total->count.add(after);
-    if (before != 0) total->count.add(-before);
+    const auto [before, after, cells, is_unsure] = changes_[i];
+    Sum& sum = is_unsure ? total->unsure : total->count;
+    sum.add(after);
+    if (before != 0) sum.add(-before);
     total->cells += cells;
   }
 }

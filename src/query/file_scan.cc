@@ -25,24 +25,29 @@ class FileScan {
   const Sink& sink_;
   std::vector<Range> ranges_;
   std::optional<sealed::Selection> selection_;
+  Collector::Unsure unsure_;
 };
 
 void FileScan::select() {
   sealed::Selection::KeySets keys{};
   for (int mode = 0; mode < sink_.modes; ++mode) {
-    if (sink_.query.keys[mode]) keys[mode] = &*sink_.query.keys[mode];
+    if (sink_.keys[mode]) keys[mode] = &*sink_.keys[mode];
   }
   const flows::KeyRanges times = sink_.query.times_within(sink_.modes, extent_.times());
   keys[sink_.modes - 1] = &times;
   selection_.emplace(reader_, ranges_, keys);
+  if (!sink_.is_flows || pages().empty()) return;
+  const size_t ports = reader_.directory().modes[flows::kPort].labels;
+  const std::vector<uint32_t> unsure = sealed::numbers_in(reader_, flows::kPort, sink_.unsure);
+  if (!unsure.empty()) unsure_.emplace(flows::kPort, tensor::LabelSet::of(ports, unsure), ports);
 }
 
 void FileScan::read(std::span<const uint32_t> pages, int slot) const {
   sealed::LazyKeys keys(reader_);
-  Collector collector(sink_, slot, extent_.binding());
+  Collector collector(sink_, slot, unsure_, extent_.binding());
   // A mode with one label, as time usually is, keeps the zeros that the block starts with.
   tensor::Block block{};
-  std::vector<uint8_t> varying = sink_.needed;
+  std::vector<uint8_t> varying = sink_.decoded(unsure_.has_value());
   std::erase_if(varying, [&](uint8_t mode) { return reader_.directory().modes[mode].labels == 1; });
   sealed::BlockCounts checked;
   reader_.read_pages(pages, [&](const sealed::Page& page) {

@@ -38,16 +38,17 @@ std::vector<std::vector<HistoryPart>> deal(const ledger::HistoryView& history, c
 
 void scan(history::Archive& archive, std::span<const HistoryPart> parts, const Query& query,
           Tally& tally, Effort& effort) {
-  const Sink sink(query, kModes, tally);
+  const Sink sink(query, flows::Schema(), tally);
   const flows::KeyRanges times = query.times_within(kModes);
   const auto read = [&](size_t part, int slot, Effort::Pause pause) {
-    sealed::Filter filter{parts[part].range, query.keys};
+    sealed::Filter filter{parts[part].range, sink.keys};
     filter.keys[flows::kHour] = times;
     archive.search(parts[part].view, filter, [&](const tensor::Entries& cells) {
       std::array<Key, kMaxModes> cell;
       for (size_t i = 0; i < cells.size(); ++i) {
         for (const uint8_t mode : sink.needed) cell[mode] = cells.keys[mode][i];
-        if (Total* total = sink.total_of(cell, slot)) total->change(0, cells.counts[i]);
+        if (Total* total = sink.total_of(cell, slot))
+          total->add_cell(cells.counts[i], flows::is_unsure(cells.keys[flows::kPort][i]));
       }
       pause();
       return true;

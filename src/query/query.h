@@ -12,7 +12,8 @@ namespace tidecp::query {
 using Box = std::vector<flows::KeyRanges>;
 
 // Asks for the cells whose key in each mode is in that mode's set, summed over the modes that
-// `group_by` lacks. A mode without a set allows any key.
+// `group_by` lacks. A mode without a set allows any key. An unsure cell of flows goes by its plain
+// port.
 struct Query {
   std::array<std::optional<flows::KeyRanges>, kMaxModes> keys;
   tensor::Times times;
@@ -29,8 +30,9 @@ struct Query {
 
 enum class Order : uint8_t {
   kLabels,
-  kCount,  // The largest first, and then by labels.
-  kCells,  // The same.
+  kCount,   // The largest first, and then by labels.
+  kCells,   // The same,
+  kUnsure,  // and so is this.
 };
 
 }  // namespace tidecp::query

@@ -17,11 +17,14 @@ struct Subtotal {
 struct Total {
   Sum count;
   int64_t cells = 0;
+  Sum unsure;  // The counts of unsure cells, which the other two leave out.
 
-  void change(double before, double after) {
-    count.add(after);
-    if (before != 0) count.add(-before);
-    cells += (after != 0) - (before != 0);
+  bool has_unsure() const { return unsure.value() != 0; }
+  bool empty() const { return cells == 0 && !has_unsure(); }
+
+  void add_cell(double its_count, bool is_unsure) {
+    (is_unsure ? unsure : count).add(its_count);
+    cells += !is_unsure && its_count != 0;
   }
 
   // Each of the count's two parts is exact as a double.
@@ -35,6 +38,7 @@ struct Total {
   void add(const Total& other) {
     count.add(other.count);
     cells += other.cells;
+    unsure.add(other.unsure);
   }
 };
 

@@ -29,11 +29,16 @@ LabelSet RunScan::labels_in(int mode, const flows::KeyRanges& wanted) const {
 std::vector<RunScan::Step> RunScan::plan(size_t step_blocks) {
   for (int mode = 0; mode < store_.modes(); ++mode) {
     const bool is_time = mode + 1 == store_.modes();
-    if (!is_time && !sink_.query.keys[mode]) continue;
-    Condition condition(mode, labels_in(mode, is_time ? times_ : *sink_.query.keys[mode]),
+    if (!is_time && !sink_.keys[mode]) continue;
+    Condition condition(mode, labels_in(mode, is_time ? times_ : *sink_.keys[mode]),
                         labels_[mode].size());
     if (condition.share() == 0) return {};
     if (condition.share() < 1) conditions_.push_back(std::move(condition));
+  }
+  if (sink_.is_flows) {
+    Condition unsure(flows::kPort, labels_in(flows::kPort, sink_.unsure),
+                     labels_[flows::kPort].size());
+    if (unsure.share() > 0) unsure_ = std::move(unsure);
   }
   std::ranges::sort(conditions_, {}, &Condition::share);
   const auto sources = std::ranges::find(conditions_, 0, &Condition::mode);
@@ -58,14 +63,15 @@ void RunScan::read(Effort& effort) {
 
 void RunScan::read(const Step& step, int slot) const {
   const Run& run = *step.run;
-  Collector collector(sink_, slot, labels_);
+  Collector collector(sink_, slot, unsure_, labels_);
+  const std::vector<uint8_t> decoded = sink_.decoded(unsure_.has_value());
   tensor::Block block{};
   for (size_t number = step.first_block; number < step.end_block; ++number) {
     const auto [least, greatest] = run.span_of(number);
     if (sources_ != nullptr && !sources_->may_allow(least, greatest)) continue;
     run.read_ahead(number);
     block.size = run.block_size(number);
-    const Marks passed = tensor::choose(conditions_, sink_.needed, block, [&](int mode) {
+    const Marks passed = tensor::choose(conditions_, decoded, block, [&](int mode) {
       run.decode(number, mode, block.index[mode]);
     });
     if (passed.empty()) continue;

@@ -38,6 +38,7 @@ class RunScan {
   std::vector<const tensor::Run*> runs_;
   std::vector<tensor::Condition> conditions_;  // The strictest first.
   const tensor::Condition* sources_ = nullptr;
+  Collector::Unsure unsure_;
 };
 
 }  // namespace tidecp::query

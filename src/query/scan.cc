@@ -27,9 +27,9 @@ bool has_tiles(const tensor::CellStore& store, std::span<const Range> ranges) {
   });
 }
 
-void scan(const tensor::CellStore& store, std::span<const Range> ranges, const Query& query,
-          Tally& tally, Effort& effort) {
-  const Sink sink(query, store.modes(), tally);
+void scan(const tensor::CellStore& store, const flows::Schema& schema,
+          std::span<const Range> ranges, const Query& query, Tally& tally, Effort& effort) {
+  const Sink sink(query, schema, tally);
   RunScan runs(store, sink);
   tensor::Extents extents;
   for (const Range range : ranges) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "env/sim/world.h"
+#include "flows/unsure.h"
 #include "query/boxes.h"
 #include "sealed/test_files.h"
 #include "tensor/test_data.h"
@@ -80,7 +81,7 @@ Sums scanned(Env& env, const tensor::CellStore& store, const Query& query,
   Cores cores(env, policy);
   Effort effort(env, cores, policy);
   Tally tally(query.group_by.size(), memory, policy);
-  scan(store, ranges, query, tally, effort);
+  scan(store, flows::Schema::tensor(store.modes()), ranges, query, tally, effort);
   const Result result = tally.finish(Order::kLabels, effort);
   Sums sums;
   for (size_t first = 0; first < result.size(); first += 10) {
@@ -136,6 +137,66 @@ TEST(Scan, GivesWhatACountGives) {
       EXPECT_GT(rows, 5000);
     }
   });
+}
+
+// Some of them are in files, with changes above those.
+TEST(Scan, GivesUnsureCellsUnderTheirPlainPorts) {
+  std::mt19937_64 random(1);
+  tensor::CellStore store(flows::kFlowModes, tensor::Values::kCount);
+  Counts plain;
+  Counts unsure;
+  for (tensor::Stamp stamp = 1; stamp <= 6; ++stamp) {
+    tensor::Entries entries(flows::kFlowModes);
+    for (int i = 0; i < 3000; ++i) {
+      std::vector<Key> cell{
+          {0, random() % 8}, {0, random() % 30}, {0, random() % 6 * 13'107}, {0, random() % 9}};
+      const double count = 1 + random() % 5 * (stamp == 5 ? 0.25 : 1);
+      const bool is_unsure = stamp > 1 && random() % 4 == 0;
+      (is_unsure ? unsure : plain)[cell] += count;
+      if (is_unsure) cell[flows::kPort] = flows::unsure_port(cell[flows::kPort]);
+      entries.append(cell, count);
+    }
+    store.apply(entries, stamp);
+    const tensor::Times times{{0, 3 * (stamp % 3)}, {0, 3 * (stamp % 3) + 2}};
+    if (stamp < 4) store.seal(sealed::written(store, times, {.page_cells = 60}), stamp);
+  }
+  on_a_node([&](Env& env) {
+    const std::vector all{Range()};
+    for (int trial = 0; trial < 150; ++trial) {
+      const Query query = random_query(random, plain, flows::kFlowModes);
+      Memory memory(kSmall.memory_bytes);
+      Cores cores(env, kSmall);
+      Effort effort(env, cores, kSmall);
+      Tally tally(query.group_by.size(), memory, kSmall);
+      scan(store, flows::Schema(), all, query, tally, effort);
+      const Result result = tally.finish(Order::kLabels, effort);
+      Sums sums;
+      Sums unsure_sums;
+      result.page(0, result.size()).for_each([&](std::span<const Key> keys, const Total& total) {
+        const std::vector group(keys.begin(), keys.end());
+        EXPECT_FALSE(total.empty());
+        if (total.cells != 0) sums[group] = {total.count.value(), total.cells};
+        if (total.has_unsure()) unsure_sums[group].first = total.unsure.value();
+      });
+      ASSERT_EQ(sums, counted(plain, query, all)) << trial;
+      Sums expected = counted(unsure, query, all);
+      for (auto& [group, sum] : expected) sum.second = 0;
+      ASSERT_EQ(unsure_sums, expected) << trial;
+    }
+  });
+}
+
+TEST(Rows, WithNoUnsureSumAreWrittenAsProtocol7HasThem) {
+  struct EarlierTotal {
+    Sum count;
+    int64_t cells = 0;
+  };
+  Rows rows;
+  rows.append({}).add(Subtotal{7, 2});
+  std::vector<EarlierTotal> totals(1);
+  totals[0].count.add(7);
+  totals[0].cells = 2;
+  EXPECT_EQ(wire::encode(rows), wire::encode(size_t{0}) + wire::encode(totals));
 }
 
 TEST(Scan, SumsCountsOfAnySizeByOneMode) {

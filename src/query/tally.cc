@@ -25,6 +25,7 @@ uint64_t descending(double number) {
 
 Key lead_of(std::span<const Key> keys, const Total& total, Order order, const flows::Sites& sites) {
   if (order == Order::kLabels) return keys.empty() ? Key() : sites.in_order(keys[0]);
+  if (order == Order::kUnsure) return {0, descending(total.unsure.value())};
   return {0, descending(order == Order::kCount ? total.count.value() : total.cells)};
 }
 
@@ -170,7 +171,7 @@ Result Tally::finish(std::optional<Order> order, Effort& effort, const flows::Si
   for (const Shard& shard : shards_) {
     const Rows& rows = shard.groups.rows();
     for (size_t row = 0; row < rows.size(); ++row) {
-      if (rows.total(row).cells == 0) continue;
+      if (rows.total(row).empty()) continue;
       const Key lead =
           lead_of(rows.keys(row), rows.total(row), order.value_or(Order::kLabels), sites);
       entries.push_back({lead, rows.keys(row).data(), &rows.total(row)});

@@ -56,7 +56,7 @@ class Tally {
 
   void add(const Page& page, Effort& effort);
 
-  // The rows that have cells, in that order or else in any. It ends the tally.
+  // The rows that are not empty, in that order or else in any. It ends the tally.
   Result finish(std::optional<Order> order, Effort& effort, const flows::Sites& sites = {});
 
  private:

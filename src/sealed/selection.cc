@@ -43,16 +43,15 @@ Selection::Selection(const Reader& reader, std::span<const Range> ranges, const 
   std::ranges::sort(conditions_, {}, &tensor::Condition::share);
 }
 
-// They ascend.
-std::vector<uint32_t> Selection::numbers_in(int mode, const KeyRanges& wanted) const {
-  const Mode& labels = reader_.directory().modes[mode];
+std::vector<uint32_t> numbers_in(const Reader& reader, int mode, const KeyRanges& wanted) {
+  const Mode& labels = reader.directory().modes[mode];
   std::vector<uint32_t> numbers;
   for (size_t part = 0; part < labels.keys.size(); ++part) {
     const auto& [place, least, greatest] = labels.keys[part];
     const auto ranges = wanted.meeting(least, greatest);
     if (ranges.empty()) continue;
     const bool takes_all = ranges[0].contains(least) && ranges[0].contains(greatest);
-    const std::vector<Key> keys = takes_all ? std::vector<Key>() : reader_.read_keys(mode, part);
+    const std::vector<Key> keys = takes_all ? std::vector<Key>() : reader.read_keys(mode, part);
     for (size_t i = 0; takes_all && i < std::min(kPartKeys, labels.labels - part * kPartKeys);
          ++i) {
       numbers.push_back(part * kPartKeys + i);
@@ -70,7 +69,7 @@ std::vector<uint32_t> Selection::numbers_in(int mode, const KeyRanges& wanted) c
 
 void Selection::require(int mode, const KeyRanges& wanted) {
   const size_t labels = reader_.directory().modes[mode].labels;
-  const std::vector<uint32_t> numbers = numbers_in(mode, wanted);
+  const std::vector<uint32_t> numbers = numbers_in(reader_, mode, wanted);
   if (numbers.size() == labels) return;
   conditions_.emplace_back(mode, tensor::LabelSet::of(labels, numbers), labels);
 

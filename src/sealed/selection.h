@@ -24,6 +24,9 @@ class LazyKeys {
   std::array<std::vector<std::vector<Key>>, kMaxModes> parts_;
 };
 
+// The numbers that a file gives to those of its keys that are in a set, ascending.
+std::vector<uint32_t> numbers_in(const Reader& reader, int mode, const flows::KeyRanges& wanted);
+
 // Finds the cells of a file that lie in some ranges, and whose keys are in some sets. It is
 // immutable, so threads may share out its pages. It borrows the reader, and throws as that does.
 class Selection {
@@ -42,7 +45,6 @@ class Selection {
                        LazyKeys& keys, tensor::Block& out) const;
 
  private:
-  std::vector<uint32_t> numbers_in(int mode, const flows::KeyRanges& wanted) const;
   void require(int mode, const flows::KeyRanges& wanted);
   bool covers(Range positions) const;
 

@@ -112,7 +112,8 @@ query::Query CellFilter::at(const View& view, std::vector<uint8_t> group_by) con
 }
 
 json::object CellFilter::describe(Version version, tensor::Times read,
-                                  std::optional<Key> complete_from) const {
+                                  std::optional<Key> complete_from,
+                                  const flows::Sites& sites) const {
   json::object fields{{"version", version}, {"from", nullptr}, {"to", nullptr}};
   if (read.first != Key()) fields["from"] = read.first.low;
   if (read.last != tensor::Times().last) fields["to"] = read.last.low + 1;
@@ -123,7 +124,22 @@ json::object CellFilter::describe(Version version, tensor::Times read,
   } else if (first_ != end_ && (first_ ? *first_ < read.first : *end_ <= read.first)) {
     fields["warning"] = "nothing is stored from before " + flows::format_timestamp(read.first.low);
   }
+  for (const std::vector<flows::Network>& networks : networks_) {
+    const auto it =
+        std::ranges::find_if(networks, std::bind_front(&flows::Sites::may_miss_hosts_of, &sites));
+    if (it == networks.end()) continue;
+    warn(fields, fmt::format("site {} has too many subnets, so hosts of the latest are found only "
+                             "by their address, their /64 or a whole /8",
+                             it->site));
+    break;
+  }
   return fields;
+}
+
+void warn(json::object& document, std::string_view text) {
+  json::value& warning = document["warning"];
+  warning = warning.is_null() ? std::string(text)
+                              : fmt::format("{}, and {}", warning.as_string().c_str(), text);
 }
 
 }  // namespace tidecp::serve

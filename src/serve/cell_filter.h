@@ -16,9 +16,10 @@ class CellFilter {
 
   query::Query at(const View& view, std::vector<uint8_t> group_by) const;
 
-  // The fields of a reply that say which times were read, with a warning if some are not stored.
-  json::object describe(Version version, tensor::Times read,
-                        std::optional<Key> complete_from) const;
+  // The fields of a reply that say which times were read, with a warning if some are not stored, or
+  // if hosts may be missing.
+  json::object describe(Version version, tensor::Times read, std::optional<Key> complete_from,
+                        const flows::Sites& sites) const;
 
  private:
   tensor::Times times_at(const VersionInfo& info) const;
@@ -28,5 +29,8 @@ class CellFilter {
   std::optional<Key> first_;
   std::optional<Key> end_;
 };
+
+// Adds to the `warning` of a reply.
+void warn(json::object& document, std::string_view text);
 
 }  // namespace tidecp::serve

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "flows/unsure.h"
+#include "serve/cancellation.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
@@ -16,15 +18,20 @@ namespace {
 constexpr size_t kDrilledSources = 64;
 constexpr float kDrilledShare = 0.05F;
 
-constexpr double kLeastLeft = 0.5;  // Of a component that does not count as cancelled.
+std::vector<double> weights_of(const VersionInfo& info) {
+  std::vector<double> weights(info.components.size());
+  std::ranges::transform(info.components, weights.begin(), &Component::weight);
+  return weights;
+}
 
-// Describes components. It keeps the rows that it reads, since components that cancel share labels.
+// Describes components.
 class Profiler {
  public:
   Profiler(const View& view, factors::Kind kind)
       : schema_(view.notation().schema()),
         view_(view),
-        may_cancel_(kind == factors::Kind::kSigned) {}
+        may_cancel_(kind == factors::Kind::kSigned),
+        cancellation_(weights_of(view.info()), std::bind_front(&View::row, &view)) {}
 
   json::object describe(size_t column, const Profile& profile);
 
@@ -34,21 +41,17 @@ class Profiler {
   const flows::Schema& schema_;
   const View& view_;
   const bool may_cancel_;
-  std::map<std::pair<int, Key>, std::vector<float>> rows_;
+  Cancellation cancellation_;
 };
 
-// Whether the other components take back most of this one, at the cell where it is strongest.
+// At the cell where it is strongest.
 bool Profiler::is_cancelled(size_t column, const Profile& profile) {
-  std::vector<double> terms;
-  for (const Component& component : view_.info().components) terms.push_back(component.weight);
-  for (int mode = 0; mode < schema_.modes(); ++mode) {
-    if (profile[mode].empty()) return false;
-    const Key key = profile[mode].front().key;
-    std::vector<float>& row = rows_[{mode, key}];
-    if (row.empty()) row = view_.row(mode, key).value_or(std::vector<float>(terms.size()));
-    std::ranges::transform(terms, row, terms.begin(), std::multiplies());
+  std::vector<Key> cell;
+  for (const std::vector<Loading>& strongest : profile) {
+    if (strongest.empty()) return false;
+    cell.push_back(strongest.front().key);
   }
-  return std::reduce(terms.begin(), terms.end()) / terms[column] < kLeastLeft;
+  return cancellation_.is_cancelled(column, cell);
 }
 
 json::object Profiler::describe(size_t column, const Profile& profile) {
@@ -91,14 +94,16 @@ void get_components(const Services& services, Call& call) {
 }
 
 // The kernels' limit on a raw count does not apply to the model, which is fitted at another scale.
-double value_of(tensor::Values values, const Cell& cell) {
-  return values == tensor::Values::kCount ? cell.count : tensor::value_of(values, cell.count);
+double modelled_value(tensor::Values values, double count) {
+  return values == tensor::Values::kCount || count == 0 ? count : tensor::value_of(values, count);
 }
 
 struct ModelledCell {
   Cell cell;
   double value;
   double modelled;  // By this component alone.
+
+  double strength() const { return std::abs(value * modelled); }
 };
 
 struct ModelledCells {
@@ -106,7 +111,8 @@ struct ModelledCells {
   std::vector<ModelledCell> list;
 };
 
-// Strongest first, by what each adds to the inner product of the component with the tensor.
+// Strongest first, by what each adds to the inner product of the component with the tensor. The
+// model has a port's unsure cell apart from its plain one, and the stronger stands for both.
 ModelledCells strongest_cells(const std::shared_ptr<const View>& model, size_t column,
                               tensor::Values values, size_t limit) {
   const Profile profile = model->top(column, kMaxTop);
@@ -121,16 +127,26 @@ ModelledCells strongest_cells(const std::shared_ptr<const View>& model, size_t c
     }
     if (among[mode].empty()) return {model, {}};
   }
+  const bool is_flows = model->notation().schema().is_flows();
+  if (is_flows)
+    std::ranges::transform(among[flows::kPort], among[flows::kPort].begin(), flows::plain_port);
   std::vector<ModelledCell> cells;
   auto [counted, stored] = model->cells(among, kMaxTop, std::nullopt);
-  for (Cell& cell : stored) {
-    double modelled = model->info().components[column].weight;
-    for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][cell.keys[mode]];
-    const double value = value_of(values, cell);
-    cells.push_back({std::move(cell), value, modelled});
+  for (const Cell& cell : stored) {
+    std::vector<Key> labels = cell.keys;
+    const auto modelled_as = [&](double count) {
+      double modelled = model->info().components[column].weight;
+      for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][labels[mode]];
+      return ModelledCell{cell, modelled_value(values, count), modelled};
+    };
+    ModelledCell stronger = modelled_as(cell.count);
+    if (cell.unsure != 0) {
+      labels[flows::kPort] = flows::unsure_port(labels[flows::kPort]);
+      stronger = std::ranges::max(stronger, modelled_as(cell.unsure), {}, &ModelledCell::strength);
+    }
+    if (stronger.value != 0 && stronger.modelled != 0) cells.push_back(std::move(stronger));
   }
-  std::ranges::stable_sort(cells, std::greater(),
-                           [](const ModelledCell& it) { return std::abs(it.value * it.modelled); });
+  std::ranges::stable_sort(cells, std::greater(), &ModelledCell::strength);
   cells.resize(std::min(cells.size(), limit));
   return {counted, std::move(cells)};
 }
@@ -141,7 +157,8 @@ json::object cell_json(const View& view, const Settings& settings, const Cell& c
     item[settings.schema.mode_name(mode)] = label_json(view.notation(), mode, cell.keys[mode]);
   }
   item["count"] = cell.count;
-  item["value"] = float_json(static_cast<float>(value_of(settings.values, cell)));
+  item["value"] = float_json(static_cast<float>(modelled_value(settings.values, cell.count)));
+  if (settings.schema.is_flows()) item["unsure"] = cell.unsure;
   return item;
 }
 
@@ -170,7 +187,8 @@ void get_cells_at_labels(const Services& services, Call& call) {
   }
   const auto [counted, cells] = view->cells(among, top, std::nullopt);
   json::array list;
-  for (const Cell& cell : cells) list.push_back(cell_json(*counted, settings, cell));
+  for (const Cell& cell : cells | std::views::take(top))
+    list.push_back(cell_json(*counted, settings, cell));
   call.reply(*counted,
              json::object{{"version", counted->info().version}, {"cells", std::move(list)}});
 }
@@ -218,6 +236,7 @@ void get_cells(const Services& services, Call& call) {
   json::array list;
   for (const auto& [cell, value, modelled] : cells) {
     json::object item = cell_json(*counted, settings, cell);
+    item["value"] = float_json(static_cast<float>(value));
     item["modelled"] = float_json(static_cast<float>(modelled));
     list.push_back(std::move(item));
   }

@@ -69,7 +69,8 @@ void post_decompose(const Services& services, Call& call) {
       services.queries.decompose(services.versions.view(call.query()), plan, request,
                                  [&call] { return call.exchange().is_abandoned(); });
 
-  json::object document = filter.describe(view->info().version, times, view->info().complete_from);
+  json::object document = filter.describe(view->info().version, times, view->info().complete_from,
+                                          view->notation().sites());
   document["nonzeros"] = model.nonzeros;
   document["fit"] = model.fit;
   if (wanted) add_findings(document, model, chosen);

@@ -2,6 +2,8 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "flows/number.h"
+#include "flows/unsure.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/npy.h"
@@ -103,12 +105,20 @@ void get_factor(const Services& services, Call& call) {
                          has_more ? Exchange::Source(append_paced) : nullptr);
 }
 
+// The model has rows for unsure ports too.
+Key model_label(const flows::Notation& notation, int mode, std::string_view text) {
+  const auto number = flows::parse_number<uint32_t>(text).value_or(0);
+  const bool is_unsure = notation.schema().is_flows() && mode == flows::kPort &&
+                         flows::unsure_port({0, number}).low == number;
+  return is_unsure ? Key{0, number} : notation.parse(mode, text);
+}
+
 void get_row(const Services& services, Call& call) {
   const flows::Schema schema = services.cluster.settings().schema;
   const int mode = mode_of(call, schema);
   const std::string label = *call.text("label");
   const auto view = services.versions.view(call.query());
-  const Key key = view->notation().parse(mode, label);
+  const Key key = model_label(view->notation(), mode, label);
   const std::optional<std::vector<float>> row = view->row(mode, key);
   if (!row) {
     call.stamp(*view);

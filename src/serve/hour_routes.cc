@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "flows/timestamp.h"
+#include "serve/cancellation.h"
 #include "serve/documents.h"
 #include "serve/routes.h"
 
@@ -28,9 +29,38 @@ std::optional<KeptModel> present_model(const View& view, Key bin, size_t top) {
   return model;
 }
 
+// A kept model has only each component's strongest labels, which those that cancel have in common.
+std::vector<float> kept_row(const KeptModel& model, int mode, Key key) {
+  if (mode == flows::kHour) return model.bins.at(key);
+  std::vector<float> row(model.components.size());
+  for (size_t column = 0; column < row.size(); ++column) {
+    for (const auto& [label, value] : model.components[column].top.at(mode)) {
+      if (label == key) row[column] = value;
+    }
+  }
+  return row;
+}
+
+// For each component, whether others take back most of it at its strongest cell of that bin.
+std::vector<bool> cancelled_in(const KeptModel& model, Key bin, Cancellation::ReadRow read_row) {
+  std::vector<double> weights(model.components.size());
+  std::ranges::transform(model.components, weights.begin(), &KeptModel::Component::weight);
+  Cancellation cancellation(weights, std::move(read_row));
+  std::vector<bool> cancelled(weights.size());
+  for (size_t column = 0; column < weights.size(); ++column) {
+    std::vector<Key> cell;
+    for (const auto& strongest : model.components[column].top) {
+      for (const auto& [key, value] : strongest | std::views::take(1)) cell.push_back(key);
+    }
+    cell.push_back(bin);
+    cancelled[column] = cell.size() == flows::kFlowModes && cancellation.is_cancelled(column, cell);
+  }
+  return cancelled;
+}
+
 // The components that have a part in the bin, the largest part first.
 json::array components_json(const flows::Notation& notation, const KeptModel& model, Key bin,
-                            size_t top) {
+                            size_t top, const std::vector<bool>& cancelled) {
   std::vector<std::pair<double, const KeptModel::Component*>> parts;
   for (size_t column = 0; column < model.components.size(); ++column) {
     const double part = model.components[column].weight * model.bins.at(bin).at(column);
@@ -51,6 +81,7 @@ json::array components_json(const flows::Notation& notation, const KeptModel& mo
     list.push_back(json::object{{"id", component->id},
                                 {"weight", component->weight},
                                 {"weight_in_hour", float_json(static_cast<float>(part))},
+                                {"cancelled", cancelled[component - model.components.data()]},
                                 {"top", std::move(strongest)}});
   }
   return list;
@@ -80,12 +111,18 @@ void get_components_of_hour(const Services& services, Call& call) {
     throw Error(Code::kNotFound, "{} has no components, since {}", hour,
                 in_window ? "it has no cells" : "the model lacked it as it left the window");
   }
-  call.reply(*view,
-             json::object{{"version", info.version},
-                          {"hour", bin.low},
-                          {"in_window", in_window},
-                          {"fit", model->fit},
-                          {"components", components_json(view->notation(), *model, bin, top)}});
+  const auto read_row = [&](int mode, Key key) {
+    return in_window ? view->row(mode, key) : kept_row(*model, mode, key);
+  };
+  const bool may_cancel = services.cluster.settings().factors == factors::Kind::kSigned;
+  const std::vector<bool> cancelled = may_cancel ? cancelled_in(*model, bin, read_row)
+                                                 : std::vector<bool>(model->components.size());
+  call.reply(*view, json::object{{"version", info.version},
+                                 {"hour", bin.low},
+                                 {"in_window", in_window},
+                                 {"fit", model->fit},
+                                 {"components",
+                                  components_json(view->notation(), *model, bin, top, cancelled)}});
 }
 
 }  // namespace

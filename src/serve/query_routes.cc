@@ -34,7 +34,8 @@ query::Order order_of(const Body& body) {
   if (name == "labels") return query::Order::kLabels;
   if (name == "count") return query::Order::kCount;
   if (name == "cells") return query::Order::kCells;
-  throw Error(Code::kInvalid, "order_by must be labels, count or cells, not {}",
+  if (name == "unsure") return query::Order::kUnsure;
+  throw Error(Code::kInvalid, "order_by must be labels, count, cells or unsure, not {}",
               flows::excerpt(name));
 }
 
@@ -62,12 +63,13 @@ json::array rows_json(const Answer& answer, const flows::Notation& notation) {
   const std::vector<uint8_t>& modes = answer.heading.group_by;
   json::array rows;
   const auto add = [&](std::span<const Key> keys, const query::Total& total) {
-    json::object& row = rows.emplace_back(json::object(modes.size() + 2)).get_object();
+    json::object& row = rows.emplace_back(json::object(modes.size() + 3)).get_object();
     for (size_t i = 0; i < modes.size(); ++i) {
       row[notation.schema().mode_name(modes[i])] = label_json(notation, modes[i], keys[i]);
     }
     row["count"] = total.count.value();
     row["cells"] = total.cells;
+    if (notation.schema().is_flows()) row["unsure"] = total.unsure.value();
   };
   answer.page.for_each(add);
   if (modes.empty() && rows.empty()) add({}, {});
@@ -116,10 +118,8 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key windo
 }
 
 void warn_of_rough_findings(size_t count, json::object& document) {
-  json::value& warning = document["warning"];
-  warning =
-      fmt::format("{}the hosts and ports of {} of these findings are known only roughly",
-                  warning.is_null() ? "" : std::string(warning.as_string()) + ", and ", count);
+  warn(document,
+       fmt::format("the hosts and ports of {} of these findings are known only roughly", count));
 }
 
 void post_query(const Services& services, Call& call) {
@@ -154,7 +154,8 @@ void post_query(const Services& services, Call& call) {
   if (question != 0 && question != heading.question) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
   }
-  json::object document = filter.describe(heading.version, heading.times, heading.complete_from);
+  json::object document = filter.describe(heading.version, heading.times, heading.complete_from,
+                                          services.queries.sites());
   if (rough > 0) warn_of_rough_findings(rough, document);
   json::array& names = document["group_by"].emplace_array();
   for (const uint8_t mode : heading.group_by) names.emplace_back(schema.mode_name(mode));

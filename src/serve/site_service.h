@@ -12,8 +12,9 @@ class SiteService {
   virtual ~SiteService() = default;
 
   // Returns the sites, once they hold as much of `wanted` as their limits allow. Throws
-  // kUnavailable, also while a member is of a release that has no sites. Numbers last for ever, so
-  // it gives none to a new batch that its cursor rules out, and throws that batch's refusal.
+  // kUnavailable, also while a member is of a release that has no sites, or lacks the hashed keys
+  // that the rest would need. Numbers last for ever, so it gives none to a new batch that its
+  // cursor rules out, and throws that batch's refusal.
   virtual flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                              std::optional<ledger::CursorMove> move) = 0;
 };

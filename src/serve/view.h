@@ -68,6 +68,7 @@ using Profile = std::vector<std::vector<Loading>>;
 struct Cell {
   std::vector<Key> keys;
   double count = 0;
+  double unsure = 0;  // The count of the unsure cell with these keys, whose port is the plain one.
 };
 
 class View;
@@ -129,6 +130,7 @@ class View {
 
   // The largest stored cells whose label in each mode is in among[mode]. An empty list allows any
   // label, except in mode 0. Only the latest cells are stored, so they may be of a later version.
+  // The `limit` with the largest unsure counts are among them too, so there may be twice as many.
   // Given `after`, they are instead the first whose keys come after those, in that order.
   virtual Cells cells(const std::vector<std::vector<Key>>& among, size_t limit,
                       const std::optional<std::vector<Key>>& after) const = 0;

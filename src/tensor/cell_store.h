@@ -153,8 +153,11 @@ class CellStore {
   // reading every cell.
   //
   // Given `after`, it is instead the first such cells whose keys come after those, in that order.
+  // Given `admits`, which any thread may call, it takes only the cells whose keys pass that too.
+  using Admits = std::function<bool(std::span<const Key>)>;
   std::vector<Found> find(std::span<const std::vector<Key>> wanted, size_t limit,
-                          const std::optional<std::vector<Key>>& after = {}) const;
+                          const std::optional<std::vector<Key>>& after = {},
+                          const Admits& admits = {}) const;
 
   // The keys of each mode by index, and the indexes of some keys, or Dictionary::kAbsent.
   std::vector<Labels> labels() const;

@@ -23,12 +23,13 @@ class Strongest {
  public:
   // With `after`, only keys decide, and it takes only the cells that follow those.
   Strongest(size_t limit, std::span<const Labels> labels,
-            const std::optional<std::vector<Key>>& after)
-      : limit_(limit), labels_(labels), after_(after) {}
+            const std::optional<std::vector<Key>>& after, const CellStore::Admits& admits)
+      : limit_(limit), labels_(labels), after_(after), admits_(admits) {}
 
   void offer(const Piece& piece) {
     if (floor_ && !is_stronger(piece, *floor_)) return;
     if (after_ && !follows(piece, *after_)) return;
+    if (admits_ && !is_admitted(piece)) return;
     pieces_.push_back(piece);
     if (pieces_.size() / 2 > limit_) floor_ = best().back();
   }
@@ -41,6 +42,13 @@ class Strongest {
   }
 
  private:
+  bool is_admitted(const Piece& piece) const {
+    std::array<Key, kMaxModes> keys;
+    for (size_t mode = 0; mode < labels_.size(); ++mode)
+      keys[mode] = labels_[mode][piece.cell[mode]];
+    return admits_({keys.data(), labels_.size()});
+  }
+
   bool follows(const Piece& piece, std::span<const Key> keys) const {
     for (size_t mode = 0; mode < std::min(keys.size(), labels_.size()); ++mode) {
       const Key key = labels_[mode][piece.cell[mode]];
@@ -62,6 +70,7 @@ class Strongest {
   size_t limit_;
   std::span<const Labels> labels_;
   std::optional<std::vector<Key>> after_;
+  const CellStore::Admits& admits_;
   std::vector<Piece> pieces_;
   std::optional<Piece> floor_;
 };
@@ -94,7 +103,8 @@ std::vector<Index> CellStore::indexes_of(int mode, std::span<const Key> keys) co
 
 std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> wanted,
                                               size_t limit,
-                                              const std::optional<std::vector<Key>>& after) const {
+                                              const std::optional<std::vector<Key>>& after,
+                                              const Admits& admits) const {
   if (limit == 0) return {};
   Allowed allowed;
   for (size_t mode = 0; mode < std::min<size_t>(wanted.size(), modes()); ++mode) {
@@ -113,11 +123,11 @@ std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> 
     selected = LabelSet::of(labels[mode].size(), *allowed[mode]);
     selection = {mode, &selected};
   }
-  std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels, after));
+  std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels, after, admits));
   parallel_for(tiles_.size(), [&](size_t tile, int slot) {
     search(tiles_[tile], allowed, labels[0], selection, by_slot[slot]);
   });
-  Strongest overall(limit, labels, after);
+  Strongest overall(limit, labels, after, admits);
   for (Strongest& strongest : by_slot) {
     for (const Piece& piece : strongest.best()) overall.offer(piece);
   }

@@ -133,12 +133,12 @@ PagedFactor::Pages::iterator PagedFactor::hold(Key first, factors::Table table) 
 PagedFactor::Pages::iterator PagedFactor::page_with(Key key) {
   auto page = pages_.lower_bound(key);
   if (page != pages_.end() && page->second.first <= key) return page;
-  const uint64_t site = flows::site_of(key);
+  const uint64_t site = flows::numbered_site_of(key);
   const Key next = pages_.empty() ? key : key_after(pages_.rbegin()->first);
   const auto read = [&](Key first, size_t rows) {
     return hold(first, read_page(asker_, location_, mode_, key_before(first), rows).table);
   };
-  std::erase_if(pages_, [&](const auto& it) { return flows::site_of(it.first) != site; });
+  std::erase_if(pages_, [&](const auto& it) { return flows::numbered_site_of(it.first) != site; });
   for (Key first = next; site != 0 && site != large_site_ && first <= key;
        first = key_after(page->first)) {
     page = read(first, kRowsPerStep);

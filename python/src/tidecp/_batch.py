@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 FLOW_MODES = ["src", "dst", "port", "hour"]
 _MAX_ENTRIES = 1_000_000
+_UNSURE_OFFSET = 65_536
 _MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
 
@@ -29,16 +30,18 @@ class Columns(Protocol):
     def __iter__(self) -> Iterator[Any]: ...
 
 
-def encode(columns: Columns, modes: Sequence[str]) -> bytes:
+def encode(columns: Columns, modes: Sequence[str], unsure: NDArray[Any] | None = None) -> bytes:
     """Raises ValueError for what the format cannot hold. The node checks the rest."""
     if modes == FLOW_MODES:
         labels = [
             _addresses("src", _column(columns, "src")),
             _addresses("dst", _column(columns, "dst")),
-            _unsigned("port", _column(columns, "port")),
+            _ports(_column(columns, "port"), unsure),
             _unsigned("ts", _epoch_seconds(_column(columns, "ts"))),
         ]
         counts = [_reals("count", _column(columns, "count"))] if _spelling(columns, "count") else []
+    elif unsure is not None:
+        raise ValueError("this tensor is not of flows, so none of its rows is unsure")
     else:
         labels = [_unsigned(name, _column(columns, name)) for name in modes]
         counts = [_reals("value", _column(columns, "value"))]
@@ -144,6 +147,14 @@ def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
         raise ValueError(f"{name} must hold whole numbers from 0 to 2^{bits} - 1")
     width = np.min_scalar_type(int(column.max(initial=0))).itemsize
     return column.astype(f"<u{width}")
+
+
+def _ports(column: NDArray[Any], unsure: NDArray[Any] | None) -> NDArray[Any]:
+    if unsure is None:
+        return _unsigned("port", column)
+    if unsure.shape not in ((), column.shape) or (unsure.size and unsure.dtype.kind != "b"):
+        raise ValueError("unsure must be True or False, or hold one of those for each row")
+    return _unsigned("port", _unsigned("port", column, bits=16) + np.where(unsure, _UNSURE_OFFSET, 0))
 
 
 def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:

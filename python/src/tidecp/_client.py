@@ -12,13 +12,12 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from ._batch import Columns, encode
 from ._query import Result, body_of
 from ._transport import Error, Transport
 
-_PROTOCOL_OF_SITES = 6
 _PAGE_ROWS = 10_000
 
 
@@ -68,7 +67,7 @@ class Client:
         self._transport = Transport(urls.split(",") if isinstance(urls, str) else urls, token, ca_file, timeout)
         self._patience = patience
         self._modes: list[str] = []
-        self._has_sites = False
+        self._protocol = 0  # The cluster has reached at least this one.
 
     # Before Python 3.12, a cached_property would make all clients wait for one that is computing it.
     @property
@@ -81,17 +80,25 @@ class Client:
         """Any JSON reply of the HTTP interface, such as /v1/versions/latest/findings."""
         return json.loads(self._request("GET", path))
 
-    def send(self, producer: str, seq: int, columns: Columns, *, site: str | None = None) -> Ack:
+    def send(
+        self, producer: str, seq: int, columns: Columns, *, site: str | None = None, unsure: ArrayLike | None = None
+    ) -> Ack:
         """Returns once the batch is acknowledged. To send it again is safe: it counts once.
 
         With a `site`, the batch's private addresses are that site's own, and are read back as "10.0.0.1@site".
+        `unsure` has a boolean for each row, or one for all: whether it may or may not begin a connection.
         An id that is taken raises an Error at once: 409 if its content differs, and 410 if it is too old to compare.
         """
-        target = f"/v1/batches/{quote(producer, safe='')}/{seq:d}"
+        marks = None if unsure is None else np.asarray(unsure)
+        body, arguments = encode(columns, self.modes, marks), {}
         if site is not None:
-            self._await_sites()
-            target += f"?site={quote(site, safe='')}"
-        reply = json.loads(self._request("PUT", target, encode(columns, self.modes)))
+            self._await_protocol(6, "sites")  # A node of release 0.5.0 would take the batch, and ignore its site.
+            arguments["site"] = site
+        if marks is not None and marks.any():
+            self._await_protocol(8, "unsure rows")
+            arguments["unsure"] = "true"
+        target = f"/v1/batches/{quote(producer, safe='')}/{seq:d}?{urlencode(arguments, quote_via=quote)}"
+        reply = json.loads(self._request("PUT", target.removesuffix("?"), body))
         unmodelled = reply["outside_window"]  # A node of release 0.5.0 stores none of them.
         return Ack(reply["entries"], reply["version"], unmodelled, reply.get("outside_history", unmodelled))
 
@@ -229,14 +236,13 @@ class Client:
             document=document,
         )
 
-    def _await_sites(self) -> None:
-        """A node of release 0.5.0 would take the batch, and ignore its site."""
+    def _await_protocol(self, level: int, feature: str) -> None:
         deadline = time.monotonic() + self._patience
-        while not self._has_sites:
-            if json.loads(self._transport.request("GET", "/v1/cluster", deadline))["protocol"] >= _PROTOCOL_OF_SITES:
-                self._has_sites = True
+        while self._protocol < level:
+            if json.loads(self._transport.request("GET", "/v1/cluster", deadline))["protocol"] >= level:
+                self._protocol = level
             elif time.monotonic() > deadline:
-                raise Error(503, "sites need every node to run release 0.6.0 or later")
+                raise Error(503, f"{feature} need every node to run release 0.{level}.0 or later")
             else:
                 time.sleep(0.5)
 

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "flows/timestamp.h"
+#include "flows/unsure.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
@@ -20,7 +21,10 @@ struct ComponentsOptions {
 std::string labels_of(const json::value& component, std::string_view mode) {
   std::vector<std::string> labels;
   for (const json::value& it : component.at("top").at(mode).as_array()) {
-    labels.push_back(plain(it.at("label")));
+    const json::value& label = it.at("label");
+    const Key port{0, mode == "port" ? label.to_number<uint64_t>() : 0};
+    labels.push_back(flows::is_unsure(port) ? fmt::format("unsure:{}", flows::plain_port(port).low)
+                                            : plain(label));
   }
   return fmt::to_string(fmt::join(labels, " "));
 }
@@ -30,7 +34,9 @@ void print_hour(const json::value& hour) {
              hour.at("in_window").as_bool() ? "window" : "history");
   std::vector<TableRow> rows = {{"ID", "SOURCES", "DESTINATIONS", "PORTS", "WEIGHT IN HOUR"}};
   for (const json::value& it : hour.at("components").as_array()) {
-    rows.push_back({plain(it.at("id")), labels_of(it, "src"), labels_of(it, "dst"),
+    const json::value* const cancelled = it.as_object().if_contains("cancelled");
+    const char* const mark = cancelled != nullptr && cancelled->as_bool() ? " (cancelled)" : "";
+    rows.push_back({plain(it.at("id")) + mark, labels_of(it, "src"), labels_of(it, "dst"),
                     labels_of(it, "port"),
                     fmt::format("{:.4g}", it.at("weight_in_hour").to_number<double>())});
   }

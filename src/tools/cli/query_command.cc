@@ -33,7 +33,7 @@ class Printer {
  public:
   explicit Printer(const QueryOptions& options) : options_(options) {}
 
-  void begin(json::object page);
+  void begin(json::object page, bool has_unsure);
   void add(const json::value& row);
   void end(const json::value& page);
   uint64_t rows() const { return rows_; }
@@ -42,26 +42,31 @@ class Printer {
   void add(TableRow fields);
 
   const QueryOptions& options_;
+  TableRow columns_;
+  size_t labels_ = 0;
   std::vector<TableRow> table_;
   uint64_t rows_ = 0;
 };
 
-void Printer::begin(json::object page) {
+void Printer::begin(json::object page, bool has_unsure) {
   if (options_.json) {
     page.erase("next");
     page.erase("rows");
     const std::string text = serve::to_text(page);
     return fmt::print("{}, \"rows\": [\n", text.substr(0, text.rfind('}')));
   }
-  auto names = json::value_to<TableRow>(page.at("group_by"));
-  names.insert(names.end(), {"count", "cells"});
-  add(std::move(names));
+  columns_ = json::value_to<TableRow>(page.at("group_by"));
+  labels_ = columns_.size();
+  columns_.insert(columns_.end(), {"count", "cells"});
+  if (has_unsure) columns_.emplace_back("unsure");
+  add(columns_);
 }
 
 void Printer::add(const json::value& row) {
   if (++rows_; options_.json) return fmt::print("{}{}", rows_ > 1 ? "," : " ", serve::to_text(row));
   TableRow fields;
-  for (const auto& [name, value] : row.as_object()) {
+  for (const std::string& name : columns_) {
+    const json::value& value = row.at(name);
     const bool is_time = name == "hour" && !options_.csv;
     fields.push_back(is_time ? flows::format_timestamp(value.to_number<uint64_t>()) : plain(value));
   }
@@ -75,12 +80,25 @@ void Printer::add(TableRow fields) {
 
 void Printer::end(const json::value& page) {
   if (options_.json) fmt::print("]}}\n");
-  if (table_.size() > 1) print_table(table_, table_[0].size() - 2);
+  if (table_.size() > 1) print_table(table_, labels_);
   const auto total = page.at("total").to_number<uint64_t>();
   if (std::fflush(stdout) != 0) throw Error(Code::kIo, "could not write the output");
   fmt::print(stderr, "Version {} has {} such row{}.{}\n", plain(page.at("version")),
              with_commas(total), total == 1 ? "" : "s",
              rows_ < total ? fmt::format(" These are the first {}: raise --limit.", rows_) : "");
+}
+
+bool has_unsure(const json::value& page) {
+  return std::ranges::any_of(page.at("rows").as_array(), [](const json::value& row) {
+    const json::value* const unsure = row.as_object().if_contains("unsure");
+    return unsure != nullptr && unsure->to_number<double>() != 0;
+  });
+}
+
+// The columns are chosen before the later pages are read, so the query's total has to tell.
+bool total_has_unsure(client::Cluster& cluster, json::object body) {
+  body["group_by"].emplace_array();
+  return has_unsure(post_read(cluster, "/v1/query", body));
 }
 
 void run(const QueryOptions& options) {
@@ -99,7 +117,11 @@ void run(const QueryOptions& options) {
   for (Printer printer(options);;) {
     body["limit"] = std::min(limit - printer.rows(), serve::kMaxCells);
     const json::value page = post_read(cluster, "/v1/query", body);
-    if (printer.rows() == 0) printer.begin(page.as_object());
+    if (printer.rows() == 0) {
+      const bool goes_on = !options.json && !page.at("next").is_null() && limit > serve::kMaxCells;
+      printer.begin(page.as_object(),
+                    has_unsure(page) || (goes_on && total_has_unsure(cluster, body)));
+    }
     for (const json::value& row : page.at("rows").as_array()) printer.add(row);
     body["after"] = page.at("next");
     if (body["after"].is_null() || printer.rows() == limit) {
@@ -120,7 +142,9 @@ void add_query_command(CLI::App& app) {
       command->add_option("--group-by", options->group_by, "The modes to keep apart [all]")
           ->delimiter(',');
   command->add_flag("--total", options->total, "Sum all into one row")->excludes(group_by);
-  command->add_option("--order-by", options->order_by, "labels, or count or cells, largest first")
+  command
+      ->add_option("--order-by", options->order_by,
+                   "labels, or count, cells or unsure, largest first")
       ->capture_default_str();
   command
       ->add_option("--limit", options->limit, "How many rows to print [100 in a table, else all]")
