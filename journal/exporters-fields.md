@@ -33,6 +33,22 @@ nfdump's CSV does not say that a flow is sampled, so it gave 28 entries for a Ju
 
 A capture that is replayed into a collector 49.7 days after it was taken, to within half an hour, has the bytes of a wrap, and is moved. pmacct's `timestamp_export` prevents that.
 
+## What it costs
+
+User seconds of `ingest --dry-run` on 300,000 rows, as the least, the median and the most of 21 alternating runs on a busy machine. Nine earlier runs had medians 8% and 11% above 0.7.0's.
+
+| Build | nfdump's JSON | goflow2's JSON |
+|---|---|---|
+| 0.7.0 | 0.373, 0.424, 0.609 | 0.345, 0.371, 0.536 |
+| With the new fields | 0.389, 0.424, 0.655 | 0.316, 0.381, 0.582 |
+| Not reading an arrival that begins like the start | 0.384, 0.422, 0.657 | 0.343, 0.380, 0.590 |
+
+The last gained nothing, and was dropped.
+
+## Files as people save them
+
+Variants of nine samples showed two misreadings, both fixed: a PAN-OS reply with no count of packets was a call, and text before a Matrix Market banner used up its line of sizes. A damaged protocol such as `UDP.`, or colour codes in a header, can still make one connection count twice.
+
 ## Logs that 0.7.0 has partly sent
 
 A cursor knows a log by its lines, so rows above it stay as they were sent, and only later ones are read the new way. If 0.7.0 sent no entry of a log, as for a hidden scan, it left no cursor and the whole log is now sent.

@@ -197,7 +197,7 @@ CASES = {
         for first, order in (("call", 1), ("reply", -1))
     },
     "pan-os, with no count of packets": Case(
-        [nfdump(*it, tcp_flags=flags, event="CREATE", in_packets=None) for *it, flags in ((REPLY, "SA"), (CALL, "S"))]
+        [nfdump(it, tcp_flags=flags, event="CREATE", in_packets=None) for it, flags in ((REPLY, "SA"), (CALL, "S"))]
     ),
     "nsel, whose client has the lower port": Case(
         [nfdump(from_53(50000), connect_id="7", event="DELETE", in_packets=5, out_packets=4)], [50000]

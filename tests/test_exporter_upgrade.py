@@ -6,11 +6,13 @@ import os
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from exporter_rows import CASES, A, B, Case
+from exporter_rows import CASES, A, B, Case, nfdump
+from plant import Cell, Kafka, await_cells, consumer_command, running
 from promises.nemesis import eventually
 from trial import TIDECP, StartCluster
 
@@ -56,6 +58,19 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
         return +counts
 
     assert eventually("a version with every batch", stored) == wanted
+
+
+def test_a_topic_goes_on_behind_what_was_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(1, rank=2)
+    with closing(Kafka()) as kafka:
+        stored: Counter[Cell] = Counter()
+        for program, port in (PREVIOUS, 22), (TIDECP, 443):
+            rows = [nfdump((A, 50000, B, port), input_snmp=it) for it in (1, 2)]
+            stored[A, B, port] = calls(program, tmp_path / "alone.log", rows).total()
+            kafka.produce(it.encode() for it in rows)
+            with running(tmp_path / "consumer.txt", program, *consumer_command(cluster, kafka)[1:]):
+                await_cells(cluster, stored.elements())
+    assert stored[A, B, 443] == 1
 
 
 def test_a_file_whose_sizes_were_sent_as_a_cell_goes_on(start_cluster: StartCluster, tmp_path: Path) -> None:
