@@ -2,10 +2,13 @@
 
 import functools
 import io
+import socket
 import socketserver
+import ssl
 import struct
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -15,9 +18,10 @@ from plant import HOUR, varint
 
 PRODUCE, FETCH, LIST_OFFSETS, METADATA, COMMIT, COMMITTED = 0, 1, 2, 3, 8, 9
 COORDINATOR, JOIN, HEARTBEAT, LEAVE, SYNC, API_VERSIONS = 10, 11, 12, 13, 14, 18
+HANDSHAKE, AUTHENTICATE = 17, 36
 VERSIONS = {PRODUCE: 3, FETCH: 4, LIST_OFFSETS: 1, METADATA: 1, COMMIT: 2, COMMITTED: 1, API_VERSIONS: 3}
-VERSIONS |= dict.fromkeys((COORDINATOR, JOIN, HEARTBEAT, LEAVE, SYNC), 0)
-OUT_OF_RANGE, NO_SUCH_PARTITION = 1, 3
+VERSIONS |= dict.fromkeys((COORDINATOR, JOIN, HEARTBEAT, LEAVE, SYNC, AUTHENTICATE), 0) | {HANDSHAKE: 1}
+OUT_OF_RANGE, NO_SUCH_PARTITION, WRONG_PASSWORD = 1, 3, 58
 IN_TRANSACTION, IS_MARKER, PRODUCER = 0x10, 0x20, 7
 CRC32C = [functools.reduce(lambda c, _: c >> 1 ^ 0x82F63B78 * (c & 1), range(8), n) for n in range(256)]
 
@@ -101,15 +105,21 @@ class Broker(socketserver.ThreadingTCPServer):
     daemon_threads = True
     topic = "flows"
 
-    def __init__(self, partitions: int) -> None:
+    def __init__(self, partitions: int, tls: ssl.SSLContext | None = None) -> None:
         self.logs = [Log() for _ in range(partitions)]
-        answer = self.answer
+        self.password = b"right"  # For SASL's PLAIN.
+        self.errors: dict[int, int] = {}  # What it answers to each request of a kind.
+        self.hang_ups: Counter[int] = Counter()  # At so many requests of a kind.
+        self.connections: list[socket.socket] = []
+        broker = self
 
-        class Handler(socketserver.StreamRequestHandler):
+        class Handler(socketserver.BaseRequestHandler):
             def handle(self) -> None:
-                with suppress(OSError):
-                    while size := self.rfile.read(4):
-                        self.wfile.write(sized(answer(Request(self.rfile.read(int.from_bytes(size)))), "i"))
+                with suppress(OSError), tls.wrap_socket(self.request, True) if tls else self.request as connection:
+                    broker.connections.append(connection)
+                    with connection.makefile("rb") as incoming:
+                        while size := incoming.read(4):
+                            connection.sendall(sized(broker.answer(Request(incoming.read(int.from_bytes(size)))), "i"))
 
         super().__init__(("127.0.0.1", 0), Handler)
         self.brokers = f"127.0.0.1:{self.server_address[1]}"
@@ -119,7 +129,14 @@ class Broker(socketserver.ThreadingTCPServer):
         self.shutdown()
         self.server_close()
 
+    def hang_up(self) -> None:
+        for connection in self.connections[:]:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
     def fetch(self, partition: int, offset: int, _most_bytes: int) -> bytes:
+        if FETCH in self.errors:
+            return put("ihqqii", partition, self.errors[FETCH], -1, -1, 0, 0)
         for log in [replace(it) for it in self.logs[partition : partition + 1]]:
             if not log.begin <= offset <= log.end:
                 return put("ihqqii", partition, OUT_OF_RANGE, log.end, log.end, 0, 0)
@@ -137,13 +154,17 @@ class Broker(socketserver.ThreadingTCPServer):
     def answer(self, request: Request) -> bytes:
         key, _, number = request.get("hhi")
         request.sized()
-        node, reply = put("i", 1) + sized(b"127.0.0.1") + put("i", self.server_address[1]), put("h", 0)
+        if self.hang_ups[key] > 0:
+            self.hang_ups[key] -= 1
+            raise ConnectionAbortedError
+        node = put("i", 1) + sized(b"127.0.0.1") + put("i", self.server_address[1])
+        reply = put("h", self.errors.get(key, 0))
         if key == API_VERSIONS:
             listed = [put("hhhb", key, 0, version, 0) for key, version in sorted(VERSIONS.items())]
             reply += bytes([len(listed) + 1]) + b"".join(listed) + bytes(5)
         elif key == METADATA:
             partitions = array([put("hiiiiii", 0, it, 1, 1, 1, 1, 1) for it in range(len(self.logs))])
-            topics = [put("h", 0) + sized(b"flows") + b"\0" + partitions] if request.get("i") != (0,) else []
+            topics = [reply + sized(b"flows") + b"\0" + partitions] if request.get("i") != (0,) else []
             reply = array([node + put("h", -1)]) + put("i", 1) + array(topics)
         elif key == FETCH:
             time.sleep(0.02)  # A consumer asks again at once.
@@ -154,6 +175,11 @@ class Broker(socketserver.ThreadingTCPServer):
             reply = request.answer_partitions("iq", self.bound)
         elif key in (COMMIT, COMMITTED):
             reply = array([])
+        elif key == HANDSHAKE:
+            reply += array([sized(b"PLAIN")])
+        elif key == AUTHENTICATE:
+            is_right = request.sized("i").endswith(b"\0" + self.password)
+            reply = (reply + sized(b"") if is_right else put("h", WRONG_PASSWORD) + sized(b"Bad password")) + bytes(4)
         elif key == COORDINATOR:
             reply += node
         elif key == JOIN:

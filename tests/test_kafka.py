@@ -209,7 +209,7 @@ def test_a_topic_that_needed_other_flags_is_read_from_its_start(scene: Scene) ->
     kafka.produce([json.dumps({"caller": "10.0.0.1", "dst": "192.0.2.9", "port": 22, "ts": HOUR}).encode()])
     consumer = scene.consume(kafka)
     consumer.await_output("no column for src")
-    assert consumer.stop() == 0
+    assert consumer.stop() == 1
     scene.consume(kafka, "--column", "src=caller", "--site", "north")
     await_cells(scene.cluster, [("10.0.0.1@north", "192.0.2.9", 22)])
 

@@ -169,6 +169,7 @@ void print_summary(const Flags& flags, const ingest::Totals& totals) {
 void run_on_topic(Flags& flags) {
   flags.kafka.settings = kafka::read_settings(flags.kafka_file, flags.kafka_settings);
   flags.kafka.sensor = flags.plan.sensor;
+  flags.kafka.patience = from_seconds(flags.patience_seconds);
   flags.waits_for_ever = true;
   ingest::Report report(stderr, flags.progress && !flags.dry_run);
   stop_at_signals();

@@ -4,6 +4,7 @@
 #include <librdkafka/rdkafka.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -64,6 +65,23 @@ void configure(const Settings& settings, const Conf& conf) {
   }
 }
 
+// librdkafka would wait for ever, and in silence, for this program to hand it a token.
+void require_token_source(const Conf& conf) {
+  const auto value_of = [&](const char* name) {
+    Cause value{};
+    size_t size = value.size();
+    rd_kafka_conf_get(conf.get(), name, value.data(), &size);
+    return std::string(value.data());
+  };
+  if (value_of("security.protocol").starts_with("sasl") &&
+      value_of("sasl.mechanisms") == "OAUTHBEARER" &&
+      value_of("sasl.oauthbearer.method") != "oidc" &&
+      value_of("enable.sasl.oauthbearer.unsecure.jwt") != "true") {
+    throw Error(Code::kInvalid,
+                "Kafka's settings: OAUTHBEARER needs sasl.oauthbearer.method=oidc, to get a token");
+  }
+}
+
 // The settings that name a group are left out, since librdkafka fetches by partition only without.
 Conf new_conf(const Source& source) {
   Conf conf(rd_kafka_conf_new(), rd_kafka_conf_destroy);
@@ -71,6 +89,7 @@ Conf new_conf(const Source& source) {
   own.erase("group.id");
   for (const Settings& settings : {defaults(), own, fixed()}) configure(settings, conf);
   configure({{"bootstrap.servers", source.brokers}}, conf);
+  require_token_source(conf);
   rd_kafka_conf_set_log_cb(conf.get(),
                            [](const rd_kafka_t*, int, const char* topic, const char* text) {
                              if (std::string_view(topic) != "CONFWARN")
@@ -100,36 +119,70 @@ Handle new_handle(Conf conf) {
   return handle;
 }
 
-// A member reads on through a rebalance, and mostly keeps its partitions. The cursors make it
-// harmless that two read one for a moment.
-void rebalance(rd_kafka_t* handle, rd_kafka_resp_err_t event, rd_kafka_topic_partition_list_t* list,
-               void* opaque) {
-  auto& partitions = *static_cast<std::set<int32_t>*>(opaque);
-  if (event != RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS) {
-    rd_kafka_assign(handle, nullptr);
-    return;
-  }
-  partitions.clear();
-  for (const auto& it : std::span(list->elems, list->cnt)) partitions.insert(it.partition);
-  rd_kafka_assign(handle, new_list().get());
+// Answers that only other settings or other rights can change.
+bool is_denial(rd_kafka_resp_err_t error) {
+  constexpr std::array kDenials = {RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED,
+                                   RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED,
+                                   RD_KAFKA_RESP_ERR_CLUSTER_AUTHORIZATION_FAILED,
+                                   RD_KAFKA_RESP_ERR_TOPIC_EXCEPTION,
+                                   RD_KAFKA_RESP_ERR_INVALID_GROUP_ID,
+                                   RD_KAFKA_RESP_ERR_INVALID_SESSION_TIMEOUT,
+                                   RD_KAFKA_RESP_ERR_INCONSISTENT_GROUP_PROTOCOL,
+                                   RD_KAFKA_RESP_ERR_GROUP_MAX_SIZE_REACHED,
+                                   RD_KAFKA_RESP_ERR_UNSUPPORTED_COMPRESSION_TYPE,
+                                   RD_KAFKA_RESP_ERR_UNSUPPORTED_VERSION};
+  return std::ranges::count(kDenials, error) > 0;
 }
 
-Handle new_member(const Source& source, const std::string& name, std::set<int32_t>& partitions) {
-  Conf conf = new_conf(source);
-  // A dry run must take no partition from those who store them.
-  const bool is_named = source.settings.contains("group.id") && source.cluster;
-  configure({{"group.id", is_named ? source.settings.at("group.id") : name},
-             {"partition.assignment.strategy", "range"}},
-            conf);
-  rd_kafka_conf_set_opaque(conf.get(), &partitions);
-  rd_kafka_conf_set_rebalance_cb(conf.get(), rebalance);
-  return new_handle(std::move(conf));
+bool is_failed_login(rd_kafka_resp_err_t error) {
+  return error == RD_KAFKA_RESP_ERR__AUTHENTICATION || error == RD_KAFKA_RESP_ERR__SSL;
+}
+
+Error failure(rd_kafka_resp_err_t error, const char* text = nullptr) {
+  return {is_denial(error) ? Code::kInvalid : Code::kUnavailable, "Kafka: {}",
+          text != nullptr ? text : rd_kafka_err2str(error)};
 }
 
 }  // namespace
 
+// One broker may fail a login while it starts, so that counts only if the group is out of reach.
+void Group::News::note_error(int error, const char* text) {
+  const auto code = static_cast<rd_kafka_resp_err_t>(error);
+  if (is_denial(code) || (is_failed_login(code) && !has_share)) refusal = text;
+  // That all brokers are down says less than why the last one is.
+  if (!has_share && (code != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN || obstacle.empty())) {
+    obstacle = text;
+  }
+}
+
+// A member reads on through a rebalance, and mostly keeps its partitions. The cursors make it
+// harmless that two read one for a moment.
+Handle Group::new_member(const Source& source, const std::string& name, News& news) {
+  Conf conf = new_conf(source);
+  configure({{"group.id", name}, {"partition.assignment.strategy", "range"}}, conf);
+  rd_kafka_conf_set_opaque(conf.get(), &news);
+  rd_kafka_conf_set_error_cb(conf.get(), [](rd_kafka_t*, int error, const char* text, void* it) {
+    static_cast<News*>(it)->note_error(error, text);
+    spdlog::warn("Kafka: {}", text);
+  });
+  rd_kafka_conf_set_rebalance_cb(conf.get(), [](rd_kafka_t* handle, rd_kafka_resp_err_t event,
+                                                rd_kafka_topic_partition_list_t* list, void* it) {
+    News& news = *static_cast<News*>(it);
+    news.has_share = event == RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS;
+    if (news.has_share) {
+      news.obstacle.clear();
+      news.partitions.clear();
+      for (const auto& own : std::span(list->elems, list->cnt)) {
+        news.partitions.insert(own.partition);
+      }
+    }
+    rd_kafka_assign(handle, news.has_share ? new_list().get() : nullptr);
+  });
+  return new_handle(std::move(conf));
+}
+
 Group::Group(const Source& source, const std::string& name)
-    : topic_(source.topic), handle_(new_member(source, name, partitions_)) {
+    : topic_(source.topic), name_(name), handle_(new_member(source, name, news_)) {
   for (const auto& [setting, value] : fixed()) {
     if (source.settings.contains(setting)) {
       spdlog::warn("{} has no effect, since the cluster keeps the offsets", setting);
@@ -157,8 +210,15 @@ const std::set<int32_t>& Group::poll(Duration timeout) {
   if (Cause cause; rd_kafka_fatal_error(handle_.get(), cause.data(), cause.size())) {
     throw Error(Code::kInvalid, "Kafka: {}", cause.data());
   }
-  if (news && news->err) spdlog::warn("Kafka: {}", rd_kafka_message_errstr(news.get()));
-  return partitions_;
+  if (news && news->err) {
+    news_.note_error(news->err, rd_kafka_message_errstr(news.get()));
+    spdlog::warn("Kafka: {}", rd_kafka_message_errstr(news.get()));
+  }
+  if (!news_.refusal.empty()) {
+    throw Error(Code::kInvalid, "cannot read topic {} in the group {}: {}", topic_, name_,
+                news_.refusal);
+  }
+  return news_.partitions;
 }
 
 void Group::commit(const std::map<int32_t, int64_t>& offsets) {
@@ -185,7 +245,7 @@ int32_t Client::partitions() const {
     error = found->topic_cnt == 1 ? found->topics->err : RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC;
     if (!error) return found->topics->partition_cnt;
   }
-  throw Error(Code::kUnavailable, "Kafka: {}", rd_kafka_err2str(error));
+  throw failure(error);
 }
 
 Client Client::with_aborted() const {
@@ -199,7 +259,7 @@ Fetcher::Range Fetcher::range() const {
   if (const auto error = rd_kafka_query_watermark_offsets(
           client_.handle_.get(), rd_kafka_topic_name(client_.topic_.get()), partition_,
           &range.begin, &range.end, kRequestMs)) {
-    throw Error(Code::kUnavailable, "Kafka: {}", rd_kafka_err2str(error));
+    throw failure(error);
   }
   return range;
 }
@@ -218,7 +278,7 @@ void Fetcher::seek(int64_t offset) {
   };
   Queue queue = new_queue();
   if (rd_kafka_consume_start_queue(client_.topic_.get(), partition_, offset, queue.get()) != 0) {
-    throw Error(Code::kUnavailable, "Kafka: {}", rd_kafka_err2str(rd_kafka_last_error()));
+    throw failure(rd_kafka_last_error());
   }
   incoming_ = std::move(queue);
   held_ = new_queue();
@@ -284,7 +344,7 @@ void Fetcher::fetch(absl::FunctionRef<bool(const Item&)> take) {
       sought_.reset();
       break;
     } else {
-      throw Error(Code::kUnavailable, "Kafka: {}", rd_kafka_message_errstr(it.get()));
+      throw failure(it->err, rd_kafka_message_errstr(it.get()));
     }
     has_taken_ = item.kind == kMessage;
     // Behind damage, librdkafka may pass over sound messages too.

@@ -24,13 +24,18 @@ using Handle = std::unique_ptr<rd_kafka_s, void (*)(rd_kafka_s*)>;
 // it stays in the group however long the cluster holds the fetchers up. One thread at a time.
 class Group {
  public:
-  // `name` is used unless the settings have a group.id. Throws kInvalid for bad settings.
+  // Throws kInvalid for bad settings.
   Group(const Source& source, const std::string& name);
   Group(const Group&) = delete;
   ~Group();
 
   // Waits for news for up to `timeout`, and returns the partitions that are now this member's.
+  // Throws kInvalid if the brokers refuse it.
   const std::set<int32_t>& poll(Duration timeout);
+
+  // The last error since it began to wait for its share of the partitions. Empty while it has that.
+  const std::string& obstacle() const { return news_.obstacle; }
+  bool has_share() const { return news_.has_share; }
 
   // Leaves the group, or joins it again. Meanwhile poll() returns the partitions that it had.
   void set_member(bool is_member);
@@ -39,13 +44,27 @@ class Group {
   void commit(const std::map<int32_t, int64_t>& offsets);
 
  private:
+  // What librdkafka's callbacks have told. They run only inside calls to the group.
+  struct News {
+    std::set<int32_t> partitions;
+    bool has_share = false;
+    std::string obstacle;
+    std::string refusal;
+
+    void note_error(int error, const char* text);
+  };
+
+  static Handle new_member(const Source& source, const std::string& name, News& news);
+
   const std::string topic_;
-  std::set<int32_t> partitions_;
+  const std::string name_;
+  News news_;
   Handle handle_;
   bool is_member_ = false;
 };
 
-// Connections to the brokers, which fetchers share. Thread-safe.
+// Connections to the brokers, which fetchers share. Its calls and theirs throw kInvalid if the
+// brokers deny them the topic. Thread-safe.
 class Client {
  public:
   explicit Client(Source source);

@@ -32,6 +32,10 @@ class Partition {
   // Whether no node of the cluster answers.
   bool is_cut_off() const { return is_cut_off_; }
 
+  // Whether a run has ever had a flow from it, and whether this one has reached its end.
+  bool had_flows() const { return had_flows_; }
+  bool has_caught_up() const { return has_caught_up_; }
+
  private:
   void work();
   void carry();
@@ -49,6 +53,8 @@ class Partition {
   std::atomic<Order> order_ = Order::kCarry;
   std::atomic<int64_t> next_offset_ = -1;
   std::atomic<bool> is_cut_off_ = false;
+  std::atomic<bool> had_flows_ = false;
+  std::atomic<bool> has_caught_up_ = false;
 
   std::optional<Cursor> first_;  // It also serves after a restore to a time with no cursor.
   int32_t partitions_ = 0;       // How many the topic had at `last_watch_`.

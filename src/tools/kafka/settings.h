@@ -5,6 +5,8 @@
 #include <span>
 #include <string>
 
+#include "base/types.h"
+
 namespace tidecp::kafka {
 
 // Settings of librdkafka, by name.
@@ -16,6 +18,7 @@ struct Source {
   std::string topic;
   Settings settings;
   std::string sensor;
+  Duration patience = 10min;  // For the brokers and the topic to be there at the start.
 
   // Gives the newest id of the cluster that gets the flows. It is null in a dry run.
   std::function<std::string()> cluster;

@@ -19,8 +19,10 @@ void Stream::read(const Message& message, const Mark& mark) {
 
   const bool is_new = !stored_ || message.offset >= stored_->next();
   const uint64_t begin = rows_;
+  bool has_broken = false;
   for (parsers::Row& row : parser_.parse(message.payload)) {
     if (row.kind == parsers::Row::Kind::kBroken) {
+      has_broken = true;
       totals_.tally.broken += is_new;
       if (is_new) complain_(message.offset, row.fault);
       continue;
@@ -36,8 +38,10 @@ void Stream::read(const Message& message, const Mark& mark) {
     spans_.clear();
   }
   for (const std::string& fault : reader_.take_faults()) complain_(message.offset, fault);
-  spans_.push_back({mark, context_, begin, rows_});
   totals_.messages += is_new;
+  // No cursor ends in a message that cannot be read, so a run with other flags may still send it.
+  if (has_broken && rows_ == begin) return;
+  spans_.push_back({mark, context_, begin, rows_});
   has_news_ |= is_new;
   collect_flows();
 }

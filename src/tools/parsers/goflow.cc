@@ -64,7 +64,8 @@ struct Message {
   std::array<uint64_t, kMembers> numbers{};
 };
 
-// Returns false unless the bytes have the types of a FlowMessage, and a time or an address.
+// Returns false unless the bytes have the types of a FlowMessage, and an address. A record of
+// ARP or the like has at least its exporter's.
 bool decode(std::string_view bytes, Message& message) try {
   using enum protozero::pbf_wire_type;
   auto& [addresses, numbers] = message;
@@ -94,7 +95,8 @@ bool decode(std::string_view bytes, Message& message) try {
   stand_in(kStartNs, kStartSeconds, 1'000'000'000);
   stand_in(kEndNs, kEndSeconds, 1'000'000'000);
   stand_in(kReceivedNs, kReceivedSeconds, 1'000'000'000);
-  return numbers[kReceivedNs] != 0 || numbers[kStartNs] != 0 || !addresses[kSrcAddr].empty();
+  const auto is_address = [](std::string_view it) { return it.size() == 4 || it.size() == 16; };
+  return std::ranges::any_of(addresses, is_address);
 } catch (const protozero::exception&) {
   return false;
 }
