@@ -23,10 +23,12 @@ At first a piece's new rows extended the cursor of the log that it lay in. That 
 
 So a cursor now covers all the records of its own log and no others. A landmark only leaves flows out (`ingest/echo`). Rows wait from one landmark to the next, which proves them. Two kinds cannot be proven: those above the first landmark, and those before the place where the two logs part. The run fails for both, and the rest follows the likelier history:
 
-| The landmark comes | The log is taken for | Unproven rows |
+| The landmark comes | The log is taken for | Unproven rows, in 0.7.0 |
 |---|---|---|
-| Near the top, or near a place where the time falls back into the other log's | A piece | Are left out if they are of the other log's time |
-| Below many rows of its own | Another device's | Are sent |
+| Near the top, or near a place where the time falls back into the other log's | A piece | Were left out if they were of the other log's time |
+| Below many rows of its own | Another device's | Were sent |
+
+Since 0.8.0 [both kinds are unsure](unproven-rows.md).
 
 A log keeps a landmark where its own rows begin. A folder that expires in the steps in which it was sent comes to begin just there, so nothing is unproven, and the run passes.
 

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import signal
 import subprocess
 from collections import Counter
@@ -15,6 +16,13 @@ from trial import TIDECP, run
 
 HEADER = "src,dst,port,ts,count\n"
 HOSTS = itertools.cycle(f"192.0.2.{number}" for number in range(2, 256))  # More than share one cluster.
+
+
+def tiny_copies(messages: str) -> list[str]:
+    """The files that failed since they are too short to be known for copies. Nothing else may have been said."""
+    names = re.findall(r"([^/]+): error: its rows equal the first of", messages)
+    assert len(names) == len(messages.splitlines()), messages
+    return sorted(names)
 
 
 class Site:

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import Cluster
-from sensor import Site
+from sensor import Site, tiny_copies
 
 ABOVE, BELOW = range(100, 120), range(120, 140)
 LONG_AGO = (1767225600, 1767225600)
@@ -100,7 +100,7 @@ def test_an_array_of_one_row_comes_after_the_grown_one(site: Site, indent: int |
     site.ingest(site.write("grown.json", array(site, range(1, 20), indent, end)))
     early = site.write("early.json", array(site, [1], indent, end))
     assert "may be an older copy" in site.ingest(early, status=1)
-    assert site.ingest(site.folder) == ""
+    assert tiny_copies(site.ingest(site.folder, status=1)) == ["early.json"]
     site.await_rows(range(1, 20))
 
 

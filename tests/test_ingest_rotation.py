@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import Cluster, eventually, kill, start
-from sensor import HEADER, Site
+from sensor import HEADER, Site, tiny_copies
 from trial import TIDECP, StartCluster, run
 
 LOGROTATE = shutil.which("logrotate") or "/usr/sbin/logrotate"
@@ -315,14 +315,14 @@ def json_rows(site: Site, *ports: Iterable[int]) -> list[str]:
 def test_two_states_of_an_array_that_grew_from_one_row_go_in_turn(site: Site, end: str) -> None:
     for size in (1, 2, 50):
         site.write(f"state-{size}.json", "[\n" + ",\n".join(json_rows(site, range(1, size + 1))) + end)
-    site.ingest("--strict", site.folder)
+    assert tiny_copies(site.ingest("--strict", site.folder, status=1)) == ["state-1.json", "state-2.json"]
     site.await_rows(range(1, 51))
 
 
 def test_a_copy_that_ends_with_its_first_row_counts_once(site: Site) -> None:
     os.utime(site.write("copy.csv", HEADER + site.rows([1]).rstrip()), (1767225600, 1767225600))
     site.log("flows.csv", range(1, 9))
-    site.ingest("--strict", site.folder)
+    assert tiny_copies(site.ingest("--strict", site.folder, status=1)) == ["copy.csv"]
     site.await_rows(range(1, 9))
 
 

@@ -93,6 +93,17 @@ def test_a_short_log_equals_the_start_of_one_that_was_rotated_before_it(site: Si
     site.await_rows([1, 2, 3])
 
 
+@pytest.mark.parametrize("names", [("east.csv", "west.csv"), ("gw1.csv", "gw10.csv")], ids=str)
+@pytest.mark.parametrize("size", [1, 7])
+def test_a_short_log_is_not_taken_for_a_copy_of_its_neighbour(site: Site, names: tuple[str, str], size: int) -> None:
+    site.log(names[0], range(1, 1 + size))
+    longer = site.log(names[1], range(1, 30))
+    assert f"{names[0]}: error: its rows equal the first of {longer}" in site.ingest(site.folder, status=1)
+    site.await_rows(range(1, 30))
+    site.ingest("--by-name", site.folder)
+    site.await_rows(range(1, 1 + size), range(1, 30))
+
+
 @pytest.mark.parametrize("minutes", [(0, 1, 2), (2, 1, 0)], ids=["in order", "copied"])
 def test_dated_copies_of_a_growing_log_pass(site: Site, minutes: tuple[int, ...]) -> None:
     for size, (minute, name) in enumerate(zip(minutes, DATED, strict=True), 1):

@@ -474,16 +474,41 @@ def test_a_write_comes_just_before_the_truncation(site: Site, rotator: str, lost
         site.await_rows([1, 2, 4])
 
 
-def test_writes_just_after_the_truncation_are_no_loss(site: Site) -> None:
+@pytest.mark.parametrize(("rotator", "writes", "status"), [("shell", 1, 0), ("shell", 3, 1), ("logrotate", 3, 0)])
+def test_writes_just_after_the_truncation_are_sent(site: Site, rotator: str, writes: int, status: int) -> None:
+    """Of several, the first may as well have come before it, unless the rotator has closed the log in between."""
     log = site.log("flows.csv", [1])
-    with site.following(log):
+    with site.following(log, status):
         site.await_rows([1])
         with site.between_two_looks(), log.open("ab", buffering=0) as writer:
-            shutil.copy(log, site.folder / "flows.csv.1")
-            os.truncate(log, 0)
-            for port in range(2, 5):
+            if rotator == "shell":
+                shutil.copy(log, site.folder / "flows.csv.1")
+                os.truncate(log, 0)
+            else:
+                with log.open("r+b", buffering=0) as held:
+                    (site.folder / "flows.csv.1").write_bytes(held.read())
+                    held.truncate(0)
+            for port in range(2, 2 + writes):
                 writer.write(site.rows([port]).encode())
-        site.await_rows(range(1, 5))
+        site.await_rows(range(1, 2 + writes))
+
+
+@pytest.mark.parametrize("disguise", ["a reader", "a packer", "a header"])
+def test_nothing_else_hides_a_write_before_the_truncation(site: Site, disguise: str) -> None:
+    log = site.log("flows.csv", [1])
+    with site.following(log, status=1), log.open("ab", buffering=0) as writer:
+        site.await_rows([1])
+        with site.between_two_looks():
+            with log.open("r+b", buffering=0) as held:
+                (site.folder / "flows.csv.1").write_bytes(held.read())
+                writer.write(site.rows([2]).encode())
+                if disguise == "a reader":
+                    log.read_bytes()
+                held.truncate(held.seek(0))
+                if disguise == "a header":
+                    held.write(HEADER.encode())
+            if disguise == "a packer":
+                subprocess.run(["gzip", site.folder / "flows.csv.1"], check=True)
 
 
 def test_a_rotator_may_write_the_new_header(site: Site) -> None:
@@ -499,10 +524,10 @@ def test_a_rotator_may_write_the_new_header(site: Site) -> None:
         site.await_rows([1, 2])
 
 
-@pytest.mark.xfail(reason="sound_rotation_fails_follower: its events are those of a write and a truncation")
-def test_a_log_may_be_touched_just_after_its_truncation(site: Site) -> None:
+def test_a_log_that_is_touched_just_after_its_truncation_is_in_doubt(site: Site) -> None:
+    """Its events are those of a write and a truncation."""
     log = site.log("flows.csv", [1])
-    with site.following(log):
+    with site.following(log, status=1):
         site.await_rows([1])
         with site.between_two_looks():
             site.append(log, site.rows([2]))
@@ -512,10 +537,10 @@ def test_a_log_may_be_touched_just_after_its_truncation(site: Site) -> None:
         site.await_rows([1, 2])
 
 
-@pytest.mark.xfail(reason="sound_rotation_fails_follower: its events are those of a truncation between two writes")
-def test_a_row_may_come_just_after_the_rotators_header(site: Site) -> None:
+def test_a_row_just_after_the_rotators_header_is_in_doubt(site: Site) -> None:
+    """Its events are those of a truncation between two writes."""
     log = site.log("flows.csv", [1])
-    with site.following(log), log.open("ab", buffering=0) as writer:
+    with site.following(log, status=1), log.open("ab", buffering=0) as writer:
         site.await_rows([1])
         with site.between_two_looks():
             with log.open("r+b", buffering=0) as held:
@@ -537,7 +562,6 @@ def test_a_log_is_filled_and_copied_to_an_unrelated_name(site: Site, tmp_path: P
             log.write_text(start)
 
 
-@pytest.mark.xfail(reason="unseen_writes_are_lost: its events are those of a truncation and two writes")
 def test_unseen_writes_come_on_both_sides_of_the_truncation(site: Site) -> None:
     log = site.log("flows.csv", [1])
     with site.following(log, status=1):

@@ -15,6 +15,7 @@ import pytest
 from broker import Batch, Broker, transaction
 from plant import HOUR, Program, await_cells, consumer_command, running
 from promises.nemesis import eventually
+from promises.record import Json
 from test_kafka import Scene, scene
 
 __all__ = ["scene"]
@@ -60,6 +61,23 @@ def test_a_partition_that_never_gave_a_message_has_gaps_too(scene: Scene, is_add
     read_and_stop(scene, broker, [1, 4], "--skip-gaps")
 
 
+def skip_to(scene: Scene, broker: Broker, last: int) -> tuple[list[int], list[int]]:
+    """Runs `--skip-gaps` until the last port is stored. Returns the ports that count, and the unsure ones."""
+    consumer = scene.consume(broker, "--skip-gaps")
+
+    def rows() -> list[Json] | None:
+        query = json.dumps({"from": 0, "limit": 10_000})
+        reply = scene.cluster.transport.request("POST", f"{scene.cluster.urls[0]}/v1/query", query)
+        found = reply.json()["rows"] if reply.status == 200 else []
+        return found if any(it["port"] == last for it in found) else None
+
+    held = eventually("the last message", rows)
+    assert consumer.stop() == 0
+    counted, unsure = (sorted(it["port"] for it in held for _ in range(int(it[kind]))) for kind in ("count", "unsure"))
+    assert ("stored as unsure" in consumer.log.read_text()) == bool(unsure)
+    return counted, unsure
+
+
 @pytest.mark.parametrize(("kept", "new_time"), [(598, 5990), (400, 100_000), (150, -1), (0, 5000)])
 def test_a_partition_is_read_on_from_where_it_forks(scene: Scene, kept: int, new_time: int) -> None:
     broker, old, new = start_broker(scene), range(1, 601), range(3000, 3300)
@@ -67,7 +85,20 @@ def test_a_partition_is_read_on_from_where_it_forks(scene: Scene, kept: int, new
     broker.logs[0].write(batch(port, milliseconds=10 * port + port % 2 * 30_000) for port in old)
     read_and_stop(scene, broker, old)
     broker.logs[0].write((batch(port, milliseconds=new_time) for port in new), behind=kept)
-    read_and_stop(scene, broker, [*old, *new], "--skip-gaps")
+    counted, unsure = skip_to(scene, broker, new[-1])
+    assert counted == [*old, *new]
+    assert unsure == list(range(kept + 1 - len(unsure), kept + 1))
+    assert len(unsure) <= (600 - kept) // 8
+
+
+def test_no_unread_message_is_skipped_behind_a_truncation(scene: Scene) -> None:
+    broker, old, new = start_broker(scene), range(1, 601), range(700, 1000)
+    broker.logs[0].write(batch(port, milliseconds=10 * port) for port in old)
+    read_and_stop(scene, broker, old)
+    broker.logs[0].write((batch(port, milliseconds=10 * (port - 299)) for port in new), behind=400)
+    counted, unsure = skip_to(scene, broker, new[-1])
+    assert len(unsure) <= 25
+    assert sorted(counted + [it for it in unsure if it in new]) == [*old, *new]
 
 
 def test_a_gap_that_was_skipped_stays_skipped(scene: Scene) -> None:

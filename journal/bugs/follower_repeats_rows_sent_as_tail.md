@@ -12,6 +12,8 @@
 
 **Cost:** Two empty batches for such a piece, and the log's follower reads its file again.
 
-**Still open:** A log that comes through a pipe passes the fence (`DISABLED_APipeAndItsTailMayBeSentAtOnce`). A long pipe cannot be read again, so to heed it would end a live feed.
+**Third fix:** A pipe passed the fence, since a long one cannot be read again. Its batch now keeps its rows' hashes until it is acknowledged, and the tail's cursor has both logs' hashes at the fork. At a fence the pipe finds that cursor, fences it off in turn, and leaves out the rows that its chain proves. Rows that a batch's end parts from their proof are unsure.
 
-**Tests:** `AFollowerLeavesOutWhatItsTailHasSent`, `ALogAndItsTailMayBeSentAtOnce` and `ALogMayOvertakeItsTail` in `src/tools/ingest/pieces_test.cc`.
+**Not covered:** a batch whose first rows were settled early, at a setback or a replay, has no unbroken chain, and passes the fence as before.
+
+**Tests:** `AFollowerLeavesOutWhatItsTailHasSent`, `ALogAndItsTailMayBeSentAtOnce`, `APipeAndItsTailMayBeSentAtOnce` and `ALogMayOvertakeItsTail` in `src/tools/ingest/pieces_test.cc`.

@@ -6,10 +6,8 @@
 
 **Cause:** A log that meets [a landmark](../landmarks.md) so early is taken for a piece, whose unproven rows are left out if they are of the other log's time.
 
-**Fix:** Those rows are put aside. An edited piece soon meets another landmark. A log that goes on within the other's time for twice the longest way between two landmarks, and meets none, is no piece, and they are sent after all. The run still fails, and says so.
+**First fix, in 0.7.0:** Those rows were put aside, and sent after all if the log went on for twice the longest way between two landmarks and met none. The edges of the burst counted twice, and a log with fewer rows of its own, under about a third of the other's, still lost them.
 
-**Cost:** The shared rows between the burst's ends and the nearest landmarks count twice.
-
-**Still open:** A log with fewer rows of its own, under about a third of the other's, still loses them (`DISABLED_AShortLogKeepsItsOwnRowsAroundASharedBurst`). The cursor cannot tell them from a piece that lies between two landmarks. The run fails, and names the lines.
+**Fix:** They are [stored as unsure](../unproven-rows.md). The cursor cannot tell them from a piece that lies between two landmarks.
 
 **Tests:** `ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop` and `APieceThatLacksAFewRowsIsNotSentAgain` in `src/tools/ingest/pieces_test.cc`.

@@ -1,6 +1,6 @@
 # skip_gaps_passes_over_new_messages
 
-**Still open.** `--skip-gaps` may pass over new messages right behind a deep truncation, if their timestamps lie among those of the lost ones.
+**How it showed:** `--skip-gaps` could pass over new messages right behind a deep truncation, if their timestamps lie among those of the lost ones.
 
 **Reproduced** by a model writing tests of the open bugs. Of 600 messages that were read, the broker kept 400 and got 300 new ones whose times began among those of the lost. `--skip-gaps` never stored 10 of them.
 
@@ -8,6 +8,6 @@
 
 **Why no cursor mends it:** a fork may lie at any offset, and the new message there may differ only in its payload. To place it, one must know something of every message that was read, and a cursor has 1 KB.
 
-**Left to try:** a running consumer knows its last 2,000 messages, and forgets them when it exits at the gap. It could first store the landmarks around the fork.
+**Fix:** The consumer goes back to the last landmark that is still there, and stores the rows of the doubted offsets as [unsure](../unproven-rows.md). Its cursor has the end of those offsets until it has passed them, so a restart in between changes nothing.
 
-**Test,** expected to fail: `test_no_unread_message_is_skipped_behind_a_truncation` in `tests/known_issues/test_skipped_gaps.py`.
+**Test:** `test_no_unread_message_is_skipped_behind_a_truncation` in `tests/test_kafka_gaps.py`.

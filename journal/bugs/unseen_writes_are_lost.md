@@ -10,7 +10,9 @@
 
 **What failed:** the first version judged by events that were older than its look at the file. A second rotation in between made a sound one seem lossy, which the seeded rotations showed on a busy machine. A loss now counts only once the next events show no further copy.
 
-**What cannot be told:** a script truncates the file, and the writer has written both before and after that when the follower gets to look. Those are also the events of a truncation and two writes. To fail there would fail every sound rotation under a paused follower.
+**What cannot be told:** a script truncates the file, and the writer has written both before and after that when the follower gets to look. Those are also the events of a truncation and two writes. 0.7.0 passed both, so as not to fail sound rotations under a paused follower.
+
+**The safe default, from 0.8.0:** A rotation passes only if its events leave no room for a lost write. The changes since the copy must be one if the file is empty, or two if it is not, since the last is then a write. Or the copy's maker must have closed the file after one change, as logrotate does. All others are reported. That one count replaced the rules about overruns, and found three more silent losses: another program's read between the write and the truncation, a packer's file that passed for a new copy, and a rotator's own header.
 
 ## A copy under an unrelated name
 
@@ -30,4 +32,4 @@ No fix is possible. `...,61` with no line end is both a finished table's last ro
 
 **Cost:** A follower hears of every write in its logs' folders.
 
-**Tests:** `test_a_write_comes_just_before_the_truncation` and those below it in `tests/test_ingest_watching.py`, of which the last is expected to fail, and `ADownloadInPartsMayTakeHours` in `src/tools/ingest/bytes_test.cc`.
+**Tests:** `test_a_write_comes_just_before_the_truncation` and those below it in `tests/test_ingest_watching.py`, and `ADownloadInPartsMayTakeHours` in `src/tools/ingest/bytes_test.cc`.

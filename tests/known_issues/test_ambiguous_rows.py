@@ -4,22 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from promises.workload import FIRST_HOUR
 from sensor import Site
 from trial import StartCluster, run
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 
 CLIENT, SERVER = "10.0.0.1", "10.0.0.2"
-
-
-def test_a_short_log_is_not_taken_for_a_copy_of_its_neighbour(tmp_path: Path) -> None:
-    """log_equal_to_anothers_start_is_dropped"""
-    for name, ports in ("east.csv", [1]), ("west.csv", range(1, 30)):
-        rows = "".join(f"{CLIENT},{SERVER},{port},{FIRST_HOUR}\n" for port in ports)
-        (tmp_path / name).write_text("src,dst,port,ts\n" + rows)
-    done = run("ingest", "--dry-run", tmp_path)
-    assert done.returncode == 1 or done.stdout.count(CLIENT) == 30
 
 
 def test_a_small_piece_is_not_sent_again(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -72,11 +72,11 @@ Atlas::Lead Atlas::lead_at(uint64_t seconds) {
   const std::lock_guard lock(mutex_);
   Lead lead;
   for (const auto& [producer, trail] : trails_) {
-    if (!trail.spans(seconds)) continue;
+    if (!trail.times().spans(seconds)) continue;
     if (trail.landmarks.back().records > lead.records) {
       lead.records = std::max(lead.records, trail.longest_lead());
     }
-    lead.last_seconds = std::max(lead.last_seconds, trail.usual_last());
+    lead.last_seconds = std::max(lead.last_seconds, trail.times().usual_last);
   }
   return lead;
 }

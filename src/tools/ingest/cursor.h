@@ -69,6 +69,13 @@ struct Extent {
   static Extent of(const parsers::Reader& reader);
 };
 
+// Where a piece went on from the end of the log that it lay in: the hashes of both places there. A
+// stored format.
+struct Fork {
+  uint64_t own_hash = 0;
+  uint64_t other_hash = 0;
+};
+
 // What the cluster keeps of a log with each batch. Its fields are a stored format.
 struct Cursor {
   Place place;  // The cluster has the flows of all the records above it.
@@ -89,6 +96,11 @@ struct Cursor {
 
   // The last records above `place` that were left out, and are to be sent if they come to count.
   std::vector<uint64_t> unsure;
+
+  // Release 0.7.0 ignores these two in the same way. The log is a piece of others that have these
+  // times, so its rows of such a time are unsure unless they are proven.
+  std::optional<TimeSpan> doubt;
+  std::optional<Fork> fork;  // At `trail.inherited`.
 
   void add(const Record& record);
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <regex>
 
 #include "tools/ingest/testing.h"
 
@@ -141,7 +142,7 @@ class RotatingLog : public HistoryTest {
   size_t flushed_ = 0;
 };
 
-TEST_F(RotatingLog, HasEveryRowCountedOnceAndIsNeverRefused) {
+TEST_F(RotatingLog, HasEveryRowCountedOnceAndOnlyTinyCopiesFail) {
   for (uint32_t seed = 0; seed < seeds(); ++seed) {
     SCOPED_TRACE(seed);
     begin(seed);
@@ -153,7 +154,17 @@ TEST_F(RotatingLog, HasEveryRowCountedOnceAndIsNeverRefused) {
       if (below(2) == 0) run_roughly();
     }
     grow(true);
-    ASSERT_EQ(run(cluster_).failed_files, 0) << messages_;
+    // A copy of a few rows of one second may as well be another collector's log.
+    const uint64_t failed = run(cluster_).failed_files;
+    const std::regex tiny_copy("([^\n]*): error: its rows equal the first of");
+    std::set<std::string> named;
+    for (std::sregex_iterator it(messages_.begin(), messages_.end(), tiny_copy), end; it != end;
+         ++it) {
+      std::ifstream file((*it)[1]);
+      EXPECT_LE(std::count(std::istreambuf_iterator(file), {}, '\n'), has_seconds_ ? 3 : 8);
+      named.insert((*it)[1]);
+    }
+    ASSERT_EQ(failed, named.size()) << messages_;
     ASSERT_EQ(stored(), written_) << messages_;
   }
 }

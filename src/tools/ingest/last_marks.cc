@@ -45,8 +45,8 @@ LastMarks::Life LastMarks::exchange(const SharedHandle& handle, Mark mark) {
   stems_.emplace(Stem(folder, path.stem()), watch);
   File& file = files_[watch];
   Events events = file.events;
-  events.changes = 0;
-  events.held_changes = std::min(events.held_changes, 0);
+  if (file.handle.lock() && !handle->holds(mark)) return {};  // The caller has yet to see that.
+  if (events.changes > 0 && !handle->holds(file.life.mark)) events.changes.reset();
   return std::exchange(file, {handle, {std::move(mark)}, path.filename(), events}).life;
 }
 
@@ -59,15 +59,17 @@ void LastMarks::run(const std::stop_token& stop) {
   }
 }
 
-// A file may have been copied and truncated once more, between its events and the look at it.
+// A look may see more than the events before it, so the next events judge it. If those have another
+// copy, the file was rotated once more.
 void LastMarks::catch_up() {
   std::vector<int> suspects;
   do {
     const std::set<int> due = read_events();
     for (const int watch : std::exchange(suspects, {})) {
       File& file = files_.at(watch);
-      const bool was_begun_by_rotator = file.is_over && file.events.ends_in_overrun;
-      file.life.has_unseen_write |= !file.events.news.has_copy && !was_begun_by_rotator;
+      const Events& events = file.events;
+      file.life.has_unseen_write |=
+          !events.news.has_copy && (!file.is_over || events.may_hide_write(1));
     }
     for (const int watch : due) {
       if (look(watch)) suspects.push_back(watch);
@@ -109,29 +111,28 @@ void LastMarks::note_sibling(int folder, std::string_view name) {
 
 void LastMarks::Events::add(uint32_t mask) {
   if ((mask & IN_MODIFY) != 0) {
-    news.was_refilled |= was_copied && news.has_changed;
+    news.was_refilled |= std::exchange(was_read, false) && news.has_changed;
     news.has_changed = true;
-    ends_in_overrun = false;
-    changes = std::exchange(was_copied, false) ? 1 : std::min(changes + 1, 2);
-    if (held_changes >= 0) held_changes = std::min(held_changes + 1, 2);
+    if (changes) changes = std::min(*changes + 1, 3);
   } else if ((mask & IN_ACCESS) != 0) {
-    was_copied = was_read = true;
+    was_read = true;
   } else {
-    if ((mask & IN_CLOSE_WRITE) != 0 && held_changes > 1) news.was_overrun = ends_in_overrun = true;
-    held_changes = -1;
-    was_read = false;
+    is_vouched |= std::exchange(is_held, false) && (mask & IN_CLOSE_WRITE) != 0 && changes == 1;
     is_open = (mask & IN_OPEN) != 0;
   }
 }
 
-// A program that copies a file has just read it, unlike the file's writer.
+// A program that copies a file has it open or has just read it, unlike one that packs an old copy.
 void LastMarks::Events::add_copy() {
-  held_changes = is_open && was_read ? 0 : -1;
-  was_copied = has_had_copy = news.has_copy = true;
+  if (!is_open && !was_read) return;
+  changes = 0;
+  is_held = is_open && was_read;
+  is_vouched = false;
+  news.has_copy = true;
 }
 
-// One of the changes since the copy was the truncation. It was the last if the file is empty, or
-// if the copy's maker then closed the file, as logrotate does. Returns whether a write seems lost.
+// One of the changes since the copy was the truncation, and if the file is not empty, another was a
+// write behind it. Any further one may have come before it. Returns whether a write may be lost.
 bool LastMarks::look(int watch) try {
   File& file = files_.at(watch);
   const SharedHandle handle = file.handle.lock();
@@ -142,15 +143,13 @@ bool LastMarks::look(int watch) try {
     return false;
   }
   const auto news = std::exchange(file.events.news, {});
-  if (file.is_over || !(news.has_changed || news.was_overrun)) return false;
+  if (file.is_over || !news.has_changed) return false;
   Life& life = file.life;
   Mark mark = handle->mark(handle->status().st_size);
   Bytes head = life.head.size() < kHeadBytes ? handle->read(0, kHeadBytes) : life.head;
   if (!handle->holds(life.mark)) {
     file.is_over = handle->status().st_size > 0;
-    const Events& events = file.events;
-    return news.was_overrun ||
-           (!file.is_over && events.has_had_copy && !events.was_copied && events.changes > 1);
+    return file.is_over || file.events.may_hide_write(0);
   }
   if (mark.end <= life.mark.end) {
     return news.was_refilled && !news.has_copy && mark.end == life.mark.end && life.head.empty();
@@ -158,7 +157,6 @@ bool LastMarks::look(int watch) try {
   if (life.mark.end == 0 && !handle->holds(mark)) return false;
   life.mark = std::move(mark);
   life.head = head.substr(0, life.mark.end);
-  file.events.held_changes = std::min(file.events.held_changes, 0);
   return false;
 } catch (const Error&) {
   return false;  // The file's reader meets the same fault, and reports it.

@@ -11,7 +11,7 @@ namespace tidecp::ingest {
 
 // Notes how far files get before they are truncated, by looking at each write. A rotation by copy
 // and truncate drops what is written between its two steps, and looks once a second would seldom
-// see that. A write that is gone before even this can look still shows in the order of the file's
+// see that. A write that is gone before even this can look still shows in the number of the file's
 // events. Without inotify it notes nothing. Thread-safe.
 class LastMarks {
  public:
@@ -19,7 +19,7 @@ class LastMarks {
   struct Life {
     Mark mark;
     Bytes head;                     // Its first bytes, if it has grown.
-    bool has_unseen_write = false;  // That was truncated, and no copy beside the file has it.
+    bool has_unseen_write = false;  // Or it may have one, which no copy beside it would have.
   };
 
   LastMarks();
@@ -32,22 +32,23 @@ class LastMarks {
  private:
   // What a file's events show. A change is a write or a truncation, which inotify reports alike.
   struct Events {
-    int changes = 0;          // In a row, with no read or copy among them.
-    int held_changes = -1;    // Since a copy, if its maker may still have the file open.
-    bool was_copied = false;  // Or read, since the last change.
-    bool is_open = false;     // Its last event of the two kinds was an open, and not a close.
-    bool was_read = false;    // Since then.
-
-    bool has_had_copy = false;
-    bool ends_in_overrun = false;  // No change has come since `was_overrun` was set.
+    std::optional<int> changes;  // Since the last copy beside it, up to three.
+    bool is_open = false;        // Its last event of the two kinds was an open, and not a close.
+    bool was_read = false;       // Or copied, since the last change.
+    bool is_held = false;        // The copy's maker has yet to close it.
+    bool is_vouched = false;     // That one closed it after one change, which was the truncation.
 
     // These are of the events since the last look.
     struct {
       bool has_changed = false;
       bool has_copy = false;
       bool was_refilled = false;  // It was changed, read and changed again.
-      bool was_overrun = false;   // The maker of a copy closed it after more than one change.
     } news;
+
+    // Whether a write may lie between the copy and the truncation, given so many behind that.
+    bool may_hide_write(int later_writes) const {
+      return !is_vouched && changes > 1 + later_writes;
+    }
 
     void add(uint32_t mask);
     void add_copy();

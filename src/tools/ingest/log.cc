@@ -44,6 +44,8 @@ Log::Log(Identity identity, Cursor start, Catalog::Lease lease, Run& run, Outbox
   cursor_.doubted_from = other_->cursor.doubted_from;
   cursor_.doubted = other_->cursor.doubted;
   cursor_.trail = other_->cursor.trail;
+  cursor_.doubt = other_->cursor.doubt;
+  cursor_.fork = other_->cursor.fork;
   if (!is_piece_) return;
   cursor_.place = {identity.landmark->records, identity.landmark->hash};
   cursor_.opening = other_->cursor.opening;
@@ -51,13 +53,13 @@ Log::Log(Identity identity, Cursor start, Catalog::Lease lease, Run& run, Outbox
 }
 
 void Log::take(const Record& record) {
-  if (first_line_ == 0) {
-    first_line_ = record.line;
-    may_be_half_ = record.may_be_half;
+  if (start_.line == 0) {
+    start_.line = record.line;
+    start_.may_be_half = record.may_be_half;
   } else {
-    has_repeated_start_ |= record.mark() == cursor_.opening.marks.front();
+    start_.is_repeated |= record.mark() == cursor_.opening.marks.front();
   }
-  if (first_seconds_ == 0) first_seconds_ = record.seconds;
+  if (start_.seconds == 0) start_.seconds = record.seconds;
   if (state_ == State::kChecking) {
     check(record);
   } else {
@@ -70,7 +72,7 @@ void Log::take(const Record& record) {
     sure_seconds_ = std::min(std::exchange(last_seconds_, record.seconds), record.seconds);
   }
   if (cursor_.place.records == cursor_.opening.size() && record.seconds != 0) {
-    spans_times_ |= record.seconds != first_seconds_;
+    start_.spans_times |= record.seconds != start_.seconds;
   }
 }
 
@@ -87,15 +89,17 @@ void Log::pass(const Record& record) {
 
 void Log::note_new(const Record& record) {
   if (record.was_sent_before) {
-    unsent_.clear();
-    new_records_ = 0;
+    batch_.rows.clear();
+    hold_.new_records = 0;
     return;
   }
-  if (!hold_ && record.seconds != 0) hold_ = run_.atlas.lead_at(record.seconds);
-  if (hold_ && std::min(record.seconds, last_seconds_) > hold_->last_seconds) hold_->records = 0;
-  if (new_records_++ == 0) held_at_ = std::chrono::steady_clock::now();
-  if (unsent_.size() == 2 * flows::kMaxBatchEntries) unsent_.pop_front();
-  unsent_.push_back({record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});
+  if (!hold_.lead && record.seconds != 0) hold_.lead = run_.atlas.lead_at(record.seconds);
+  if (hold_.lead && std::min(record.seconds, last_seconds_) > hold_.lead->last_seconds)
+    hold_.lead->records = 0;
+  if (hold_.new_records++ == 0) hold_.since = std::chrono::steady_clock::now();
+  if (batch_.rows.size() == 2 * flows::kMaxBatchEntries) batch_.rows.pop_front();
+  batch_.rows.push_back(
+      {record.hash, record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});
 }
 
 void Log::note_unsure(uint64_t index) {
@@ -129,8 +133,7 @@ void Log::check(const Record& record) {
   if (was_unsure && record.flow) append(owed_, *record.flow);
   if (was_unsure && record.is_unsure) note_unsure(index);
   flows_above_ += record.flow && !is_doubted && !was_unsure;
-  if (may_be_missing(record)) last_missing_ = record.line;
-  if (first_missing_ == 0) first_missing_ = last_missing_;
+  if (may_be_missing(record)) missing_.add(record.line);
   const bool agrees = cursor_.place.reaches(sent.place, record);
   pass(record);
   if (agrees) {
@@ -139,13 +142,13 @@ void Log::check(const Record& record) {
     refuse(fmt::format(
         "from line {} on it has a piece of a log that was sent, but parts from that above line {}. "
         "None of it is sent from there on, so put any new rows in a file of their own",
-        first_line_, record.line + 1));
+        start_.line, record.line + 1));
   } else if (cursor_.place.records == sent.place.records) {
     refuse(fmt::format(
         "from line {} on it begins as a log that was sent, but differs from it above line {}. It "
         "may be an edited copy, so none of it is sent. Put any new rows in a file of their own, or "
         "if it is another log, give --by-name",
-        first_line_, record.line + 1));
+        start_.line, record.line + 1));
   }
 }
 
@@ -168,18 +171,18 @@ void Log::accept(const Record& last) {
   } else {
     state_ = State::kSending;
     stored_records_ = sent.place.records;
-    if (echo_) take_for_piece(*echo_);
+    if (echo_) doubt_times_of(*echo_);
     if (!was_cut && owed_.empty() && sent.place.digest != cursor_.place.digest) {
       changed_above_ = last.line + 1;
     }
     batch_.entries = std::exchange(owed_, {});
     must_store_ = sent.scope.path != cursor_.scope.path;
-    if (first_missing_ > 0) {
+    if (missing_.first > 0) {
       listener_.fail(
           fmt::format("from line {} to line {}, its rows from before {} were sent when the history "
                       "was shorter, "
                       "and are not stored. To store them, send only those under another --sensor",
-                      first_missing_, last_missing_, flows::format_timestamp(missing_before())));
+                      missing_.first, missing_.last, flows::format_timestamp(missing_before())));
     }
     if (was_cut) {
       listener_.note(fmt::format("line {} was sent before it was whole, and stays so", last.line));
@@ -188,19 +191,17 @@ void Log::accept(const Record& last) {
 }
 
 void Log::add(const Record& record) {
-  const bool is_astray = is_astray_ && !echo_ && piece_of_->spans(record.seconds);
-  const bool is_old = is_replayed_ || is_astray;
-  must_store_ |= is_old && stored_records_ > 0;
-  if (record.flow && (record.was_sent_before || is_old)) {
+  must_store_ |= is_replayed_ && stored_records_ > 0;
+  if (record.flow && (record.was_sent_before || is_replayed_)) {
     ++flows_above_;
   } else if (record.flow && cursor_.place.records > doubted_until_) {
     append(batch_.entries, *record.flow);
     has_new_flows_ = true;
-  } else if (record.is_unsure && !record.was_sent_before && !is_old && !echo_ &&
+    if (cursor_.doubt && !echo_) make_unsure(1, *cursor_.doubt);
+  } else if (record.is_unsure && !record.was_sent_before && !is_replayed_ && !echo_ &&
              cursor_.place.records > doubted_until_) {
     note_unsure(cursor_.place.records - 1);
   }
-  if (is_astray && !is_replayed_ && !record.was_sent_before) go_astray(record);
   // No stop lies inside an opening.
   if (cursor_.place.records % Opening::kMaxSize == 0 && !batch_.entries.empty() &&
       (batch_.stops.empty() || batch_.stops.back().entries < batch_.entries.size())) {
@@ -232,157 +233,124 @@ bool Log::would_hear(const std::string& producer, const Landmark& landmark,
   return adds_to(echo_) && adds_to(next_echo_);
 }
 
-// Nothing shows whether the rows above a piece's first landmark were sent.
 void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
   if (echo_ || state_ == State::kChecking) {
     (echo_ ? next_echo_ : echo_) = std::move(echo);
     return;
   }
   const Trail& other = echo.of().cursor.trail;
-  const auto is_unchecked = [&](const Step& it) { return other.spans(it.seconds); };
-  const uint64_t top = other.spans(setback_.seconds) ? 0 : setback_.records;
-  const uint64_t sent = cursor_.place.records - top - unsent_.size();
-  const uint64_t unchecked = std::ranges::count_if(unsent_, is_unchecked);
-  const bool is_piece = piece_of_ || sent + unchecked <= lead;
-  const uint64_t line = unsent_.empty() ? records.front().line : unsent_.front().line;
-  if (is_piece && (unchecked > 0 || may_be_chance || lead == UINT64_MAX)) {
+  const TimeSpan times = other.times();
+  const size_t unsent = batch_.rows.size();
+  const uint64_t top = times.spans(setback_.seconds) ? 0 : setback_.records;
+  const uint64_t may_be_others =
+      cursor_.place.records - top - unsent +
+      std::ranges::count_if(batch_.rows, [&](const auto& it) { return times.spans(it.seconds); });
+  const bool is_piece = began_as_piece_ || may_be_others <= lead;
+  const uint64_t unproven = is_piece ? hold_.new_records : std::min(hold_.new_records, lead);
+  if (may_be_chance && is_piece) {
     listener_.fail(fmt::format(
-        "from line {} to line {} it seems a piece of a log that was sent, which has the last {} of "
-        "those rows. They are not sent again, nor is the rest of that log. If some are new, send "
-        "them under another --sensor",
-        line, records[Landmark::kRecords - 1].line, Landmark::kRecords));
+        "from line {} to line {} it has rows of a log that was sent, which count only once. If "
+        "they are new, send them under another --sensor",
+        records.front().line, records[Landmark::kRecords - 1].line));
   }
-  const bool has_sent_above = echo.place().records != other.inherited;
-  if (has_sent_above && other.spans(last_seconds_) &&
-      new_records_ > (is_piece ? unsent_.size() : 0) && !is_astray_) {
+  if (unproven > unsent && !cursor_.doubt && echo.place().records != other.inherited &&
+      times.spans(last_seconds_)) {
     listener_.fail(fmt::format(
         "line {} lies in a piece of a log that was sent. Rows just above it may have counted again",
         records.front().line));
   }
-  if (is_piece) {
-    if (piece_of_ || lead == UINT64_MAX) unproven_.reset();
-    take_for_piece(echo);
-    leave_out(unsent_.size(), lead == UINT64_MAX ? nullptr : &*piece_of_);
-  }
-  if (has_unsent()) send();
-  unsent_.clear();
+  if (is_piece) doubt_times_of(echo);
+  make_unsure(unproven, is_piece ? *cursor_.doubt : times);
+  leave_out(0);
+  // A cursor with a short opening would pass for that of a short log.
+  if (has_unsent() && cursor_.opening.is_full()) send();
   echo_ = std::move(echo);
 }
 
-void Log::take_for_piece(const Echo& echo) {
-  const Trail& other = echo.of().cursor.trail;
-  if (!piece_of_) piece_of_ = {.first_seconds = other.first_seconds};
-  piece_of_->first_seconds = std::min(piece_of_->first_seconds, other.first_seconds);
-  piece_of_->last_seconds = std::max(piece_of_->last_seconds, other.last_seconds);
-  piece_of_->steady_seconds = std::max(piece_of_->steady_seconds, other.steady_seconds);
+void Log::doubt_times_of(const Echo& echo) {
+  const TimeSpan times = echo.of().cursor.trail.times();
+  cursor_.doubt = cursor_.doubt.value_or(times).with(times);
+  began_as_piece_ = true;
 }
 
 void Log::listen(const Record& record) {
-  using Verdict = Echo::Verdict;
-  if (next_echo_ && next_echo_->hear(record) >= Verdict::kEnded) next_echo_.reset();
-  Verdict verdict = echo_->hear(record);
-  if (verdict == Verdict::kOpen) {
-    if (unsent_.size() + run_.plan.batch_entries < flows::kMaxBatchEntries) return;
-    if (!piece_of_) verdict = Verdict::kParted;  // No more rows can wait.
-  }
-  if (next_echo_ && piece_of_) take_for_piece(*next_echo_);
-  if (verdict == Verdict::kParted) {
-    part_from_echo(record.line);
-  } else {
-    leave_out(unsent_.size());
-    if (verdict != Verdict::kEnded) return;
-    cursor_.trail.inherited = cursor_.place.records;
-    is_astray_ = false;
-    if (piece_of_) {
-      unproven_.reset();
-      fork_ = {echo_->of().slot, cursor_};
-      trail_maker_.mark_end(fork_->own.trail);
-    }
-  }
+  using enum Echo::Verdict;
+  if (next_echo_ && next_echo_->hear(record) >= kEnded) next_echo_.reset();
+  const Echo::Verdict verdict = echo_->hear(record);
+  if (verdict == kEqual || verdict == kEnded) leave_out(batch_.rows.size());
+  const size_t waiting = std::max(batch_.rows.size(), batch_.entries.size());
+  if (verdict < kEnded && waiting + run_.plan.batch_entries < flows::kMaxBatchEntries) return;
+  if (verdict == kEnded) end_echo();
+  if (next_echo_ && began_as_piece_) doubt_times_of(*next_echo_);
+  if (verdict != kEnded) part_from_echo();
   echo_.reset();
-  if (has_unsent()) send();
+  if (has_unsent() && cursor_.opening.is_full()) send();
   echo_ = std::exchange(next_echo_, {});
 }
 
-void Log::part_from_echo(uint64_t line) {
-  if (unsent_.empty()) return;
-  if (!piece_of_) {
-    listener_.fail(fmt::format(
-        "between line {} and line {} it parts from a piece of a log that was sent. Some of those "
-        "rows may have counted again",
-        unsent_.front().line, line));
-    return;
-  }
-  listener_.fail(
-      fmt::format("from line {} on it has a piece of a log that was sent, but parts from that "
-                  "above line {}. Of "
-                  "the rest, only rows outside that log's time are sent, so put any other new rows "
-                  "in a file of "
-                  "their own",
-                  first_line_, line + 1));
-  is_astray_ = true;
-  if (unproven_) {
-    const Cursor& other = echo_->of().cursor;
-    const uint64_t marked =
-        other.trail.landmarks.empty() ? 0 : other.trail.landmarks.back().records;
-    const uint64_t lead = std::max({other.trail.longest_lead(), other.place.records - marked,
-                                    run_.atlas.lead_at(unsent_.back().seconds).records});
-    unproven_->patience = 2 * (lead + Landmark::kRecords);
-  }
-  leave_out(unsent_.size(), &*piece_of_);
+// Its next rows are as sure as the other log's next would be.
+void Log::end_echo() {
+  if (!is_proven()) return;
+  const SentLog& other = echo_->of();
+  cursor_.trail.inherited = cursor_.place.records;
+  cursor_.doubt = other.cursor.doubt;
+  cursor_.fork.reset();
+  if (!began_as_piece_) return;
+  cursor_.fork = {cursor_.place.hash, other.cursor.place.hash};
+  fence_ = {other.slot, cursor_};
+  trail_maker_.mark_end(fence_->own.trail);
 }
 
-// A log that goes on through the other's time, and misses two landmarks, only shared some rows.
-void Log::go_astray(const Record& record) {
-  if (unproven_ && unproven_->entries.size() >= flows::kMaxBatchEntries) unproven_.reset();
-  if (!unproven_) return;
-  if (record.flow) append(unproven_->entries, *record.flow);
-  if (--unproven_->patience > 0) return;
-  listener_.fail(fmt::format(
-      "line {} shows that it only shares some rows with that log. So the rest are sent after all, "
-      "and must not be sent again. Some next to the shared ones may have counted twice",
-      record.line));
+void Log::part_from_echo() {
+  if (batch_.rows.empty()) return;
+  if (cursor_.doubt && !run_.plan.options.schema.is_flows()) {
+    return refuse(fmt::format(
+        "it has a piece of a log that was sent, but parts from that below line {}. None of it is "
+        "sent from there on, so put any new rows in a file of their own",
+        batch_.rows.front().line));
+  }
+  make_unsure(batch_.rows.size(), cursor_.doubt.value_or(echo_->of().cursor.trail.times()));
   leave_out(0);
-  if (has_unsent()) send();
-  batch_ = {std::exchange(*unproven_, {}).entries};
-  flows_above_ -= batch_.entries.size();
-  piece_of_.reset();
-  is_astray_ = false;
-  send();
 }
 
 void Log::append(tensor::Entries& entries, const parsers::Flow& flow) const {
   entries.append(std::span(flow.cell).first(run_.plan.options.schema.modes()), flow.count);
 }
 
-// Drops the flows of the last `count` unsent records, or of those that `within` spans. None of the
-// unsent records can be left out afterwards.
-void Log::leave_out(size_t count, const Trail* within) {
-  tensor::Entries& entries = batch_.entries;
-  const size_t first = unsent_.size() - std::min(count, unsent_.size());
-  size_t kept = first < unsent_.size() ? unsent_[first].entries : entries.size();
-  std::erase_if(batch_.stops, [&](const Batch::Stop& it) { return it.entries > kept; });
-  for (size_t i = first; within != nullptr && i < unsent_.size(); ++i) {
-    const size_t at = unsent_[i].entries;
-    const size_t end = i + 1 < unsent_.size() ? unsent_[i + 1].entries : entries.size();
-    if (at == end) continue;
-    if (within->spans(unsent_[i].seconds)) {
-      parsers::Flow flow{.count = entries.counts[at]};
-      for (size_t mode = 0; mode < entries.keys.size(); ++mode)
-        flow.cell[mode] = entries.keys[mode][at];
-      if (unproven_) append(unproven_->entries, flow);
-      continue;
-    }
-    for (std::vector<Key>& keys : entries.keys) keys[kept] = keys[at];
-    entries.counts[kept++] = entries.counts[at];
+// For those of the batch's last `count` rows that have such a time. A generic tensor has no unsure
+// cells, so there a piece leaves them out, and any other log counts them.
+void Log::make_unsure(size_t count, const TimeSpan& times) {
+  const size_t first = batch_.rows.size() - std::min(count, batch_.rows.size());
+  const bool is_flows = run_.plan.options.schema.is_flows();
+  for (size_t row = first; row < batch_.rows.size(); ++row) {
+    if (!batch_.has_flow(row) || !times.spans(batch_.rows[row].seconds)) continue;
+    unproven_lines_.add(batch_.rows[row].line);
+    if (is_flows) batch_.make_unsure(row);
   }
-  flows_above_ += entries.size() - kept;
-  must_store_ |= kept < entries.size() && stored_records_ > 0;
-  for (std::vector<Key>& keys : entries.keys) keys.resize(kept);
-  entries.counts.resize(kept);
-  unsent_.clear();
-  new_records_ = 0;
-  hold_.reset();
+  if (is_flows) return;
+  name_unsure();
+  if (cursor_.doubt) leave_out(count);
+}
+
+void Log::name_unsure() {
+  const auto [first, last] = std::exchange(unproven_lines_, {});
+  if (first == 0) return;
+  listener_.fail(fmt::format(
+      "from line {} to line {} it seems a piece of a log that was sent. The rows that cannot be "
+      "checked against that log {}",
+      first, last,
+      run_.plan.options.schema.is_flows() ? "are stored as unsure"
+      : cursor_.doubt                     ? "are left out, so send any new ones on their own"
+                                          : "may have counted again"));
+}
+
+// Drops the flows of the batch's last `count` rows. Its other rows can then no longer change.
+void Log::leave_out(size_t count) {
+  const size_t rows = batch_.rows.size();
+  const size_t dropped = batch_.leave_out(rows - std::min(count, rows), rows);
+  flows_above_ += dropped;
+  must_store_ |= dropped > 0 && stored_records_ > 0;
+  hold_ = {};
 }
 
 // Another feed may begin where the time goes far back, and may be a piece. A log in no order at all
@@ -405,9 +373,9 @@ void Log::spot_replay(Records records) {
   const std::optional<uint64_t> above =
       echo_ ? std::nullopt : replays_.spot(records, cursor_.trail);
   if (!above || state_ == State::kChecking) return;
-  listener_.note(fmt::format("around line {} it repeats some of its rows, which {}",
-                             records.front().line,
-                             *above > unsent_.size() ? "count once from there on" : "count once"));
+  listener_.note(
+      fmt::format("around line {} it repeats some of its rows, which {}", records.front().line,
+                  *above > batch_.rows.size() ? "count once from there on" : "count once"));
   leave_out(*above);
 }
 
@@ -425,10 +393,10 @@ std::optional<Landmark> Log::break_off(const Record& next) {
 }
 
 bool Log::is_holding() const {
-  return state_ == State::kSending && hold_ && new_records_ <= hold_->records &&
-         new_records_ == unsent_.size() &&
+  return state_ == State::kSending && hold_.lead && hold_.new_records <= hold_.lead->records &&
+         hold_.new_records == batch_.rows.size() &&
          batch_.entries.size() + run_.plan.batch_entries <= flows::kMaxBatchEntries &&
-         (new_records_ == 0 || std::chrono::steady_clock::now() < held_at_ + kMaxHold);
+         (hold_.new_records == 0 || std::chrono::steady_clock::now() < hold_.since + kMaxHold);
 }
 
 void Log::refuse(std::string_view cause) {
@@ -450,6 +418,12 @@ void Log::send_if_due() {
   }
 }
 
+void Log::end() {
+  if (!echo_ || state_ != State::kSending || !run_.plan.options.schema.is_flows()) return;
+  make_unsure(batch_.rows.size(), echo_->of().cursor.trail.times());
+  echo_ = next_echo_ = std::nullopt;
+}
+
 void Log::send_all() {
   const bool has_moved = has_ties_ && cursor_.place.records > stored_records_;
   if (!batch_.entries.empty() || must_store_ || has_moved) send();
@@ -458,11 +432,11 @@ void Log::send_all() {
 
 // The other log's run must find this one when it looks again, and will then fence it off in turn.
 void Log::fence_off() {
-  if (fork_->own.place.records > std::max<uint64_t>(stored_records_, shared_)) {
-    outbox_.send(lane_, {.cursor = std::move(fork_->own)}, lease_);
+  if (fence_->own.place.records > std::max<uint64_t>(stored_records_, shared_)) {
+    outbox_.send(lane_, {.cursor = std::move(fence_->own)}, lease_);
   }
-  batch_.fence = std::move(fork_->other);
-  fork_.reset();
+  batch_.fence = std::move(fence_->other);
+  fence_.reset();
 }
 
 // A new cursor must show where its log parts from those that begin alike.
@@ -477,11 +451,11 @@ void Log::send() {
                     "a request comes after its reply. They stay as they were sent",
                     line));
   }
-  if (!lane_->time) lane_->time = std::max<uint64_t>(first_seconds_, 1);
-  if (fork_ && has_unsent()) fence_off();
+  if (!lane_->time) lane_->time = std::max<uint64_t>(start_.seconds, 1);
+  if (fence_ && has_unsent()) fence_off();
   trail_maker_.mark_end(cursor_.trail);
   run_.atlas.note(producer_, cursor_.trail);
-  unsent_.clear();
+  name_unsure();
   batch_.cursor = cursor_;
   stored_records_ = cursor_.place.records;
   outbox_.send(lane_, std::exchange(batch_, {}), lease_);
@@ -490,17 +464,17 @@ void Log::send() {
 }
 
 std::optional<ShortCopy> Log::short_copy() const {
-  if (echo_ && has_unsent() && !unsent_.empty()) {
+  if (echo_ && has_unsent()) {
     return ShortCopy{.of = echo_->of(),
                      .end = echo_->place(),
-                     .first_line = unsent_.front().line,
+                     .first_line = batch_.rows.empty() ? start_.line : batch_.rows.front().line,
                      .flows = batch_.entries.size(),
                      .is_piece = true};
   }
   const bool is_short = state_ == State::kChecking || (state_ == State::kSending && may_be_copy());
   const uint64_t flows = is_known_ ? flows_above_ : batch_.entries.size();
   if (!is_short || flows == 0) return {};
-  ShortCopy copy{*other_, cursor_.place, first_line_, flows, !is_known_ && !spans_times_};
+  ShortCopy copy{*other_, cursor_.place, start_.line, flows, !is_known_ && !start_.spans_times};
   copy.is_piece = is_piece_;
   return copy;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "tools/ingest/echo.h"
 #include "tools/ingest/identity.h"
 #include "tools/ingest/replays.h"
@@ -22,7 +20,9 @@ struct ShortCopy {
 };
 
 // One log on its way to the cluster. It checks its records against the cursor, and sends the flows
-// of those below it. Borrows the run, the outbox and the listener. One thread at a time.
+// of those below it. Rows that it shares with another log are left out only where a hash proves
+// that, and are otherwise unsure: see journal/unproven-rows.md. Borrows the run, the outbox and the
+// listener. One thread at a time.
 class Log {
  public:
   // Hears why some of the log is not sent, and of what the user may want to know.
@@ -57,12 +57,12 @@ class Log {
 
   // Leaves out `records`, which come next, as far as they prove to be that other log's. Its own
   // cursor passes them, and the other's never moves. Up to `lead` records above may be of that log
-  // too, and with UINT64_MAX all are left out.
+  // too, and are unsure.
   void hear(Echo echo, Records records, uint64_t lead, bool may_be_chance);
 
-  // Whether it goes on from another log's middle. Then a row that cannot be checked is left out if
-  // it is of that log's time, while a log that only shares some rows sends it. Both fail.
-  bool began_as_piece() const { return piece_of_.has_value(); }
+  // Whether it goes on from another log's middle. Then all its unproven rows of that log's time are
+  // unsure. A log that only shares some rows doubts just those next to them.
+  bool began_as_piece() const { return began_as_piece_; }
 
   // Leaves out `records`, which are the next to be taken, as far as they repeat its own.
   void spot_replay(Records records);
@@ -73,7 +73,7 @@ class Log {
   std::optional<Landmark> break_off(const Record& next);
 
   // Makes it wait with its rows, as if any of them might begin a piece.
-  void hold_all() { hold_ = {UINT64_MAX, UINT64_MAX}; }
+  void hold_all() { hold_.lead = {UINT64_MAX, UINT64_MAX}; }
 
   // Whether its first new rows wait, since a landmark may yet show that they were sent.
   bool is_holding() const;
@@ -87,6 +87,9 @@ class Log {
   // Sends what it has, if that is a full batch or has waited for a while.
   void send_if_due();
 
+  // It has no more records, so those that await a proof get none.
+  void end();
+
   // Sends what it has, and gives up its lease.
   void send_all();
 
@@ -96,7 +99,7 @@ class Log {
   State state() const { return state_; }
   const Cursor& cursor() const { return cursor_; }  // Below the last record that it took.
   const std::string& producer() const { return producer_; }
-  uint64_t first_line() const { return first_line_; }
+  uint64_t first_line() const { return start_.line; }
 
   // The number of records above the last cursor that it found or sent.
   uint64_t stored_records() const { return stored_records_; }
@@ -112,26 +115,39 @@ class Log {
   // Whether no flow has come since the place at which an earlier run left the log.
   bool is_at_old_end() const { return is_known_ && state_ == State::kSending && !has_new_flows_; }
 
-  bool opening_spans_times() const { return spans_times_; }
-  bool has_repeated_start() const { return has_repeated_start_; }
-  bool is_half_line() const { return may_be_half_ && cursor_.place.records == 1 && has_new_flows_; }
+  bool opening_spans_times() const { return start_.spans_times; }
+  bool has_repeated_start() const { return start_.is_repeated; }
+  bool is_half_line() const {
+    return start_.may_be_half && cursor_.place.records == 1 && has_new_flows_;
+  }
 
  private:
-  // A record that is neither sent nor left out.
-  struct Step {
-    uint64_t line = 0;
-    uint64_t seconds = 0;
-    uint32_t entries = 0;  // Those of the batch above it.
+  // The first and the last of some lines, or 0.
+  struct Lines {
+    uint64_t first = 0;
+    uint64_t last = 0;
+
+    void add(uint64_t line) { *this = {first == 0 ? line : first, line}; }
   };
 
-  // The flows that were left out only since the log was taken for a piece.
-  struct Unproven {
-    tensor::Entries entries;
-    uint64_t patience = 0;  // A piece that is astray would meet a landmark within so many records.
+  // What its first records show.
+  struct Start {
+    uint64_t line = 0;
+    uint64_t seconds = 0;
+    bool spans_times = false;
+    bool is_repeated = false;
+    bool may_be_half = false;
+  };
+
+  // The first of its new records wait, for as long as a landmark may show that they were sent.
+  struct Hold {
+    uint64_t new_records = 0;  // Below the last that another run or log has sent.
+    std::optional<Atlas::Lead> lead;
+    Time since;
   };
 
   // Where it went on from the end of another log, and its own cursor there.
-  struct Fork {
+  struct Fence {
     Slot other;
     Cursor own;
   };
@@ -144,10 +160,12 @@ class Log {
   void note_unsure(uint64_t index);
   void note_new(const Record& record);
   void listen(const Record& record);
-  void part_from_echo(uint64_t line);
-  void go_astray(const Record& record);
-  void take_for_piece(const Echo& echo);
-  void leave_out(size_t count, const Trail* within = nullptr);
+  void doubt_times_of(const Echo& echo);
+  void part_from_echo();
+  void end_echo();
+  void make_unsure(size_t count, const TimeSpan& times);
+  void leave_out(size_t count);
+  void name_unsure();
   void check(const Record& record);
   void accept(const Record& last);
   void add(const Record& record);
@@ -177,10 +195,7 @@ class Log {
   bool has_ties_ = false;
 
   TrailMaker trail_maker_;
-  std::deque<Step> unsent_;
-  uint64_t new_records_ = 0;         // Below the last that an earlier run sent.
-  std::optional<Atlas::Lead> hold_;  // For the first of those.
-  Time held_at_;
+  Hold hold_;
 
   uint64_t last_seconds_ = 0;
   uint64_t sure_seconds_ = 0;  // The lesser of the last two times, since one may be a stray.
@@ -190,13 +205,12 @@ class Log {
     size_t count = 0;
   } setback_;  // Above the last new record at which the time went far back.
 
-  std::optional<Fork> fork_;  // Until a batch has flows from below it.
+  std::optional<Fence> fence_;  // Until a batch has flows from below it.
   Replays replays_;
-  std::optional<Echo> echo_;       // While it is set, the batch has only records that await it.
+  std::optional<Echo> echo_;       // While it is set, the batch's rows await its proof.
   std::optional<Echo> next_echo_;  // That of a log which may go on where that one does not.
-  std::optional<Trail> piece_of_;  // Only the times of the logs that it is a piece of.
-  std::optional<Unproven> unproven_ = Unproven();  // Unset once it is known to be a piece.
-  bool is_astray_ = false;    // It is a piece, and has parted from those before their end.
+  Lines unproven_lines_;           // Those that are unsure, and yet to be named.
+  bool began_as_piece_ = false;
   bool is_replayed_ = false;  // The record in hand is.
 
   uint64_t flows_above_ = 0;  // Above the cluster's cursor, or sent by release 0.5.0.
@@ -204,14 +218,9 @@ class Log {
   uint64_t doubted_until_ = 0;
   uint64_t doubted_line_ = 0;
   uint64_t changed_above_ = 0;  // A line, if that is still to be told.
-  uint64_t first_missing_ = 0;  // The lines of the first and last row that may_be_missing().
-  uint64_t last_missing_ = 0;
-  uint64_t first_line_ = 0;
-  uint64_t first_seconds_ = 0;
-  bool spans_times_ = false;
-  bool has_repeated_start_ = false;
+  Lines missing_;               // The rows that may_be_missing().
+  Start start_;
   bool has_new_flows_ = false;
-  bool may_be_half_ = false;
 };
 
 }  // namespace tidecp::ingest

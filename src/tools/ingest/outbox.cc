@@ -17,24 +17,6 @@ bool has_landed(const std::shared_future<void>& flight) {
   return flight.wait_for(0s) == std::future_status::ready;
 }
 
-// The records from stop `from` up to stop `to`. Stop 0 is the start, and the last is the end.
-Batch part_of(const Batch& batch, size_t from, size_t to) {
-  const bool is_last = to > batch.stops.size();
-  const size_t begin = from == 0 ? 0 : batch.stops[from - 1].entries;
-  const size_t end = is_last ? batch.entries.size() : batch.stops[to - 1].entries;
-  Batch part{.cursor = batch.cursor};
-  for (const std::vector<Key>& keys : batch.entries.keys) {
-    part.entries.keys.emplace_back(keys.begin() + begin, keys.begin() + end);
-  }
-  part.entries.counts.assign(batch.entries.counts.begin() + begin,
-                             batch.entries.counts.begin() + end);
-  for (size_t i = from; i + 1 < to; ++i) {
-    part.stops.push_back({batch.stops[i].entries - begin, batch.stops[i].place});
-  }
-  if (!is_last) part.cursor.place = batch.stops[to - 1].place;
-  return part;
-}
-
 }  // namespace
 
 bool Outbox::Lane::is_busy() const { return flight.valid() && !has_landed(flight); }
@@ -61,6 +43,7 @@ void Outbox::send(const std::shared_ptr<Lane>& lane, Batch batch, Catalog::Lease
     };
     if (lane.slot.siblings) lane.slot = claim(traffic_.destination, lane.slot, lane.time.value());
     if (batch.fence) traffic_.destination.put(*batch.fence, batch.fence->cursor, {}, {}, false);
+    check_against_rival(lane, batch);
     put(lane, batch);
   };
   lane->flight = std::async(std::launch::async, std::move(fly));
@@ -79,7 +62,7 @@ void Outbox::await_oldest() {
   flight.landed.get();
 }
 
-void Outbox::put(Lane& lane, const Batch& batch) {
+void Outbox::put(Lane& lane, Batch& batch) {
   const std::string cursor = batch.cursor.encode();
   try {
     const Outside outside =
@@ -87,7 +70,11 @@ void Outbox::put(Lane& lane, const Batch& batch) {
     sent_.outside_window += outside.window;
     sent_.outside_history += outside.history;
   } catch (const Error& error) {
-    if (error.code() == Code::kConflict && pass_fence(lane)) return put(lane, batch);
+    if (error.code() == Code::kConflict && pass_fence(lane)) {
+      lane.rival = find_rival(lane);
+      check_against_rival(lane, batch);
+      return put(lane, batch);
+    }
     if (error.code() != Code::kTooLarge) throw;
     try {
       put_in_parts(lane, batch);
@@ -111,7 +98,7 @@ void Outbox::put(Lane& lane, const Batch& batch) {
 }
 
 bool Outbox::pass_fence(Lane& lane) {
-  if (heeds_fences_) return false;
+  if (!is_pipe_) return false;
   for (const Slot& slot : traffic_.destination.cursors(lane.slot.producer).slots) {
     if (slot.producer == lane.slot.producer && slot.cursor == lane.slot.cursor &&
         slot.next_seq > lane.slot.next_seq) {
@@ -122,11 +109,51 @@ bool Outbox::pass_fence(Lane& lane) {
   return false;
 }
 
+// The rival is fenced off in turn, since its rows may still be on their way.
+std::optional<Echo> Outbox::find_rival(const Lane& lane) {
+  const Cursor own = Cursor::decode(lane.slot.cursor);
+  const Period period{own.trail.first_seconds, std::max<uint64_t>(own.trail.last_seconds, 1) + 1};
+  for (SentLog& log : catalog_.sent_in(period)) {
+    const std::optional<Fork> fork = log.cursor.fork;
+    if (!fork || fork->other_hash != own.place.hash) continue;
+    try {
+      traffic_.destination.put(log.slot, log.slot.cursor, {}, {}, false);
+    } catch (const Error& error) {
+      if (error.code() != Code::kConflict) throw;
+      return find_rival(lane);
+    }
+    const Place from{log.cursor.trail.inherited, fork->own_hash};
+    if (from.records < log.cursor.place.records) return Echo(std::move(log), from);
+  }
+  return {};
+}
+
+// A batch that lacks some of its rows is of a log that has met the rival by itself.
+void Outbox::check_against_rival(Lane& lane, Batch& batch) {
+  using enum Echo::Verdict;
+  if (!lane.rival) return;
+  const uint64_t stored = Cursor::decode(lane.slot.cursor).place.records;
+  Echo::Verdict verdict = stored + batch.rows.size() == batch.cursor.place.records ? kOpen : kEnded;
+  size_t heard = 0;
+  size_t proven = 0;
+  for (Record record("", false); heard < batch.rows.size() && verdict < kEnded;) {
+    record.key = record.hash = batch.rows[heard].hash;
+    record.seconds = batch.rows[heard++].seconds;
+    verdict = lane.rival->hear(record);
+    if (verdict == kEqual || verdict == kEnded) proven = heard;
+  }
+  if (verdict >= kEnded) lane.rival.reset();
+  for (size_t row = proven; row < heard && traffic_.schema.is_flows(); ++row)
+    batch.make_unsure(row);
+  sent_before_ += batch.leave_out(0, proven);
+}
+
 void Outbox::put_in_parts(Lane& lane, const Batch& batch) {
   const size_t end = batch.stops.size() + 1;
   const size_t step = (end + kParts - 1) / kParts;
   for (size_t from = 0; from < end; from += step) {
-    put(lane, part_of(batch, from, std::min(from + step, end)));
+    Batch part = batch.part(from, std::min(from + step, end));
+    put(lane, part);
   }
 }
 

@@ -5,26 +5,10 @@
 #include <future>
 #include <semaphore>
 
-#include "tools/ingest/catalog.h"
+#include "tools/ingest/batch.h"
+#include "tools/ingest/echo.h"
 
 namespace tidecp::ingest {
-
-// The flows of some records of one log.
-struct Batch {
-  // Where a batch that is too large may be split.
-  struct Stop {
-    size_t entries = 0;
-    Place place;
-  };
-
-  tensor::Entries entries;
-  std::vector<Stop> stops;
-  Cursor cursor;  // Below its last record.
-
-  // Another log that may have these rows next. Its cursor is stored again first, so that either
-  // this batch or that log's next one meets a conflict, and its run looks again.
-  std::optional<Slot> fence;
-};
 
 // What the uploads of one run share.
 struct Traffic {
@@ -55,13 +39,15 @@ class Outbox {
     Slot slot;
     std::optional<uint64_t> time;  // That of the log's first record that has one, or else 1.
     std::shared_future<void> flight;
+    std::optional<Echo> rival;  // A log that has fenced this one off, and may have its next rows.
 
     bool is_busy() const;
   };
 
-  // A pipe does not heed fences, since a long one cannot be read again.
-  Outbox(Traffic& traffic, Sent& sent, bool heeds_fences)
-      : traffic_(traffic), sent_(sent), heeds_fences_(heeds_fences) {}
+  // A file that meets a fence is read again, which a long pipe cannot be. For that, the outbox
+  // itself checks the rows in hand against the log that has set the fence.
+  Outbox(Traffic& traffic, Catalog& catalog, Sent& sent, bool is_pipe)
+      : traffic_(traffic), catalog_(catalog), sent_(sent), is_pipe_(is_pipe) {}
   Outbox(const Outbox&) = delete;
   ~Outbox();
 
@@ -71,6 +57,9 @@ class Outbox {
   // Returns once all batches are acknowledged.
   void flush();
 
+  // The flows that it has left out, since another log had just sent them.
+  uint64_t sent_before() const { return sent_before_; }
+
  private:
   struct Flight {
     std::shared_ptr<Lane> lane;
@@ -78,14 +67,18 @@ class Outbox {
     std::shared_future<void> landed;
   };
 
-  void put(Lane& lane, const Batch& batch);
+  void put(Lane& lane, Batch& batch);
   void put_in_parts(Lane& lane, const Batch& batch);
   bool pass_fence(Lane& lane);
+  std::optional<Echo> find_rival(const Lane& lane);
+  void check_against_rival(Lane& lane, Batch& batch);
   void await_oldest();
 
   Traffic& traffic_;
+  Catalog& catalog_;
   Sent& sent_;
-  const bool heeds_fences_;
+  const bool is_pipe_;
+  std::atomic<uint64_t> sent_before_ = 0;
   std::deque<Flight> flights_;
   size_t entries_in_flight_ = 0;
 };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include "tools/ingest/atlas.h"
 #include "tools/ingest/testing.h"
 
@@ -94,7 +96,9 @@ TEST_F(PieceTest, AnEditWhereTheTimeGoesBackIsNoGrowth) {
   ASSERT_TRUE(send(rows(0, 100) + rows(kFeedRows, kFeedRows + 100)));
   for (const int end : {5, 100}) {
     EXPECT_FALSE(send(rows(0, 101) + rows(kFeedRows + 1, kFeedRows + end)));
-    ASSERT_EQ(held(), ports({{0, 100}, {kFeedRows, kFeedRows + 100}})) << messages_;
+    // Only a landmark below it shows that row 100 lies between the feeds, and not inside one.
+    ASSERT_EQ(held(), ports({{0, end == 5 ? 100 : 101}, {kFeedRows, kFeedRows + 100}}))
+        << messages_;
   }
 }
 
@@ -139,19 +143,65 @@ TEST_F(PieceTest, TwoLogsGoOnBelowABurstThatBothHave) {
 }
 
 TEST_F(PieceTest, ALogKeepsItsOwnRowsAroundASharedBurstNearItsTop) {
-  send(rows(0, 1100));
-  send(rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + 1030));
-  EXPECT_THAT(messages_, HasSubstr("sent after all"));
-  EXPECT_TRUE(std::ranges::includes(
-      held(), ports({{0, 1100}, {kFeedRows, kFeedRows + 5}, {kFeedRows + 430, kFeedRows + 1030}})));
-  EXPECT_LE(held().size(), 1705 + 100);
+  for (const int end : {431, 480, 1030, 1200}) {
+    cluster_.clear();
+    send(rows(0, 1100));
+    const std::string log =
+        rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + end);
+    EXPECT_FALSE(send(log));
+    EXPECT_THAT(messages_, HasSubstr("from line 2 "));
+    const std::vector<uint64_t> doubted = unsure();
+    EXPECT_EQ(held(), ports({{0, 1100}, {kFeedRows + 1100, kFeedRows + end}}));
+    EXPECT_TRUE(std::ranges::includes(
+        doubted,
+        ports({{kFeedRows, kFeedRows + 5}, {kFeedRows + 430, kFeedRows + std::min(end, 1100)}})));
+    EXPECT_LE(doubted.size(), 5 + std::min(end, 1100) - 430 + 100);
+    EXPECT_TRUE(send(log)) << messages_;
+    EXPECT_EQ(unsure(), doubted);
+  }
 }
 
-// Known issue: its own rows would fit between two of the other's landmarks.
-TEST_F(PieceTest, DISABLED_AShortLogKeepsItsOwnRowsAroundASharedBurst) {
-  send(rows(0, 1100));
-  send(rows(kFeedRows, kFeedRows + 5) + rows(30, 430) + rows(kFeedRows + 430, kFeedRows + 480));
-  EXPECT_GE(held().size(), 1155);
+TEST_F(PieceTest, ALogWithRowsOfItsOwnDoubtsOnlyThoseNextToASharedBurst) {
+  plan_.batch_entries = 5000;
+  send(rows(0, 3000));
+  EXPECT_FALSE(send(rows(kFeedRows, kFeedRows + 1000) + rows(1000, 1700) +
+                    rows(kFeedRows + 1700, kFeedRows + 3000)));
+  EXPECT_TRUE(std::ranges::includes(
+      held(), ports({{kFeedRows, kFeedRows + 700}, {kFeedRows + 2100, kFeedRows + 3000}})));
+  const std::vector<uint64_t> counted = held();
+  EXPECT_TRUE(std::ranges::adjacent_find(counted) == counted.end());
+}
+
+TEST_F(PieceTest, APieceThatGrowsInsideItsLogStaysUnsure) {
+  send(rows(0, 5000));
+  for (int end = 3100; end <= 5200; end += 30) {
+    send(rows(2000, end));
+    ASSERT_EQ(held(), ports({{0, std::max(end, 5000)}})) << end << messages_;
+  }
+}
+
+// Any stretch of a log, with rows of its own anywhere in it.
+TEST_F(PieceTest, NoRowOfAnEditedPieceIsLostOrCountsTwice) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    cluster_.clear();
+    send(rows(0, 2000));
+    int at = 10 + random() % 1000;
+    std::string text = rows(at, at + 400);  // It has a landmark.
+    std::set<uint64_t> own;
+    for (at += 400; at < 2300 && random() % 8 != 0;) {
+      const int feed = random() % 2 * kFeedRows;
+      const int end = at + 1 + random() % 300;
+      text += rows(feed + at, feed + end);
+      for (; at < end; ++at) own.insert(feed + at);
+    }
+    EXPECT_FALSE(send(text));
+    const std::vector<uint64_t> counted = held();
+    ASSERT_TRUE(std::ranges::adjacent_find(counted) == counted.end()) << seed;
+    for (const uint64_t port : counted) own.erase(port);
+    for (const uint64_t port : unsure()) own.erase(port);
+    ASSERT_THAT(own, testing::IsEmpty()) << seed;
+  }
 }
 
 TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
@@ -233,7 +283,7 @@ TEST_F(PieceTest, ALogAndItsTailMayBeSentAtOnce) {
   write(".tail", kHeader + rows(400, 600));
   cluster.rival = [&] { run_beside(".tail", cluster); };
   run(cluster);
-  EXPECT_EQ(cluster.all().size(), 600);
+  EXPECT_EQ(cluster.counted(), 600);
 }
 
 TEST_F(PieceTest, ALogMayOvertakeItsTail) {
@@ -244,31 +294,24 @@ TEST_F(PieceTest, ALogMayOvertakeItsTail) {
   write("tail.csv", kHeader + rows(400, 600));
   cluster.rival = [&] { run_beside(".whole", cluster); };
   run(cluster);
-  EXPECT_EQ(cluster.all().size(), 600) << messages_;
+  EXPECT_EQ(cluster.counted(), 600) << messages_;
 }
 
-class PipeRaceTest : public PieceTest {
- protected:
-  // Returns how many rows count of 600.
-  size_t race() {
+TEST_F(PieceTest, APipeAndItsTailMayBeSentAtOnce) {
+  EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+  for (const int end : {501, 507, 510, 555, 600}) {
     Racing cluster;
     write(".whole", kHeader + rows(0, 500));
     run_beside(".whole", cluster);
-    write(".tail", kHeader + rows(400, 501));
+    write(".tail", kHeader + rows(400, end));
     cluster.rival = [&] { run_beside(".tail", cluster); };
-    EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
     plan_.paths = {folder_ / "pipe"};
-    plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
     const std::jthread writer([&] { write("pipe", kHeader + rows(0, 600)); });
-    EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
-    return cluster.all().size();
+    EXPECT_EQ(run(cluster).failed_files, 0) << end << messages_;
+    EXPECT_EQ(cluster.counted(), 600) << end;
   }
-};
-
-TEST_F(PipeRaceTest, APipeGoesOnWhenItsTailIsSent) { EXPECT_GE(race(), 600); }
-
-// Known issue: a pipe passes a fence, since it cannot be read again.
-TEST_F(PipeRaceTest, DISABLED_APipeAndItsTailMayBeSentAtOnce) { EXPECT_EQ(race(), 600); }
+}
 
 TEST_F(PieceTest, ARunMayEndInsideAReplay) {
   plan_.batch_entries = 5000;

@@ -63,11 +63,6 @@ void Report::advance(const Totals& before, const Totals& now) {
   if (std::chrono::steady_clock::now() > drawn_ + 100ms) draw();
 }
 
-Totals Report::totals() {
-  const std::lock_guard lock(mutex_);
-  return totals_;
-}
-
 Totals Report::finish() {
   const std::lock_guard lock(mutex_);
   erase();

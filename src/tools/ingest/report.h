@@ -36,8 +36,6 @@ class Report {
   void advance(const Totals& before, const Totals& now);
   void add(const Totals& more) { advance({}, more); }
 
-  Totals totals();
-
   // Takes the bar away.
   Totals finish();
 

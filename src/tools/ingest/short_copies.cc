@@ -58,21 +58,25 @@ void ShortCopies::examine(const Source& witness, uint64_t first_record,
     for (; !wanted.empty() && wanted.begin()->first == place.records + 1;
          wanted.erase(wanted.begin())) {
       const auto [target, it] = wanted.begin()->second;
-      if (place.reaches(*target, record) && !begun.insert(it).second) it->witness = &witness;
+      if (place.reaches(*target, record) && !begun.insert(it).second) {
+        it->witness = &witness;
+        it->is_joined = first_record > 0;
+      }
     }
     place.add(record);
     return !wanted.empty();
   });
 }
 
-// A log has no old copy of a file that was rotated before it, and another folder may be another
-// collector's.
+// A few rows of one second may be another collector's, unless they are in a later state of the
+// same log, or were joined into a file beside them.
 void ShortCopies::judge(const Case& it) const {
-  const auto& [copy, feed, source, witness] = it;
+  const auto& [copy, feed, source, witness, is_joined] = it;
   const bool may_be_other_log = witness != nullptr && source != nullptr &&
                                 source->parts().size() <= 1 &&
                                 (is_rotated_before(witness->file(), source->file()) ||
-                                 folder_of(*witness) != folder_of(*source));
+                                 folder_of(*witness) != folder_of(*source) ||
+                                 (!is_joined && witness->file().log != source->file().log));
   if (witness != nullptr && !(copy.may_be_chance && may_be_other_log)) {
     feed->count_as_sent(copy);
   } else if (copy.may_be_chance && copy.is_unfinished && !plan_.follow) {

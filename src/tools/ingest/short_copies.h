@@ -21,6 +21,7 @@ class ShortCopies {
     Feed* feed = nullptr;
     const Source* source = nullptr;
     const Source* witness = nullptr;  // The file that shows it to be a copy.
+    bool is_joined = false;           // That has it below another log.
   };
 
   void examine(const Source& witness, uint64_t first_record, std::span<Case* const> cases) const;

@@ -52,7 +52,7 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
       scanner_(input_, run.plan.options, completed(std::move(setup), run, memory_)),
       old_logs_(run, header_, listener),
       joins_(run, file),
-      outbox_(run.traffic, sent, file != nullptr) {
+      outbox_(run.traffic, run.catalog, sent, file == nullptr) {
   run.atlas.renew();
   if (file != nullptr && run.plan.follow) scanner_.reader().connections().share_starts();
 }
@@ -400,6 +400,7 @@ void Stream::end_log(bool is_at_header) {
         "line 1 is not sent. The log was sent without it, so it may be the end of a line that "
         "rotation split. If it is a whole row, put it in a file of its own");
   }
+  log_->end();
   send_all();
   if (auto copy = log_->short_copy()) {
     copy->first_record = parts_.back().first_record;

@@ -36,7 +36,9 @@ class Stream {
   // The flows that wait, since their records may begin another log.
   uint64_t held_flows();
 
-  uint64_t sent_before() const { return sent_before_ + (log_ ? log_->sent_before() : 0); }
+  uint64_t sent_before() const {
+    return sent_before_ + outbox_.sent_before() + (log_ ? log_->sent_before() : 0);
+  }
   // Whether it has refused a log of release 0.5.0 that may have further records of a connection.
   bool may_have_old_repeats() { return old_logs_.has_refused() && scanner_.reader().past(); }
 

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "flows/batch.h"
+#include "flows/unsure.h"
 #include "tools/ingest/dry_run.h"
 #include "tools/ingest/ingest.h"
 
@@ -34,6 +35,12 @@ class FakeCluster : public DryRun {
   tensor::Entries all() {
     const std::lock_guard lock(mutex_);
     return all_;
+  }
+
+  // The entries that are not unsure.
+  size_t counted() {
+    const tensor::Entries entries = all();
+    return entries.size() - count_unsure({}, entries);
   }
 
   void back_up() {
@@ -118,13 +125,18 @@ class OnceTest : public IngestTest {
     plan_.growth_entries = 0;
   }
 
-  std::vector<uint64_t> held() {
+  // The ports of the rows that count, and of those that are unsure.
+  std::vector<uint64_t> held(bool are_unsure = false) {
     const tensor::Entries all = cluster_.all();
-    std::vector<uint64_t> held(all.size());
-    for (size_t i = 0; i < all.size(); ++i) held[i] = all.keys[flows::kPort][i].low;
+    std::vector<uint64_t> held;
+    for (size_t i = 0; i < all.size(); ++i) {
+      const Key port = all.keys[flows::kPort][i];
+      if (flows::is_unsure(port) == are_unsure) held.push_back(flows::plain_port(port).low);
+    }
     std::ranges::sort(held);
     return held;
   }
+  std::vector<uint64_t> unsure() { return held(true); }
 
   Totals run_piped(const std::string& text) {
     int ends[2];
@@ -138,7 +150,7 @@ class OnceTest : public IngestTest {
   }
 
   void await(size_t entries) {
-    for (int i = 0; i < 20000 && cluster_.all().size() < entries; ++i)
+    for (int i = 0; i < 20000 && cluster_.counted() < entries; ++i)
       std::this_thread::sleep_for(1ms);
   }
 

@@ -31,6 +31,23 @@ struct Landmark {
   static Landmark read(wire::Reader& reader);
 };
 
+// The times of a log's records, in seconds. A stored format.
+struct TimeSpan {
+  uint64_t first = 0;
+  uint64_t usual_last = 0;  // The greatest but for strays, as from a wrong clock.
+  uint64_t last = 0;
+
+  // Whether a record of this time, which is 0 for none, may well be one of them.
+  bool spans(uint64_t seconds) const {
+    return seconds == 0 || seconds == last || (first <= seconds && seconds <= usual_last);
+  }
+
+  TimeSpan with(const TimeSpan& other) const {
+    return {std::min(first, other.first), std::max(usual_last, other.usual_last),
+            std::max(last, other.last)};
+  }
+};
+
 // What a cursor knows of the inside of its log. A stored format.
 struct Trail {
   static constexpr size_t kMaxLandmarks = 16;
@@ -47,13 +64,8 @@ struct Trail {
   // A setback that has too few records below it for a landmark, and is known by the first alone.
   std::optional<Landmark> last_setback;
 
-  // The greatest time but for strays, as from a wrong clock.
-  uint64_t usual_last() const { return std::min(last_seconds, steady_seconds + 60); }
-
-  // Whether a record of this time, which is 0 for none, may well lie above one of the landmarks.
-  bool spans(uint64_t seconds) const {
-    return seconds == 0 || seconds == last_seconds ||
-           (first_seconds <= seconds && seconds <= usual_last());
+  TimeSpan times() const {
+    return {first_seconds, std::min(last_seconds, steady_seconds + 60), last_seconds};
   }
 
   // How many of the log's records a piece can have above the landmark, if that is its first.

@@ -431,8 +431,12 @@ void Watcher::settle_truncations(bool is_last) {
     const Item* const copy = find_copy(life);
     if (copy != nullptr && (!truncated.has_unseen_write || copy->id == life.id)) return true;
     if (!is_last && now() < truncated.at + 2 * plan_.poll) return false;
-    fail(life.path,
-         "it was truncated, and no copy beside it has all that it held, so rows may be missing");
+    fail(
+        life.path,
+        copy == nullptr
+            ? "it was truncated, and no copy beside it has all that it held, so rows may be missing"
+            : "it was truncated, and may have been written to since its copy was made, so rows may "
+              "be missing. Rotation by rename loses none");
     if (copy != nullptr) {
       if (copy->text_bytes == copy->stamp.bytes) life.mark = copy->mark;
       life.text_bytes = copy->text_bytes + 1;  // So its last line is not joined to the next file's.

@@ -56,7 +56,7 @@ class Watcher {
   struct Truncated {
     Watched life;
     Time at;
-    bool has_unseen_write = false;  // So it held more than any copy.
+    bool has_unseen_write = false;  // So it may have held more than any copy.
   };
 
   void look(bool is_last);

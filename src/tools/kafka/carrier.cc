@@ -23,7 +23,7 @@ void Carrier::read() {
   if (trail_.has_forked()) {
     finish();
     Trail::Fork fork = trail_.find_fork();
-    cursor_.go_back_to(fork.first_new, std::move(fork.landmarks));
+    cursor_.go_back_to(fork.first_unproven, fork.first_new, std::move(fork.landmarks));
     upload_.add({.cursor = cursor_});
     has_ended_ = true;
     return;
@@ -58,7 +58,8 @@ void Carrier::pass_on() {
     }
     piece.cursor.bearings = {.landmarks = trail_.landmarks().up_to(piece.cursor.last),
                              .needed = cursor_.bearings.needed,
-                             .first_partitions = cursor_.bearings.first_partitions};
+                             .first_partitions = cursor_.bearings.first_partitions,
+                             .doubted_end = cursor_.bearings.doubted_end};
     cursor_ = piece.cursor;
     upload_.add(std::move(piece));
   }

@@ -22,6 +22,8 @@ class Carrier {
   // The upload's last cursor is at a fork, from where only a new carrier can go on.
   bool has_ended() const { return has_ended_; }
 
+  Stream::Progress progress() const { return stream_.progress(); }
+
  private:
   void pass_on();
 

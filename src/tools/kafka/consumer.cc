@@ -22,31 +22,40 @@ std::string group_name(const Source& source) {
 Time now() { return std::chrono::steady_clock::now(); }
 
 // Notices a consumer whose latest rows are all broken, as in a topic of some other format.
-class BrokenRun {
+class BrokenRuns {
  public:
-  explicit BrokenRun(const Policy& policy) : policy_(policy) {}
+  explicit BrokenRuns(const Policy& policy) : policy_(policy) {}
 
-  void update(const parsers::Tally& tally) {
-    // Rows that are left out for what they are do not show that flows can be read.
-    const uint64_t flows = tally.rows() - tally.broken - tally.others - tally.portless - tally.zeros;
-    if (std::exchange(flows_, flows) != flows) broken_before_ = tally.broken;
-    if (length_ == 0 || tally.broken == broken_before_) since_ = now();
-    length_ = tally.broken - broken_before_;
+  void update(int32_t number, const Partition& partition) {
+    had_flows_ |= partition.had_flows();
+    const Stream::Progress now_at = partition.progress();
+    const Stream::Progress before = std::exchange(progress_[number], now_at);
+    if (now_at.flow_rows != before.flow_rows || length() == 0) since_ = now();
   }
+
+  void keep_only(const std::set<int32_t>& own) {
+    std::erase_if(progress_, [&](const auto& it) { return !own.contains(it.first); });
+  }
+
+  uint64_t length() const {
+    uint64_t sum = 0;
+    for (const auto& [number, it] : progress_) sum += it.broken_since;
+    return sum;
+  }
+
+  bool has_read_nothing() const { return !had_flows_ && length() > 0; }
 
   // A topic that has given flows may have a few strays among its messages.
-  bool is_telling(bool had_flows) const {
-    return length_ > (had_flows || flows_ > 0 ? policy_.listed_faults : 0);
+  bool have_lasted() const {
+    return (has_read_nothing() || length() > policy_.listed_faults) &&
+           now() > since_ + policy_.fault_interval;
   }
-  bool has_lasted() const { return now() > since_ + policy_.fault_interval; }
-  uint64_t length() const { return length_; }
 
  private:
   const Policy& policy_;
-  uint64_t flows_ = 0;
-  uint64_t broken_before_ = 0;
-  uint64_t length_ = 0;
-  Time since_;
+  std::map<int32_t, Stream::Progress> progress_;
+  bool had_flows_ = false;
+  Time since_ = now();
 };
 
 }  // namespace
@@ -62,8 +71,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
   };
 
   std::set<int32_t> own;
-  BrokenRun broken(run.policy);
-  bool had_flows = false;
+  BrokenRuns broken(run.policy);
   Time deadline = now() + source.patience;
   for (Time last_commit; !stop || !partitions.empty();) {
     if (source.cluster && name != group_name(source)) {
@@ -72,6 +80,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
     }
     if (const std::set<int32_t>& dealt = group->poll(100ms); dealt != own) {
       own = dealt;
+      broken.keep_only(own);
       run.report.say(
           fmt::format("topic {}: reading partitions [{}]", source.topic, fmt::join(own, ", ")));
     }
@@ -84,12 +93,11 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
       partition.tell(!own.contains(number) ? kDrop : stop ? kFinish : kCarry);
       if (own.contains(number) && partition.next_offset() >= 0)
         offsets[number] = partition.next_offset();
-      had_flows |= partition.had_flows();
+      if (own.contains(number)) broken.update(number, partition);
       has_caught_up &= partition.has_caught_up();
       it = partition.has_ended() ? partitions.erase(it) : std::next(it);
     }
-    broken.update(run.report.totals().tally);
-    if (has_caught_up && broken.is_telling(had_flows) && broken.has_lasted()) break;
+    if (has_caught_up && broken.have_lasted()) break;
     // The others take over from a consumer that cannot reach the cluster. It goes on trying.
     group->set_member(
         std::ranges::none_of(partitions, [](const auto& it) { return it.second.is_cut_off(); }));
@@ -104,7 +112,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
     }
   }
 
-  if (broken.is_telling(had_flows)) {
+  if (broken.has_read_nothing() || broken.have_lasted()) {
     throw Error(Code::kInvalid,
                 "cannot read topic {}: its last {} rows are all broken. They are read again by the "
                 "next run",

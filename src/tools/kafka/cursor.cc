@@ -17,7 +17,9 @@ constexpr size_t kMostCharacters = 1024;  // A cluster takes no longer cursor.
 }  // namespace
 
 // The prelude stays, since connections go on whatever befalls the topic.
-void Cursor::go_back_to(int64_t offset, Landmarks landmarks) {
+void Cursor::go_back_to(int64_t offset, int64_t doubted_end, Landmarks landmarks) {
+  bearings.doubted_end =
+      std::max(doubted_end, bearings.doubted_end > next() ? bearings.doubted_end : 0);
   last = {.offset = offset - 1};
   rows = kAllRows;
   context = std::min(context, offset);
@@ -26,10 +28,13 @@ void Cursor::go_back_to(int64_t offset, Landmarks landmarks) {
   bearings.landmarks = std::move(landmarks);
 }
 
+// Form 3 is form 2 with the end of the doubt in front. It lasts only as long as that doubt.
 std::string Cursor::encode() const {
+  const std::string form =
+      bearings.doubted_end > next() ? fmt::format("k3.{}", bearings.doubted_end) : "k2";
   const std::string text =
-      fmt::format("k2.{}.{}.{}.{}.{}.{}.{}.{}.{}.{:d}.", last.offset, rows, context, last.time,
-                  last.hash, origin, absl::WebSafeBase64Escape(wire::encode(prelude)),
+      fmt::format("{}.{}.{}.{}.{}.{}.{}.{}.{}.{}.{:d}.", form, last.offset, rows, context,
+                  last.time, last.hash, origin, absl::WebSafeBase64Escape(wire::encode(prelude)),
                   bearings.needed, bearings.first_partitions, bearings.has_flows);
   const size_t room = kMostCharacters - std::min(text.size(), kMostCharacters);
   return text + absl::WebSafeBase64Escape(bearings.landmarks.encode(room * 3 / 4));
@@ -47,6 +52,10 @@ Cursor Cursor::decode(std::string_view text) {
   Bearings& bearings = cursor.bearings;
   Bytes prelude;
   Bytes landmarks;
+  if (parts[0] == "k3" && parts.size() > 1 && read(1, bearings.doubted_end)) {
+    parts.erase(parts.begin());
+    parts[0] = "k2";
+  }
   const bool is_known = parts[0] == "k1"
                             ? parts.size() == 6
                             : parts[0] == "k2" && parts.size() == 12 && read(6, cursor.origin) &&

@@ -14,6 +14,7 @@ struct Bearings {
   int64_t needed = 0;            // The brokers may delete the offsets before this one.
   int32_t first_partitions = 0;  // How many the topic had when it was first read, if that is known.
   bool has_flows = true;         // Until it has given one, the partition is read from its start.
+  int64_t doubted_end = 0;       // A new message before this offset may have been read before.
 };
 
 // How much of a partition the cluster has. journal/books.md has its stored form.
@@ -37,8 +38,8 @@ struct Cursor {
   // The first offset whose loss is a gap.
   int64_t needed() const { return std::max(next(), bearings.needed); }
 
-  // For a partition that has other messages from `offset` on.
-  void go_back_to(int64_t offset, Landmarks landmarks);
+  // For a partition that has other messages from `offset` on, or at the latest from `doubted_end`.
+  void go_back_to(int64_t offset, int64_t doubted_end, Landmarks landmarks);
 
   std::string encode() const;
   static Cursor decode(std::string_view text);  // Throws kCorrupt.

@@ -49,7 +49,6 @@ void Partition::carry() {
   Upload upload(run_, fmt::format("{}:{}", feed_name(source_), number_));
   if (!upload.stored() && !first_) first_ = first_cursor(source_, run_, client_, number_);
   const Cursor start = upload.stored() ? *upload.stored() : *first_;
-  had_flows_ = start.bearings.has_flows;
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),
               std::bind_front(&Partition::say, this));
   Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this));
@@ -71,6 +70,9 @@ void Partition::carry() {
     if (reads) outlast(read);
     outlast([&] { upload.advance(reads ? 0s : kTick); });
     if (upload.stored()) next_offset_ = upload.stored()->needed();
+    had_flows_ = start.bearings.has_flows || carrier.progress().flow_rows > 0;
+    flow_rows_ = carrier.progress().flow_rows;
+    broken_since_ = carrier.progress().broken_since;
     if (trail.is_at_end() && upload.is_empty()) has_caught_up_ = true;
     if (is_cut_off_) ask_cluster();
   }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "tools/kafka/stream.h"
 #include "tools/kafka/topic.h"
 
 namespace tidecp::kafka {
@@ -36,6 +37,8 @@ class Partition {
   bool had_flows() const { return had_flows_; }
   bool has_caught_up() const { return has_caught_up_; }
 
+  Stream::Progress progress() const { return {flow_rows_, broken_since_}; }
+
  private:
   void work();
   void carry();
@@ -55,6 +58,8 @@ class Partition {
   std::atomic<bool> is_cut_off_ = false;
   std::atomic<bool> had_flows_ = false;
   std::atomic<bool> has_caught_up_ = false;
+  std::atomic<uint64_t> flow_rows_ = 0;
+  std::atomic<uint64_t> broken_since_ = 0;
 
   std::optional<Cursor> first_;  // It also serves after a restore to a time with no cursor.
   int32_t partitions_ = 0;       // How many the topic had at `last_watch_`.

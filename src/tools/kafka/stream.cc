@@ -1,5 +1,7 @@
 #include "tools/kafka/stream.h"
 
+#include "flows/unsure.h"
+
 namespace tidecp::kafka {
 
 Stream::Stream(const parsers::Options& options, const Policy& policy, std::optional<Cursor> stored,
@@ -23,10 +25,12 @@ void Stream::read(const Message& message, const Mark& mark) {
   for (parsers::Row& row : parser_.parse(message.payload)) {
     if (row.kind == parsers::Row::Kind::kBroken) {
       has_broken = true;
+      progress_.broken_since += is_new;
       totals_.tally.broken += is_new;
       if (is_new) complain_(message.offset, row.fault);
       continue;
     }
+    if (row.kind == parsers::Row::Kind::kEntry) progress_ = {progress_.flow_rows + 1};
     reader_.add(row, output_);
     ++rows_;
   }
@@ -37,6 +41,7 @@ void Stream::read(const Message& message, const Mark& mark) {
     counted_ = reader_.tally();
     spans_.clear();
   }
+  if (stored_ && message.offset < stored_->bearings.doubted_end) first_sure_row_ = rows_;
   for (const std::string& fault : reader_.take_faults()) complain_(message.offset, fault);
   totals_.messages += is_new;
   // No cursor ends in a message that cannot be read, so a run with other flags may still send it.
@@ -69,8 +74,10 @@ void Stream::stop_waiting() {
 }
 
 void Stream::collect_flows() {
-  for (const parsers::Flow& flow : output_.flows) {
+  for (parsers::Flow& flow : output_.flows) {
     if (flow.record < first_new_row_) continue;
+    if (Key& port = flow.cell[flows::kPort]; flow.record < first_sure_row_)
+      port = flows::unsure_port(port);
     if (entries_.size() == policy_.piece_entries) end_piece(flow.record);
     entries_.append(std::span(flow.cell).first(flows::kFlowModes), flow.count);
     ++totals_.tally.entries;

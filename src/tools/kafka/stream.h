@@ -28,6 +28,12 @@ class Stream {
  public:
   using Complain = std::function<void(int64_t offset, std::string_view fault)>;
 
+  // Whether messages can be read. Rows of other kinds, such as ICMP's, show nothing.
+  struct Progress {
+    uint64_t flow_rows = 0;
+    uint64_t broken_since = 0;  // The new rows behind the last of those.
+  };
+
   // The rows up to `stored` are read only as context.
   Stream(const parsers::Options& options, const Policy& policy, std::optional<Cursor> stored,
          Complain complain);
@@ -37,6 +43,8 @@ class Stream {
   // Whether a flow waits for its opposite, and later flows behind it.
   bool is_waiting() const { return reader_.settled() < rows_; }
   void stop_waiting();
+
+  Progress progress() const { return progress_; }
 
   // The pieces since the last call. The last of them may have no entries.
   std::vector<Piece> take_pieces();
@@ -77,14 +85,16 @@ class Stream {
   std::optional<Stretch> stretch_;
   int64_t context_ = 0;
   int64_t origin_ = 0;
-  uint64_t first_new_row_ = 0;  // The flows of earlier rows are stored, or were given already.
-  std::deque<Span> spans_;      // From the message that the last piece ended in.
+  uint64_t first_new_row_ = 0;   // The flows of earlier rows are stored, or were given already.
+  uint64_t first_sure_row_ = 0;  // Those of earlier rows may be stored too.
+  std::deque<Span> spans_;       // From the message that the last piece ended in.
   parsers::Output output_;
 
   tensor::Entries entries_;
   std::vector<Piece> pieces_;
   bool has_news_ = false;  // A new piece would have a later cursor than the last.
 
+  Progress progress_;
   ingest::Totals totals_;
   parsers::Tally counted_;  // The part of the reader's tally that is in the totals, or is context.
 };

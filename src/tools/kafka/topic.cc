@@ -43,7 +43,7 @@ void meet_lost_partitions(const Source& source, const Run& run, int32_t partitio
     Cursor cursor = Cursor::decode(slot.cursor);
     if (number < partitions || cursor.needed() == 0) continue;
     on_gap(fmt::format("partition {} was read, and is gone: the topic was made anew", number));
-    cursor.go_back_to(0, {});
+    cursor.go_back_to(0, 0, {});
     run.destination.put(slot, cursor.encode(), {}, {}, /*can_split=*/false);
   }
 }

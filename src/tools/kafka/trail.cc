@@ -151,25 +151,20 @@ void Trail::fork(const std::string& why) {
 Trail::Fork Trail::find_fork() {
   using enum Landmarks::Verdict;
   const int64_t start = find_common_offset(fetcher_.range());
-  Fork fork{start, landmarks_};
-  int64_t first_doubted = start;
+  Fork fork{start, start, landmarks_};
   fetcher_.scan(start, [&](const Item& item) {
     if (item.kind != kMessage) return false;
     const Landmarks::Verdict verdict = landmarks_.judge(Mark::of(item.message));
     if (verdict == kRead || verdict == kLikelyRead) fork.first_new = item.message.offset + 1;
-    if (verdict == kRead) first_doubted = fork.first_new;
+    if (verdict == kRead) fork.first_unproven = fork.first_new;
     return verdict != kNew;
   });
-  fork.landmarks.cut(first_doubted);
-  if (first_doubted == fork.first_new) return fork;
-  fetcher_.scan(first_doubted, [&](const Item& item) {
-    const bool is_old = item.kind == kMessage && item.message.offset < fork.first_new;
-    if (is_old) fork.landmarks.add(Mark::of(item.message));
-    return is_old;
-  });
-  say_(fmt::format(
-      "offsets {} to {} have the times of messages that were read, and are not sent again",
-      first_doubted, fork.first_new - 1));
+  fork.landmarks.cut(fork.first_unproven);
+  if (fork.first_unproven < fork.first_new) {
+    say_(fmt::format(
+        "offsets {} to {} may have been read before, so their rows are stored as unsure",
+        fork.first_unproven, fork.first_new - 1));
+  }
   return fork;
 }
 

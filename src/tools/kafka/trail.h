@@ -20,8 +20,9 @@ class Trail {
 
   // Where a partition parts from the messages that were read.
   struct Fork {
-    int64_t first_new = 0;
-    Landmarks landmarks;  // Of the messages before that.
+    int64_t first_unproven = 0;  // The offset behind the last landmark that is still there.
+    int64_t first_new = 0;       // Those in between have the times of messages that were read.
+    Landmarks landmarks;         // Of the proven messages.
   };
 
   // Starts at the context of `stored`.
