@@ -20,7 +20,7 @@ A query names plain ports, and each owner adds their unsure labels to the filter
 
 - Reading the port of every cell would end the quick paths that sum a whole block, or sum by one mode. Two scans, one for each kind, would decode the ports twice and search the history's indexes twice. So one scan asks each file's directory, and the labels in memory, whether any port is unsure. Only then is that column decoded, and the unsure cells are picked out of each block before the quick paths take the rest.
 - Rows cross between releases during an upgrade. Their unsure sums are a list at the end, which is written only if there is one, and there is none below protocol 8.
-- A total grew from 24 to 40 bytes. The time of queries was not measured.
+- A total grew from 24 to 40 bytes. The time of queries before and after was not measured.
 - `tidecp query` has the column only if the result has an unsure count, so that programs that unpack its CSV go on working on other data. A result of many pages takes a second query, for its total, to tell.
 
 ## `cells`

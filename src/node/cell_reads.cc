@@ -59,6 +59,7 @@ class CellMerger {
 
   std::vector<serve::Cell> finish() {
     std::vector<serve::Cell> cells;
+    cells.reserve(chosen_.size());
     for (const std::vector<Key>& keys : chosen_) {
       cells.push_back({keys, by_kind_[0][keys], by_kind_[1][with_port(keys, flows::unsure_port)]});
     }
