@@ -35,6 +35,7 @@ The last 200 rows of a log of 600 had 42 unsure. The number is at most the dista
 ## What went wrong
 
 - When one echo parted and a second was waiting, the first version doubted only the first log's times. One row of 1,950 counted twice in `FeedsThatLieOneBelowTheOtherEachLoseTheirTops`.
+- Once pieces had cursors, a later piece that held an earlier one's first rows was cut there as a join, and its short top counted again. Six long pieces of one log in random order counted rows twice in 36 of 200 histories. Not to cut there left 33, since the earlier piece's first landmark then made the top look like a log's own rows. So a cursor also keeps the times of the logs amid which it begins, and a top is judged against those. That left none in 1,500.
 - A log that is being checked also hears its own pieces. It must not inherit their doubt, which is about itself.
 
-**Tests:** `src/tools/ingest/pieces_test.cc`, above all `NoRowOfAnEditedPieceIsLostOrCountsTwice`.
+**Tests:** `src/tools/ingest/pieces_test.cc`, above all `NoRowOfAnEditedPieceIsLostOrCountsTwice` and `LongPiecesOfOneLogMayComeInAnyOrder`. `tests/test_piece_upgrade.py` goes on from the last release.

@@ -12,7 +12,7 @@
 
 **What cannot be told:** a script truncates the file, and the writer has written both before and after that when the follower gets to look. Those are also the events of a truncation and two writes. 0.7.0 passed both, so as not to fail sound rotations under a paused follower.
 
-**The safe default, from 0.8.0:** A rotation passes only if its events leave no room for a lost write. The changes since the copy must be one if the file is empty, or two if it is not, since the last is then a write. Or the copy's maker must have closed the file after one change, as logrotate does. All others are reported. That one count replaced the rules about overruns, and found three more silent losses: another program's read between the write and the truncation, a packer's file that passed for a new copy, and a rotator's own header.
+**The safe default, from 0.8.0:** A rotation passes only if its events leave no room for a lost write. The changes since the copy must be one if the file is empty, or two if it is not, since the last is then a write. Or the copy's maker must have closed the file after one change, as logrotate does. All others are reported. That one count replaced the rules about overruns, and found two more silent losses: another program's read between the write and the truncation, and a rotator's own header behind them.
 
 ## A copy under an unrelated name
 

@@ -97,12 +97,19 @@ struct Cursor {
   // The last records above `place` that were left out, and are to be sent if they come to count.
   std::vector<uint64_t> unsure;
 
-  // Release 0.7.0 ignores these two in the same way. The log is a piece of others that have these
-  // times, so its rows of such a time are unsure unless they are proven.
+  // Release 0.7.0 ignores these last ones in the same way. The log is a piece of others that have
+  // these times, so its rows of such a time are unsure unless they are proven.
   std::optional<TimeSpan> doubt;
   std::optional<Fork> fork;  // At `trail.inherited`.
 
+  // The times of the logs amid which it begins. Its opening then marks no join, and a log that has
+  // its first rows may have theirs above.
+  std::optional<TimeSpan> begins_amid;
+
   void add(const Record& record);
+
+  // Those of its own records, and of the logs amid which it begins.
+  TimeSpan times() const { return begins_amid.value_or(trail.times()).with(trail.times()); }
 
   // How many of `records` its log begins with, as far as the opening shows, whatever headers
   // lie among them.

@@ -135,7 +135,9 @@ std::vector<Joins::Known> Joins::known_at(const Record& record, const Scope& sco
       family = families_.emplace(record.key, run_.catalog.family(record.key)).first;
     }
     for (const SentLog& log : family->second.logs) {
-      if (may_be_same(scope, log.cursor.scope)) known.push_back({log.cursor.opening});
+      if (may_be_same(scope, log.cursor.scope) && !log.cursor.begins_amid) {
+        known.push_back({log.cursor.opening});
+      }
     }
   }
   return known;

@@ -46,6 +46,7 @@ Log::Log(Identity identity, Cursor start, Catalog::Lease lease, Run& run, Outbox
   cursor_.trail = other_->cursor.trail;
   cursor_.doubt = other_->cursor.doubt;
   cursor_.fork = other_->cursor.fork;
+  cursor_.begins_amid = other_->cursor.begins_amid;
   if (!is_piece_) return;
   cursor_.place = {identity.landmark->records, identity.landmark->hash};
   cursor_.opening = other_->cursor.opening;
@@ -238,8 +239,9 @@ void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
     (echo_ ? next_echo_ : echo_) = std::move(echo);
     return;
   }
-  const Trail& other = echo.of().cursor.trail;
+  const Cursor& other = echo.of().cursor;
   const TimeSpan times = other.times();
+  if (other.begins_amid) lead = std::max(lead, run_.atlas.lead_at(records.front().seconds).records);
   const size_t unsent = batch_.rows.size();
   const uint64_t top = times.spans(setback_.seconds) ? 0 : setback_.records;
   const uint64_t may_be_others =
@@ -253,13 +255,16 @@ void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
         "they are new, send them under another --sensor",
         records.front().line, records[Landmark::kRecords - 1].line));
   }
-  if (unproven > unsent && !cursor_.doubt && echo.place().records != other.inherited &&
+  if (unproven > unsent && !cursor_.doubt && echo.place().records != other.trail.inherited &&
       times.spans(last_seconds_)) {
     listener_.fail(fmt::format(
         "line {} lies in a piece of a log that was sent. Rows just above it may have counted again",
         records.front().line));
   }
   if (is_piece) doubt_times_of(echo);
+  if (is_piece && unsent == cursor_.place.records && unsent == may_be_others) {
+    cursor_.begins_amid = cursor_.doubt;
+  }
   make_unsure(unproven, is_piece ? *cursor_.doubt : times);
   leave_out(0);
   // A cursor with a short opening would pass for that of a short log.
@@ -268,7 +273,7 @@ void Log::hear(Echo echo, Records records, uint64_t lead, bool may_be_chance) {
 }
 
 void Log::doubt_times_of(const Echo& echo) {
-  const TimeSpan times = echo.of().cursor.trail.times();
+  const TimeSpan times = echo.of().cursor.times();
   cursor_.doubt = cursor_.doubt.value_or(times).with(times);
   began_as_piece_ = true;
 }

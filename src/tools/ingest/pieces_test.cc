@@ -204,6 +204,31 @@ TEST_F(PieceTest, NoRowOfAnEditedPieceIsLostOrCountsTwice) {
   }
 }
 
+TEST_F(PieceTest, LongPiecesOfOneLogMayComeInAnyOrder) {
+  plan_.batch_entries = 5000;
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    cluster_.clear();
+    int known = 2000;
+    send(rows(0, known));
+    std::string history;
+    for (int i = 0; i < 6; ++i) {
+      const int first = random() % 4 == 0 ? 0 : random() % (known - 500);
+      const int end = first + 500 + random() % 1200;
+      known = std::max(known, end);
+      send(rows(first, end));
+      history += fmt::format("{} to {}: {}\n", first, end, messages_);
+      const std::vector<uint64_t> counted = held();
+      EXPECT_TRUE(std::ranges::adjacent_find(counted) == counted.end()) << seed << '\n' << history;
+      if (std::ranges::adjacent_find(counted) != counted.end()) break;
+      std::set<uint64_t> stored(counted.begin(), counted.end());
+      for (const uint64_t port : unsure()) stored.insert(port);
+      EXPECT_EQ(stored.size(), known) << seed << '\n' << history;
+      if (stored.size() != known) break;
+    }
+  }
+}
+
 TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
   send(rows(0, 5000));
   for (const int step : {97, 333, 1500}) {
