@@ -20,8 +20,17 @@ A query names plain ports, and each owner adds their unsure labels to the filter
 
 - Reading the port of every cell would end the quick paths that sum a whole block, or sum by one mode. Two scans, one for each kind, would decode the ports twice and search the history's indexes twice. So one scan asks each file's directory, and the labels in memory, whether any port is unsure. Only then is that column decoded, and the unsure cells are picked out of each block before the quick paths take the rest.
 - Rows cross between releases during an upgrade. Their unsure sums are a list at the end, which is written only if there is one, and there is none below protocol 8.
-- A total grew from 24 to 40 bytes. The time of queries before and after was not measured.
+- A total grew from 24 to 40 bytes.
 - `tidecp query` has the column only if the result has an unsure count, so that programs that unpack its CSV go on working on other data. A result of many pages takes a second query, for its total, to tell.
+
+One node with two threads had 690,000 cells in four hours. These are the best of nine requests, in ms, from one run each on a very busy machine, so they only rule out a large cost for those who have no unsure rows. Six runs with three times the rows, two of them of 0.7.0, did not end within their 40 s, and the cause was not looked for.
+
+| Grouped by | 0.7.0 | No unsure row | 6% of rows unsure |
+|---|---|---|---|
+| Nothing | 7.3 | 2.6 | 10.4 |
+| `port` | 30 | 20 | 50 |
+| `dst` | 63 | 48 | 76 |
+| `src`, `dst` | 282 | 247 | 394 |
 
 ## `cells`
 
