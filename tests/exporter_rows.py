@@ -12,6 +12,7 @@ WRAP = 2**32 / 1000  # The seconds after which a router's uptime begins again.
 PORTS = range(2000, 2040)
 CALL, REPLY = (A, 50000, B, 443), (B, 443, A, 50000)
 Ends = tuple[str, int, str, int]
+UNSURE = 65536  # Added to the port of a connection that may have begun before its log.
 
 
 @dataclass
@@ -171,10 +172,11 @@ CASES = {
     "two interfaces: ipfix": Case([ipfix(ingressInterface=it) for it in (1, 2)]),
     "equal rows at one interface": Case([nfdump(input_snmp=1)] * 2, [443] * 2),
     "a tunnel that takes another route": Case(
-        [nfdump(time=it, last=iso(it + 59), proto=17, in_packets=99, input_snmp=1 + (it > T)) for it in MINUTES]
+        [nfdump(time=it, last=iso(it + 59), proto=17, in_packets=99, input_snmp=1 + (it > T)) for it in MINUTES],
+        [UNSURE + 443],
     ),
     "argus, by its flags": Case(argus("SPA_SPA PA_PA PA_PA FA_FA S_RA S_RA"), [443] * 3, ARGUS),
-    "argus, by its states": Case(argus("CON CON CON FIN RST REQ"), [443] * 3, ARGUS),
+    "argus, by its states": Case(argus("CON CON CON FIN RST REQ"), [UNSURE + 443, 443, 443], ARGUS),
     "argus, a udp beacon": Case(argus("CON CON CON", "udp"), [443] * 3, ARGUS),
     **{
         f"iptables, behind {prefix!r}": Case([iptables(prefix, SYN, it) for it in (0, 1, 3)])

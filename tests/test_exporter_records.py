@@ -23,12 +23,14 @@ from test_formats import (
     save,
     table,
     text,
+    unsure,
     zeek,
     zeek_table,
 )
 from trial import run
 
 ONE = [entry()]
+OPEN = [unsure()]  # A connection that may have begun before its log.
 POD = "192.0.2.55"
 MINUTES = [T + 60 * minute for minute in range(6)]
 
@@ -124,7 +126,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
     "nsel": (text(*map(nsel, ("CREATE", "UPDATE", "UPDATE", "DELETE"))), ONE),
     "nsel with some events only": (
         text(nsel("UPDATE"), nsel("DELETE"), nsel("CREATE", 8, 22), nsel("DENIED", 0, 23)),
-        [entry(), entry(22), entry(23)],
+        [unsure(), entry(22), entry(23)],
     ),
     "nsel for two connections on the same ports": (
         text(*(nsel(event, connection) for connection in (7, 8) for event in ("CREATE", "DELETE"))),
@@ -146,7 +148,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
             palo_alto("end", 2, port=22),
             palo_alto("end", 3, protocol="icmp", port=0),
         ),
-        [entry(), entry(22)],
+        [entry(), unsure(22)],
     ),
     "fortigate": (
         text(
@@ -156,7 +158,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
             fortigate(13, "close", 7000),
             fortigate(13, "client-rst", 4000, session=6),
         ),
-        ONE * 2,
+        ONE + OPEN,
     ),
     "juniper": (
         text(
@@ -167,7 +169,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
                 for event, session, seconds in (("CREATE", 1, 0), ("CLOSE", 1, 9), ("CLOSE", 2, 4000))
             )
         ),
-        ONE * 2,
+        ONE + OPEN,
     ),
     "cisco asa": (
         text(
@@ -228,7 +230,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
             "ts,src,dst,port,session_id,event",
             *(f"{T + n},{A},{B},443,7,{it}" for n, it in enumerate(["start", "start", "update", "end", "end", "end"])),
         ),
-        ONE * 3,
+        ONE * 2 + OPEN,
     ),
     "unknown, with reports of one session and no source port": (
         text("ts,src,dst,port,session_id,duration", *(f"{T},{A},{B},443,7,{60 * n}" for n in range(6))),
@@ -268,7 +270,7 @@ EVENTS: dict[str, tuple[Logs, list[str]]] = {
     },
     "unknown, with more ends than starts": (
         text("ts,src,dst,port,event", *(f"{T},{A},{B},443,{it}" for it in ("start", "end", "end", "end"))),
-        ONE * 3,
+        ONE + OPEN * 2,
     ),
     "unknown, with a type that is no event": (
         table([ends(USUAL) | {"ts": t, "type": "software_update"} for t in MINUTES]),
@@ -331,19 +333,19 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
         table([row for t in MINUTES for row in nfdump(t, 0, "TCP", "...AP.S." if t == T else "...AP...")]),
         ONE,
     ),
-    "tcp that began before the log": (table([row for t in MINUTES for row in nfdump(t, 0, "TCP", "...AP...")]), ONE),
+    "tcp that began before the log": (table([row for t in MINUTES for row in nfdump(t, 0, "TCP", "...AP...")]), OPEN),
     "tcp whose flags add up": (table([row for t in MINUTES for row in nfdump(t, 59, "TCP", "...AP.S.")]), ONE),
-    "tcp with no flags": (table([row for t in MINUTES for row in nfdump(t, 55, "TCP", "........")]), ONE),
-    "udp": (table([row for t in MINUTES for row in nfdump(t, 58, "UDP", "........")]), ONE),
-    "in reverse": (table([row for t in MINUTES[::-1] for row in nfdump(t, 58, "UDP", "........")]), ONE),
+    "tcp with no flags": (table([row for t in MINUTES for row in nfdump(t, 55, "TCP", "........")]), OPEN),
+    "udp": (table([row for t in MINUTES for row in nfdump(t, 58, "UDP", "........")]), OPEN),
+    "in reverse": (table([row for t in MINUTES[::-1] for row in nfdump(t, 58, "UDP", "........")]), OPEN),
     "by durations": (
         text(
             "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort",
             *(f"{t},00:00:59.500,17,{A},50000,{B},443" for t in MINUTES),
         ),
-        ONE,
+        OPEN,
     ),
-    "aws": (text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 9 900 {t} {t + 41} ACCEPT OK" for t in MINUTES)), ONE),
+    "aws": (text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 9 900 {t} {t + 41} ACCEPT OK" for t in MINUTES)), OPEN),
     "aws with flags": (
         text(
             "interface-id srcaddr dstaddr srcport dstport protocol start tcp-flags",
@@ -378,24 +380,24 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
                 for t, why in zip(MINUTES, (2, 2, 1, 2, 2, 1), strict=True)
             )
         ),
-        ONE * 2,
+        OPEN + ONE,
     ),
     "argus": (
         text(
             "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport",
             *(f"{t},59.9,tcp,{A},50000,->,{B},443" for t in MINUTES),
         ),
-        ONE,
+        OPEN,
     ),
-    "unknown": (table([ends(USUAL) | {"start": t, "end": t + 60} for t in MINUTES]), ONE),
+    "unknown": (table([ends(USUAL) | {"start": t, "end": t + 60} for t in MINUTES]), OPEN),
     **{
         f"unknown, from {start} to {end}": (
             table([ends(USUAL) | {start: t, end: t + 60} for t in MINUTES]),
-            ONE,
+            OPEN,
         )
         for start, end in (("start_time", "stop_time"), ("StartTime", "LastTime"))
     },
-    "unknown, by milliseconds": (table([ends(USUAL) | {"start": t, "duration_ms": 60000} for t in MINUTES]), ONE),
+    "unknown, by milliseconds": (table([ends(USUAL) | {"start": t, "duration_ms": 60000} for t in MINUTES]), OPEN),
     "unknown, begun before the log": (table([ends(USUAL) | {"start": t, "tcp_flags": 24} for t in MINUTES]), ONE),
     "unknown, by packets": (table([it for n in range(9) for it in both_ways(USUAL, time=T + n / 4, proto="tcp")]), ONE),
     "quick calls from one port": (
@@ -404,31 +406,34 @@ LASTING: dict[str, tuple[Logs, list[str]]] = {
     ),
     "aws, busy for part of each window": (
         text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 6 40 9000 {t} {t + 20} ACCEPT OK" for t in MINUTES)),
-        ONE,
+        OPEN,
     ),
     "argus, every five seconds": (
         text(
             "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport",
             *(f"{T + 5 * n},4.9,tcp,{A},50000,->,{B},443" for n in range(6)),
         ),
-        ONE,
+        OPEN,
     ),
     "samples of tcp": (text(*(gcp(GCP_ENDS[0], start=t) for t in MINUTES)), ONE),
     "a tcp beacon with short durations in milliseconds": (
         table([ends(USUAL) | {"ts": t, "proto": "tcp", "duration": 40} for t in MINUTES]),
-        ONE * 6,
+        OPEN + ONE * 5,
     ),
     "a tcp beacon from one port": (table([row for t in MINUTES for row in nfdump(t, 50, "TCP", "...AP.SF")]), ONE * 6),
     "a blocked beacon": (table([nfdump(t, 31, "TCP", "......S.", 6)[0] for t in MINUTES]), ONE * 6),
-    "a beacon with no flags": (table([row for t in MINUTES for row in nfdump(t, 10, "TCP", "........")]), ONE * 6),
-    "a udp beacon": (table([row for t in MINUTES for row in nfdump(t, 20, "UDP", "........")]), ONE * 6),
+    "a beacon with no flags": (
+        table([row for t in MINUTES for row in nfdump(t, 10, "TCP", "........")]),
+        OPEN + ONE * 5,
+    ),
+    "a udp beacon": (table([row for t in MINUTES for row in nfdump(t, 20, "UDP", "........")]), OPEN + ONE * 5),
     "a beacon in aws's windows": (
         text(AWS, *(f"2 0 eni-1 {A} {B} 50000 443 17 1 90 {t} {t + 59} ACCEPT OK" for t in MINUTES)),
         ONE * 6,
     ),
     "a beacon with durations in milliseconds": (
         table([ends(USUAL) | {"ts": t, "duration": 300} for t in MINUTES]),
-        ONE * 6,
+        OPEN + ONE * 5,
     ),
     "a beacon with one id": (
         table([ends(USUAL) | {"ts": t, "Flow ID": f"{A}-{B}-50000-443-6"} for t in MINUTES]),
@@ -440,7 +445,7 @@ REPLIES: dict[str, tuple[Logs, list[str]]] = {
     **{
         f"unknown, with {column} of {reply} and no source port": (
             text(f"ts,src,dst,port,{column}", f"{T},{A},{B},443,{request}", f"{T},{B},{A},50000,{reply}"),
-            ONE,
+            [*ONE, unsure(50000, B, A)],
         )
         for column, request, reply in [
             ("direction", "request", "reply"),
@@ -466,7 +471,7 @@ REPLIES: dict[str, tuple[Logs, list[str]]] = {
             beat(netflow={"type": "netflow_flow"}, flow={"id": "AA"}),
             beat(netflow={"type": "netflow_flow"}, source={"ip": B, "port": 22}, destination={"ip": A, "port": 50009}),
         ),
-        ONE,
+        [*ONE, unsure(22)],
     ),
     "google, reported by both ends": (text(*(gcp(it, who) for it in GCP_ENDS for who in ("SRC", "DEST"))), ONE),
     "google, with only the reply": (text(gcp(GCP_ENDS[1])), ONE),
@@ -476,7 +481,10 @@ REPLIES: dict[str, tuple[Logs, list[str]]] = {
         [entry(50051)],
     ),
     "a sampling rate": (text(both_ways(GOFLOW, time_received_ns=T * 10**9, sampling_rate=100)[1]), ONE),
-    "a sampling rate of one": (text(both_ways(GOFLOW, time_received_ns=T * 10**9, sampling_rate=1)[1]), []),
+    "a sampling rate of one": (
+        text(both_ways(GOFLOW, time_received_ns=T * 10**9, sampling_rate=1)[1]),
+        [unsure(50000, B, A)],
+    ),
     "aws network firewall": (
         text(
             *(
@@ -491,7 +499,7 @@ REPLIES: dict[str, tuple[Logs, list[str]]] = {
     "unknown, with the reply first": (table(both_ways(USUAL, ts=T)[::-1]), ONE),
     "unknown, with a lone reply before the pair": (
         table([ends(USUAL, B, A, 22, 50009) | {"ts": T}, *both_ways(USUAL, ts=T)]),
-        ONE,
+        [*ONE, unsure(50009, B, A)],
     ),
     "unknown, between like ports": (
         table([ends(USUAL, B, A, 50051, 40000) | {"ts": T + 0.5}, ends(USUAL, A, B, 40000, 50051) | {"ts": T}]),
@@ -522,7 +530,7 @@ PACKETS: dict[str, tuple[Logs, list[str]]] = {
             pf(T, "block", f"4,0x0,,64,1,0,none,1,icmp,60,{A},{B},request,1,2"),
             pf(T, "block", "6,0x00,0x00000,64,UDP,17,40,::1,::2,50001,53,40"),
         ),
-        [*ONE * 2, entry(4500), f"::1,::2,53,{HOUR},1"],
+        [*ONE * 2, unsure(80), entry(4500), f"::1,::2,53,{HOUR},1"],
     ),
     "ufw": (
         text(
@@ -533,7 +541,7 @@ PACKETS: dict[str, tuple[Logs, list[str]]] = {
             ufw(iso(T), "FRAG:185 PROTO=UDP"),
             ufw(iso(T), f"PROTO=ICMP TYPE=3 CODE=3 [SRC={B} DST={A} LEN=60 PROTO=UDP SPT=1 DPT=2 LEN=9 ]"),
         ),
-        [entry(3389), entry(53)],
+        [entry(3389), entry(53), unsure(50051, B, A)],
     ),
     "windows": (
         text(
@@ -545,7 +553,7 @@ PACKETS: dict[str, tuple[Logs, list[str]]] = {
             f"2026-01-01 00:00:06 ALLOW ICMP {A} {B} - - 0 - - SEND 4",
             "2026-01-01 00:00:07 INFO-EVENTS-LOST - - - - - - - - - -",
         ),
-        ONE,
+        [*ONE, unsure(80)],
     ),
     "hubble": (
         text(
@@ -679,7 +687,7 @@ def test_a_connection_lasts_across_files(names: str, tmp_path: Path) -> None:
         number = n if names.startswith("nfcapd") else len(MINUTES) - n
         save(tmp_path, {names.format(number): table(nfdump(time, 58, "UDP", "........"))})
         os.utime(tmp_path / names.format(number), (time, time))
-    assert entries(tmp_path) == ONE
+    assert entries(tmp_path) == OPEN
 
 
 def test_a_reply_that_rotation_parts_from_its_request_is_left_out(tmp_path: Path) -> None:
@@ -699,7 +707,7 @@ def test_a_client_may_call_from_a_reserved_port(
     request = ends("sa da sp dp", A, B, src_port, port) | {"ts": T, "pr": "TCP", "flg": "...AP.SF"}
     reply = request | ends("sa da sp dp", B, A, port, src_port) | {"ts": T + delay}
     lone_reply = reply | {"sp": 700, "dp": 50000}
-    assert entries(save(tmp_path, table([request, reply, lone_reply][::order]))) == [entry(port)]
+    assert entries(save(tmp_path, table([request, reply, lone_reply][::order]))) == sorted([entry(port), unsure(700)])
 
 
 @pytest.mark.parametrize("order", [1, -1])
@@ -724,7 +732,8 @@ def test_a_call_with_no_flags_is_told_by_its_prompt_answer(
     request = ends("sa da sp dp", A, B, src_port, port) | {"ts": T + 0.25, "pr": protocol, "ipkt": 5}
     reply = request | ends("sa da sp dp", B, A, port, src_port) | {"ts": T + 0.26}
     lone_reply = reply | {"sp": 700, "dp": 50000}
-    assert entries(save(tmp_path, table([request, reply, lone_reply][::order]))) == [entry(port)]
+    stand_in = unsure(700) if protocol == "TCP" else unsure(50000, B, A)
+    assert entries(save(tmp_path, table([request, reply, lone_reply][::order]))) == sorted([entry(port), stand_in])
 
 
 def test_a_scan_with_a_payload_from_port_53_counts(tmp_path: Path) -> None:
@@ -743,7 +752,9 @@ def test_a_shuffled_scan_from_a_low_port_counts_among_other_rows(tmp_path: Path,
     rows = []
     for i, port in enumerate(ports):
         rows += [datagram(src_port, port, time=T + i / 20), datagram(53, 1024 + i, 80 + i, T + i / 20, POD)]
-    assert entries(save(tmp_path, table(rows))) == sorted(entry(port) for port in ports)
+    assert entries(save(tmp_path, table(rows))) == sorted(
+        [*map(entry, ports), *(unsure(1024 + i, POD) for i in range(200))]
+    )
 
 
 def test_a_sweep_from_port_53_counts(tmp_path: Path) -> None:
@@ -761,16 +772,32 @@ ANSWERS = {
 
 @pytest.mark.parametrize("name", ANSWERS)
 def test_answers_whose_requests_took_another_route_are_no_scan(tmp_path: Path, name: str) -> None:
-    assert entries(save(tmp_path, table([datagram(50000, 443), *ANSWERS[name]]))) == ONE
+    assert entries(save(tmp_path, table([datagram(50000, 443), *ANSWERS[name]]))) == sorted(
+        [*ONE, *(unsure(int(str(it["dp"]))) for it in ANSWERS[name])]
+    )
 
 
 def test_equal_answers_above_their_requests_are_no_scan(tmp_path: Path) -> None:
     answers = [datagram(53, port, src=B, dst=A) for port in range(2000, 2100)]
-    assert entries(save(tmp_path, table(answers + [datagram(port, 53) for port in range(2000, 2090)]))) == 90 * [
-        entry(53)
-    ]
+    stored = entries(save(tmp_path, table(answers + [datagram(port, 53) for port in range(2000, 2090)])))
+    assert stored == sorted([entry(53)] * 90 + [unsure(port, B, A) for port in range(2090, 2100)])
 
 
-@pytest.mark.xfail(strict=True, reason="its rows equal those of a name server whose requests take another route")
-def test_a_scan_of_ephemeral_ports_from_port_53_counts(tmp_path: Path) -> None:
-    assert len(entries(save(tmp_path, table(ANSWERS["of one size to rising ephemeral ports"])))) == 100
+def test_a_request_far_below_its_reply_gives_the_direction(tmp_path: Path) -> None:
+    ports = range(10000, 11000)
+    flow: Record = {"pr": "TCP", "flg": "...AP.SF"}
+    replies = [ends("sa da sp dp", B, A, 8080, port) | {"ts": T + 0.02} | flow for port in ports]
+    requests = [ends("sa da sp dp", A, B, port, 8080) | {"ts": T} | flow for port in ports]
+    between = [datagram(40000 + n % 20000, 22, time=T + n // 20000) for n in range(40000)]
+    assert set(entries(save(tmp_path, table([*replies, *requests])))) == {entry(8080)}
+    assert set(entries(save(tmp_path, "".join([table(replies), table(between), table(requests)])))) == {
+        entry(8080),
+        entry(22),
+    }
+
+
+def test_replies_whose_requests_took_another_route_are_stored(tmp_path: Path) -> None:
+    replies = [nfdump(T, 1, "TCP", "...AP.SF")[1] | {"dp": 50000 + n} for n in range(100)]
+    done = run("ingest", "--dry-run", save(tmp_path, table(replies)))
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (0, [unsure()] * 100)
+    assert "100 sent, 100 of them as unsure" in done.stderr

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from exporter_rows import CASES, A, B, Case, nfdump
+from exporter_rows import CASES, UNSURE, A, B, Case, nfdump
 from plant import Cell, Kafka, await_cells, consumer_command, running
 from promises.nemesis import eventually
 from trial import TIDECP, StartCluster
@@ -26,7 +26,9 @@ def ingest(program: Path, log: Path, lines: list[str], *flags: object) -> subpro
 
 
 def calls(program: Path, log: Path, lines: list[str]) -> Counter[str]:
-    return Counter(row.rsplit(",", 2)[0] for row in ingest(program, log, lines, "--dry-run").stdout.splitlines()[1:])
+    """The unsure ones are among them."""
+    rows = (row.split(",") for row in ingest(program, log, lines, "--dry-run").stdout.splitlines()[1:])
+    return Counter(f"{src},{dst},{int(port) % UNSURE}" for src, dst, port, *_ in rows)
 
 
 def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -54,7 +56,7 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
         reply = cluster.transport.request("POST", f"{cluster.urls[0]}/v1/query", json.dumps({"from": 0, "limit": 9999}))
         counts: Counter[str] = Counter()
         for row in reply.json()["rows"]:
-            counts[f"{row['src']},{row['dst']},{row['port']}"] += row["count"]
+            counts[f"{row['src']},{row['dst']},{row['port']}"] += row["count"] + row["unsure"]
         return +counts
 
     assert eventually("a version with every batch", stored) == wanted

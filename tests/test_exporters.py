@@ -5,7 +5,24 @@ from pathlib import Path
 
 import pytest
 
-from test_formats import HOUR, STATS, A, B, Logs, Record, T, both_ways, entry, eve, save, table, text, zeek, zeek_table
+from test_formats import (
+    HOUR,
+    STATS,
+    A,
+    B,
+    Logs,
+    Record,
+    T,
+    both_ways,
+    entry,
+    eve,
+    save,
+    table,
+    text,
+    unsure,
+    zeek,
+    zeek_table,
+)
 from trial import run
 
 ISO = "2026-01-01 00:00:05"
@@ -143,7 +160,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
             f"{ISO},::1,::2,53,40000,UDP,1,48",
             f"{ISO},{B},{A},53,40000,UDP,1,93",
         ),
-        [entry(1024), f"::1,::2,40000,{HOUR},1"],
+        [entry(1024), unsure(40000, B, A), f"::1,::2,40000,{HOUR},1"],
         ["--strict"],
     ),
     "flags in an array": (
@@ -152,7 +169,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
             SYN | {"port_dst": 3389, "tcp_flags": ["SYN", "ACK"]},
             SYN | {"port_dst": 5900, "tcp_flags": ["SYN"]},
         ),
-        [entry(), entry(5900)],
+        [entry(), entry(5900), unsure(80, B, A)],
         ["--strict"],
     ),
     "silk with and without initial flags": (
@@ -162,7 +179,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
             f"{A}|{B}|50000|443|6|FSPA||{ISO}|",
             f"{B}|{A}|50051|1024|6|FSPA|SA|{ISO}|",
         ),
-        [entry(3389), entry()],
+        [entry(3389), entry(), unsure(50051)],
         ["--strict"],
     ),
     "aws with few columns": (table(both_ways(AWS_ENDS, start=T)), [entry()], ["--strict"]),

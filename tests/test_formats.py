@@ -27,6 +27,10 @@ def entry(port: int = 443, count: int = 1) -> str:
     return f"{A},{B},{port},{HOUR},{count}"
 
 
+def unsure(port: int = 443, src: str = A, dst: str = B) -> str:
+    return f"{src},{dst},{65536 + port},{HOUR},1"
+
+
 def text(*lines: object) -> str:
     return "".join(f"{json.dumps(line) if isinstance(line, dict) else line}\n" for line in lines)
 
@@ -345,7 +349,9 @@ def test_tensor_files_as_other_programs_write_them(start_cluster: StartCluster, 
     assert "4 modes" in done.stderr
 
 
-def test_a_long_connection_counts_once_however_its_log_grows_and_is_rotated(holdings: Holdings, tmp_path: Path) -> None:
+def test_a_long_connection_is_stored_once_however_its_log_grows_and_is_rotated(
+    holdings: Holdings, tmp_path: Path
+) -> None:
     log = tmp_path / "flows.csv"
     for minute in range(6):
         if minute == 3:
@@ -355,4 +361,4 @@ def test_a_long_connection_counts_once_however_its_log_grows_and_is_rotated(hold
             writer.writelines([header, *rows] if minute % 3 == 0 else rows)
         done = run("ingest", "--url", holdings.url, "--strict", "--sensor", "lasting", tmp_path)
         assert done.returncode == 0, done.stderr
-    holdings.gained([entry()])
+    holdings.gained([unsure()])

@@ -120,7 +120,7 @@ READ: dict[str, tuple[list[str], list[str], list[str]]] = {
             srx("CLOSE", "closed TCP FIN:", 443, NAT + " 5 9(900) 8(800) 4000 UNKNOWN UNKNOWN", 4000),
             srx("CLOSE", "closed idle Timeout:", 53, "None {} None None 17 dns a b 6 1(70) 1(90) 4000 N/A(N/A)", 4000),
         ],
-        [cell(), cell(23), cell(53)],
+        [cell(), cell(23), cell(65536 + 53)],
         [],
     ),
     "pf's options of ipv6": (

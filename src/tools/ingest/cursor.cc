@@ -51,18 +51,13 @@ bool Place::reaches(const Place& target, const Record& next) const {
 Extent Extent::of(const parsers::Reader& reader) {
   const parsers::Span& span = reader.connections().span();
   if (span.is_empty()) return {};
-  return {span.name(),
-          reader.connections().follows(),
-          span.first(),
-          span.last(),
-          span.last_end(),
-          reader.connections().has_assumed(),
-          reader.past()->prelude()};
+  return {span.name(), reader.connections().follows(), span.first(), span.last(), span.last_end(),
+          false,       reader.past()->prelude()};
 }
 
 void Cursor::add(const Record& record) {
   if (place.records == opening.size() && !opening.is_full()) opening.marks.push_back(record.mark());
-  if (record.flow && first_flows.size() < Opening::kVaried)
+  if (record.has_firm_flow() && first_flows.size() < Opening::kVaried)
     first_flows.marks.push_back(record.mark());
   place.add(record);
 }
@@ -80,19 +75,14 @@ size_t Cursor::shared_with(Records records) const {
 std::string Cursor::encode() const {
   Cursor kept = *this;
   kept.trail.cut(place.records);
-  std::erase_if(kept.unsure, [&](uint64_t it) { return it >= place.records; });
   for (;;) {
     wire::Writer writer;
     writer.put(kFormat);
     writer.put(kept);
-    if (writer.size() <= kMaxBytes || (kept.trail.landmarks.empty() && kept.unsure.empty())) {
+    if (writer.size() <= kMaxBytes || kept.trail.landmarks.empty()) {
       return absl::WebSafeBase64Escape(writer.take());
     }
-    if (kept.unsure.empty() || kept.trail.landmarks.size() > Trail::kMaxLandmarks / 2) {
-      kept.trail.thin();
-    } else {
-      kept.unsure.erase(kept.unsure.begin());
-    }
+    kept.trail.thin();
   }
 }
 

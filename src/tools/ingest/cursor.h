@@ -36,7 +36,7 @@ struct Opening {
 struct Place {
   uint64_t records = 0;
   uint64_t hash = 0;    // Of those records, in order.
-  uint64_t digest = 0;  // Of their flows, as in a receipt.
+  uint64_t digest = 0;  // Of their flows that count, as in a receipt.
 
   // If the last record had no line end, one more than the length of its last field. Otherwise 0.
   uint32_t cut = 0;
@@ -63,7 +63,7 @@ struct Extent {
   int64_t first = 0;     // These three are as in a Span.
   int64_t last = 0;
   int64_t last_end = 0;
-  bool has_midway = false;  // It left out records whose connection it had not seen begin.
+  bool has_midway = false;  // Release 0.7.0 left some of its connections to an earlier log.
   parsers::Prelude prelude;
 
   static Extent of(const parsers::Reader& reader);
@@ -94,8 +94,8 @@ struct Cursor {
   Trail trail;
   Retained retained;  // Its start is the latest that a run has met, and the other is the first.
 
-  // The last records above `place` that were left out, and are to be sent if they come to count.
-  std::vector<uint64_t> unsure;
+  // Records above `place` that release 0.7.0 left to a later run.
+  std::vector<uint64_t> owed;
 
   // Release 0.7.0 ignores these last ones in the same way. The log is a piece of others that have
   // these times, so its rows of such a time are unsure unless they are proven.

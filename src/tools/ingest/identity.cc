@@ -38,7 +38,7 @@ bool has_flows_of_other(Records records, const Scope& scope, Run& run) {
   Opening flows;
   for (size_t i = 0; i < records.size() && flows.size() < Opening::kVaried + kMaxMended; ++i) {
     own.add(records[i]);
-    if (!records[i].flow) continue;
+    if (!records[i].has_firm_flow()) continue;
     places.push_back(i);
     flows.marks.push_back(records[i].mark());
   }

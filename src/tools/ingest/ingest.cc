@@ -152,8 +152,6 @@ class Ingest {
   void pass(const Queue& due, bool is_last, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
     run_.forerunners.forget();
-    run_.shelf.forget();
-    run_.roster.forget();
     for (const std::vector<Queue>& wave : into_waves(due)) visit(wave, is_last, stop);
     std::vector<PipeSource*> pipes;
     for (PipeSource& pipe : pipes_) {
@@ -225,7 +223,7 @@ class Ingest {
     }
     run_.catalog.flag(firsts);
     const auto is_old = [&](const Record& it) {
-      return it.flow && run_.catalog.old_producers().contains(old_name(it, plan_.options));
+      return it.counts() && run_.catalog.old_producers().contains(old_name(it, plan_.options));
     };
     for (size_t i = 0; i < due.size(); ++i) {
       is_known[i] =

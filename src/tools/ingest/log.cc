@@ -11,7 +11,6 @@ constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxHold = 1min;
 constexpr uint64_t kLeastSetback = 600;  // In seconds.
 constexpr size_t kMaxSetbacks = 64;
-constexpr size_t kMaxUnsure = 40;
 
 std::string doubt_about(uint64_t first_line, uint64_t last_line) {
   return fmt::format(
@@ -103,11 +102,6 @@ void Log::note_new(const Record& record) {
       {record.hash, record.line, record.seconds, static_cast<uint32_t>(batch_.entries.size())});
 }
 
-void Log::note_unsure(uint64_t index) {
-  if (cursor_.unsure.size() == kMaxUnsure) cursor_.unsure.erase(cursor_.unsure.begin());
-  cursor_.unsure.push_back(index);
-}
-
 // The latest start that the history has had since the log's first batch.
 uint64_t Log::missing_before() const {
   const Retained& then = other_->cursor.retained;
@@ -130,10 +124,10 @@ void Log::check(const Record& record) {
   if (is_doubted && index + 1 == sent.doubted_from + sent.doubted) {
     listener_.fail(doubt_about(doubted_line_, record.line));
   }
-  const bool was_unsure = std::ranges::binary_search(sent.unsure, index);
-  if (was_unsure && record.flow) append(owed_, *record.flow);
-  if (was_unsure && record.is_unsure) note_unsure(index);
-  flows_above_ += record.flow && !is_doubted && !was_unsure;
+  const bool is_owed = std::ranges::binary_search(sent.owed, index);
+  if (is_owed && record.flow) append(owed_, *record.flow);
+  flows_above_ += record.flow && !is_doubted && !is_owed;
+  unsure_digest_ += record.unsure_digest;
   if (may_be_missing(record)) missing_.add(record.line);
   const bool agrees = cursor_.place.reaches(sent.place, record);
   pass(record);
@@ -158,6 +152,8 @@ void Log::accept(const Record& last) {
   const Cursor& sent = other_->cursor;
   const bool was_cut = last.hash_if(sent.place.cut) != last.hash;
   if (is_piece_ && sent.reading == cursor_.reading) cursor_.place.digest = sent.place.digest;
+  const bool has_same_flows = sent.place.digest == cursor_.place.digest ||
+                              sent.place.digest == cursor_.place.digest + unsure_digest_;
   if (sent.scope.site != cursor_.scope.site) {
     refuse(
         fmt::format("it was sent {} --site, and its rows could count twice. If it is another "
@@ -165,7 +161,7 @@ void Log::accept(const Record& last) {
                     sent.scope.site == 0 ? "without" : "with"));
   } else if (sent.scope.path != 0 && cursor_.scope.path == 0) {
     refuse("it begins as a log that was sent with --by-name, so give that flag again");
-  } else if (sent.reading != cursor_.reading && sent.place.digest != cursor_.place.digest) {
+  } else if (sent.reading != cursor_.reading && !has_same_flows) {
     refuse(
         "it was sent with other flags or under another header, which gave other entries. None "
         "of it is sent, since its rows could count twice");
@@ -173,7 +169,7 @@ void Log::accept(const Record& last) {
     state_ = State::kSending;
     stored_records_ = sent.place.records;
     if (echo_) doubt_times_of(*echo_);
-    if (!was_cut && owed_.empty() && sent.place.digest != cursor_.place.digest) {
+    if (!was_cut && owed_.empty() && !has_same_flows) {
       changed_above_ = last.line + 1;
     }
     batch_.entries = std::exchange(owed_, {});
@@ -199,9 +195,6 @@ void Log::add(const Record& record) {
     append(batch_.entries, *record.flow);
     has_new_flows_ = true;
     if (cursor_.doubt && !echo_) make_unsure(1, *cursor_.doubt);
-  } else if (record.is_unsure && !record.was_sent_before && !is_replayed_ && !echo_ &&
-             cursor_.place.records > doubted_until_) {
-    note_unsure(cursor_.place.records - 1);
   }
   // No stop lies inside an opening.
   if (cursor_.place.records % Opening::kMaxSize == 0 && !batch_.entries.empty() &&

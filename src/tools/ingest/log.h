@@ -157,7 +157,6 @@ class Log {
   uint64_t missing_before() const;
   bool may_be_missing(const Record& record) const;
   void pass(const Record& record);
-  void note_unsure(uint64_t index);
   void note_new(const Record& record);
   void listen(const Record& record);
   void doubt_times_of(const Echo& echo);
@@ -189,7 +188,8 @@ class Log {
   Cursor cursor_;
   const std::shared_ptr<Outbox::Lane> lane_;
   Batch batch_;
-  tensor::Entries owed_;  // The flows that the unsure records of the cluster's cursor give now.
+  tensor::Entries owed_;        // The flows of the records that the cluster's cursor calls owed.
+  uint64_t unsure_digest_ = 0;  // Of the records that were checked.
   Time sent_at_ = std::chrono::steady_clock::now();
   bool must_store_ = false;
   bool has_ties_ = false;

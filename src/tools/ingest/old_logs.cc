@@ -80,7 +80,7 @@ bool OldLogs::may_leave_at(const Record& record) const {
 
 uint64_t OldLogs::name_of(const Record& record) const {
   const parsers::Options& options = run_.plan.options;
-  return record.flow ? old_name(record, options) : name_if_kept(record, header_, options);
+  return record.counts() ? old_name(record, options) : name_if_kept(record, header_, options);
 }
 
 void OldLogs::check(Record& record) {

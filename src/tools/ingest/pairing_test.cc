@@ -19,11 +19,15 @@ std::string text_of(std::span<const std::string> lines) {
   return text;
 }
 
+// Without the unsure replies, which depend on where a log ends. A lone call between like ports is
+// unsure at the top of a log, and is among them.
 Cells cells_of(FakeCluster& cluster) {
   const tensor::Entries all = cluster.all();
   Cells cells;
   for (size_t i = 0; i < all.size(); ++i) {
-    cells.insert({all.keys[0][i], all.keys[1][i], all.keys[2][i], all.keys[3][i]});
+    const Key port = flows::plain_port(all.keys[flows::kPort][i]);
+    if (port != all.keys[flows::kPort][i] && port.low != 123) continue;
+    cells.insert({all.keys[0][i], all.keys[1][i], port, all.keys[3][i]});
   }
   return cells;
 }
@@ -67,9 +71,10 @@ class PairingTest : public IngestTest, public testing::WithParamInterface<int> {
     return lines;
   }
 
-  // The summary must account for every row.
+  // The summary must account for every row. Each log is read by itself.
   void send(FakeCluster& cluster, const std::string& name, const std::string& text) {
     write(name, text);
+    cluster.forget_rosters();
     plan_.paths = {folder_ / name};
     const Totals totals = run(cluster);
     ASSERT_EQ(totals.failed_files, 0) << messages_;

@@ -441,7 +441,7 @@ TEST_F(FewRowsTest, DISABLED_AFeedAboveAnotherMayHaveFewRowsAtFirst) {
 
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {
   Cursor cursor{.extent = Extent()};
-  cursor.extent->prelude.lasting.assign(48, UINT64_MAX);
+  cursor.owed.assign(48, UINT64_MAX);
   TrailMaker maker;
   for (int i = 0; i < 1000; ++i) {
     const Record record(fmt::format("row,{}", i), false);

@@ -22,13 +22,16 @@ struct Record {
   std::string text;  // The last field, or for the check against 0.5.0's receipts, the whole row.
   std::shared_ptr<const std::string> header;  // Set only on the first record below a header.
   std::optional<parsers::Flow> flow;          // Unset if the row is left out.
-  uint64_t digest = 0;                        // The flow's part of a receipt's digest.
+  uint64_t digest = 0;  // The flow's part of a cursor's digest, unless unsure.
+
+  // The same for an unsure flow that is no stand-in. Release 0.7.0 counted those in a feed's first
+  // log.
+  uint64_t unsure_digest = 0;
 
   // The same for the entry that release 0.5.0 is supposed to have made of it, if it keeps its row.
   std::optional<uint64_t> old_digest;
 
   bool is_unended = false;       // Its line has no ending, and so may have been cut short.
-  bool is_unsure = false;        // It is left out, but rows that are yet to come may make it count.
   bool may_be_half = false;      // It is a table's row on line 1, so it may end a split line.
   bool may_be_known = false;     // The cluster has a log that begins with such a record.
   bool may_be_landmark = false;  // It has one with a landmark that begins so.
@@ -38,6 +41,11 @@ struct Record {
   Record(std::string_view row, bool keeps_row);
 
   bool begins_log() const { return header || begins_old_log; }
+  bool counts() const { return flow && flow->standing == parsers::Standing::kCounts; }
+
+  // A stand-in depends on where the reader has paused, so no log is known by it.
+  bool has_firm_flow() const { return flow && flow->standing != parsers::Standing::kStandIn; }
+
   uint32_t mark() const { return static_cast<uint32_t>(hash); }
 
   // What `cut` is for this record in a Cursor.

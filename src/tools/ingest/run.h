@@ -4,7 +4,6 @@
 #include "tools/ingest/outbox.h"
 #include "tools/ingest/report.h"
 #include "tools/ingest/series.h"
-#include "tools/ingest/shelf.h"
 
 namespace tidecp::ingest {
 
@@ -18,7 +17,6 @@ struct Run {
         neighbours(plan.options),
         roster(destination, plan),
         forerunners(catalog, neighbours, roster, plan),
-        shelf(destination, plan),
         series(plan, neighbours, forerunners),
         traffic(destination, plan.options.schema, plan.jobs) {}
 
@@ -29,7 +27,6 @@ struct Run {
   Neighbours neighbours;
   Roster roster;
   Forerunners forerunners;
-  Shelf shelf;
   Series series;
   Traffic traffic;
 };

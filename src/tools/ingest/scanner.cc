@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "flows/unsure.h"
 #include "tensor/entries.h"
 #include "tools/ingest/last_line.h"
 #include "tools/parsers/text.h"
@@ -38,33 +39,37 @@ Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
 
 bool Scanner::read(End end) {
   if (has_ended_) return false;
-  records_.erase(records_.begin(), records_.begin() + (first_ - std::exchange(base_, first_)));
+  // Many records may wait, and are not moved for each block.
+  if (2 * (first_ - base_) >= records_.size()) {
+    records_.erase(records_.begin(), records_.begin() + (first_ - std::exchange(base_, first_)));
+  }
   if (const std::string_view text = lines_.next(); !text.empty()) {
     parse(text);
     return true;
   }
   records_.shrink_to_fit();
   output_ = {};
-  if (is_overdue()) {
-    reader_.connections().note_quiet(output_.flows);
-    if (old_reader_) old_reader_->connections().note_quiet(old_output_.flows);
-    collect();
-  }
-  if (end == End::kPause || input_.was_rewritten()) return false;
+  if (end == End::kPause || input_.was_rewritten()) return pause();
   const Writer writer = input_.writer();
   const bool is_open = writer == Writer::kLikely;
-  if (is_open && input_.is_pipe()) return false;
+  if (is_open && input_.is_pipe()) return pause();
   if (!skips_line_) read_last_line(lines_.rest(), end, writer);
-  if (end != End::kAny && (is_open || input_.is_cut_off())) return false;
+  if (end != End::kAny && (is_open || input_.is_cut_off())) return pause();
   has_ended_ = true;
   reader_.finish(output_);
   if (old_reader_) old_reader_->finish(old_output_);
   collect();
-  for (const uint64_t record : reader_.connections().take_unsure()) {
-    records_.at(record - base_).is_unsure = true;
-  }
   // Were it sent as it is, the flow that it may yet become would be passed over.
   if (!records_.empty() && records_.back().is_unended && !records_.back().flow) records_.pop_back();
+  return false;
+}
+
+// Returns false, for read().
+bool Scanner::pause() {
+  const bool is_quiet = is_overdue();
+  reader_.connections().pause(is_quiet, output_.flows);
+  if (old_reader_) old_reader_->connections().pause(is_quiet, old_output_.flows);
+  collect();
   return false;
 }
 
@@ -146,12 +151,14 @@ void Scanner::collect() {
     Record& record = records_.at(flow.record - base_);
     check(!record.flow, "a record begins at most one flow");
     record.flow = flow;
-    record.digest = digest_of(flow);
-    if (!old_reader_) record.old_digest = record.digest;
+    if (!record.has_firm_flow()) continue;
+    const uint64_t digest = digest_of(flow);
+    (record.counts() ? record.digest : record.unsure_digest) = digest;
+    if (!old_reader_) record.old_digest = digest;
     last_seconds_ = flow.seconds;
   }
   for (const parsers::Flow& flow : std::exchange(old_output_, {}).flows) {
-    if (flow.record - base_ < records_.size())
+    if (flow.record - base_ < records_.size() && flow.standing != parsers::Standing::kStandIn)
       records_[flow.record - base_].old_digest = digest_of(flow);
   }
   output_.records.clear();
@@ -159,7 +166,10 @@ void Scanner::collect() {
   if (may_have_half_ && reader_.settled() >= 2) drop_half_line();
 }
 
-uint64_t Scanner::digest_of(const parsers::Flow& flow) const {
+uint64_t Scanner::digest_of(parsers::Flow flow) const {
+  if (flow.standing != parsers::Standing::kCounts) {
+    flow.cell[flows::kPort] = flows::plain_port(flow.cell[flows::kPort]);
+  }
   return tensor::cell_digest(name_of(std::span(flow.cell).first(options_.schema.modes())),
                              flow.count);
 }

@@ -52,11 +52,12 @@ class Scanner {
   parsers::Reader& reader() { return reader_; }
 
  private:
+  bool pause();
   void parse(std::string_view text);
   void read_last_line(std::string_view line, End end, Writer writer);
   std::string_view doubt_about(std::string_view line, End end, Writer writer) const;
   void collect();
-  uint64_t digest_of(const parsers::Flow& flow) const;
+  uint64_t digest_of(parsers::Flow flow) const;
   void drop_half_line();
 
   Input& input_;

@@ -141,10 +141,12 @@ Memory Series::rebuild(const LogFile& file) const {
     if (reads_on) earlier.push_back(it);
   }
   check(first != nullptr, "a file whose memory is rebuilt has one before it");
-  std::optional<parsers::Prelude> prelude = forerunners_.prelude_of(first->span, first->header);
-  if (!reads_on) prelude = {prelude ? prelude->since : first->span.first_record().end, UINT64_MAX};
   Memory memory = empty_memory(file);
-  if (prelude) memory.past->follow(*prelude);
+  if (reads_on) {
+    for (const parsers::Handover& it : forerunners_.recall(first->span, first->header)) {
+      memory.past->take_over(it);
+    }
+  }
   for (const LogFile* const it : std::views::reverse(earlier)) {
     const auto note = [&](const Record& record) {
       if (!neighbours_.beginning_with(record.mark()).empty()) memory.marks.insert(record.mark());

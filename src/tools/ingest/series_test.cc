@@ -35,7 +35,7 @@ struct Rows {
 class OldCluster : public FakeCluster {
  public:
   void make_old() {
-    std::erase_if(kept_, [](const auto& it) { return it.first.starts_with("log~"); });
+    forget_rosters();
     for (auto& [producer, kept] : kept_) {
       if (producer.ends_with(':')) continue;
       Cursor cursor = Cursor::decode(kept.slot.cursor);
@@ -52,7 +52,7 @@ class SeriesTest : public IngestTest {
  protected:
   void add(const std::string& name, const Rows& rows) { write(name, kHeader + rows.text()); }
 
-  // Returns how many flows the cluster has then.
+  // Returns how many flows the cluster has then, the unsure ones among them.
   size_t send(const std::string& name = "") {
     plan_.paths = {folder_ / name};
     EXPECT_EQ(run(cluster_).failed_files, 0) << messages_;
@@ -145,8 +145,9 @@ TEST_F(SeriesTest, UnpairedFlowsOfReservedPortsDoNotHoldUpAFollower) {
   append("a", Rows{.lasts = 0, .kind = "TCP,S", .count = 20, .pause = 60}.text());
   append("a", fmt::format("{},0,::2,::1,40000,888,UDP,,9,0.0.0.0\n", kStart + 1200));
   const std::jthread follower = follow();
-  await(22);
-  EXPECT_EQ(cluster_.all().size(), 22);
+  await(23);
+  EXPECT_EQ(cluster_.all().size(), 23);
+  EXPECT_EQ(cluster_.counted(), 22);
 }
 
 TEST_F(SeriesTest, ARunMayEndBetweenACallFromAReservedPortAndItsReply) {
@@ -154,7 +155,8 @@ TEST_F(SeriesTest, ARunMayEndBetweenACallFromAReservedPortAndItsReply) {
                  Rows{.lasts = 0, .kind = "TCP,S"}.text());
   send();
   append("a", fmt::format("{},0,::2,::1,32803,800,TCP,APSF,9,0.0.0.0\n", kStart + 1));
-  ASSERT_EQ(send(), 11);
+  ASSERT_EQ(send(), 12);
+  EXPECT_EQ(cluster_.counted(), 11);
   EXPECT_EQ(cluster_.all().keys[flows::kPort].back().low, 32803);
 }
 
@@ -178,22 +180,26 @@ TEST_F(SeriesTest, ASecondRoutersCallsFromOnePortCountOnce) {
   EXPECT_EQ(send(), 10);
 }
 
-TEST_F(SeriesTest, AFileThatComesLateBeginsNoConnectionAgain) {
+TEST_F(SeriesTest, AFileThatComesLateCountsWhatWasUnsure) {
   add("a", {.kind = "TCP,APSF", .host = 2});
   add("c", {.start = 600});
   EXPECT_EQ(send(), 20);
+  EXPECT_EQ(cluster_.counted(), 10);
   add("b", {.start = 300, .kind = "TCP,APS"});
-  EXPECT_EQ(send(), 20);
-  EXPECT_EQ(send(), 20);
+  EXPECT_EQ(send(), 30);
+  EXPECT_EQ(send(), 30);
+  EXPECT_EQ(cluster_.counted(), 20);
 }
 
 TEST_F(SeriesTest, ALateFileCountsTheConnectionsThatWereLeftToIt) {
   add("a", {.kind = "TCP,APSF", .host = 2});
   add("c", {.start = 600});
   send("a");
-  EXPECT_EQ(send("c"), 10);
+  EXPECT_EQ(send("c"), 20);
+  EXPECT_EQ(cluster_.counted(), 10);
   add("b", {.start = 300, .kind = "TCP,APS"});
-  EXPECT_EQ(send(), 20);
+  EXPECT_EQ(send(), 30);
+  EXPECT_EQ(cluster_.counted(), 20);
 }
 
 TEST_F(SeriesTest, AFileThatFailedCountsTheConnectionsThatItBegins) {
@@ -212,7 +218,7 @@ TEST_F(SeriesTest, AFileThatFailedCountsTheConnectionsThatItBegins) {
   EXPECT_EQ(run(cluster).sent, 10);
 }
 
-TEST_F(SeriesTest, AnotherDevicesFirstLogCountsWhatIsOpen) {
+TEST_F(SeriesTest, AnotherDevicesFirstLogStoresWhatIsOpen) {
   add("a", {.kind = "TCP,APS"});
   write("b", kHeader + Rows{.start = 300}.text() + Rows{.start = 900}.text());
   add("other", {.start = 300, .host = 2});
@@ -225,7 +231,7 @@ TEST_F(SeriesTest, AnotherDevicesFirstLogCountsWhatIsOpen) {
   EXPECT_EQ(send("after_a_pause"), 40);
 }
 
-TEST_F(SeriesTest, WhatWasOpenAtTheFeedsStartCountsInAnyLog) {
+TEST_F(SeriesTest, WhatWasOpenAtTheFeedsStartIsStoredInAnyLog) {
   add("a", {});
   add("b", {.host = 2});
   EXPECT_EQ(send("a"), 10);
@@ -251,7 +257,8 @@ TEST_F(SeriesTest, LogsGoOnFromTheCursorsOfRelease060) {
   cluster_.make_old();
   remove(folder_ / "a");
   append("b", Rows{.start = 300}.text() + Rows{.start = 400, .kind = "TCP,S", .host = 3}.text());
-  EXPECT_EQ(send(), 30);
+  EXPECT_EQ(send(), 40);
+  EXPECT_EQ(cluster_.counted(), 30);
 }
 
 TEST_F(SeriesTest, AFollowerKeepsWhatEachOfTwoGrowingFilesLeftOpen) {
@@ -349,18 +356,20 @@ TEST_F(SeriesTest, LastingFlowsKeepTheirPagesAcrossFilesAndMidnight) {
     EXPECT_EQ(send(), count);
     EXPECT_EQ(send(), count);
   }
-  EXPECT_LE(cluster_.cursors("log~", {}).slots.size(), 40);
+  EXPECT_LE(cluster_.cursors("log~", {}).slots.size(), 2 * 32);  // Two rosters.
+  EXPECT_EQ(cluster_.counted(), 8);  // Those that began after the first two minutes.
   add("a", {.start = 1900, .kind = "UDP,", .count = count});
   EXPECT_EQ(send(), 2 * count);
 }
 
-TEST_F(SeriesTest, ALogFailsIfTheOneBeforeLeftTooManyFlowsOpen) {
+TEST_F(SeriesTest, FlowsThatTheRosterHasNoRoomForAreUnsure) {
   for (const int start : {0, 300}) {
     write("a", kHeader);
     for (const int host : {1, 2})
       append("a", Rows{start, 299, "UDP,", host, "0.0.0.0", 17'000}.text());
-    EXPECT_EQ(run(cluster_).failed_files, start > 0) << messages_;
+    EXPECT_EQ(send(), 34'000 + (start > 0 ? 34'000 - parsers::Handover::kMaxSize : 0));
   }
+  EXPECT_EQ(cluster_.counted(), 0);
 }
 
 TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
@@ -378,26 +387,28 @@ TEST_F(SeriesTest, AnAsaThatLogsOnlySomeBeginningsIsSentFileByFile) {
   EXPECT_EQ(send(), 5);
 }
 
-TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartCounts) {
+TEST_F(SeriesTest, AConnectionThatIsIdleAtTheFeedsStartIsStored) {
   add("a", {.kind = "TCP,APSF"});
   send();
   add("a", {.start = 300, .host = 2});
   EXPECT_EQ(send(), 20);
 }
 
-// Known issue: such a record does not show that an earlier log has more of its flow.
-TEST_F(SeriesTest, DISABLED_UdpFlowsCountOnceIfTheNewestLogComesFirst) {
-  for (const int start : {300, 0}) {
-    add("a", {.start = start, .kind = "UDP,"});
-    EXPECT_EQ(send(), 10);
-  }
+TEST_F(SeriesTest, UdpFlowsCountOnceIfTheNewestLogComesFirst) {
+  add("a", {.start = 300, .kind = "UDP,"});
+  EXPECT_EQ(send(), 10);
+  add("a", {.start = -200, .lasts = 0, .kind = "TCP,S", .host = 2, .count = 1});
+  append("a", Rows{.kind = "UDP,"}.text());
+  EXPECT_EQ(send(), 21);
+  EXPECT_EQ(cluster_.counted(), 11);
 }
 
 TEST_F(SeriesTest, FlowsCountOnceIfTheNewestLogComesFirst) {
   add("a", {.start = 300});
   send();
   add("a", {.kind = "TCP,APS"});
-  EXPECT_EQ(send(), 10);
+  EXPECT_EQ(send(), 20);
+  EXPECT_EQ(cluster_.counted(), 10);
 }
 
 TEST_F(SeriesTest, AFortiGatesUdpSessionSpansTwoLogs) {
@@ -410,8 +421,7 @@ TEST_F(SeriesTest, AFortiGatesUdpSessionSpansTwoLogs) {
   }
 }
 
-// Known issue: a follower stores no roster.
-TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleWhileAFollowerRunsCounts) {
+TEST_F(SeriesTest, AConnectionThatIsIdleWhileAFollowerRunsIsStored) {
   add("a", {.kind = "TCP,APSF"});
   {
     const std::jthread follower = follow();
@@ -422,9 +432,8 @@ TEST_F(SeriesTest, DISABLED_AConnectionThatIsIdleWhileAFollowerRunsCounts) {
   EXPECT_EQ(send(), 20);
 }
 
-// Returns how many count when two routers have seen `flows`, and whether a log fails.
-std::pair<size_t, bool> read_with_room_for_400(int flows) {
-  bool fails = false;
+// Returns how many count when two routers have seen `flows`, and how many are unsure.
+std::pair<size_t, size_t> read_with_room_for_400(int flows) {
   const parsers::Options options;
   const auto past = std::make_shared<parsers::Past>(400);
   past->keep_ended();
@@ -433,21 +442,18 @@ std::pair<size_t, bool> read_with_room_for_400(int flows) {
     parsers::Reader reader(options, {.past = past});
     reader.read(kHeader + Rows{0, 0, "TCP,APSF", 1, router, flows}.text(), output);
     reader.finish(output);
-    fails |= !reader.take_faults().empty();
+    EXPECT_TRUE(reader.take_faults().empty());
   }
-  return {output.flows.size(), fails};
+  const size_t count =
+      std::ranges::count(output.flows, parsers::Standing::kCounts, &parsers::Flow::standing);
+  return {count, output.flows.size() - count};
 }
 
 TEST(RoutersTest, ACopyOfAForgottenFlowCountsOnce) {
-  EXPECT_EQ(read_with_room_for_400(1000), std::pair(size_t{1000}, false));
+  EXPECT_EQ(read_with_room_for_400(1000), std::pair(size_t{1000}, size_t{0}));
 }
 
-TEST(RoutersTest, ALogFailsIfItsCopiesMayCount) {
-  EXPECT_TRUE(read_with_room_for_400(5000).second);
-}
-
-// Known issue: routers' files are read one after another, and not merged by time.
-TEST(RoutersTest, DISABLED_CopiesCountOnceInFilesOfAnySize) {
+TEST(RoutersTest, CopiesCountOnceInFilesOfAnySize) {
   EXPECT_EQ(read_with_room_for_400(5000).first, 5000);
 }
 
@@ -484,6 +490,7 @@ std::string datagrams(int start, int src_port, int first_port, int count) {
 TEST_F(SeriesTest, AScanCountsIfTheNextRowBeginsAnother) {
   write("a", kSizedHeader + datagrams(0, 53, 2000, 50) + datagrams(400, 53, 3000, 50));
   EXPECT_EQ(send(), 100);
+  EXPECT_EQ(cluster_.counted(), 100);
 }
 
 TEST_F(SeriesTest, ARunMayEndAmongAScansFirstProbes) {
@@ -506,18 +513,19 @@ TEST_F(SeriesTest, RunsMayEndAtEveryProbeOfAScan) {
   EXPECT_EQ(send(), 80);
 }
 
-// Known issue: a log's flows are settled when it ends.
-TEST_F(SeriesTest, DISABLED_ALogMayBeRotatedAmongAScansFirstProbes) {
+TEST_F(SeriesTest, ALogMayBeRotatedAmongAScansFirstProbes) {
   write("a.1", kSizedHeader + datagrams(0, 40000, 443, 1) + datagrams(0, 53, 2000, 14));
   write("a", kSizedHeader + datagrams(1, 53, 2014, 36));
   EXPECT_EQ(send(), 51);
+  EXPECT_EQ(cluster_.counted(), 51 - 14);
 }
 
 TEST_F(SeriesTest, AnUnpairedAnswerDoesNotHoldUpAQuietLog) {
   write("a", kSizedHeader + datagrams(0, 53, 50000, 1) + datagrams(0, 40000, 100, 20));
   const std::jthread follower = follow();
-  for (int i = 0; i < 3000 && cluster_.all().size() < 20; ++i) std::this_thread::sleep_for(10ms);
-  EXPECT_EQ(cluster_.all().size(), 20);
+  for (int i = 0; i < 3000 && cluster_.all().size() < 21; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(cluster_.all().size(), 21);
+  EXPECT_EQ(cluster_.counted(), 20);
 }
 
 // Session i begins in hour i, and ends in the next.
@@ -559,7 +567,10 @@ TEST_P(SessionTest, CountsOnceInAnyOrderOfItsFiles) {
       write("a", event(hour - 1, true) + event(hour, false) + (hour == 3 ? event(3, true) : ""));
       send();
     }
-    EXPECT_EQ(cluster_.all().size(), 4) << testing::PrintToString(hours);
+    // Session 0 began before the first file.
+    EXPECT_EQ(cluster_.counted(), 3) << testing::PrintToString(hours);
+    EXPECT_EQ(std::ranges::count(cluster_.all().keys[flows::kPort], flows::unsure_port({0, 100})),
+              1);
   } while (std::ranges::next_permutation(hours).found);
 }
 
@@ -588,26 +599,31 @@ TEST_F(SeriesTest, ASessionOutlastsALogOfAFirewallWithFewBeginnings) {
   }
 }
 
-// Known issue: only the durations tie these rows together, and the earlier one is out of sight.
-TEST_F(SeriesTest, DISABLED_ASessionOfAnUnknownExporterOutlastsALog) {
+// Only the durations tie these rows together.
+TEST_F(SeriesTest, ASessionOfAnUnknownExporterOutlastsALog) {
   for (const int lasted : {0, 300}) {
     write("a", fmt::format("time,src,dst,sport,dport,proto,duration\n{},::1,::2,50000,443,tcp,{}\n",
                            kStart + lasted, lasted));
-    EXPECT_EQ(send(), 1);
+    send();
+    EXPECT_EQ(cluster_.counted(), 1);
   }
 }
 
-TEST_P(SessionTest, CountsIfItBeganInAGapBetweenTwoFiles) {
+TEST_P(SessionTest, IsUnsureIfItBeganInAGapUntilThatIsFilled) {
   EXPECT_EQ(send_steps(0, 200), 200);
   EXPECT_EQ(send_steps(500, 700), 500);
   EXPECT_EQ(send_steps(700, 900), 700);
-  EXPECT_EQ(send_steps(200, 500), 900);
+  EXPECT_EQ(cluster_.counted(), 600);
+  EXPECT_EQ(send_steps(200, 500), 1100);
+  EXPECT_EQ(cluster_.counted(), 900);
 }
 
-TEST_P(SessionTest, CountsIfItBeganInAnyShortGap) {
+TEST_P(SessionTest, IsUnsureIfItBeganInAnyShortGap) {
   send_steps(0, 1000, 5);
   EXPECT_EQ(send_steps(1200, 2200, 5), 2200);
-  EXPECT_EQ(send_steps(1000, 1200, 5), 2200);
+  EXPECT_EQ(cluster_.counted(), 2000);
+  EXPECT_EQ(send_steps(1000, 1200, 5), 2400);
+  EXPECT_EQ(cluster_.counted(), 2200);
 }
 
 TEST_P(SessionTest, ALogThatBeginsAmidVeryManyMayBeRunAgain) {
@@ -624,8 +640,6 @@ TEST(CursorTest, TheLargestFitsTheCluster) {
   const auto marks = [](size_t size) { return Opening{std::vector(size, UINT32_MAX)}; };
   constexpr uint64_t kRecords = uint64_t{1} << 41;
   constexpr int64_t kTime = 253'402'300'800 * parsers::kSecond;
-  parsers::Lasting lasting;
-  for (uint64_t ends = 0; ends < 1000; ++ends) lasting.add({ends, true, kTime, kTime}, 0);
   const Cursor cursor{
       {kRecords, UINT64_MAX, UINT64_MAX, UINT32_MAX},
       marks(Opening::kMaxSize),
@@ -634,13 +648,7 @@ TEST(CursorTest, TheLargestFitsTheCluster) {
       UINT32_MAX,
       kRecords,
       UINT32_MAX,
-      Extent{UINT32_MAX,
-             UINT32_MAX,
-             kTime,
-             kTime,
-             kTime,
-             true,
-             {kTime, UINT64_MAX, true, UINT32_MAX, lasting.pack(kTime), {}, kTime}}};
+      Extent{UINT32_MAX, UINT32_MAX, kTime, kTime, kTime, true, {UINT64_MAX, true}}};
   EXPECT_LE(cursor.encode().size(), 1024);
 }
 

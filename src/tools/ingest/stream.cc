@@ -20,7 +20,10 @@ constexpr size_t kMaxPipeParts = 64;
 // Rows that may begin a piece wait through this many pauses of a pipe, of 200 ms each.
 constexpr int kMaxPauses = 10;
 
-// A follower shelves a growing file's lasting flows this often. Each time it goes through all open
+// In a file, the opposite of a flow may lie so far below it.
+constexpr uint64_t kMostWaitingRows = 1 << 20;
+
+// A follower stores a growing file's roster this often. Each time it goes through all open
 // connections, and may store hundreds of pages.
 constexpr Duration kStockInterval = 30s;
 
@@ -30,11 +33,9 @@ uint64_t flows_in(Records records) {
 
 Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory) {
   setup.reader.past = memory.past;
-  setup.reader.recall = std::bind_front(&Forerunners::prelude_of, &run.forerunners);
-  setup.reader.look_up = std::bind_front(&Shelf::look_up, &run.shelf);
-  setup.reader.is_named = [&run](uint64_t name, int64_t day, std::string_view header) {
-    return run.roster.has(name, day, reading_of(run.plan.flags, header));
-  };
+  setup.reader.recall = std::bind_front(&Forerunners::recall, &run.forerunners);
+  setup.reader.has_begins = std::bind_front(&Forerunners::has_begins, &run.forerunners);
+  setup.reader.most_waiting = kMostWaitingRows;
   setup.keeps_rows = !run.catalog.old_producers().empty();
   return setup;
 }
@@ -91,7 +92,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
   if (!scanner_.has_ended()) leave_memory();
   flush();
   if (file_ != nullptr) tell_stored_starts();
-  shelve();
+  store_roster();
 } catch (const Error& error) {
   if (error.code() == Code::kInvalid) throw;
   for (const Part& part : parts_) run_.atlas.retract(part.producer);
@@ -113,14 +114,12 @@ void Stream::take_stock(bool is_caught_up) {
   if (past == nullptr || !is_caught_up) return;
   const bool is_last = file_ == nullptr || !run_.series.has_next(*file_);
   if (file_ == nullptr || !run_.plan.follow) {
-    if (!is_last || !scanner_.has_ended()) return;
-    lasting_ = past->all_lasting();
-    names_ = past->names();
+    if (is_last && scanner_.has_ended()) handover_ = past->hand_over();
     return;
   }
   const Time now = std::chrono::steady_clock::now();
   if (stock_ && now < stock_->next && !scanner_.has_ended()) return;
-  if (stock_ ? stock_->rows < past->rows() : is_last) lasting_ = past->all_lasting();
+  if (stock_ ? stock_->rows < past->rows() : is_last) handover_ = past->hand_over();
   stock_ = {past->rows(), now + kStockInterval};
 }
 
@@ -128,24 +127,20 @@ void Stream::stop() {
   if (!stock_ || scanner_.has_ended()) return;
   stock_->next = {};
   take_stock(true);
-  shelve();
+  store_roster();
 }
 
-void Stream::shelve() {
-  using Kind = parsers::Counted::Kind;
-  parsers::Reader& reader = scanner_.reader();
-  if (has_refused_ || is_refused() || run_.plan.options.all_records) return;
-  run_.shelf.store(Kind::kEnded, reader.connections().take_ended(), extent_.first, reader.header());
-  run_.shelf.store(Kind::kLasting, std::exchange(lasting_, {}), extent_.first, reader.header());
-  if (auto names = std::exchange(names_, {}); names && extent_.name != 0) {
-    run_.roster.store(std::move(*names), extent_, reading_of(run_.plan.flags, reader.header()));
-  }
+void Stream::store_roster() {
+  const std::optional<parsers::Handover> handover = std::exchange(handover_, {});
+  if (!handover || extent_.name == 0 || has_refused_ || is_refused()) return;
+  const bool has_mark = file_ != nullptr && file_->opening.size() > 0;
+  run_.roster.store(*handover, extent_, has_mark ? file_->opening.marks.front() : 0,
+                    scanner_.reader().header());
 }
 
 void Stream::tell_extent() {
   const parsers::Tally& tally = scanner_.reader().tally();
-  log_->reach(extent_,
-              tally.repeats + tally.midway > 0 || (extent_.follows != 0 && tally.replies > 0));
+  log_->reach(extent_, tally.repeats > 0 || (extent_.follows != 0 && tally.replies > 0));
 }
 
 void Stream::resume_memory() {

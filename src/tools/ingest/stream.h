@@ -64,7 +64,7 @@ class Stream {
   bool begin_log(Records records, bool is_all, uint64_t position);
   void end_log(bool is_at_header);
   void take_stock(bool is_caught_up);
-  void shelve();
+  void store_roster();
   void tell_extent();
   void resume_memory();
   void leave_memory();
@@ -86,9 +86,8 @@ class Stream {
   Joins joins_;
   Outbox outbox_;
 
-  Extent extent_;  // This and the next two are taken before a later file gets the memory.
-  std::vector<parsers::Counted> lasting_;
-  std::optional<std::vector<uint64_t>> names_;
+  Extent extent_;  // This and the next are taken before a later file gets the memory.
+  std::optional<parsers::Handover> handover_;
 
   // When a follower last took stock, and when it will again.
   struct Stock {

@@ -43,6 +43,11 @@ class FakeCluster : public DryRun {
     return entries.size() - count_unsure({}, entries);
   }
 
+  void forget_rosters() {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(kept_, [](const auto& it) { return it.first.starts_with("log~"); });
+  }
+
   void back_up() {
     const std::lock_guard lock(mutex_);
     backup_ = {kept_, all_};

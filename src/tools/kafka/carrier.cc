@@ -33,6 +33,7 @@ void Carrier::read() {
     stream_.read(message, mark);
     silence_ = 0s;
   });
+  if (trail_.is_at_end()) stream_.pause();
   if (!stream_.is_waiting() || !trail_.is_at_end()) {
     last_settled_ = now();
   } else if (silence_ >= run_.policy.quiet || now() > last_settled_ + run_.policy.longest_wait) {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "tools/kafka/landmarks.h"
-#include "tools/parsers/past.h"
+#include "tools/parsers/handover.h"
 
 namespace tidecp::kafka {
 
@@ -28,7 +28,7 @@ struct Cursor {
   // The offset of the first message that was ever read, and what the rows since then have shown.
   // The defaults are for a cursor of release 0.6.0, which has neither.
   int64_t origin = 0;
-  parsers::Prelude prelude{.observers = UINT64_MAX};
+  parsers::Prelude prelude;
 
   Bearings bearings;
 

@@ -34,7 +34,7 @@ TEST(Landmarks, FitTheLongestCursor) {
   std::mt19937_64 random(1);
   constexpr int64_t kFar = int64_t{1} << 50;
   Cursor cursor{.last = {kFar, kFar, UINT64_MAX}, .context = kFar, .origin = kFar};
-  cursor.prelude = {kFar, UINT64_MAX, true, UINT32_MAX, std::vector(48, UINT64_MAX)};
+  cursor.prelude = {UINT64_MAX, true};
   cursor.bearings.needed = kFar;
   for (int64_t offset = kFar - 100'000; offset <= kFar; ++offset) {
     cursor.bearings.landmarks.add({offset, static_cast<int64_t>(random()), random()});

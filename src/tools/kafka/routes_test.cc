@@ -176,9 +176,30 @@ class RoutesTest : public ingest::IngestTest, public testing::WithParamInterface
     return cells;
   }
 
-  void expect_right(const Cells& cells) const {
+  // Each connection is stored once. Those that were open at the feed's start may be unsure.
+  void expect_right(const Cells& stored) const {
+    Cells cells;
+    for (std::array<Key, 4> cell : stored) {
+      cell[flows::kPort] = flows::plain_port(cell[flows::kPort]);
+      cells.insert(cell);
+    }
     EXPECT_EQ(cells.size(), traffic_.cells().size());
     EXPECT_TRUE(cells == traffic_.cells());
+  }
+
+  // Where earlier rows are gone, a connection may be stored again as unsure.
+  void expect_right_count(const Cells& stored) const {
+    Cells counted;
+    std::set<Key> hosts;
+    for (const std::array<Key, 4>& cell : stored) {
+      hosts.insert(cell[flows::kSrc]);
+      if (!flows::is_unsure(cell[flows::kPort])) counted.insert(cell);
+    }
+    for (const std::array<Key, 4>& cell : traffic_.cells()) {
+      EXPECT_TRUE(hosts.contains(cell[flows::kSrc]));
+    }
+    EXPECT_TRUE(std::ranges::includes(traffic_.cells(), counted));
+    EXPECT_GE(counted.size(), kClients * 9 / 10);
   }
 
   std::mt19937 random_{GetParam()};
@@ -216,7 +237,7 @@ TEST_P(RoutesTest, AFolderWhoseOldFilesAreDeleted) {
     send();
     for (; kept.size() > random_() % 3; kept.pop_front()) remove(kept.front());
   }
-  expect_right(stored());
+  expect_right_count(stored());
 }
 
 TEST_P(RoutesTest, AFollowedFolder) {
@@ -252,10 +273,12 @@ TEST_P(RoutesTest, ATopic) { expect_right(consume({.stretch_rows = 10}, SIZE_MAX
 TEST_P(RoutesTest, ATopicWithRestarts) { expect_right(consume({.piece_entries = 2}, 20)); }
 
 TEST_P(RoutesTest, ABusyTopicWithRestarts) {
-  expect_right(consume({.stretch_rows = 1 + random_() % 100, .piece_entries = 2}, 20));
+  expect_right_count(consume({.stretch_rows = 1 + random_() % 100, .piece_entries = 2}, 20));
 }
 
-TEST_P(RoutesTest, ATopicThatDeletesWhatWasRead) { expect_right(consume({}, 20, random_() % 10)); }
+TEST_P(RoutesTest, ATopicThatDeletesWhatWasRead) {
+  expect_right_count(consume({}, 20, random_() % 10));
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RoutesTest, testing::Range(0U, 12U));
 

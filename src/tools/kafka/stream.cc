@@ -73,6 +73,11 @@ void Stream::stop_waiting() {
   collect_flows();
 }
 
+void Stream::pause() {
+  reader_.connections().pause(/*is_quiet=*/false, output_.flows);
+  collect_flows();
+}
+
 void Stream::collect_flows() {
   for (parsers::Flow& flow : output_.flows) {
     if (flow.record < first_new_row_) continue;

@@ -38,11 +38,17 @@ class Stream {
   Stream(const parsers::Options& options, const Policy& policy, std::optional<Cursor> stored,
          Complain complain);
 
+  // As Past::scatter().
+  void scatter() { past_->scatter(); }
+
   void read(const Message& message, const Mark& mark);
 
   // Whether a flow waits for its opposite, and later flows behind it.
   bool is_waiting() const { return reader_.settled() < rows_; }
   void stop_waiting();
+
+  // No message follows for now, so the unsure flows wait no longer.
+  void pause();
 
   Progress progress() const { return progress_; }
 

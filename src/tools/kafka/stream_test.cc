@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "flows/unsure.h"
 #include "tools/ingest/dry_run.h"
 #include "tools/kafka/upload.h"
 
@@ -76,8 +77,13 @@ TEST(Stream, GivesTheFlowsOfALogWhereverItIsInterrupted) {
 
     tensor::Entries parts;
     for (std::optional<Cursor> stored; !stored || stored->next() < messages.size();) {
-      const std::vector<Piece> pieces =
+      std::vector<Piece> pieces =
           pieces_of(messages, {.piece_entries = policy.piece_entries}, stored, random);
+      // A carrier stores no place twice.
+      std::erase_if(pieces, [&](const Piece& it) {
+        return stored && it.entries.empty() && it.cursor.last == stored->last &&
+               it.cursor.rows == stored->rows;
+      });
       ASSERT_FALSE(pieces.empty()) << seed;
       for (const Piece& piece :
            std::span(pieces).first(std::min(pieces.size(), 1 + random() % 30))) {
@@ -89,8 +95,8 @@ TEST(Stream, GivesTheFlowsOfALogWhereverItIsInterrupted) {
   }
 }
 
-// Known issue: a flow cannot wait for ever, and cannot be taken back.
-TEST(Stream, DISABLED_ARequestThatComesAfterTheWaitGivesTheDirection) {
+// A flow cannot wait for ever, and cannot be taken back.
+TEST(Stream, ARequestThatComesAfterTheWaitIsUnsure) {
   const parsers::Options options;
   const Policy policy;
   Stream stream(options, policy, {}, [](int64_t, std::string_view) {});
@@ -102,16 +108,18 @@ TEST(Stream, DISABLED_ARequestThatComesAfterTheWaitGivesTheDirection) {
     stream.read(message, Mark::of(message));
     stream.stop_waiting();
   }
-  EXPECT_EQ(stream.take_pieces().at(0).entries.keys.at(flows::kPort).at(0).low, 50051);
+  EXPECT_EQ(stream.take_pieces().at(0).entries.keys.at(flows::kPort),
+            (std::vector{Key{0, 40000}, flows::unsure_port({0, 50051})}));
 }
 
-// Known issue: a cursor has room for 48, and a consumer stores no pages.
-TEST(Stream, DISABLED_ManyLastingFlowsOutlastTheirMessages) {
+TEST(Stream, LastingFlowsDoNotCountAgainOnceTheirMessagesAreGone) {
   const parsers::Options options;
   const Policy policy;
   std::optional<Cursor> cursor;
   for (const int64_t offset : {0, 1}) {
-    std::string rows;
+    std::string rows = offset > 0 ? ""
+                                  : R"({"ts":1767225000,"sa":"::3","da":"::2","sp":40000,"dp":53})"
+                                    "\n";
     for (int port = 40000; port < 40100; ++port) {
       rows += fmt::format(R"({{"ts":{},"td":299,"sa":"::1","da":"::2","sp":{},"dp":443,"pr":17}})"
                           "\n",
@@ -122,7 +130,8 @@ TEST(Stream, DISABLED_ManyLastingFlowsOutlastTheirMessages) {
     stream.read(message, Mark::of(message));
     stream.stop_waiting();
     const Piece piece = stream.take_pieces().at(0);
-    EXPECT_EQ(piece.entries.size(), offset == 0 ? 100 : 0);
+    EXPECT_EQ(piece.entries.size(), offset == 0 ? 101 : 100);
+    EXPECT_EQ(ingest::count_unsure({}, piece.entries), offset == 0 ? 0 : 100);
     cursor = piece.cursor;
   }
 }

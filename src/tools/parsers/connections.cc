@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "flows/unsure.h"
 #include "tools/parsers/repeats.h"
 
 namespace tidecp::parsers {
@@ -9,14 +10,10 @@ namespace {
 
 constexpr uint64_t kZeekSampleRows = 16;
 
-// How long a flow waits for its opposite: between like ports, and from an unknown exporter.
-constexpr uint64_t kRowsOfDoubt = 256;
-constexpr uint64_t kRowsOfUnknown = 1 << 15;
+// How long a flow from an unknown exporter waits for its opposite.
 constexpr uint64_t kSecondsOfUnknown = 120;
 
-constexpr int64_t kMaxAnswerTime = 30 * kSecond;
-
-// With no flags, a flow to a reserved port is doubted only if it is as short as one answer.
+// With no flags, a flow of so few packets may be one question or one answer.
 constexpr uint64_t kMaxAnswerPackets = 8;
 
 // NFS itself, and its mount service.
@@ -39,20 +36,43 @@ bool shows_start(const Sighting& record) {
          (record.flags == 0 ? !seems_cut(record) && !record.was_cut : (record.flags & kSyn) != 0);
 }
 
-uint64_t session_of(const Sighting& event, uint64_t ends) { return hash(Key{ends, event.id}); }
+uint64_t session_of(uint64_t ends, uint32_t id) { return hash(Key{ends, id}); }
 
-// With neither an id nor a duration, nothing tells its beginning from another between its ports.
-std::optional<Counted> ended_by(const Sighting& event, uint64_t ends) {
-  const bool tells_start = event.end > event.start;
-  if (event.id == 0 && !tells_start) return {};
-  const int64_t before = event.id == 0 || tells_start ? kMaxSkew : kMaxSilence - kMaxCutGap;
-  return Counted{Counted::key_of(session_of(event, ends)), false, event.start - before,
-                 event.start + kMaxSkew};
+// The earliest time at which the session of an update or an end may have begun. An unknown exporter
+// may give a duration beside the time of the event.
+int64_t earliest_beginning(const Sighting& event) {
+  const int64_t lasted = event.end - event.start;
+  if (lasted == 0 && !event.has_duration && !event.is_undirected) return event.start - kMaxSilence;
+  return event.start - kMaxSkew - (event.unit == Unit::kUnknown && !event.has_start ? lasted : 0);
 }
 
-void turn_round(Sighting& record, Flow& flow) {
+// An exporter with windows gives a short exchange the length of its window too. Then only a second
+// record shows that the flow is a lasting one.
+bool fills_window_thinly(const Sighting& record) {
+  return record.has_windows && record.packets <= kMaxAnswerPackets;
+}
+
+// Whether another router may have reported the same flow.
+bool may_be_copy(const Sighting& record) {
+  return record.names_observer && !record.has_count && record.src_port != 0 &&
+         record.phase == Phase::kNone;
+}
+
+// Whether a record in the other direction may be of this connection.
+bool may_answer(const Connection& connection, const Sighting& record) {
+  return gap_between(connection, record) <=
+         (connection.is_tcp && !connection.is_closed() ? kMaxSilence : kMaxReportGap);
+}
+
+// Whether the two are of one connection, where one of them is a report.
+bool is_reported(const Connection& connection, const Sighting& record) {
+  if (record.id != 0 && connection.id != 0) return record.id == connection.id;
+  return (connection.has_reports && !connection.is_closed()) || may_answer(connection, record);
+}
+
+void turn_round(uint16_t& src_port, Flow& flow) {
   std::swap(flow.cell[flows::kSrc], flow.cell[flows::kDst]);
-  record.src_port = std::exchange(flow.cell[flows::kPort].low, record.src_port);
+  src_port = std::exchange(flow.cell[flows::kPort].low, src_port);
 }
 
 }  // namespace
@@ -88,234 +108,202 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   last_seconds_ = flow.seconds;
   std::optional<Doubt> doubt = Doubt::kNone;
   if (row.zeek == Row::Zeek::kBare && entries_ < kZeekSampleRows) doubt = Doubt::kBare;
+  uint64_t key = 0;
   uint64_t volley = 0;
-  std::optional<Counted> ended;
   if (row.sighting) {
-    const Ends ends(*row.sighting, flow);
+    const Sighting& record = *row.sighting;
+    const Ends ends(record, flow);
+    key = ends.key;
     const bool is_first = span_.is_empty();
-    span_.add(*row.sighting, ends.key);
+    span_.add(record, key);
     if (is_first) begin_log();
-    past_->next_row(*row.sighting);
-    tally_.sampled += row.sighting->is_sampled;
-    volley = volley_of(*row.sighting, ends, flow);
-    doubt = judge(*row.sighting, ends, flow, volley != 0);
-    if (doubt) ended = counted_late(*row.sighting, ends);
-    if (doubt && starts_ && row.sighting->names_observer) {
+    past_->next_row(record, key);
+    tally_.sampled += record.is_sampled;
+    volley = volley_of(record, ends, flow);
+    doubt = judge(record, ends, flow);
+    if (doubt && flow.standing == Standing::kStandIn) {
+      if (volley != 0) doubt = Doubt::kVolley;
+    } else if (doubt && starts_ && record.names_observer) {
       if (starts_->size() == kMaxStarts) starts_->pop_front();
-      starts_->push_back(
-          {ends.key, row.sighting->start, row.sighting->observer, ends.src_is_first, flow.record});
+      starts_->push_back({key, record.start, record.observer, ends.src_is_first, flow.record});
     }
   }
-  if (doubt == Doubt::kNone && queue_.empty()) {
-    ++tally_.entries;
-    out.push_back(flow);
-    if (ended) append(ended_, *ended, past_->stretch());
-    return;
+  const bool may_have_lasted = doubt && row.sighting && may_lack_forerunner(*row.sighting, nullptr);
+  if (doubt == Doubt::kNone && flow.standing == Standing::kCounts && !may_have_lasted &&
+      queue_.empty()) {
+    return give(flow, out);
   }
   if (doubt) {
     ++tally_.left;
-    const bool is_bare = row.sighting && row.sighting->flags == 0 && *doubt != Doubt::kLoneEnd &&
-                         *doubt != Doubt::kProbe;
-    const int64_t patience = is_bare ? kMaxSkew : kMaxCutGap;
-    queue_.push_back({flow, *doubt, row.sighting ? Ends(*row.sighting, flow).key : 0,
-                      past_ ? past_->rows() : 0, entries_, past_ ? past_->now() + patience : 0,
-                      volley, ended});
+    Waiting& waiting = queue_.emplace_back(flow, key, past_ ? past_->rows() : 0, entries_);
+    waiting.doubt = *doubt;
+    waiting.may_have_lasted = may_have_lasted;
+    if (const std::optional<Sighting>& record = row.sighting) {
+      const bool is_bare = record->flags == 0 && doubt != Doubt::kLoneEnd && doubt != Doubt::kProbe;
+      waiting.until = past_->now() + (is_bare ? kMaxSkew : kMaxCutGap);
+      waiting.volley = volley;
+      waiting.id = record->id;
+      waiting.src_port = record->src_port;
+      waiting.is_report = record->is_report;
+      waiting.is_tcp = record->protocol == kTcp;
+      waiting.may_lack_opposite = past_->may_lack(*record, record->end - kMaxSkew);
+    }
   }
-  release(/*hurry=*/false, out);
+  release(setup_.most_waiting, /*hurry=*/false, out);
 }
 
-void Connections::finish(std::vector<Flow>& out) {
-  unsure_.clear();
-  release(/*hurry=*/true, out);
+void Connections::pause(bool is_quiet, std::vector<Flow>& out) {
+  if (is_quiet) quiet_at_ = entries_;
+  release(0, /*hurry=*/false, out);
 }
 
-bool Connections::ends_in_quiet(const Waiting& waiting) const {
-  return waiting.doubt == Doubt::kVolley && !past_->volleys().is_rising(waiting.volley);
-}
-
-void Connections::note_quiet(std::vector<Flow>& out) {
-  quiet_at_ = entries_;
-  release(/*hurry=*/false, out);
-}
+void Connections::finish(std::vector<Flow>& out) { release(0, /*hurry=*/true, out); }
 
 void Connections::drop_bare(std::vector<Flow>& out) {
   const size_t dropped =
       std::erase_if(queue_, [](const Waiting& it) { return it.doubt == Doubt::kBare; });
   tally_.left -= dropped;
   tally_.others += dropped;
-  release(/*hurry=*/false, out);
+  release(setup_.most_waiting, /*hurry=*/false, out);
 }
 
 void Connections::begin_log() {
   if (!past_) past_ = std::make_shared<Past>();
-  if (past_->rows() == 0) {
-    if (const std::optional<Prelude> prelude = recall_(span_)) past_->follow(*prelude);
+  if (!past_->has_log()) {
+    for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
   }
   follows_ = past_->begin_log(span_.name(), span_.first_record());
 }
 
-const Counted* Connections::find_counted(Counted::Kind kind, uint64_t hash, int64_t start) {
-  if (keeps_repeats_) return nullptr;
-  bool may_lack_it = false;
-  for (const int64_t day : {start / Counted::kDay, start / Counted::kDay + 1}) {
-    const auto [place, is_new] = counted_.try_emplace({kind, day});
-    if (is_new) place->second = look_up_(kind, day);
-    if (!place->second || place->second->empty()) continue;
-    const std::vector<Counted>& list = *place->second;
-    for (const Counted& it :
-         std::ranges::equal_range(list, Counted::key_of(hash), {}, &Counted::key)) {
-      if (it.covers(start)) return &it;
-    }
-    for (auto it = list.begin(); it != list.end() && it->key < Counted::kLeastKey; ++it) {
-      may_lack_it |= it->covers(start) && (it->key == 0 || it->key != past_->stretch());
-    }
-  }
-  may_have_recounted_ |= may_lack_it;
-  return nullptr;
-}
-
-// What a log that has the start of this record's connection must know, if it is sent later.
-std::optional<Counted> Connections::counted_late(const Sighting& record, const Ends& ends) const {
-  if (record.phase > Phase::kBegin) {
-    const bool is_late = past_->may_begin_before_feed(record) ||
-                         (past_->is_roster_whole(record) && past_->may_lack_begin(record));
-    return is_late ? ended_by(record, ends.key) : std::nullopt;
-  }
-  if (midway_of(record) != Midway::kYes || !past_->takes_late_flow(record)) return {};
-  return Counted{Counted::key_of(session_of(record, ends.key)), false,
-                 record.start - kMaxSilence + kMaxCutGap,
-                 std::min(record.start, past_->first()) - kSecond};
-}
-
-bool Connections::is_named(uint64_t name, const Sighting& record) const {
-  for (auto [first, day] = past_->roster_days(record); is_named_ && day >= first; --day) {
-    if (is_named_(name, day)) return true;
-  }
-  return false;
-}
-
-bool Connections::is_named_as_begun(const Sighting& record, const Ends& ends) const {
-  return std::ranges::any_of(past_->names_of_begun(ends.key, record),
-                             [&](uint64_t name) { return is_named(name, record); });
-}
-
-// Whether a log that was sent by itself has counted another event of the record's session.
-bool Connections::is_counted_elsewhere(const Sighting& record, const Ends& ends,
-                                       const Connection* known) {
-  const bool stays_open =
-      (record.flags & (kFin | kRst)) == 0 &&
-      ((record.flags & (kSyn | kAck)) == (kSyn | kAck) || midway_of(record) == Midway::kYes) &&
-      record.phase == Phase::kNone && !record.has_count;
-  if (record.phase == Phase::kBegin || stays_open) {
-    return find_counted(Counted::Kind::kEnded, session_of(record, ends.key), record.start) !=
-           nullptr;
-  }
-  if (record.phase != Phase::kEnd || known != nullptr || keeps_repeats_ ||
-      !past_->may_lack_record(record)) {
-    return false;
-  }
-  return is_named_as_begun(record, ends) ||
-         find_counted(Counted::Kind::kLasting, ~ends.key, record.start) != nullptr;
-}
-
-Connection* Connections::find_or_recall(const Sighting& record, const Ends& ends) {
-  Connection* const known = past_->find_or_recall(ends.key, record);
-  if (known != nullptr || record.flags != 0 || record.phase != Phase::kNone || record.has_count ||
-      !past_->may_lack_record(record)) {
-    return known;
-  }
-  const Counted* const flow = find_counted(Counted::Kind::kLasting, ends.key, record.start);
-  if (flow == nullptr) return nullptr;
-  return &past_->recall({ends.key, flow->client_is_first, flow->until, flow->until - flow->from},
-                        record);
-}
-
-// Gives nothing for a row that is left out, and counts it. It may turn `flow` round.
-std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends, Flow& flow,
-                                                     bool may_be_probe) {
+// Gives nothing for a row that is left out, and counts it. It may turn `flow` round, and sets its
+// standing.
+std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends, Flow& flow) {
+  if (record.is_report) return judge_report(record, ends, flow, past_->find(ends.key));
   // With no source port, a reply can be neither paired nor turned round.
   if (record.src_port == 0 && record.way == Way::kReply && record.unit != Unit::kSession) {
-    ++tally_.replies;
-    return {};
+    flow.standing = Standing::kStandIn;
+    return Doubt::kNone;
   }
   if (record.src_port == 0 && record.id == 0 && record.phase == Phase::kNone) return Doubt::kNone;
-  Connection* known = find_or_recall(record, ends);
-  const bool is_start = record.phase == Phase::kBegin || (record.flags & kSyn) != 0;
-  if (known != nullptr && known->was_assumed && is_start) known = nullptr;
+  Connection* known = past_->find(ends.key);
+  if (known != nullptr && known->has_only_reports) {
+    if (is_reported(*known, record)) take_back(*known);
+    known = nullptr;
+  }
   if (record.is_undirected && (known != nullptr && continues(*known, record)
                                    ? known->client_is_first != ends.src_is_first
                                    : record.src_port < flow.cell[flows::kPort].low)) {
-    turn_round(record, flow);
+    turn_round(record.src_port, flow);
     ends = Ends(record, flow);
   }
 
   // NTP and the like use the same ports for every call, so an old one says nothing of a new one.
-  if (known != nullptr && known->client_is_first != ends.src_is_first && ends.rise == 0 &&
-      record.protocol != kTcp &&
-      gap_between(*known, record) > (known->was_answered ? kMaxReportGap : kMaxAnswerTime)) {
+  if (known != nullptr && known->client_is_first != ends.src_is_first &&
+      (ends.rise == 0 && record.protocol != kTcp
+           ? gap_between(*known, record) > (known->was_answered ? kMaxReportGap : kMaxAnswerTime)
+           : !may_answer(*known, record))) {
     known = nullptr;
   }
   const bool is_opposite = known != nullptr && known->client_is_first != ends.src_is_first;
   const Way way = way_of(record, ends, is_opposite ? known : nullptr);
   if (is_opposite && record.unit != Unit::kSession) {
-    if (Waiting* const reply = overturned(*known, record, ends)) return replace(*reply, flow);
-    if (Waiting* const call = waiting_of(*known); call && call->doubt == Doubt::kReserved) {
+    if (!known->has_only_replies) past_->note_pair();
+    Waiting* const opposite = waiting_of(*known);
+    if (overturns(*known, record, ends)) {
+      if (opposite != nullptr) return replace(*opposite, flow);
+      // The reply was given, and stands for the pair.
+      flow.standing = Standing::kStandIn;
+      return Doubt::kNone;
+    }
+    if (opposite != nullptr && opposite->doubt == Doubt::kReserved) {
       // Alone it would not have counted, so it does in its reply's place.
       known->was_answered = true;
-      flow = {call->flow.cell, call->flow.count, call->flow.seconds, flow.record};
-      return replace(*call, flow);
+      flow = {opposite->flow.cell, opposite->flow.count, opposite->flow.seconds, flow.record};
+      return replace(*opposite, flow);
     }
   }
   if (way == Way::kReply) {
-    if (may_be_probe) return Doubt::kVolley;
-    if (is_opposite) known->was_answered = true;
     const bool is_counted =
         is_opposite && !continues(*known, record) && gap_between(*known, record) <= kMaxAnswerTime;
-    if (!record.is_sampled || is_counted) {
-      if (known == nullptr || is_opposite) note_reply(record, ends, known);
-      ++tally_.replies;
-      return {};
-    }
+    if (!record.is_sampled || is_counted) return judge_reply(record, ends, flow, known);
     // Its request may not be among the samples.
-    turn_round(record, flow);
+    if (is_opposite) known->was_answered = true;
+    turn_round(record.src_port, flow);
     ends = Ends(record, flow);
   }
 
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
-  if (is_same_way && (way == Way::kReply || !keeps_repeats_) && continues(*known, record)) {
-    known->was_reported_again = record.start == known->start;
-    if (!record.is_undirected || record.id == known->id || known->id == 0) extend(*known, record);
-    past_->note(ends.key, *known, record);
-    if (!known->is_doubted && !known->may_be_probe) known->row = past_->rows();
+  const bool goes_on = is_same_way && !known->has_only_replies &&
+                       (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record);
+  if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known))) {
+    go_on(*known, record);
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
     return {};
   }
-  return judge_first(record, ends, known, way);
+  if (!goes_on) return judge_first(record, ends, flow, known, way);
+
+  // The beginning of a connection has come after the rest.
+  take_back(*known);
+  known->is_unsure = false;
+  known->row = past_->rows();
+  go_on(*known, record);
+  return Doubt::kNone;
+}
+
+// A datagram stays as it was seen, since it may be a probe from a service's port.
+std::optional<Connections::Doubt> Connections::judge_reply(const Sighting& record, Ends ends,
+                                                           Flow& flow, Connection* known) {
+  const bool is_opposite = known != nullptr && known->client_is_first != ends.src_is_first;
+  const bool has_request = is_opposite && !known->has_only_replies;
+  if (has_request || (known != nullptr && continues(*known, record))) {
+    has_request ? note_answer(record, *known) : go_on(*known, record);
+    ++tally_.replies;
+    return {};
+  }
+  ends.src_is_first = !ends.src_is_first;
+  Connection& connection = begin(record, ends);
+  connection.is_unsure = connection.has_only_replies = connection.was_answered = true;
+  flow.standing = Standing::kStandIn;
+  uint16_t src_port = record.src_port;
+  if (record.protocol == kTcp) turn_round(src_port, flow);
+  return Doubt::kNone;
+}
+
+std::optional<Connections::Doubt> Connections::judge_report(const Sighting& record,
+                                                            const Ends& ends, Flow& flow,
+                                                            Connection* known) {
+  if (known != nullptr && is_reported(*known, record)) {
+    known->has_reports = true;
+    if (waiting_of(*known) == nullptr) known->row = past_->rows();
+    ++tally_.repeats;
+    return {};
+  }
+  Connection& connection = begin(record, ends);
+  connection.is_unsure = connection.has_reports = connection.has_only_reports = true;
+  flow.standing = Standing::kStandIn;
+  return Doubt::kNone;
 }
 
 // For a record that does not go on with `known`, the last connection between its ports, or null.
 std::optional<Connections::Doubt> Connections::judge_first(const Sighting& record, const Ends& ends,
-                                                           const Connection* known, Way way) {
+                                                           Flow& flow, const Connection* known,
+                                                           Way way) {
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
-  const Doubt about_past =
-      known == nullptr || record.is_undirected ? doubt_about_past(record, ends) : Doubt::kNone;
-  if (about_past == Doubt::kProbe ? midway_of(record) == Midway::kYes
-                                  : about_past == Doubt::kLoneEnd && past_->has_begins()) {
-    begin(record, ends).was_assumed = true;
-    ++tally_.midway;
-    return {};
+  const bool has_reply = is_same_way && known->has_only_replies && may_answer(*known, record);
+  if (has_reply) {
+    past_->note_pair();
+    take_back(*known);
   }
-  if (record.phase == Phase::kEnd &&
-      ((known != nullptr && !record.is_undirected) || doubt_by_record(record) == Doubt::kNone)) {
-    past_->count_lone_end(record);
-  }
+  const bool is_further = may_be_further(record, ends, is_same_way ? known : nullptr);
+  const bool may_have_lasted = may_lack_forerunner(record, is_same_way ? known : nullptr);
   const bool was_answered = is_same_way && known->was_answered;
   const bool keeps_way = is_same_way && (record.protocol == kTcp ||
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
-  const bool is_counted = is_counted_elsewhere(record, ends, known);
-  const bool is_copy = is_late_copy(known, record, ends) || is_counted;
+  const bool is_copy = is_late_copy(has_reply ? nullptr : known, record, ends) ||
+                       (record.phase == Phase::kBegin &&
+                        past_->has_ended(session_of(ends.key, record.id), record.start));
   Connection& connection = begin(record, ends);
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
@@ -323,8 +311,26 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
     ++tally_.repeats;
     return {};
   }
-  connection.may_be_probe = about_past == Doubt::kProbe;
-  if (about_past != Doubt::kNone) return about_past;
+  const bool is_lone = is_lone_end(record);
+  if (is_further || (is_lone && past_->has_begins())) {
+    connection.is_unsure = true;
+    flow.standing = Standing::kUnsure;
+  }
+  connection.may_have_lasted = may_have_lasted && !connection.is_unsure;
+  if (is_lone && !connection.is_unsure) {
+    // With neither an id nor a duration, nothing tells its beginning from another between its
+    // ports.
+    if (record.id != 0 || record.end > record.start) {
+      past_->note_ended(
+          {session_of(ends.key, record.id), earliest_beginning(record), record.start + kMaxSkew});
+    }
+    if (!past_->has_only_ends()) return Doubt::kLoneEnd;
+  }
+  if (!setup_.keeps_repeats && midway_of(record) == Midway::kPerhaps && !has_reply &&
+      !connection.is_unsure) {
+    connection.may_be_probe = true;
+    return Doubt::kProbe;
+  }
   if (way != Way::kUnknown || ends.rise < 0) return Doubt::kNone;
   if (ends.rise == 0 && ends.lean <= 0 && (keeps_way || record.unit == Unit::kPacket))
     return Doubt::kNone;
@@ -334,6 +340,55 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
   connection.is_doubted = true;
   if (ends.lean != 0) return ends.lean > 0 ? Doubt::kReserved : Doubt::kToReserved;
   return ends.rise == 0 ? Doubt::kLikePorts : Doubt::kExporter;
+}
+
+// Whether a record that goes on with no known connection may be of one that is out of sight.
+// `known` is the last connection in its direction, or null.
+bool Connections::may_be_further(const Sighting& record, const Ends& ends,
+                                 const Connection* known) const {
+  if (setup_.keeps_repeats) return false;
+  const Midway midway = midway_of(record);
+  // A server answers a probe with RST, if at all.
+  if (midway == Midway::kYes ||
+      (midway == Midway::kPerhaps && known != nullptr &&
+       (known->has_only_replies ? (known->flags & kRst) == 0 : known->had_syn))) {
+    return true;
+  }
+  if (past_->is_scattered() && (is_any_packet(record) || midway == Midway::kPerhaps)) return true;
+  if (may_lack_forerunner(record, known) &&
+      (past_->is_scattered() || !fills_window_thinly(record))) {
+    return true;
+  }
+  return may_be_copy(record) && past_->departed().may_lack_copy(
+                                    {ends.key, record.start, record.observer, ends.src_is_first});
+}
+
+// None lies before an earlier call between the same ports. `known` is the last of those, or null.
+bool Connections::may_lack_forerunner(const Sighting& record, const Connection* known) const {
+  const std::optional<int64_t> end = earliest_forerunner(record);
+  if (!end || setup_.keeps_repeats) return false;
+  const bool follows_call =
+      known != nullptr && !known->has_only_replies && known->start < record.start;
+  return past_->may_lack(record, follows_call ? std::max(*end, known->end() + kSecond) : *end);
+}
+
+// For a record of a known connection.
+bool Connections::shows_beginning(const Sighting& record, const Connection& known) const {
+  if (record.phase == Phase::kBegin || (record.flags & kSyn) != 0) return !known.had_syn;
+  return earliest_forerunner(record) && record.start + kMaxSkew < known.earliest() &&
+         !may_lack_forerunner(record, nullptr);
+}
+
+// Whether the record is a session's later event, whose beginning may be out of sight.
+bool Connections::is_lone_end(const Sighting& record) {
+  if (record.phase <= Phase::kBegin || setup_.keeps_repeats ||
+      !past_->may_lack(record, earliest_beginning(record))) {
+    return false;
+  }
+  if (!past_->has_begins() && !std::exchange(has_asked_, true)) {
+    past_->follow({.has_begins = setup_.has_begins(record)});
+  }
+  return true;
 }
 
 // `opposite` is a connection in the other direction that the record may belong to, or null.
@@ -353,10 +408,10 @@ Way Connections::way_of(const Sighting& record, const Ends& ends,
   return ends.rise > 0 || (ends.rise == 0 && is_refusal) ? Way::kReply : Way::kUnknown;
 }
 
-// Settles the doubt about the opposite flow. Returns that if it was the reply, and still waits.
-Connections::Waiting* Connections::overturned(Connection& opposite, const Sighting& record,
-                                              const Ends& ends) {
-  if (!opposite.is_doubted) return nullptr;
+// Settles the doubt about the opposite flow. Returns whether that was the reply, and this record is
+// to be stored as well or in its place.
+bool Connections::overturns(Connection& opposite, const Sighting& record, const Ends& ends) {
+  if (!opposite.is_doubted) return false;
   opposite.is_doubted = false;
   const bool is_prompt = record.flags != 0 || std::abs(record.start - opposite.start) < kSecond;
   const bool times_tell = record.start != opposite.start && ends.rise == 0 &&
@@ -366,33 +421,33 @@ Connections::Waiting* Connections::overturned(Connection& opposite, const Sighti
       record.way != Way::kReply && (ends.rise < 0 || record.way == Way::kRequest || began_first);
   if (ends.rise < 0) past_->count_paired();
   Waiting* const waiting = waiting_of(opposite);
-  if (waiting == nullptr) {
-    // The opposite was given. Between like ports, it stands for the pair.
-    if (ends.rise < 0) {
-      past_->count_unpaired(-1);
-      gave_reply_ |= past_->has_replies();
-    }
-    return nullptr;
+  if (ends.rise < 0 && (waiting == nullptr || waiting->doubt != Doubt::kExporter)) {
+    past_->count_unpaired(-1);
+    gave_reply_ |= waiting == nullptr && past_->has_replies();
   }
   if (!is_request) {
-    if (waiting->doubt != Doubt::kReserved) waiting->doubt = Doubt::kNone;
-    return nullptr;
+    if (waiting != nullptr && waiting->doubt != Doubt::kReserved) waiting->doubt = Doubt::kNone;
+    return false;
   }
-  begin(record, ends).was_answered = true;
-  return waiting;
+  // Until an unknown exporter shows that it logs replies, its rows are whole connections.
+  if (waiting == nullptr && ends.rise < 0 && !past_->has_replies()) return false;
+  const Connection reply = opposite;
+  Connection& request = begin(record, ends);
+  request.was_answered = true;
+  request.is_unsure = reply.is_unsure;
+  return true;
 }
 
 // A request takes its reply's place only if that would have counted alone. So the same record
 // counts when a log ends between the two.
-std::optional<Connections::Doubt> Connections::replace(Waiting& reply, const Flow& request) {
-  if (reply.doubt == Doubt::kReserved) {
-    reply.doubt = Doubt::kNone;
-    reply.is_reply = true;
-    reply.volley = 0;
+std::optional<Connections::Doubt> Connections::replace(Waiting& reply, Flow& request) {
+  if (std::exchange(reply.doubt, Doubt::kNone) == Doubt::kReserved) {
+    request.standing = std::exchange(reply.flow.standing, Standing::kStandIn);
+    reply.is_taken_back = true;
     return Doubt::kNone;
   }
-  reply.doubt = Doubt::kNone;
-  reply.flow = {request.cell, request.count, request.seconds, reply.flow.record};
+  reply.flow = {request.cell, request.count, request.seconds, reply.flow.record,
+                reply.flow.standing};
   ++tally_.replies;
   return {};
 }
@@ -400,60 +455,62 @@ std::optional<Connections::Doubt> Connections::replace(Waiting& reply, const Flo
 // A second router may report a call only after the first has reported later ones between its ports,
 // or in another reader's log. `known` is about to be replaced, and is not valid afterwards.
 bool Connections::is_late_copy(const Connection* known, const Sighting& record, const Ends& ends) {
-  if (!record.names_observer || record.has_count || record.src_port == 0 || keeps_repeats_ ||
-      record.phase != Phase::kNone) {
-    return false;
-  }
+  if (!may_be_copy(record) || setup_.keeps_repeats) return false;
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
   const bool is_copy =
       past_->departed().has_copy(start, record.skew()) ||
       ((known != nullptr || starts_) && past_->has_aside(ends.key, ends.src_is_first, record));
-  may_have_counted_copy_ |= !is_copy && past_->departed().may_lack_copy(start);
   if (known != nullptr) {
     past_->set_aside({ends.key, known->earliest(), known->observer, known->client_is_first});
   }
   return is_copy;
 }
 
-// Why a record of no known connection may still be of one that was counted.
-Connections::Doubt Connections::doubt_by_record(const Sighting& record) const {
-  if (keeps_repeats_) return Doubt::kNone;
-  if (record.phase == Phase::kEnd) {
-    return past_->may_lack_begin(record) ? Doubt::kLoneEnd : Doubt::kNone;
-  }
-  return past_->may_lack_record(record) && midway_of(record) != Midway::kNo ? Doubt::kProbe
-                                                                            : Doubt::kNone;
-}
-
-// The same, unless the roster shows that no log has counted it.
-Connections::Doubt Connections::doubt_about_past(const Sighting& record, const Ends& ends) const {
-  const Doubt doubt = doubt_by_record(record);
-  const bool is_new = doubt != Doubt::kNone && is_named_ && past_->is_roster_whole(record) &&
-                      !is_named_as_begun(record, ends) && !is_named(ends.key, record);
-  return is_new ? Doubt::kNone : doubt;
+// If its unsure flow still waits.
+void Connections::take_back(const Connection& connection) {
+  Waiting* const waiting = waiting_of(connection);
+  if (waiting == nullptr || waiting->flow.standing == Standing::kCounts) return;
+  waiting->is_taken_back = true;
 }
 
 // A server answers a probe with RST, if at all. So its ACK shows a connection that had begun.
-void Connections::note_reply(const Sighting& record, Ends ends, Connection* request) {
-  if (request != nullptr && !request->may_be_probe) return;
-  const bool acknowledges =
-      (record.flags & kRst) == 0 && doubt_about_past(record, ends) == Doubt::kProbe;
-  if (request == nullptr && acknowledges) {
-    ends.src_is_first = !ends.src_is_first;
-    Connection& connection = begin(record, ends);
-    connection.was_answered = connection.was_assumed = has_assumed_ = true;
+void Connections::note_answer(const Sighting& reply, Connection& request) {
+  request.was_answered = true;
+  Waiting* const waiting = request.may_be_probe ? waiting_of(request) : nullptr;
+  request.may_be_probe = false;
+  if (waiting == nullptr) return;
+  waiting->doubt = Doubt::kNone;
+  request.is_unsure = (reply.flags & kRst) == 0;
+  if (request.is_unsure) waiting->flow.standing = Standing::kUnsure;
+}
+
+void Connections::go_on(Connection& connection, const Sighting& record) {
+  if (connection.may_have_lasted && record.start >= connection.end()) {
+    connection.may_have_lasted = false;
+    if (Waiting* const waiting = waiting_of(connection)) {
+      waiting->flow.standing = Standing::kUnsure;
+      connection.is_unsure = true;
+    }
   }
-  Waiting* const waiting =
-      request != nullptr && request->may_be_probe ? waiting_of(*request) : nullptr;
-  if (waiting != nullptr) {
-    waiting->doubt = Doubt::kNone;
-    waiting->is_midway = request->was_assumed = acknowledges;
+  connection.was_reported_again = record.start == connection.start;
+  if (!record.is_undirected || record.id == connection.id || connection.id == 0) {
+    extend(connection, record);
   }
+  past_->note(connection, record);
+  const bool may_change = connection.is_doubted || connection.may_be_probe ||
+                          connection.may_have_lasted || connection.is_unsure;
+  if (!may_change || waiting_of(connection) == nullptr) connection.row = past_->rows();
 }
 
 Connections::Waiting* Connections::waiting_of(const Connection& connection) {
   const auto waiting = std::ranges::lower_bound(queue_, connection.row, {}, &Waiting::row);
   return waiting == queue_.end() || waiting->row != connection.row ? nullptr : &*waiting;
+}
+
+// Null if another has taken its place.
+Connection* Connections::connection_of(const Waiting& waiting) const {
+  Connection* const known = past_->find(waiting.ends);
+  return known != nullptr && known->row == waiting.row ? known : nullptr;
 }
 
 Connection& Connections::begin(const Sighting& record, const Ends& ends) {
@@ -463,15 +520,16 @@ Connection& Connections::begin(const Sighting& record, const Ends& ends) {
                         .is_tcp = record.protocol == kTcp,
                         .row = past_->rows()};
   extend(connection, record);
-  past_->note(ends.key, connection, record);
+  past_->note(connection, record);
   return past_->put(ends.key, connection);
 }
 
 // Another router's copy of a probe is none.
 uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const Flow& flow) {
-  if (!Volleys::may_take(record, flow.cell)) return 0;
+  if (record.is_report || !Volleys::may_take(record, flow.cell)) return 0;
   const Connection* const known = past_->find(ends.key);
-  if (known != nullptr && known->client_is_first != ends.src_is_first) return 0;
+  if (known != nullptr && known->client_is_first != ends.src_is_first && !known->has_only_replies)
+    return 0;
   if (record.names_observer && past_->has_aside(ends.key, ends.src_is_first, record)) return 0;
   const uint64_t volley = past_->volleys().add(record, flow.cell, past_->rows());
   if (volley != 0 && record.names_observer) {
@@ -480,70 +538,105 @@ uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const 
   return volley;
 }
 
-// Whether a connection between its ports has begun below it.
-bool Connections::has_opposite(const Waiting& waiting) const {
-  const Connection* const known = past_->find(waiting.ends);
-  return known != nullptr && known->row > waiting.row;
+bool Connections::ends_in_quiet(const Waiting& waiting) const {
+  return waiting.doubt == Doubt::kProbe || waiting.doubt == Doubt::kLoneEnd ||
+         (waiting.doubt == Doubt::kVolley && !past_->volleys().is_rising(waiting.volley));
 }
 
-bool Connections::is_probe(const Waiting& waiting) {
-  return waiting.volley != 0 &&
-         past_->volleys().settle(waiting.volley, waiting.row, has_opposite(waiting));
-}
-
-bool Connections::is_settled(const Waiting& waiting) const {
+bool Connections::has_verdict(const Waiting& waiting) const {
+  if (waiting.position <= quiet_at_ && ends_in_quiet(waiting)) return true;
   switch (waiting.doubt) {
     case Doubt::kNone:
       return true;
     case Doubt::kBare:
       return entries_ >= kZeekSampleRows;
     case Doubt::kLoneEnd:
-      if (past_->has_begins()) return true;
-      if (past_->awaits_begin()) return false;
-      [[fallthrough]];
+      return past_->has_begins() || past_->has_only_ends();
     case Doubt::kProbe:
     case Doubt::kReserved:
     case Doubt::kToReserved:
       if (past_->now() > waiting.until) return true;
       [[fallthrough]];
     case Doubt::kLikePorts:
-      return entries_ >= waiting.position + kRowsOfDoubt;
+      return entries_ >= waiting.position + kTellingRows;
     case Doubt::kVolley:
-      return entries_ >= waiting.position + kRowsOfUnknown || past_->now() > waiting.until ||
-             has_opposite(waiting) || (waiting.position <= quiet_at_ && ends_in_quiet(waiting));
+      return entries_ >= waiting.position + kLongWait || past_->now() > waiting.until ||
+             waiting.is_taken_back;
     case Doubt::kExporter:
-      return entries_ >= waiting.position + kRowsOfUnknown ||
+      return entries_ >= waiting.position + kLongWait ||
              last_seconds_ > waiting.flow.seconds + kSecondsOfUnknown;
   }
   return true;
 }
 
-void Connections::release(bool hurry, std::vector<Flow>& out) {
-  for (; !queue_.empty() && (hurry || is_settled(queue_.front())); queue_.pop_front()) {
-    --tally_.left;
-    Waiting& waiting = queue_.front();
-    if (waiting.doubt == Doubt::kProbe || waiting.is_midway) {
-      if (Connection* const known = past_->find(waiting.ends)) known->may_be_probe = false;
-    }
-    if (waiting.is_midway || (waiting.doubt == Doubt::kLoneEnd && past_->has_begins())) {
-      ++tally_.midway;
-      continue;
-    }
-    const bool is_reply = waiting.is_reply || waiting.doubt == Doubt::kReserved ||
-                          waiting.doubt == Doubt::kVolley ||
-                          (waiting.doubt == Doubt::kExporter && past_->has_replies());
-    if (waiting.doubt == Doubt::kExporter) past_->count_unpaired(1);
-    if (is_reply && !is_probe(waiting)) {
-      if (waiting.volley != 0 && !is_settled(waiting)) unsure_.push_back(waiting.flow.record);
-      ++tally_.replies;
-      const Connection* const known = past_->find(waiting.ends);
-      if (known != nullptr && known->row == waiting.row) past_->forget(waiting.ends);
-      continue;
-    }
-    ++tally_.entries;
-    out.push_back(waiting.flow);
-    if (waiting.ended) append(ended_, *waiting.ended, past_->stretch());
+// Only a flow between like ports keeps its doubt.
+void Connections::give_verdict(Waiting& waiting) {
+  const Doubt doubt = waiting.doubt;
+  if (doubt == Doubt::kNone || doubt == Doubt::kLikePorts) return;
+  waiting.doubt = Doubt::kNone;
+  if (doubt == Doubt::kBare) return;
+  Connection* const connection = connection_of(waiting);
+  if (connection != nullptr) connection->may_be_probe = false;
+  if (doubt == Doubt::kLoneEnd && past_->has_begins()) {
+    past_->forget_ended(session_of(waiting.ends, waiting.id));
+    waiting.flow.standing = Standing::kUnsure;
+    if (connection != nullptr) connection->is_unsure = true;
   }
+  const bool is_reply = doubt == Doubt::kReserved || doubt == Doubt::kVolley ||
+                        (doubt == Doubt::kExporter && past_->has_replies());
+  if (doubt == Doubt::kExporter) past_->count_unpaired(1);
+  if (!is_reply) return;
+  if (waiting.volley == 0 ||
+      !past_->volleys().settle(waiting.volley, waiting.row, waiting.is_taken_back)) {
+    if (doubt != Doubt::kVolley) take_for_reply(waiting);
+  } else if (doubt == Doubt::kVolley) {
+    waiting.flow.standing = Standing::kCounts;
+    if (connection == nullptr) return;
+    connection->client_is_first = !connection->client_is_first;
+    connection->is_unsure = connection->has_only_replies = connection->was_answered = false;
+  }
+}
+
+void Connections::take_for_reply(Waiting& waiting) {
+  waiting.flow.standing = Standing::kStandIn;
+  if (waiting.is_tcp) turn_round(waiting.src_port, waiting.flow);
+  Connection* const connection = connection_of(waiting);
+  if (connection == nullptr) return;
+  connection->client_is_first = !connection->client_is_first;
+  connection->is_doubted = false;
+  connection->is_unsure = connection->has_only_replies = connection->was_answered = true;
+}
+
+void Connections::release(uint64_t most_waiting, bool hurry, std::vector<Flow>& out) {
+  for (; judged_ < queue_.size() && (hurry || has_verdict(queue_[judged_])); ++judged_) {
+    give_verdict(queue_[judged_]);
+  }
+  for (; judged_ > 0; --judged_, --tally_.left, queue_.pop_front()) {
+    Waiting& waiting = queue_.front();
+    Flow& flow = waiting.flow;
+    if (waiting.is_taken_back) {
+      ++(flow.standing == Standing::kStandIn && !waiting.is_report ? tally_.replies
+                                                                   : tally_.repeats);
+      continue;
+    }
+    const bool is_alone = waiting.doubt == Doubt::kLikePorts;
+    if ((is_alone || waiting.may_have_lasted || flow.standing != Standing::kCounts) &&
+        entries_ < waiting.position + most_waiting) {
+      return;
+    }
+    // Its opposite may have counted in another log.
+    if (is_alone && waiting.may_lack_opposite && (past_->has_pairs() || past_->is_scattered())) {
+      flow.standing = Standing::kUnsure;
+    }
+    give(flow, out);
+  }
+}
+
+void Connections::give(Flow flow, std::vector<Flow>& out) {
+  Key& port = flow.cell[flows::kPort];
+  if (flow.standing != Standing::kCounts) port = flows::unsure_port(port);
+  ++tally_.entries;
+  out.push_back(flow);
 }
 
 }  // namespace tidecp::parsers

@@ -11,56 +11,62 @@
 
 namespace tidecp::parsers {
 
-// A connection that is to be counted.
+// What the reader knows of a row that it gives.
+enum class Standing : uint8_t {
+  kCounts,   // It begins a connection.
+  kUnsure,   // It may, or may be a further record of a connection that is out of sight.
+  kStandIn,  // It is a reply or a report, and is stored as unsure in place of a record out of
+             // sight.
+};
+
+// A row that is to be stored.
 struct Flow {
-  std::array<Key, kMaxModes> cell;
+  std::array<Key, kMaxModes> cell;  // Unless it counts, its port is flows::unsure_port().
   double count = 1;
   uint64_t seconds = 0;  // Its time before it is binned.
   uint64_t record = 0;   // The index of its first record in its log.
+  Standing standing = Standing::kCounts;
 };
 
-// Turns the records of one log into its connections. It leaves out replies, which would make a
-// server look like a scanner of its clients' ports, and a connection's further records, which would
-// look like a beacon.
+// Turns the records of one log into its connections. Replies would make a server look like a
+// scanner of its clients' ports, and a connection's further records would look like a beacon. So a
+// row counts only if it is shown to begin a connection, and is left out only if the past has a
+// stored record that stands for it. Any other row is unsure. See journal/unsure-rows.md.
 //
-// Mostly a row and those before it tell. Otherwise the row waits for its opposite, and later rows
-// wait behind it, so that flows keep the order of their first records. Borrows the tally.
+// Mostly a row and those before it tell. Otherwise the row waits, and later rows wait behind it, so
+// that flows keep the order of their first records. It first waits briefly for its verdict. Then,
+// if a later row could still take it back or turn it round, it waits on. Borrows the tally.
 class Connections {
  public:
-  static constexpr size_t kMaxStarts = 1 << 18;  // Any list of them keeps only the latest.
+  static constexpr size_t kMaxStarts = 1 << 18;   // Any list of them keeps only the latest.
+  static constexpr uint64_t kLongWait = 1 << 15;  // In rows.
 
-  // Says what was counted just before a log that begins so, if anything.
-  using Recall = std::function<std::optional<Prelude>(const Span& start)>;
+  struct Setup {
+    // What earlier readers have left to a log that begins so. It is asked if the past has no log.
+    std::function<std::vector<Handover>(const Span& start)> recall;
 
-  // Gives those whose `until` lies in a day since 1970, or null.
-  using LookUp = std::function<CountedList(Counted::Kind kind, int64_t day)>;
+    // Whether other logs show that the firewall of this end logs beginnings.
+    std::function<bool(const Sighting& end)> has_begins;
 
-  // Whether a log that ended in that day gave the name, as Past::names() does.
-  using IsNamed = std::function<bool(uint64_t name, int64_t day)>;
+    uint64_t most_waiting = kLongWait;  // In rows, for a flow that waits on.
+    bool keeps_repeats = false;
+  };
 
-  // `past` may be null. If it has no rows, `recall` is asked at the first record.
-  Connections(std::shared_ptr<Past> past, Recall recall, LookUp look_up, IsNamed is_named,
-              bool keeps_repeats, Tally& tally)
-      : past_(std::move(past)),
-        recall_(std::move(recall)),
-        look_up_(std::move(look_up)),
-        is_named_(std::move(is_named)),
-        keeps_repeats_(keeps_repeats),
-        tally_(tally) {}
+  // `past` may be null.
+  Connections(std::shared_ptr<Past> past, Setup setup, Tally& tally)
+      : past_(std::move(past)), setup_(std::move(setup)), tally_(tally) {}
 
-  // Takes an entry and its flow, and appends the flows that are now certain.
+  // Takes an entry and its flow, and appends the flows that wait no longer.
   void add(const Row& row, Flow flow, std::vector<Flow>& out);
+
+  // No row follows for now, so no flow waits on. With `is_quiet`, none has come for kMaxSkew.
+  void pause(bool is_quiet, std::vector<Flow>& out);
+
+  // Whether such a quiet would give the next verdict.
+  bool awaits_quiet() const { return judged_ < queue_.size() && ends_in_quiet(queue_[judged_]); }
 
   // Appends the flows that still wait.
   void finish(std::vector<Flow>& out);
-
-  // The records that finish() has left out, although more rows might have shown them to be probes.
-  std::vector<uint64_t> take_unsure() { return std::exchange(unsure_, {}); }
-
-  // Whether the first flow waits only for the rows of the next few seconds. If the log is quiet
-  // for as long, note_quiet() ends that wait.
-  bool awaits_quiet() const { return !queue_.empty() && ends_in_quiet(queue_.front()); }
-  void note_quiet(std::vector<Flow>& out);
 
   // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
   // another log. This counts those as other records.
@@ -75,9 +81,6 @@ class Connections {
   // Null until a row has needed it.
   const std::shared_ptr<Past>& past() const { return past_; }
 
-  // Whether it has taken a connection for counted, whose start it had not seen.
-  bool has_assumed() const { return has_assumed_ || tally_.midway > 0; }
-
   // From now on it notes the starts of the flows that name their observer, for the readers of other
   // routers' logs, and looks for theirs in its past.
   void share_starts() { starts_.emplace(); }
@@ -85,22 +88,13 @@ class Connections {
     return starts_ ? std::exchange(*starts_, {}) : std::deque<Start>();
   }
 
-  // The connections of Counted::Kind::kEnded since the last call.
-  std::vector<Counted> take_ended() { return std::exchange(ended_, {}); }
-
-  // Whether a record may be of a connection that another log counted, and had no room to name.
-  bool may_have_recounted() const { return may_have_recounted_; }
-
-  // Whether one may be the copy of a flow of another router, which its past had no room for.
-  bool may_have_counted_copy() const { return may_have_counted_copy_; }
-
   const Span& span() const { return span_; }
 
   // The name of the log whose past it has, or 0.
   uint32_t follows() const { return follows_; }
 
  private:
-  // Why a flow waits.
+  // Why a flow waits for its verdict.
   enum class Doubt : uint8_t {
     kNone,
     kBare,
@@ -112,70 +106,71 @@ class Connections {
     kExporter,    // It is a reply if its unknown exporter logs any.
     kVolley,      // It is a reply unless the next rows show a scan from its port.
     kProbe,       // It is a keep-alive of an earlier connection if the server acknowledges it.
-    kLoneEnd,     // It ends an earlier connection if its exporter logs their beginnings.
+    kLoneEnd,     // Its beginning may be out of sight, if its firewall logs any.
   };
 
   struct Waiting {
     Flow flow;
-    Doubt doubt = Doubt::kNone;
-    uint64_t ends = 0;      // Its key in the past, if it is doubted.
+    uint64_t ends = 0;      // Its key in the past.
     uint64_t row = 0;       // As the past numbers it, if it has a record.
     uint64_t position = 0;  // Among this log's entries.
     int64_t until = 0;      // By the past's clock, for the doubts that end with time.
     uint64_t volley = 0;    // As Volleys::add() gave it.
-    std::optional<Counted> ended;
-    bool is_midway = false;  // It has turned out to be a further record.
-    bool is_reply = false;   // Or a reply.
+    uint32_t id = 0;
+    uint16_t src_port = 0;
+    Doubt doubt = Doubt::kNone;
+    bool is_tcp = false;
+    bool is_report = false;
+    bool may_lack_opposite = false;  // That may be out of sight.
+    bool may_have_lasted = false;    // As in a Connection.
+    bool is_taken_back = false;      // A later row stands for it.
   };
 
   struct Ends;
 
   void begin_log();
-  std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow, bool may_be_probe);
-  std::optional<Doubt> judge_first(const Sighting& record, const Ends& ends,
+  std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow);
+  std::optional<Doubt> judge_reply(const Sighting& record, Ends ends, Flow& flow,
+                                   Connection* known);
+  std::optional<Doubt> judge_report(const Sighting& record, const Ends& ends, Flow& flow,
+                                    Connection* known);
+  std::optional<Doubt> judge_first(const Sighting& record, const Ends& ends, Flow& flow,
                                    const Connection* known, Way way);
   Way way_of(const Sighting& record, const Ends& ends, const Connection* opposite) const;
-  Waiting* overturned(Connection& opposite, const Sighting& record, const Ends& ends);
-  std::optional<Doubt> replace(Waiting& reply, const Flow& request);
+  bool overturns(Connection& opposite, const Sighting& record, const Ends& ends);
+  std::optional<Doubt> replace(Waiting& reply, Flow& request);
   bool is_late_copy(const Connection* known, const Sighting& record, const Ends& ends);
-  Doubt doubt_by_record(const Sighting& record) const;
-  Doubt doubt_about_past(const Sighting& record, const Ends& ends) const;
-  bool is_named(uint64_t name, const Sighting& record) const;
-  bool is_named_as_begun(const Sighting& record, const Ends& ends) const;
-  std::optional<Counted> counted_late(const Sighting& record, const Ends& ends) const;
-  void note_reply(const Sighting& record, Ends ends, Connection* request);
+  bool may_be_further(const Sighting& record, const Ends& ends, const Connection* known) const;
+  bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
+  bool shows_beginning(const Sighting& record, const Connection& known) const;
+  bool is_lone_end(const Sighting& record);
+  void take_back(const Connection& connection);
+  void note_answer(const Sighting& reply, Connection& request);
+  void go_on(Connection& connection, const Sighting& record);
   Waiting* waiting_of(const Connection& connection);
+  Connection* connection_of(const Waiting& waiting) const;
   Connection& begin(const Sighting& record, const Ends& ends);
-  const Counted* find_counted(Counted::Kind kind, uint64_t hash, int64_t start);
-  bool is_counted_elsewhere(const Sighting& record, const Ends& ends, const Connection* known);
-  Connection* find_or_recall(const Sighting& record, const Ends& ends);
   uint64_t volley_of(const Sighting& record, const Ends& ends, const Flow& flow);
-  bool is_probe(const Waiting& waiting);
-  bool has_opposite(const Waiting& waiting) const;
   bool ends_in_quiet(const Waiting& waiting) const;
-  bool is_settled(const Waiting& waiting) const;
-  void release(bool hurry, std::vector<Flow>& out);
+  bool has_verdict(const Waiting& waiting) const;
+  void give_verdict(Waiting& waiting);
+  void take_for_reply(Waiting& waiting);
+  void release(uint64_t most_waiting, bool hurry, std::vector<Flow>& out);
+  void give(Flow flow, std::vector<Flow>& out);
 
   std::shared_ptr<Past> past_;
-  const Recall recall_;
-  const LookUp look_up_;
-  const IsNamed is_named_;  // It may be empty.
-  const bool keeps_repeats_;
+  const Setup setup_;
   Tally& tally_;
   std::deque<Waiting> queue_;
+  size_t judged_ = 0;  // So many of the first have their verdict.
   std::optional<std::deque<Start>> starts_;
-  absl::flat_hash_map<std::pair<Counted::Kind, int64_t>, CountedList> counted_;
-  std::vector<Counted> ended_;
-  std::vector<uint64_t> unsure_;
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;
-  uint64_t quiet_at_ = 0;  // `entries_` at the last note_quiet().
+  uint64_t quiet_at_ = 0;  // `entries_` at the last quiet pause().
   uint64_t last_seconds_ = 0;
-  bool may_have_recounted_ = false;
-  bool may_have_counted_copy_ = false;
+  bool has_asked_ = false;  // For the beginnings of other logs.
   bool gave_reply_ = false;
-  bool has_assumed_ = false;  // From a reply.
 };
 
 }  // namespace tidecp::parsers

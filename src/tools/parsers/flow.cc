@@ -239,6 +239,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
       .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
                     is_among(fields[kSampled], "1 true SFLOW_5"),
       .has_start = columns.ts_is_start,
+      .has_duration = exporter.unit == Unit::kSession && !fields[kDuration].empty(),
       .has_windows = exporter.has_windows,
       .has_tcp_flags = columns.flags_are_tcp,
       .has_count =
@@ -354,6 +355,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   if (row.kind == Kind::kOther && !exporter.is_zeek && !is_word(fields[kKind])) {
     return Row::broken("{} is not a kind of record", flows::excerpt(fields[kKind]));
   }
+  const bool is_report = row.kind == Kind::kRepeat;
+  if (is_report) row.kind = Kind::kEntry;
   if (row.kind != Kind::kEntry) return row;
   auto protocol = protocol_with_ports(fields, columns);
   if (!protocol && !is_word(fields[kProto])) {
@@ -383,8 +386,9 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   const bool may_tie = exporter.unit != Unit::kConnection &&
                        (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent] ||
                         stated_way(fields) == Way::kReply);
-  if (!is_one_way && !may_tie) return row;
-  if (!protocol && is_unset(fields[kId])) return row;
+  if ((!is_one_way && !may_tie) || (!protocol && is_unset(fields[kId]))) {
+    return is_report ? Row{.kind = Kind::kRepeat} : row;
+  }
   const auto src_port = protocol ? read_port_or_name(fields[kSrcPort], mark) : Reading<uint16_t>();
   if (!src_port && is_one_way) {
     return broken(fields, kSrcPort, src_port.fault,
@@ -401,10 +405,11 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     if (may_be_probe) record.phase = Phase::kNone;
   }
   // A firewall that sends updates also reports the connection's end, which may be in a later file.
-  if (record.phase == Phase::kInterim && exporter.unit == Unit::kFlow && !record.has_count &&
-      !options.all_records) {
-    return {.kind = Kind::kRepeat};
-  }
+  record.is_report =
+      is_report || (record.phase == Phase::kInterim && exporter.unit == Unit::kFlow &&
+                    !record.has_count && !options.all_records);
+  if (record.is_report) record.phase = Phase::kInterim;
+  if (record.is_report && record.has_count) return {.kind = Kind::kRepeat};
   return row;
 }
 

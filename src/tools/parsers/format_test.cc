@@ -126,17 +126,19 @@ TEST_F(FormatTest, BetweenHighPortsTheFlowThatBeganFirstIsTheRequest) {
   std::vector<std::pair<size_t, std::string>> rows;
   for (size_t i = 0; i < 3000; ++i) {
     const size_t port = 40'000 + i;
-    rows.emplace_back(i + random() % 100, fmt::format("{}.25,::1,::2,{},50051,udp\n", i, port));
+    rows.emplace_back(i + random() % 100,
+                      fmt::format("{}.25,::1,::2,{},50051,udp\n", 10 + i, port));
     if (i % 7 == 0) continue;
-    rows.emplace_back(i + random() % 100, fmt::format("{}.3,::2,::1,50051,{},udp\n", i, port));
+    rows.emplace_back(i + random() % 100, fmt::format("{}.3,::2,::1,50051,{},udp\n", 10 + i, port));
   }
   std::ranges::sort(rows);
-  std::string text = "ts,sa,da,sp,dp,pr\n";
+  // In a log's first seconds, the opposite of a lone flow may lie in the log before.
+  std::string text = "ts,sa,da,sp,dp,pr\n1,::3,::4,40000,53,udp\n";
   for (const auto& [place, row] : rows) text += row;
   std::string expected;
   for (size_t i = 0; i < 3000; ++i) expected += "::1,::2,50051,0,1\n";
-  EXPECT_TRUE(read(text) == expected);
-  EXPECT_EQ(tally_.entries, 3000);
+  EXPECT_TRUE(read(text) == "::3,::4,53,0,1\n" + expected);
+  EXPECT_EQ(tally_.entries, 1 + 3000);
   EXPECT_EQ(tally_.replies, rows.size() - 3000);
 }
 

@@ -23,19 +23,16 @@ Reader::Reader(const Options& options, Setup setup)
       date_before_(setup.date),
       header_(std::move(setup.header)),
       format_(format_for({}, header_, options)),
-      connections_(
-          std::move(setup.past),
-          [this, recall = std::move(setup.recall)](const Span& start) {
-            return recall ? recall(start, header_) : std::nullopt;
-          },
-          [this, look_up = std::move(setup.look_up)](Counted::Kind kind, int64_t day) {
-            return look_up ? look_up(kind, day, header_) : nullptr;
-          },
-          !setup.is_named
-              ? Connections::IsNamed()
-              : [this, is_named = setup.is_named](
-                    uint64_t name, int64_t day) { return is_named(name, day, header_); },
-          options.all_records, tally_),
+      connections_(std::move(setup.past),
+                   {.recall =
+                        [this, recall = std::move(setup.recall)](const Span& start) {
+                          return recall ? recall(start, header_) : std::vector<Handover>();
+                        },
+                    .has_begins = [this, ask = std::move(setup.has_begins)](
+                                      const Sighting& end) { return ask && ask(end, header_); },
+                    .most_waiting = setup.most_waiting,
+                    .keeps_repeats = options.all_records},
+                   tally_),
       complaints_(std::move(setup.complain)),
       bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
 
@@ -71,7 +68,7 @@ void Reader::finish(Output& out) {
   // a torn line is most likely one of those.
   const uint64_t unread =
       tally_.broken - (tally_.others > 0 && format_->doubt().empty() ? torn_ : 0);
-  if (unread > 0 && tally_.entries + tally_.replies + tally_.repeats + tally_.midway == 0) refuse();
+  if (unread > 0 && tally_.entries + tally_.replies + tally_.repeats == 0) refuse();
 }
 
 uint64_t Reader::settled() const {
@@ -182,7 +179,8 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   if (is_other_zeek_record(row, out)) row.kind = Kind::kOther;
   const uint64_t index = records_;
   if (!row.is_torn) {
-    out.records.push_back({text, lines_, row.seconds});
+    const bool is_report = row.sighting && row.sighting->is_report;
+    out.records.push_back({text, lines_, is_report ? 0 : row.seconds});
     if (std::exchange(follows_header_, false)) {
       out.records.back().header = joined_.emplace_front(header_);
     } else if (std::exchange(opens_array_, false) || (text.starts_with('[') && starts_json(text))) {
@@ -210,29 +208,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     row.sighting->text = checksum(text.substr(0, text.find_last_not_of(",] \r") + 1));
   }
   const bool gave_reply = connections_.gave_reply();
-  const bool may_have_recounted = connections_.may_have_recounted();
-  const bool may_have_counted_copy = connections_.may_have_counted_copy();
-  const bool had_overflowed = past() && past()->has_overflowed();
   connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);
-  if (!had_overflowed && past() && past()->has_overflowed() && !options_.all_records &&
-      !row.sighting->has_count) {
-    faults_.emplace_back(
-        "over two million lasting flows with no TCP flags are open at once, so some may count "
-        "again; export the flags, or send each router's flows by themselves");
-  }
-  if (connections_.may_have_recounted() && !may_have_recounted) {
-    faults_.push_back(fmt::format(
-        "from line {} on some connections may count again, since a log that was sent by itself "
-        "shares over {} with it; give such logs together, as a folder",
-        lines_, Counted::kMaxInLog));
-  }
-  if (connections_.may_have_counted_copy() && !may_have_counted_copy) {
-    faults_.push_back(fmt::format(
-        "from line {} on, flows that two routers saw may count twice, since the other routers' "
-        "files of that time have over 14 million; rotate the files more often, or send routers "
-        "that share no flows in separate runs",
-        lines_));
-  }
   if (connections_.gave_reply() && !gave_reply) {
     faults_.push_back(fmt::format(
         "{} shows that replies have rows of their own, and some above it were taken for "

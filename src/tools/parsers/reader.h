@@ -13,7 +13,7 @@ struct Record {
   std::string_view text;    // Without its line end. It lasts as long as the text that was read, and
                             // until the next call.
   uint64_t line = 0;        // The last of its lines.
-  uint64_t seconds = 0;     // Its time if it names a flow, and otherwise zero.
+  uint64_t seconds = 0;     // Its time if it names a flow and is no report, and otherwise zero.
   std::string_view header;  // Only for the first record under a header, or "[" in an array. It
                             // lasts as `text` does.
 };
@@ -24,8 +24,8 @@ struct Output {
 };
 
 // Reads one log, in whichever format its first lines show. The records and flows follow from its
-// bytes and its past alone, however those bytes are cut into calls. Borrows its options. One thread
-// at a time.
+// bytes and its past alone, however those bytes are cut into calls, but for Connections::pause().
+// Borrows its options. One thread at a time.
 class Reader {
  public:
   struct Setup {
@@ -35,9 +35,11 @@ class Reader {
     std::shared_ptr<Past> past;  // That of the log before this one, or null.
 
     // As for Connections, with the log's header. They may be empty.
-    std::function<std::optional<Prelude>(const Span& start, std::string_view header)> recall;
-    std::function<CountedList(Counted::Kind kind, int64_t day, std::string_view header)> look_up;
-    std::function<bool(uint64_t name, int64_t day, std::string_view header)> is_named;
+    std::function<std::vector<Handover>(const Span& start, std::string_view header)> recall;
+    std::function<bool(const Sighting& end, std::string_view header)> has_begins;
+
+    // A flow waits so many rows at most for one that settles it.
+    uint64_t most_waiting = Connections::kLongWait;
 
     std::optional<LogDate> date;  // Where the log before this one ended.
   };

@@ -7,6 +7,8 @@
 #include <map>
 #include <random>
 
+#include "flows/unsure.h"
+
 namespace tidecp::parsers {
 namespace {
 
@@ -68,10 +70,14 @@ std::vector<Found> found_in(const Output& out) {
   std::vector<Found> found;
   found.reserve(out.flows.size());
   for (const Flow& flow : out.flows) {
-    found.emplace_back(flow.cell[flows::kSrc], flow.cell[flows::kDst], flow.cell[flows::kPort].low,
-                       flow.seconds);
+    found.emplace_back(flow.cell[flows::kSrc], flow.cell[flows::kDst],
+                       flows::plain_port(flow.cell[flows::kPort]).low, flow.seconds);
   }
   return found;
+}
+
+size_t count_in(const Output& out) {
+  return std::ranges::count(out.flows, Standing::kCounts, &Flow::standing);
 }
 
 Output read_whole(std::string_view text, Reader::Setup setup = {}) {
@@ -92,7 +98,11 @@ class TrafficTest : public testing::TestWithParam<uint32_t> {
 };
 
 TEST_P(TrafficTest, EachConnectionIsFoundOnce) {
-  std::vector<Found> found = found_in(read_whole(text_));
+  const Output out = read_whole(text_);
+  for (const Flow& flow : out.flows) {
+    EXPECT_TRUE(flow.standing == Standing::kCounts || flow.seconds <= kStart + 125) << flow.seconds;
+  }
+  std::vector<Found> found = found_in(out);
   std::ranges::sort(found);
   EXPECT_TRUE(found == traffic_.connections);
 }
@@ -124,7 +134,9 @@ TEST_P(TrafficTest, RotationChangesNoCount) {
     const size_t count = std::min<size_t>(rest.size(), random_() % 400);
     const std::string text = std::string(kHeader) + text_of(rest.first(count));
     rest = rest.subspan(count);
-    for (const auto& [src, dst, port, start] : found_in(read_whole(text, {.past = past}))) {
+    Output out = read_whole(text, {.past = past});
+    std::erase_if(out.flows, [](const Flow& it) { return it.standing == Standing::kStandIn; });
+    for (const auto& [src, dst, port, start] : found_in(out)) {
       ++surplus[std::minmax(src, dst)];
     }
   }
@@ -165,16 +177,19 @@ std::string crowd(std::string_view first, std::string_view second) {
 
 TEST(ReaderTest, ForgottenConnectionsDoNotCountAgain) {
   const auto past = std::make_shared<Past>(500);
-  EXPECT_EQ(read_whole(crowd("TCP,APS", "TCP,AP"), {.past = past}).flows.size(), 2100);
+  EXPECT_EQ(count_in(read_whole(crowd("TCP,APS", "TCP,AP"), {.past = past})), 2100);
   EXPECT_LE(past->size(), 500);
 }
 
-TEST(ReaderTest, ToForgetFlowsThatHaveNoFlagsIsAFault) {
-  const Options options;
-  Reader reader(options, {.past = std::make_shared<Past>(500)});
-  Output out;
-  reader.read(crowd("UDP,", "UDP,"), out);
-  EXPECT_THAT(reader.take_faults(), testing::ElementsAre(testing::HasSubstr("may count again")));
+TEST(ReaderTest, ForgottenFlowsWithNoFlagsDoNotCountAgain) {
+  std::string text = crowd("UDP,", "UDP,");
+  text.insert(kHeader.size(), fmt::format("{},0,::3,::2,40000,80,TCP,S,1\n", kStart - 200));
+  const Output out = read_whole(text, {.past = std::make_shared<Past>(500)});
+  const auto is_of_first_round = [](const Flow& it) { return it.seconds == kStart; };
+  EXPECT_EQ(std::ranges::count_if(out.flows, is_of_first_round), 2000);
+  for (const Flow& flow : out.flows) {
+    EXPECT_FALSE(flow.seconds == kStart + 60 && flow.standing == Standing::kCounts);
+  }
 }
 
 TEST(ReaderTest, BareRowsOfZeekWaitForThoseThatTell) {

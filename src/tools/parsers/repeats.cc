@@ -143,7 +143,7 @@ bool continues(const Connection& connection, const Sighting& record) {
   if (const int64_t most = max_packet_gap(connection, record); most > 0 && gap <= most) {
     return !connection.is_closed() || (record.flags & kSyn) == 0 || starts_alike;
   }
-  if (record.start == connection.start && !connection.was_assumed) {
+  if (record.start == connection.start) {
     if (is_later_report(connection, record)) return true;
     if (record.flags == connection.flags) return false;  // Equal rows are common, and each counts.
   }
@@ -164,14 +164,32 @@ Midway midway_of(const Sighting& record) {
     return Midway::kNo;
   }
   if (!record.hides_ack && (record.flags & (kAck | kRst)) == 0) return Midway::kNo;
-  // A firewall may log a stray packet of a connection whose start it has not logged.
-  if (record.unit == Unit::kPacket) return Midway::kPerhaps;
   const bool has_payload = record.packets > 0 && record.bytes > 0
                                ? record.bytes > record.packets * kMaxBareBytes &&
                                      (record.hides_ack || (record.flags & kPush) != 0)
                                : (record.flags & kPush) != 0;
-  const bool closes = (record.flags & (kFin | kRst)) != 0 && record.packets != 1;
+  const bool closes = (record.flags & (kFin | kRst)) != 0;
   return has_payload || closes || seems_cut(record) ? Midway::kYes : Midway::kPerhaps;
+}
+
+// A firewall's session has an id, which its other records would have too.
+std::optional<int64_t> earliest_forerunner(const Sighting& record) {
+  const bool has_flags = record.unit == Unit::kUnknown && !record.has_tcp_flags
+                             ? (record.flags & kSyn) != 0
+                             : record.flags != 0;
+  if (has_flags || record.has_count || record.phase != Phase::kNone ||
+      (record.unit == Unit::kSession && record.id != 0) || !(record.was_cut || seems_cut(record))) {
+    return {};
+  }
+  // Its time may be that of a report on all that has been so far.
+  const int64_t lasted =
+      record.has_start || record.unit != Unit::kUnknown ? 0 : record.end - record.start;
+  return record.start - lasted - kMaxCutGap;
+}
+
+bool is_any_packet(const Sighting& record) {
+  return (record.is_sampled || record.unit == Unit::kPacket) && record.phase == Phase::kNone &&
+         !record.has_count && (record.flags & (kSyn | kAck)) != kSyn;
 }
 
 void extend(Connection& connection, const Sighting& record) {

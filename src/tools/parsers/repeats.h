@@ -2,7 +2,9 @@
 
 // Whether a record goes on with a connection, or begins another between the same two ports.
 
-#include "tools/parsers/past.h"
+#include <optional>
+
+#include "tools/parsers/connection.h"
 
 namespace tidecp::parsers {
 
@@ -20,10 +22,16 @@ int64_t max_cut_gap(const Sighting& record, int64_t lasted);
 // `record` has the direction of the connection's client.
 bool continues(const Connection& connection, const Sighting& record);
 
-// Whether a record's TCP flags show that its connection had begun before. A lone ACK may be a
+// Whether a record's TCP flags show that its connection had begun before. A bare ACK may be a
 // keep-alive, or the probe of a scanner.
 enum class Midway : uint8_t { kNo, kPerhaps, kYes };
 Midway midway_of(const Sighting& record);
+
+// If only its times could tie the record to an earlier one, the earliest end of that one.
+std::optional<int64_t> earliest_forerunner(const Sighting& record);
+
+// Whether the record is one of any number that its connection has, and shows no beginning.
+bool is_any_packet(const Sighting& record);
 
 // Makes `record` the connection's last.
 void extend(Connection& connection, const Sighting& record);

@@ -23,6 +23,12 @@ inline constexpr int64_t kMaxCutGap = 120 * kSecond;
 // An open TCP connection may be silent for this long.
 inline constexpr int64_t kMaxSilence = 24 * 3600 * kSecond;
 
+// A reply follows its request within this time.
+inline constexpr int64_t kMaxAnswerTime = 30 * kSecond;
+
+// So many rows show the habits of their exporter.
+inline constexpr uint64_t kTellingRows = 256;
+
 inline constexpr uint8_t kTcp = 6;
 inline constexpr uint8_t kUdp = 17;
 
@@ -55,11 +61,13 @@ struct Sighting {
   Phase phase = Phase::kNone;
   Way way = Way::kUnknown;
   bool is_sampled = false;
-  bool has_start = false;      // `start` is when the flow began, and not when it was logged.
-  bool has_windows = false;    // Its exporter reports a flow once a minute, at most.
+  bool has_start = false;     // `start` is when the flow began, and not when it was logged.
+  bool has_duration = false;  // It is a firewall's event that says how long its session has lasted.
+  bool has_windows = false;   // Its exporter reports a flow once a minute, at most.
   bool has_tcp_flags = false;  // The name of their column says that the flags are TCP's.
   bool has_count = false;      // The row has a count of its own, such as its bytes.
   bool was_cut = false;        // The exporter says that its active timeout ended the record.
+  bool is_report = false;      // The exporter marks it as a further record, so it never counts.
   bool hides_ack = false;      // It has TCP flags, but would show an ACK only beside a SYN.
   bool names_observer = false;
   bool names_router = false;

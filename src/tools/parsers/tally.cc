@@ -12,7 +12,6 @@ std::string describe(const Tally& tally) {
   mention(tally.portless, "left out for having no port (ICMP and the like)");
   mention(tally.replies, "left out as replies");
   mention(tally.repeats, "left out as further records of a connection");
-  mention(tally.midway, "left out as from the middle of a connection that began in earlier rows");
   mention(tally.zeros, "left out for a count of zero");
   mention(tally.others, "left out as records other than connections");
   mention(tally.broken, "broken");

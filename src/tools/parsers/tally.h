@@ -7,11 +7,10 @@ namespace tidecp::parsers {
 
 // What became of a log's rows. Each row is counted under one heading, besides `sampled`.
 struct Tally {
-  uint64_t entries = 0;
+  uint64_t entries = 0;  // The unsure ones among them.
   uint64_t portless = 0;
   uint64_t replies = 0;
   uint64_t repeats = 0;
-  uint64_t midway = 0;  // Taken for further records, although the first was not at hand.
   uint64_t zeros = 0;
   uint64_t others = 0;
   uint64_t broken = 0;
@@ -19,7 +18,7 @@ struct Tally {
   uint64_t sampled = 0;
 
   uint64_t rows() const {
-    return entries + portless + replies + repeats + midway + zeros + others + broken + left;
+    return entries + portless + replies + repeats + zeros + others + broken + left;
   }
 };
 
