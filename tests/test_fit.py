@@ -60,7 +60,7 @@ def test_verify_shows_its_progress(start_cluster: StartCluster) -> None:
         turn = next(turns)
         publish(client, f"p{turn}", generated_batches(20_000 * turn, 10_000, "--seed", turn))
         done = run("verify", "--url", cluster.urls[1], "--json")
-        return bool(re.search(rf"version {json.loads(done.stdout)['version']}: [1-9]\d* of 25 steps", done.stderr))
+        return bool(re.search(rf"version {json.loads(done.stdout)['version']}: [1-9]\d* of 12 steps", done.stderr))
 
     eventually("a line of progress", shows_progress)
     assert not cluster.transport.get(f"{cluster.urls[1]}/v1/verify").json()["running"]

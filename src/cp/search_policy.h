@@ -4,17 +4,19 @@
 // otherwise, growth is a share of the tensor's energy, and a gain or a debt is a share of the
 // gate's allowance.
 
+#include <algorithm>
+#include <cstddef>
 #include <cstdint>
 
 namespace tidecp::cp {
 
-// How a move of the search is paid for, in *tries* that gain nothing. One that gains is free.
+// How many tries of one kind of contest may gain nothing in a search.
 struct MovePolicy {
-  double tries_for_growth = 0;  // Earned while the whole tensor changes once.
-  double most_saved = 1;        // Of those.
-  double sweeps = 0;            // The free work that buys another try, or 0 if none does.
-  int most_idle = 0;            // The most tries in a row that free work buys.
-  int most_plays = 1;           // In one refresh, with those that gain.
+  int least = 0;
+  double for_growth = 0;  // So many more are earned while the whole tensor changes once,
+  double sweeps = 0;      // and one for this much free work.
+  int if_upset = 0;       // At least so many after a sudden change,
+  int if_rugged = 0;      // or so many if other optima may be much better. That is the most.
 };
 
 struct EffortPolicy {
@@ -24,88 +26,71 @@ struct EffortPolicy {
   double small_sweeps = 8;
   double tiny_pieces = 100'000;
 
-  // Local optima differ most where a model fits poorly, or has a high rank and few cells. If such a
-  // tensor is all new, and so inherits nothing from earlier searches, it gets this many times the
-  // work. The bonus falls with the share that is new, or with its square unless the model is
-  // crowded.
-  double poor_fit = 0.45;
-  int high_rank = 64;
-  uint64_t few_cells = 10'000;
-  double new_tensor_bonus = 25;
+  // Either of these upsets a model.
   double growth_of_a_load = 0.3;
+  double large_gain = 0.5;
 
-  MovePolicy unfolding{.tries_for_growth = 3};
-  MovePolicy crossing{.tries_for_growth = 4, .most_saved = 2, .most_plays = 10};
-  MovePolicy escape{8, 3, 50, 2, 10};
-  MovePolicy shake{4, 2, 100, 10, 30};
-  MovePolicy restart{.tries_for_growth = 5, .most_saved = 3, .most_plays = 10};
+  MovePolicy scouts{2, 5, 20, 3, 4};
+  MovePolicy folds{0, 50, 100, 1, 1};
+  MovePolicy barren_folds{0, 1, 100, 1, 1};
+  MovePolicy twins{0, 6, 100, 2, 6};
+  MovePolicy regrowths{0, 1, 200, 1, 3};
+  MovePolicy rebuilds{0, 1, 400, 0, 1};
+  MovePolicy rides{0, 2, 200, 1, 2};
+  MovePolicy starts{0, 2, 400, 1, 8};
+  double least_cells = 2;   // A pattern with less energy than so many usual cells is a stray.
+  double rugged_bonus = 4;  // A rugged model earns tries so many times as fast.
+  double load_bonus = 8;    // The free work is so many times more if the tensor is all new.
+  int most_wins = 10;       // Of one kind of contest.
+  size_t winners_met = 4;   // Of tries that ran side by side.
 
-  // A move that has gained much earns its tries so many times as fast. Each later refresh keeps
-  // this share of that.
-  double fortune = 8;
-  double fortune_kept = 0.95;
-  // A refit from nothing that gains nothing earns the next so many times as slowly, down to this.
-  double back_off = 8;
-  double least_fortune = 1.0 / 32;
-
-  // A tensor is so tiny that a few cells move its optimum if any refresh may spend this many
-  // sweeps. If it fits poorly, each such growth allows another idle escape.
-  double sweeps_for_restarts = 190;
-  double growth_for_a_restart = 0.005;
-  int most_restarts = 30;
-  double sweeps_from_nothing = 100;
-
-  double crossed_escapes = 0.25;  // The share of the earned ones that have a random start.
-  int random_sweeps = 4;
-  int settling_sweeps = 12;
-
-  // Most moves hold five or six copies of the core's rows. In a flood of spoofed sources nearly
-  // every cell has a row, and those would take many times the memory of all else.
-  double most_rows_a_cell = 0.4;
-  double copies = 6;  // So many must fit the memory in any case.
-  // So few rows are allowed whatever the cells, if the memory has room for all that is then held.
-  double few_rows = 150'000;
-  double copies_at_most = 12;
-  double memory_of_a_shake = 1.3;  // Over that of an escape.
+  // Random starts run on a core of this size, as in CoreSize. Their first sweeps are too wild for
+  // momentum.
+  double work_of_starts = 50'000;
+  double label_work = 4;
+  int starts_in_a_try = 4;
+  int wild_sweeps = 4;
+  int long_run = 100;
 
   // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
-  // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
-  // all new.
+  // runs of sweeps while they gain, each twice as long as the last.
   double tangled = 1.1;
   int paid_sweeps = 8;
-  double crowded_sweeps = 60;
-  double long_run = 100;
-  int most_runs = 5;  // Each is twice as long as the last.
-
-  // ALS stops once a sweep moves the fit by under this share of itself. The second is about
-  // a gain of `unsettled`.
-  double settled = 1e-5;
-  double settled_if_paid = 1.4e-4;
-
-  // Gains. A model whose full refreshes gain less than `still` has stopped changing.
+  int most_runs = 5;
   double unsettled = 0.01;
-  double some_gain = 0.02;
-  double still = 0.05;
-  double promising = 0.1;
   double worth_a_longer_run = 0.15;
-  double worth_following_up = 0.3;
-  double large_gain = 0.5;
-  double upheaval = 5;
 
+  // ALS stops once a sweep moves the fit by under this share of itself.
+  double settled = 1e-5;
+  double settled_start = 1e-4;
+
+  double still = 0.05;  // A model whose full refreshes gain less has stopped changing.
+};
+
+struct CorePolicy {
+  // Its size, as in CoreSize. If lighter patterns than usual matter, it is up to so many times
+  // that.
+  double work = 1.2e6;
+  double most_finer = 3;
+  double label_work = 8;  // At rank 32.
+  double labels_for_fineness = 6;
+  // The memory that a search takes for each unit of that size, and the size if it has none.
+  double bytes = 150;
+  double least_work = 20'000;
+  double copies = 6;  // Of the model's rows. So many must fit for a pool, and for momentum.
+
+  double work_of_a_label(int rank) const { return label_work * std::max(rank / 32.0, 1.0); }
+  double work_of(double cells, double labels, int rank) const {
+    return cells + work_of_a_label(rank) * labels;
+  }
+
+  int base_sweeps = 2;  // The model's on a core, so that no lead comes of fitting the core's noise.
+  int pool_rivals = 32;
+  double worth_lifting = 0.2;
+  double worth_another = 0.3;  // Core, or sweep.
+  double growth_of_another = 0.1;
+  int most_cores = 4;
   int most_follow_ups = 3;
-  double most_growth_to_follow_up = 0.25;
-
-  int most_contests = 60;
-  int most_second_chances = 3;  // For contests that were won by far less than was promised.
-  int most_fine_contests = 24;
-  int most_idle_fine_contests = 3;
-  int most_folding_contests = 8;
-  int most_faint_contests = 8;
-  int most_split_contests = 12;
-  int most_idle_splits = 3;
-  double most_idle_contests = 4;
-  double growth_for_a_contest = 0.1;  // Each such growth allows another idle one.
-  double contest_sweeps = 6;          // About what one takes.
 };
 
 struct AuditPolicy {
@@ -131,9 +116,6 @@ struct AuditPolicy {
   double most_of_a_component = 0.5;
   double drift_of_an_expiry = 0.5;
   double least_come = 0.15;  // Since the last sweep, over what has expired.
-
-  // Each full refresh keeps this share of what is futile, so that such finds are tried again.
-  double futile_kept = 0.75;
 
   // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
   // calm.
@@ -199,6 +181,7 @@ struct SearchPolicy {
 
   AuditPolicy audit;
   EffortPolicy effort;
+  CorePolicy core;
 };
 
 }  // namespace tidecp::cp

@@ -20,19 +20,6 @@ struct Suspects {
   std::vector<Holes> holes;
 };
 
-// The energy that finds with negative entries, and splits, have promised a nonnegative model in
-// vain. See search/negative.h.
-struct Futile {
-  double finds = 0;
-  double splits = 0;
-};
-
-// What one of the search's dear moves has saved up. See search/effort.h.
-struct MoveBudget {
-  double tries = 0;
-  double fortune = 1;  // It earns tries this many times as fast as usual.
-};
-
 // Estimates of the heaviest slices of some cells, from which a miniature chooses its labels. They
 // are kept, so that the next miniature weighs only the changes since.
 struct SliceEnergies {
@@ -84,8 +71,9 @@ struct Watch {
   double swept = 0;    // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;     // What sweeps have lately gained for each unit of that.
   double expired = 0;  // The share of the energy that has expired since that sweep.
-  Futile futile;
-  std::vector<MoveBudget> budgets;
+  double futile = 0;   // See search/negative.h.
+  // Set if the last inventory of all bins was barren: the sum of the best finds of probes since.
+  std::optional<double> unlisted;
 };
 
 // The books as of the last probe, look or full refresh.

@@ -186,7 +186,7 @@ std::vector<Campaign> find_campaigns(const Members& members, int rank, query::Ef
 // A label's entry is the norm of the campaign's cells there, which is exact if they have rank one.
 // The least squares would instead keep only one source of a distributed scan.
 cp::Factors model_of(std::span<const Campaign> campaigns, const Members& members, cp::Als& als) {
-  cp::Shards rows = cp::random_rows(als.layout(), static_cast<int>(campaigns.size()), 1);
+  cp::Shards rows = als.random(static_cast<int>(campaigns.size()), 1).rows;
   std::vector<std::vector<uint32_t>> fibres(campaigns.size());
   for (size_t column = 0; column < campaigns.size(); ++column) {
     for (const uint32_t finding : campaigns[column])

@@ -24,20 +24,19 @@ cp::Factors search(cp::Als& als, query::Effort& effort) {
   double explained = 0;
   for (int contest = 0, idle = 0; contest < kMostContests && idle < kIdleContests; ++contest) {
     effort.step([&] {
-      const double gain = search.contest();
+      const double gain = search.try_scouts(cp::Search::Seeds::kUsual);
       explained += gain;
       idle = gain <= kIdleGain * explained ? idle + 1 : 0;
       spdlog::debug("a decomposition's contest {} gained {:.4f}", contest, gain / explained);
     });
   }
-  return std::move(search.incumbent());
+  return std::move(search.best());
 }
 
 void settle(cp::Als& als, cp::Factors& factors, query::Effort& effort) {
-  const int before = als.sweeps();
-  for (int round = 0; round < kRounds && als.sweeps() == before + round * kSweepsInRound; ++round) {
-    effort.step([&] { als.accelerate(factors, kSweepsInRound, kTolerance); });
-  }
+  bool settled = false;
+  for (int round = 0; round < kRounds && !settled; ++round)
+    effort.step([&] { settled = als.accelerate(factors, kSweepsInRound, kTolerance); });
 }
 
 // Two components that say nearly the same each seem useless, so they go one at a time. Returns for

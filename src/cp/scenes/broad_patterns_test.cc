@@ -120,26 +120,20 @@ TEST(BroadPatterns, ANewServiceIsNotLostAmongWeakerFinds) {
                .model;
       store.apply(rotation(7, 0, 300, 3));
       Als als(context, store.cells());
-      Search search(als, als.warm_start(before), seed);
-      search.quick_contest();
-      EXPECT_GE(als.fit(search.incumbent()), kPromisedRatio * (1 - std::sqrt(1 - 1.0 / 3))) << seed;
+      Factors start = als.warm_start(before);
+      als.sweep(start);
+      Search search(als, std::move(start), seed);
+      search.try_scouts(Search::Seeds::kUsual);
+      EXPECT_GE(als.fit(search.best()), kPromisedRatio * (1 - std::sqrt(1 - 1.0 / 3))) << seed;
     });
   }
 }
 
-TEST(BroadPatterns, ARandomStartFindsThemOnAMiniatureWithNoSeed) {
-  tensor::CellStore store(4, tensor::Values::kBinary);
-  for (uint64_t service = 0; service < 2; ++service) store.apply(rotation(service, 0, 45'000));
-  study::run_team(1, [&](Team& team) {
-    const partition::Placement placement;
-    const Context context{team, placement, {.rank = 2}};
-    std::optional<Miniature> miniature = Miniature::of(context, store.cells(), 1);
-    ASSERT_TRUE(miniature);
-    Als als(context, store.cells());
-    Search search(als, als.warm_start(empty_model(context.settings)), 1, std::move(miniature));
-    search.random_contest(4, 4);
-    EXPECT_GE(als.fit(search.incumbent()), kPromisedRatio * kBroadFit);
-  });
+TEST(BroadPatterns, AreFoundOnTheCoreOfALargeTensor) {
+  Replay replay({.settings = {.rank = 2}, .values = tensor::Values::kBinary});
+  for (uint64_t service = 0; service < 2; ++service) replay.load(rotation(service, 0, 45'000));
+  refresh_now(replay);
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * kBroadFit);
 }
 
 }  // namespace

@@ -124,6 +124,58 @@ TEST(CrossingPatterns, NeedShareOnlyOneHour) {
   }
 }
 
+// As many equal services as components. A late log then has three or four patterns through one
+// cell, each along its own mode and a little weaker than a service. Two components hold them all.
+void expect_promise_for_a_drawn_crossing(uint64_t seed, uint64_t cells) {
+  std::mt19937_64 random(seed);
+  const uint64_t rank = 4 + random() % 5;
+  const uint64_t hours = 40 + random() % 21;
+  const uint64_t clients = cells / rank / hours / 32;
+  tensor::Entries usual(4);
+  for (uint64_t service = 0; service < rank; ++service) {
+    for (uint64_t i = 0; i < 32 * hours * clients; ++i) {
+      usual.append({key(100'000 * service + i / 32 / hours), key(100 * service + i / hours % 32),
+                    key(8080), key(i % hours)},
+                   1);
+    }
+  }
+  const double service = 32.0 * hours * clients;
+  const uint64_t spared = random() % 5;  // The mode with no pattern, if any.
+  tensor::Entries late(4);
+  double planted = (rank - 2) * service;
+  for (uint64_t mode = 0; mode < 4; ++mode) {
+    if (mode == spared) continue;
+    const uint64_t length = mode == kTime ? hours : 500 + random() % 1500;
+    const double energy = (0.85 + 0.001 * (random() % 100)) * service;
+    planted += energy;
+    for (uint64_t i = 0; i < length; ++i) {
+      std::array cell{key(9'000'000), key(9'000'000), key(4444), key(hours / 2)};
+      cell[mode] = key(mode == kTime ? i : 10'000'000 + i);
+      late.append(cell, std::sqrt(energy / length));
+    }
+  }
+  Replay replay({.settings = {.rank = static_cast<int>(rank), .effort = 0},
+                 .values = tensor::Values::kCount,
+                 .members = 1 + seed % 3,
+                 .seed = seed});
+  replay.ingest(usual);
+  replay.ingest(late);
+  // ALS only creeps towards that, and refits end with 0.97 of those patterns.
+  planted -= 0.03 * (planted - (rank - 2) * service);
+  const double all = replay.summary().energy;
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(all - planted, all)) << seed;
+}
+
+TEST(CrossingPatterns, MayRunAlongAnyModes) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  for (uint64_t seed = 1; seed <= 12; ++seed) expect_promise_for_a_drawn_crossing(seed, 60'000);
+}
+
+TEST(CrossingPatterns, MayRunAlongAnyModesOfALargeTensor) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  expect_promise_for_a_drawn_crossing(13, 2'300'000);
+}
+
 // One component holds four ninths of three such scans, with no need to cancel.
 TEST(CrossingPatterns, ShareOneComponentIfThatHoldsMoreThanAService) {
   if (tested_kind() == factors::Kind::kSigned) GTEST_SKIP() << "two components hold far more";

@@ -198,6 +198,25 @@ double third_pattern(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
   return std::reduce(seconds.begin(), seconds.end() - 2);
 }
 
+std::vector<double> price_of_each(const PerMode& grams) {
+  const Small overlap = hadamard(grams);
+  const Small congruence = hadamard(cosines_of(grams));
+  std::vector<double> all = loss_of_each(grams);
+  for (Eigen::Index r = 0; r < overlap.cols(); ++r) {
+    // The family grows by the component that is most opposed to one of its members.
+    Terms family{r};
+    for (Eigen::VectorXd opposed = congruence.col(r);;) {
+      opposed(family).setZero();
+      Eigen::Index s = 0;
+      if (!(opposed.minCoeff(&s) < kCancelling) || family.size() == kLargestFold) break;
+      family.push_back(s);
+      opposed = opposed.cwiseMin(congruence.col(s));
+      all[r] = std::min(all[r], overlap(family, family).sum() / family.size());
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 PerMode widened(const PerMode& grams, const Scouts& scouts, size_t count) {
@@ -237,33 +256,21 @@ double forgone(const PerMode& grams, double rival, double allowance) {
 }
 
 std::vector<double> prices(const PerMode& grams) {
-  const Small overlap = hadamard(grams);
-  const Small congruence = hadamard(cosines_of(grams));
-  std::vector<double> all = loss_of_each(grams);
-  for (Eigen::Index r = 0; r < overlap.cols(); ++r) {
-    // The family grows by the component that is most opposed to one of its members.
-    Terms family{r};
-    for (Eigen::VectorXd opposed = congruence.col(r);;) {
-      opposed(family).setZero();
-      Eigen::Index s = 0;
-      if (!(opposed.minCoeff(&s) < kCancelling) || family.size() == kLargestFold) break;
-      family.push_back(s);
-      opposed = opposed.cwiseMin(congruence.col(s));
-      all[r] = std::min(all[r], overlap(family, family).sum() / family.size());
-    }
-  }
+  std::vector<double> all = price_of_each(grams);
   std::ranges::sort(all);
   return all;
 }
 
-std::vector<size_t> spent_pairs(const PerMode& grams, double allowance) {
+std::vector<size_t> spent_components(const PerMode& grams, double rival, double allowance) {
   const Small congruence = hadamard(cosines_of(grams));
   const double weakest = losses(grams).front();
+  const std::vector<double> price = price_of_each(grams);
   std::vector<size_t> spent;
   for (Eigen::Index r = 0; r < congruence.cols(); ++r) {
     Eigen::Index s = 0;
     if (congruence.col(r).minCoeff(&s) < kCancelling &&
-        std::min(third_pattern(grams, r, s), weakest) < kLeastLeadOfOne * allowance)
+        (price[r] < std::min(rival, weakest) ||
+         std::min(third_pattern(grams, r, s), weakest) < kLeastLeadOfOne * allowance))
       spent.push_back(r);
   }
   return spent;

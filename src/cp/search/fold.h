@@ -51,7 +51,8 @@ double forgone(const PerMode& grams, double rival, double allowance);
 // its share of the energy of some that cancel, since as many patterns could replace them all.
 std::vector<double> prices(const PerMode& grams);
 
-// The components that cancel in pairs for no gain, as when the third pattern has expired.
-std::vector<size_t> spent_pairs(const PerMode& grams, double allowance);
+// The components that cancel for no gain, as when the third pattern has expired, or that hold less
+// than as many patterns like the best `rival` would.
+std::vector<size_t> spent_components(const PerMode& grams, double rival, double allowance);
 
 }  // namespace tidecp::cp

@@ -9,7 +9,6 @@
 #include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
-#include "cp/search/splits.h"
 #include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
@@ -113,7 +112,7 @@ void scout_open_bins(Context context, const Miniature& miniature, const Model& m
     watch.rivals.insert(watch.rivals.begin(), found[0]);
 }
 
-// Returns the open bins as the usual scouts saw them, unless a split may be a rival.
+// Returns the open bins as the usual scouts saw them, unless the fit is very poor.
 std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniature,
                                        const Model& model, uint64_t seed, Watch& watch,
                                        double& best) {
@@ -122,19 +121,14 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
   auto [explained, seeds, scouts] = Scouting(miniature, model, seed);
-  watch.rivals = gauge(context, summary, watch, {layout, explained, weights, seed}, scouts);
+  watch.rivals =
+      gauge(context, summary, watch, {layout, explained, weights, seed}, scouts, &watch.unlisted);
   watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy(summary), weights);
   best = watch.rivals.empty() ? 0 : watch.rivals[0];
   if (!context.team.agree(fit(summary) < context.settings.search->very_poor_fit)) {
     const Key first = first_open_bin(layout, model);
     return OpenBins{first, most_from(first, layout, scouts)};
   }
-  scouts = {};
-  for (const Split& split :
-       find_splits(layout, explained, grams, seeds, seed, mean_energy(summary), weights)) {
-    watch.rivals.push_back(std::max(split.gain - watch.futile.splits, split.gain / 2));
-  }
-  std::ranges::sort(watch.rivals, std::greater());
   return std::nullopt;
 }
 
@@ -142,6 +136,7 @@ std::optional<OpenBins> scout_all_bins(Context context, const Miniature& miniatu
 
 double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
                        uint64_t seed, Watch& watch) {
+  watch.unlisted = unlisted(context.settings, model.summary, watch);
   watch.base = {model.summary, model.rows};
   watch.probed = {};
   watch.probes.reset();

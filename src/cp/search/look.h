@@ -18,8 +18,8 @@ struct Excess {
 
 Excess estimate_excess(const Miniature& miniature, const Model& model);
 
-// Starts the watch afresh from this model, with the best patterns that it leaves out. At a very
-// poor fit, splits of its components are rivals too. Returns the energy of the best pattern.
+// Starts the watch afresh from this model, with the best patterns that it leaves out. Returns
+// the energy of the best pattern.
 double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
                        uint64_t seed, Watch& watch);
 

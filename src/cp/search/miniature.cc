@@ -15,12 +15,6 @@
 namespace tidecp::cp {
 namespace {
 
-using tensor::Index;
-using tensor::Matrix;
-
-// The place of a label that is still known, though no cell of the whole tensor names it.
-constexpr Index kNowhere = ~Index{0};
-
 // What the patterns that a miniature may miss could gain, as a share of the gate's allowance.
 constexpr double kMostMissed = 0.5;
 constexpr double kMostFineness = 64'000;  // That bounds the memory for a model of mere noise.
@@ -108,59 +102,6 @@ Miniature Miniature::from(Context context, Key first) const {
   chosen.set(time,
              tensor::LabelSet::where(bins.size(), [&](size_t i) { return bins[i] >= first; }));
   return {context, layout_.cells().among(chosen.subsets()).naming_all(), choice_};
-}
-
-void Miniature::place_in(const Layout& whole) {
-  places_.resize(whole.modes());
-  whole_rows_.resize(whole.modes());
-  for (int mode = 0; mode < whole.modes(); ++mode) {
-    const std::span<const Key> keys = whole.keys(mode);
-    tensor::Dictionary own;
-    places_[mode].assign(own.add(layout_.keys(mode)).size(), kNowhere);
-    whole_rows_[mode] = keys.size();
-    constexpr size_t kChunk = 2048;
-    parallel_for(tensor::divide_up(keys.size(), kChunk), [&](size_t chunk, int /*slot*/) {
-      const auto some = tensor::slice(keys, chunk * kChunk, kChunk);
-      Indexes found(some.size());
-      own.find(some, found);
-      for (size_t i = 0; i < some.size(); ++i) {
-        if (found[i] != tensor::Dictionary::kAbsent) places_[mode][found[i]] = chunk * kChunk + i;
-      }
-    });
-  }
-}
-
-Matrix Miniature::shrunk(const Shards& whole, int mode) const {
-  const tensor::Subset* core = whole.core[mode].get();
-  Matrix own(places_[mode].size(), whole.own[mode].cols());
-  for_each_row(own.rows(), [&](size_t i) {
-    const Index place = places_[mode][i];
-    if (place == kNowhere) return;
-    std::ranges::copy(whole.own[mode].row(core != nullptr ? (*core)[place] : place),
-                      own.row(i).begin());
-  });
-  return own;
-}
-
-Shards Miniature::enlarged(const Shards& rows, const Core& like) const {
-  Shards whole;
-  for (int mode = 0; mode < layout_.modes(); ++mode) {
-    const Matrix& own = rows.own[mode];
-    Indexes kept = tensor::LabelSet::nonzero(own).indexes();
-    std::erase_if(kept, [&](Index i) { return places_[mode][i] == kNowhere; });
-    tensor::LabelSet labels(whole_rows_[mode]);
-    for (const Index i : kept) labels.insert(places_[mode][i]);
-    if (like[mode]) whole.core.set(mode, std::move(labels));
-    const tensor::Subset* core = whole.core[mode].get();
-    Matrix& out =
-        whole.own.emplace_back(core != nullptr ? core->size() + 1 : whole_rows_[mode], own.cols());
-    for_each_row(kept.size(), [&](size_t k) {
-      const Index place = places_[mode][kept[k]];
-      std::ranges::copy(own.row(kept[k]),
-                        out.row(core != nullptr ? (*core)[place] : place).begin());
-    });
-  }
-  return whole;
 }
 
 }  // namespace tidecp::cp

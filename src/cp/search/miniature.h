@@ -3,13 +3,11 @@
 #include <optional>
 
 #include "cp/algebra.h"
+#include "cp/search/core_tensor.h"
 #include "cp/search/label_choice.h"
 #include "cp/solve/layout.h"
 
 namespace tidecp::cp {
-
-// For each mode and each of a member's own rows, how many labels it stands for.
-using Weights = std::vector<std::vector<float>>;
 
 // The fineness that a model calls for. It is more than the usual one if lighter patterns could take
 // the places of so many components that together they would matter to its fit.
@@ -48,21 +46,11 @@ class Miniature {
   const std::shared_ptr<const LabelChoice>& choice() const { return choice_; }
   const std::shared_ptr<const SliceEnergies>& slices() const { return slices_; }  // Of the whole.
 
-  // Finds this member's own rows among those of the whole tensor.
-  void place_in(const Layout& whole);
-
-  // After that: those rows from the whole tensor's, and back. Rows left out become zeros, and have
-  // no place in a mode that `like` has a subset for.
-  tensor::Matrix shrunk(const Shards& whole, int mode) const;
-  Shards enlarged(const Shards& rows, const Core& like) const;
-
  private:
   Layout layout_;
   Weights weights_;
   std::shared_ptr<const LabelChoice> choice_;
   std::shared_ptr<const SliceEnergies> slices_;
-  std::vector<std::vector<tensor::Index>> places_;  // Of each own row, among the whole's.
-  std::vector<size_t> whole_rows_;
 };
 
 }  // namespace tidecp::cp

@@ -185,25 +185,6 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
   EXPECT_NEAR(inner / model.inner, 1, 1e-5);
 }
 
-// The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.
-TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
-  Replay replay = large_tensor(1);
-  refresh_now(replay);
-  replay.round(scan(2'000'001, 23, 300'000));
-
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2}};
-  Als als(context, replay.members()[0].store.cells());
-  Factors start = als.warm_start(replay.members()[0].model);
-  als.measure(start);
-  for (const auto [error, doubt] : {std::pair(0.0, 0.0), {1e5, 1e5}, {-3e5, 2e5}}) {
-    Search search(als, start, 5, Miniature::of(context, als.layout().cells(), 5));
-    search.estimate_incumbent(start.inner + error, doubt);
-    EXPECT_NEAR(search.quick_contest(), 300'000 - kClients * kHours, 5000) << doubt;
-  }
-}
-
 TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
   Replay replay = large_tensor(1);
   refresh_now(replay);

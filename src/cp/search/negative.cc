@@ -12,8 +12,7 @@ namespace {
 constexpr double kLeastNegative = 0.1;
 
 // For each scout and mode, the column's positive energy less its negative, over their sum.
-Small leanings_of(Team& team, const Scouts& scouts) {
-  const std::vector<tensor::Matrix>& rows = scouts.rows.own;
+Small leanings_of(Team& team, const std::vector<tensor::Matrix>& rows) {
   Small signed_sums(rows[0].cols(), rows.size());
   Small sums = signed_sums;
   for (size_t mode = 0; mode < rows.size(); ++mode) {
@@ -37,9 +36,13 @@ Small flips_for(const Small& leanings) {
 
 }  // namespace
 
+Small positive_flips(Team& team, const Shards& rows) {
+  return flips_for(leanings_of(team, rows.own));
+}
+
 void discount_negative(Team& team, Scouts& scouts, double futile) {
   if (scouts.finds.empty()) return;
-  const Small leanings = leanings_of(team, scouts);
+  const Small leanings = leanings_of(team, scouts.rows.own);
   const Small flips = flips_for(leanings);
   for (Eigen::Index mode = 0; mode < flips.cols(); ++mode) scouts.scale(mode, flips.col(mode));
   const Eigen::ArrayXd positive = ((1 + leanings.array() * flips.array()) / 2).rowwise().prod();
@@ -53,6 +56,7 @@ void discount_negative(Team& team, Scouts& scouts, double futile) {
 }
 
 double negative_lead(const Scouts& scouts, size_t count, double bar) {
+  if (count == 0) return 0;
   const Eigen::VectorXd own = hadamard(scouts.grams).diagonal();
   double most = 0;
   for (const Scouts::Find& find : std::span(scouts.finds).first(count))

@@ -8,12 +8,14 @@
 // entries when it joins a challenger.
 //
 // But some finds gain only by cancelling, and nothing tells those apart until a challenger loses.
-// What such finds then promised in vain is *futile*, and later ones have that much taken off. So do
-// the splits that a look weighs, down to half of their promise.
+// What such finds then promised in vain is *futile*, and later ones have that much taken off.
 
 #include "cp/search/scouts.h"
 
 namespace tidecp::cp {
+
+// For each component and mode, the sign that makes it as positive as it can be. Collective.
+Small positive_flips(Team& team, const Shards& rows);
 
 // Flips the scouts' columns in pairs, so that each is as positive as it can be. Then each find
 // loses its negative part, or `futile` if that is less. Collective.

@@ -254,6 +254,18 @@ double best_unsearched(const Watch& watch) {
                    watch.open ? at_place(watch.open->finds.energies, 0) : 0});
 }
 
+std::optional<double> unlisted(Settings settings, const Summary& summary, const Watch& watch) {
+  const double unprobed = lead_between(checked_through(watch), summary.accounts.now) +
+                          (watch.probes ? watch.probes->lost_lead : 0);
+  if (!watch.unlisted || unprobed > kLeadPerTurnover * allowance(summary)) return std::nullopt;
+  const double sum =
+      *watch.unlisted + std::max(watch.probes ? at_place(watch.probes->suspects.energies, 0) : 0,
+                                 watch.open ? at_place(watch.open->finds.energies, 0) : 0);
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const double least = least_useful({settings, grams, summary.energy, mean_energy(summary)});
+  return sum < least ? std::optional(sum) : std::nullopt;
+}
+
 Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
                  const Suspects& suspects, double debt) {
   Accounts accounts = summary.accounts;
@@ -269,14 +281,16 @@ Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
 }
 
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
-                          const Residual& residual, Scouts& scouts) {
+                          const Residual& residual, Scouts& scouts,
+                          std::optional<double>* unlisted) {
   const Settings& settings = context.settings;
-  if (settings.nonnegative()) discount_negative(context.team, scouts, watch.futile.finds);
+  if (settings.nonnegative()) discount_negative(context.team, scouts, watch.futile);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   std::vector<double> energies = scouts.energies();
   const Standing model{settings, grams, summary.energy, mean_energy(summary)};
   // A decisive pattern calls for a full refresh in any case.
   const bool takes_inventory =
+      (unlisted == nullptr || !*unlisted) &&
       !settings.search->is_decisive(at_place(energies, 0), allowance(summary), model.mean_energy) &&
       most_gain_by_sharing(model, energies) >
           settings.search->audit.worth_an_inventory * allowance(summary);
@@ -285,8 +299,11 @@ std::vector<double> gauge(Context context, const Summary& summary, const Watch& 
       energies.push_back(losses(grams).front() + folded->gain);
   };
   add_fold(scouts, Widths::up_to(2, settings));
-  if (context.team.agree(takes_inventory))
-    add_fold(scout_crossings(model, residual).scouts, Widths::up_to(kLargestFold, settings));
+  if (context.team.agree(takes_inventory)) {
+    const Crossings found = scout_crossings(model, residual);
+    add_fold(found.scouts, Widths::up_to(kLargestFold, settings));
+    if (unlisted != nullptr && found.is_barren) *unlisted = 0;
+  }
   std::ranges::sort(energies, std::greater());
   return energies;
 }

@@ -30,15 +30,21 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
 // The energy of the best pattern that audits have seen since the last full refresh.
 double best_unsearched(const Watch& watch);
 
+// The watch's `unlisted` with its last probes. It is absent once that could be a pattern which an
+// inventory would list, or if many changes were not probed.
+std::optional<double> unlisted(Settings settings, const Summary& summary, const Watch& watch);
+
 // The accounts once a search has shown that a refit gains no more than `debt` now.
 Accounts cleared(Settings settings, const Summary& summary, const Watch& watch,
                  const Suspects& suspects, double debt);
 
 // The energies of the finds as a model of this kind could use them, strongest first. A fold is
 // among them as a find that would gain as much in the place of the weakest component. The scouts
-// were sent into `residual`. Collective.
+// were sent into `residual`. If that has all bins, `unlisted` is the watch's, which can save an
+// inventory and is kept up. Collective.
 std::vector<double> gauge(Context context, const Summary& summary, const Watch& watch,
-                          const Residual& residual, Scouts& scouts);
+                          const Residual& residual, Scouts& scouts,
+                          std::optional<double>* unlisted = nullptr);
 
 // Scouts of the model's residual in a miniature. Collective.
 struct Scouting {

@@ -8,10 +8,9 @@
 #include "cp/gate.h"
 #include "cp/outsize.h"
 #include "cp/search/audit.h"
-#include "cp/search/effort.h"
 #include "cp/search/expiry.h"
-#include "cp/search/fold.h"
 #include "cp/search/gather.h"
+#include "cp/search/improve.h"
 #include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
@@ -62,11 +61,7 @@ double growth_of_distrusted(const Summary& summary, double energy, double residu
 // What a sweep leaves. All but the rows is the root's.
 struct Swept {
   Model model;
-  std::vector<double> rivals;
-  std::vector<Holes> holes;
-  double gain = 0;
-  std::vector<MoveBudget> budgets;
-  Futile futile;
+  Improved found;
 };
 
 // One refresh, from its cheapest kind to its dearest. Methods are collective.
@@ -81,7 +76,7 @@ class Refresher {
         all_(all),
         seed_(seed),
         audit_(context, frozen, all, recent, seed),
-        effort_(effort_for(context.settings, summary_, audit_.pieces(), seed)) {}
+        effort_(effort_for(context.settings, summary_, audit_.pieces())) {}
   Refresher(const Refresher&) = delete;
 
   Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
@@ -162,9 +157,6 @@ class Refresher {
     const Watch* watch = audit_.watch();
     if (watch == nullptr) return;
     effort_.sudden = best_unsearched(*watch);
-    const std::optional<Probes>& probes = watch->probes;
-    effort_.is_probed = probes && probes->through.changed >= summary_.accounts.now.changed &&
-                        probes->lost_lead == 0 && probes->unprobed_lead == 0;
   }
 
   bool is_calm(const Summary& summary, double pace) const {
@@ -260,7 +252,7 @@ class Refresher {
 
   Refreshed sweep(Report report);
   Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
-  void appraise(const Als& als, Search& search, Report report);
+  void appraise(const Als& als, Factors& incumbent, Report report);
   void settle(Summary& summary, const Watch& watch) const;
 
   const Context context_;
@@ -273,30 +265,22 @@ class Refresher {
   Audit audit_;
   Effort effort_;
   bool expired_ = false;  // The summary counts cells that are gone.
-  // The search moves it out, and leaves this set.
   std::optional<Miniature>& miniature_ = audit_.miniature();
   std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
   std::shared_ptr<const OpenMiniature> open_;    // With the labels of that miniature.
   std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
 
-// Gives the search the incumbent's fit, by a pass over the cells if the miniature could not.
-void Refresher::appraise(const Als& als, Search& search, Report report) {
-  Factors& incumbent = search.incumbent();
-  if (excess_)
-    return search.estimate_incumbent(hadamard(incumbent.grams).sum() + excess_->value,
-                                     excess_->doubt / 2);
-
+// Measures the incumbent, in the pass over the cells that solves its time mode.
+void Refresher::appraise(const Als& als, Factors& incumbent, Report report) {
   const bool measured = als.measure_if_close(incumbent, fit(summary_));
   const double measured_residual = als.residual_energy(incumbent);
   const double model_energy = hadamard(incumbent.grams).sum();
   const double gain = als.solve_time(incumbent);
   const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
-  search.estimate_incumbent(incumbent.inner, 0);
   if (!summary_.accounts.trusted()) {
     if (!is_inherited(summary_))
       effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
-    effort_.calm = effort_.growth < policy_.most_unswept;
   } else if (!expired_) {
     // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
     // energy.
@@ -318,41 +302,21 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   // Ids pass on by resemblance to what readers have seen.
   std::vector<PackedRows> start =
       frozen.shown ? pack(als.warm_start(*frozen.shown)) : std::vector<PackedRows>();
-  Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
-  Factors& incumbent = search.incumbent();
+  Factors incumbent = als.warm_start(frozen);
   if (!frozen.shown) start = pack(incumbent);
-  if (miniature_) appraise(als, search, report);
+  if (!miniature_) {
+    als.solve_time(incumbent);
+  } else if (!excess_) {
+    appraise(als, incumbent, report);
+  }
   if (expired_ && als.energy() > 0)
     effort_.growth = std::min(effort_.growth + std::abs(summary_.energy / als.energy() - 1), 1.0);
-  const Futile futile = frozen_.watch ? frozen_.watch->futile : Futile();
-  search.futile() = {policy_.futile_kept * futile.finds, policy_.futile_kept * futile.splits};
-  auto budgets = frozen_.watch ? frozen_.watch->budgets : std::vector<MoveBudget>();
-  double gain = improve(als, search, effort_, budgets);
-  if (miniature_) {
-    const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
-    if (context.team.agree(fineness > policy_.much_finer * audit_.fineness())) {
-      search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
-      gain += improve(als, search, effort_, budgets);
-    }
-  }
+  Improved found = improve(als, incumbent, effort_, seed_);
   als.complete(incumbent);
   als.measure_if_close(incumbent, als.fit(incumbent));
-  // A rival that is stronger than the weakest component has just taken a place, or failed to.
-  std::vector<double> rivals = search.rivals();
-  const double weakest = prices(incumbent.grams).front();
-  for (double& rival : rivals) rival = std::min(rival, weakest);
-  if (const double best = search.best_find_below(weakest); rivals.empty() || best > rivals[0])
-    rivals.insert(rivals.begin(), best);
-  if (context.team.is_root()) {
-    spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
-                  gain / als.energy());
-  }
-  return {succeed(frozen.summary, start, als, std::move(incumbent)),
-          std::move(rivals),
-          search.holes(),
-          gain,
-          std::move(budgets),
-          search.futile()};
+  if (context.team.is_root())
+    spdlog::debug("a full refresh gained {:.2g} of the energy", found.gain / als.energy());
+  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(found)};
 }
 
 // Opens the gate on a model that was just swept.
@@ -376,10 +340,13 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
 
 Refreshed Refresher::sweep(Report report) {
   const Watch* last = audit_.watch();
-  effort_.calm = excess_ && last != nullptr && is_calm(summary_, last->pace);
+  std::optional<double> found_since;
   if (last != nullptr) {
-    effort_.unsearched = changed_since_sweep(*last);
-    effort_.pace = last->pace;
+    effort_.growth = std::max(effort_.growth, changed_since_sweep(*last) / summary_.energy);
+    const double unprobed = summary_.accounts.now.changed - checked_through(*last).changed;
+    effort_.sudden = std::max(effort_.sudden, unprobed);
+    found_since = unlisted(context_.settings, summary_, *last);
+    effort_.is_barren = found_since.has_value();
   }
   Swept swept{empty_model(context_.settings)};
   Model frozen = frozen_;
@@ -399,16 +366,18 @@ Refreshed Refresher::sweep(Report report) {
   Summary& summary = swept.model.summary;
   Watch watch{.open_miniature = open_,
               .slices = slices_,
-              .rivals = std::move(swept.rivals),
-              .holes = std::move(swept.holes),
-              .futile = swept.futile,
-              .budgets = std::move(swept.budgets)};
+              .rivals = std::move(swept.found.rivals),
+              .holes = std::move(swept.found.holes),
+              .futile = swept.found.futile,
+              .unlisted = found_since};
+  if (const std::optional<bool> is_barren = swept.found.is_barren)
+    watch.unlisted = *is_barren ? std::optional(0.0) : std::nullopt;
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
                            std::abs(summary_.energy - summary.energy);
     // A component that takes the place of an expired one says nothing about the time before.
-    const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.gain;
+    const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.found.gain;
     watch.pace = std::max(gain / changed, policy_.pace_kept * last->pace);
   }
   if (team_.is_root()) settle(summary, watch);

@@ -503,7 +503,7 @@ std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sift
   return seeds_of(drawn);
 }
 
-Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
+size_t draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
   constexpr double kCells = 20'000;
   const tensor::Cells sample = seed_sample(layout, kCells, seed);
   absl::flat_hash_map<tensor::Index, double> slices;
@@ -511,13 +511,10 @@ Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t
     slices[cell.index[mode]] += cell.energy;
   }
   // A label with over a third of the worst one's energy has a chance.
-  std::pair<double, Key> best{};
-  for (const auto& [index, energy] : slices) {
-    const Key key = sample.labels(mode)[index];
-    best = std::max(best, {energy * (0.5 + (hash(key, seed) >> 11) * 0x1p-53), key});
-  }
-  for (const auto& theirs : layout.team().gather(best)) best = std::max(best, theirs);
-  return layout.team().agree(best.second);
+  std::pair<double, tensor::Index> best{};
+  for (const auto& [index, energy] : slices)
+    best = std::max(best, {energy * (0.5 + (mix(seed + index) >> 11) * 0x1p-53), index});
+  return best.second;
 }
 
 }  // namespace tidecp::cp

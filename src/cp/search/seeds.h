@@ -37,8 +37,7 @@ std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sift
 // Those of `some` of the layout's cells at which the shared `rows` have next to nothing. Local.
 tensor::Cells uncovered(const Layout& layout, const tensor::Cells& some, const Shards& rows);
 
-// Draws one of the labels of `mode` at which `explained` misses most, the same on every member.
-// Collective.
-Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed);
+// Draws the row of one of the labels of `mode` at which `explained` misses most. For a team of one.
+size_t draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed);
 
 }  // namespace tidecp::cp

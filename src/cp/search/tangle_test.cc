@@ -31,10 +31,10 @@ class Searching {
   Searching(const tensor::Entries& flows, uint64_t seed)
       : als(context_, tensor::Cells::of(flows, tensor::Values::kCount)),
         search(als, als.zeros(kRank), seed) {
-    for (int contests = 0; contests < kRank; ++contests) search.quick_contest();
+    for (int contests = 0; contests < kRank; ++contests) search.try_scouts(Search::Seeds::kUsual);
   }
 
-  double explained() { return als.energy() - als.residual_energy(search.incumbent()); }
+  double explained() { return als.energy() - als.residual_energy(search.best()); }
 
  private:
   SoloTeam team_;
@@ -50,11 +50,11 @@ TEST(Tangle, AScanRidesOnAFamilyWithNoRandomStart) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     Searching it(one_site(), seed);
     ASSERT_NEAR(it.explained(), kHours * kAttackers + kScannedPorts, 1);
-    EXPECT_TRUE(is_crowded(it.search.incumbent().grams));
-    it.search.escape({.most_sweeps = 20});
+    EXPECT_TRUE(is_crowded(it.search.best().grams));
+    it.search.try_ride();
     // Tying the family costs it one hour.
     EXPECT_GT(it.explained(), 0.99 * (it.als.energy() - kAttackers)) << seed;
-    EXPECT_GT(inflation(it.search.incumbent().grams), 3);
+    EXPECT_GT(inflation(it.search.best().grams), 3);
   }
 }
 
@@ -62,8 +62,8 @@ TEST(Tangle, ComponentsThatShareNoHostHaveNoRide) {
   tensor::Entries flows(4);
   for (int pattern = 0; pattern < kRank; ++pattern) flows.append(block(pattern, 0));
   Searching it(flows, 1);
-  EXPECT_FALSE(is_crowded(it.search.incumbent().grams));
-  EXPECT_FALSE(ride_on(it.search.incumbent().grams, 1));
+  EXPECT_FALSE(is_crowded(it.search.best().grams));
+  EXPECT_FALSE(ride_on(it.search.best().grams, 1));
 }
 
 class TangleTest : public testing::TestWithParam<size_t> {};

@@ -4,48 +4,18 @@
 
 #include "cp/outsize.h"
 #include "cp/search/gather.h"
-#include "cp/search/search.h"
-#include "cp/search_policy.h"
+#include "cp/search/improve.h"
 
 namespace tidecp::cp {
 namespace {
 
 constexpr double kTolerance = 1e-5;
 
-constexpr int kSettlingSweeps = 12;
-
-// A model from nothing. Scouts alone stall where components gain only together, so moves that
-// change many follow the contests.
-Factors built(Als& als, int contests, uint64_t seed, absl::FunctionRef<void()> after_contest) {
-  Search search(als, als.zeros(als.settings().rank), seed);
-  for (int left = contests; left > 0; --left) {
-    search.contest();
-    after_contest();
-  }
-  const double memory = als.settings().search->effort.memory_of_a_shake;
-  for (int move = 0; move < contests / 3 && search.has_room(memory); ++move) {
-    if (!als.settings().nonnegative()) {
-      search.hopeful_contest(0);  // These two may fold.
-      search.fine_contest(0);
-      search.random_contest(kSettlingSweeps, kSettlingSweeps,
-                            move % 2 == 0 ? Signs::kPositive : Signs::kBoth);
-    } else if (move % 2 == 0) {
-      search.parting_contest(kSettlingSweeps);
-    } else {
-      search.regrowing_contest(kSettlingSweeps);
-    }
-    search.folding_contest();
-  }
-  return als.factors(whole(als.layout(), search.incumbent().rows));
-}
-
 Verification refit(Context context, const Model& model, const tensor::Cells& all,
                    VerifyEffort effort, uint64_t seed, NoteProgress note) {
   const int rank = context.settings.rank;
-  const int contests = effort.contests * std::max(rank / 32, 1);
-  const int refits =
-      1 + effort.random_starts * static_cast<int>(std::size(kOrders)) + (contests > 0 ? 1 : 0);
-  VerifyProgress progress{.steps = refits + contests};
+  VerifyProgress progress{.steps = 1 + effort.random_starts * static_cast<int>(kOrders.size()) +
+                                   (effort.contests > 0 ? 1 : 0)};
   note(progress);
   const auto count_step = [&] {
     ++progress.steps_done;
@@ -72,16 +42,9 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
     }
   }
   if (effort.contests > 0) {
-    // Components that cancel early can trap a signed search, and a nonnegative model is a signed
-    // one too.
-    if (!context.settings.nonnegative()) {
-      als.solve_for(factors::Kind::kNonnegative);
-      Factors start = built(als, contests, seed, [] {});
-      als.solve_for(factors::Kind::kSigned);
-      result.seeded = converged_fit(std::move(start));
-    }
-    const double fit = converged_fit(built(als, contests, seed, count_step));
-    result.seeded = std::max(result.seeded, fit);
+    Factors built = als.zeros(rank);
+    improve(als, built, {.growth = 1}, seed);
+    result.seeded = converged_fit(als.factors(whole(als.layout(), built.rows)));
     count_step();
   }
   return result;

@@ -49,26 +49,41 @@ std::vector<int> time_near_last(int modes) {
   return order;
 }
 
-}  // namespace
-
-Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core, Signs signs) {
-  Shards rows{.core = core};
+Shards random_rows(const Layout& layout, int width, uint64_t seed, Signs signs) {
+  Shards rows;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     const std::span<const Key> keys = layout.keys(mode);
-    const tensor::Subset* some = core[mode].get();
-    tensor::Matrix& own =
-        rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
+    tensor::Matrix& own = rows.own.emplace_back(keys.size(), width);
     const float centre = signs != Signs::kPositive && mode + 1 < layout.modes() ? 0.5F : 0;
     const float least = signs == Signs::kBoth ? -1 : 0;
     for_each_row(keys.size(), [&](size_t i) {
-      if (some != nullptr && !some->labels().contains(i)) return;
-      const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
       const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
       for (int r = 0; r < width; ++r)
-        row[r] = std::max((mix(row_seed + r) >> 40) * 0x1p-24F - centre, least);
+        own(i, r) = std::max((mix(row_seed + r) >> 40) * 0x1p-24F - centre, least);
     });
   }
   return rows;
+}
+
+// A team of one keeps no state, so all threads can share it.
+Context solo_context(Settings settings) {
+  static SoloTeam team;
+  static const partition::Placement kPlacement;
+  return {team, kPlacement, settings};
+}
+
+}  // namespace
+
+SoloAls::SoloAls(const Als& whole, const tensor::Cells& sample)
+    : Als(solo_context(whole.settings()), sample) {
+  stand_for(whole);
+}
+
+void Als::stand_for(const Als& whole) {
+  energy_ = std::max(energy_, whole.energy_);
+  nonzeros_ = whole.nonzeros_;
+  values_ = whole.values_;
+  faint_ = 0;
 }
 
 Als::Als(Context context, const tensor::Cells& all)
@@ -91,7 +106,7 @@ double Als::residual_energy(const Factors& factors) const {
 
 double Als::most_charge(const Small& overlap) const {
   // Raw counts leave no room for it within the promise.
-  if (layout_.cells().values() == tensor::Values::kCount) return 0;
+  if (values_ == tensor::Values::kCount) return 0;
   // Near a least-squares solution, the residual is what the model's energy leaves.
   return kMostCharge * allowance(cp::fit(energy_ - overlap.sum(), energy_), energy_);
 }
@@ -153,13 +168,6 @@ Factors Als::warm_start(const Model& model) const {
   return start;
 }
 
-void Als::drop_faint(Shards& rows, const PerMode& grams) const {
-  for (int mode = 0; may_be_faint(mode); ++mode) {
-    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
-    make_core(packed(layout_, rows, mode), mode, rows);
-  }
-}
-
 double Als::faint_below(int mode) const {
   return mode == 0 ? faint_ : std::min(faint_, kMostFaintLater * unit());
 }
@@ -181,8 +189,8 @@ Factors Als::zeros(int width) const {
   return factors(layout_.read(empty_model({layout_.modes(), width})));
 }
 
-Factors Als::random(int width, uint64_t seed, const Core& core, Signs signs) const {
-  Factors start = factors(random_rows(layout_, width, seed, core, signs));
+Factors Als::random(int width, uint64_t seed, Signs signs) const {
+  Factors start = factors(random_rows(layout_, width, seed, signs));
   const double norm = std::pow(energy_, 0.5 / layout_.modes());
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     scale_columns(start.rows.own[mode], norm * inverse_norms(start.grams[mode]));
@@ -206,11 +214,10 @@ bool Als::measure_if_close(Factors& factors, double fit) const {
   return true;
 }
 
-double Als::sweep(Factors& factors, Restraint restraint, Order order) {
+double Als::sweep(Factors& factors, Restraint restraint, Order order) const {
   std::vector<int> modes = time_near_last(layout_.modes());
   std::rotate(modes.begin(), modes.end() - 2, modes.end());
   if (order == Order::kByNumber) std::ranges::sort(modes);
-  ++sweeps_;
   return solve(factors, modes, restraint);
 }
 
@@ -218,14 +225,13 @@ double Als::solve_time(Factors& factors) const {
   return solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
 }
 
-double Als::quick_sweep(Factors& factors) {
-  ++sweeps_;
+double Als::quick_sweep(Factors& factors) const {
   return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable,
                /*every_label=*/true);
 }
 
 // Faint rows that were kept are no longer so if their component has grown manyfold.
-void Als::complete(Factors& factors) {
+void Als::complete(Factors& factors) const {
   bool lacking = false;
   for (int mode = 0; factors.rows.core[mode]; ++mode) {
     std::optional<Faint>& faint = factors.faint[mode];
@@ -295,7 +301,7 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
   return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 
-void Als::converge(Factors& factors, int most, double tolerance, Order order) {
+void Als::converge(Factors& factors, int most, double tolerance, Order order) const {
   constexpr double kSetback = 0.01;
   Restraint restraint = Restraint::kNone;
   double before = 0;
@@ -310,7 +316,7 @@ void Als::converge(Factors& factors, int most, double tolerance, Order order) {
   }
 }
 
-void Als::accelerate(Factors& factors, int most, double tolerance) {
+bool Als::accelerate(Factors& factors, int most, double tolerance) const {
   Shards before = factors.rows;
   for (int done = 0, streak = 0; done < most; ++done) {
     for (int mode = 0; mode < layout_.modes(); ++mode) {
@@ -323,10 +329,11 @@ void Als::accelerate(Factors& factors, int most, double tolerance) {
         std::pair(cost(trial) < cost(factors) || streak == 0,
                   std::abs(fit(trial) - fit(factors)) <= tolerance * std::abs(fit(trial))));
     if (better) std::swap(factors, trial);
-    if (settled && (better || streak == 1)) return;
+    if (settled && (better || streak == 1)) return true;
     streak = better ? streak + 1 : 0;
     before = std::move(trial.rows);
   }
+  return false;
 }
 
 }  // namespace tidecp::cp

@@ -43,11 +43,6 @@ enum class Signs : uint8_t {
   kHalfZero,  // The same with zeros for the negative ones.
 };
 
-// The owners' rows, drawn by key: the same model however they are spread. Labels
-// outside a given core get zeros. Local.
-Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core = {},
-                   Signs signs = Signs::kPositive);
-
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
  public:
@@ -56,6 +51,8 @@ class Als {
   const Layout& layout() const { return layout_; }
   const Settings& settings() const { return settings_; }
   void solve_for(factors::Kind kind) { settings_.factors = kind; }  // From now on. Local.
+  tensor::Values values() const { return values_; }
+  bool has_faint_rows() const { return faint_ > 0; }
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }
   double unit() const;
@@ -68,12 +65,9 @@ class Als {
   Factors factors(Shards rows) const;
   // The model's core. A trusted one also brings its faint rows of the modes after the first.
   Factors warm_start(const Model& model) const;
-  // Local: cuts the owners' rows down to their core.
-  void drop_faint(Shards& rows, const PerMode& grams) const;
   Factors zeros(int width) const;
-  // Those of random_rows(), with about the tensor's energy.
-  Factors random(int width, uint64_t seed, const Core& core = {},
-                 Signs signs = Signs::kPositive) const;
+  // With about the tensor's energy. Rows are drawn by key, and so are the same on any team.
+  Factors random(int width, uint64_t seed, Signs signs = Signs::kPositive) const;
 
   // Sets `inner` and `grams` in doubles, in one slow pass over the cells.
   void measure(Factors& factors) const;
@@ -85,7 +79,7 @@ class Als {
   // Solves the core's rows of each mode in turn, in one pass over the cells each. Returns the
   // energy gained.
   double sweep(Factors& factors, Restraint restraint = Restraint::kReadable,
-               Order order = Order::kTimeFirst);
+               Order order = Order::kTimeFirst) const;
 
   // The same for only the time mode. It costs what measure() does.
   double solve_time(Factors& factors) const;
@@ -93,20 +87,22 @@ class Als {
   // A sweep that starts with mode 0, for factors whose time mode is good already. It solves the row
   // of every label against the core, a slab at a time, and those that are strong are the new core.
   // A later mode that has its faint rows already keeps them, and its core.
-  double quick_sweep(Factors& factors);
+  double quick_sweep(Factors& factors) const;
 
   // Makes that sweep unless the factors have their faint rows already.
-  void complete(Factors& factors);
+  void complete(Factors& factors) const;
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
-  void converge(Factors& factors, int most, double tolerance, Order order = Order::kTimeFirst);
+  void converge(Factors& factors, int most, double tolerance,
+                Order order = Order::kTimeFirst) const;
 
   // The same for swept factors, with momentum, which crosses the long flats of ALS several times
-  // faster. It holds two more copies of the rows.
-  void accelerate(Factors& factors, int most, double tolerance);
+  // faster. It holds two more copies of the rows. Returns whether it met the tolerance.
+  bool accelerate(Factors& factors, int most, double tolerance) const;
 
-  // How many sweeps there have been.
-  int sweeps() const { return sweeps_; }
+ protected:
+  // From now on the cells stand for all of those of `whole`.
+  void stand_for(const Als& whole);
 
  private:
   double solve(Factors& factors, std::span<const int> order, Restraint restraint,
@@ -125,7 +121,13 @@ class Als {
   double energy_ = 0;
   double faint_ = 0;  // The energy below which a row of mode 0 is faint.
   uint64_t nonzeros_ = 0;
-  int sweeps_ = 0;
+  tensor::Values values_ = layout_.cells().values();
+};
+
+// The same on a team of one, for a sample of another's cells that has about their energy.
+class SoloAls : public Als {
+ public:
+  SoloAls(const Als& whole, const tensor::Cells& sample);
 };
 
 }  // namespace tidecp::cp

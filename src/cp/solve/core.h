@@ -55,15 +55,4 @@ void make_core(const PackedRows& strong, int mode, Shards& rows);
 // The same rows, in matrices that have one for every label.
 Shards whole(const Layout& layout, const Shards& rows);
 
-// a * mix_a + b * mix_b in each mode, for the labels of both cores.
-Shards mixed(const Layout& layout, const Shards& a, const PerMode& mix_a, Shards b,
-             const PerMode& mix_b);
-
-// The columns of a and then those of b, for the labels of both cores.
-Shards joined(const Layout& layout, const Shards& a, const Shards& b);
-
-// The rows with `row` added to that of one label, which joins the core.
-Shards with_added_row(const Layout& layout, const Shards& rows, int mode, Key label,
-                      std::span<const double> row);
-
 }  // namespace tidecp::cp

@@ -594,8 +594,16 @@ TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
   EXPECT_LT(replay.summary().energy - before, 0.03 * before);
 }
 
+// It takes the second component, which would else fit the gaps in the last hour. What that one
+// finds there is chance, and would time the flushes.
+tensor::Entries steady_pattern() {
+  tensor::Entries entries(4);
+  for (uint64_t hour = 0; hour < kHours; ++hour) entries.append(block(51, hour));
+  return entries;
+}
+
 TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
-  Replay replay = grown(1);
+  Replay replay = grown(1, {}, steady_pattern());
   for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
   flush_now(replay);
   const double patience = root_model(replay).patience;
@@ -618,7 +626,7 @@ TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
 
 TEST_P(WaitingTest, FewerChangesWaitWhereMemoryIsShort) {
   const auto parts_between_flushes = [&](double flush_bytes) {
-    Replay replay = grown(GetParam(), {.flush_bytes = flush_bytes});
+    Replay replay = grown(GetParam(), {.flush_bytes = flush_bytes}, steady_pattern());
     uint64_t part = 0;
     while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
     flush_now(replay);

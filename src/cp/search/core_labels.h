@@ -1,0 +1,62 @@
+#pragma once
+
+// Which labels a core keeps: all heavy ones, and light ones by a chance that follows the energy of
+// their slices. Sampling labels, and not cells, leaves a pattern of rank 1 as it is.
+//
+// The draw is a race. Each member gives a label the time Exp(1) / (its own part of the slice's
+// energy), and the least time counts. That is distributed as Exp(1) / energy, however the slice is
+// split. So members can name the first few labels before anyone knows a whole slice.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// The most that a core may have.
+struct CoreSize {
+  double work;  // In cells, with the rows of each label counted as `label_work` more.
+  double label_work;
+  size_t mode_labels;  // In any one mode.
+
+  double work_of(double cells, double labels) const { return cells + label_work * labels; }
+};
+
+// It is the same on every member. Every time bin is kept.
+class CoreLabels {
+ public:
+  // Also sets `kept` to this member's cells among them. It reads all cells twice. Collective.
+  static CoreLabels draw(Team& team, const tensor::Cells& cells, CoreSize size, uint64_t seed,
+                         tensor::Cells& kept);
+
+  // How many labels this one stands for, or 0 if it is left out.
+  double weight(size_t mode, Key key) const;
+  double energy(size_t mode, Key key) const;  // Of a kept label's slice.
+
+  // The energy that a light label stands for. A weaker pattern may be missed, or be mere luck.
+  double grain() const;
+
+  tensor::Cells kept(const tensor::Cells& cells) const;
+
+ private:
+  struct Label {
+    double time;
+    double energy = 0;
+
+    // The least rate at which it is kept.
+    double least_rate() const { return -std::expm1(-time * energy) / energy; }
+  };
+
+  struct Mode {
+    absl::flat_hash_map<Key, Label> labels;
+    double horizon = HUGE_VAL;  // No label that came later is known.
+  };
+
+  void thin(Team& team, const tensor::Cells& cells, CoreSize size);
+
+  std::vector<Mode> modes_;
+  double rate_ = HUGE_VAL;  // A label's chance is at most this times its energy.
+};
+
+}  // namespace tidecp::cp

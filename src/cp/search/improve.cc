@@ -1,0 +1,219 @@
+#include "cp/search/improve.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cp/gate.h"
+#include "cp/search/core_tensor.h"
+#include "cp/search/fold.h"
+#include "cp/search/negative.h"
+#include "cp/search/prune.h"
+#include "cp/search_policy.h"
+#include "cp/solve/row_ops.h"
+
+namespace tidecp::cp {
+namespace {
+
+bool is_zero(const Factors& model) { return hadamard(model.grams).trace() == 0; }
+
+// What the search's model leaves out. A find that is stronger than the weakest component has failed
+// to take its place, so it counts only for as much.
+Improved left_out(Search& search) {
+  const Als& als = search.als();
+  const Scouts scouts = search.scout(Search::Seeds::kUsual);
+  const double weakest = prices(search.best().grams).front();
+  Improved found{
+      .rivals = scouts.energies(),
+      .holes =
+          als.values() == tensor::Values::kBinary
+              ? std::vector<Holes>()
+              : find_holes(als.layout(), scouts, search.weakest(),
+                           als.energy() / std::max<double>(als.layout().cells().pieces(), 1), {}),
+      .futile = std::max(negative_lead(scouts, scouts.finds.size(), weakest), 0.0)};
+  found.is_barren = search.is_barren();
+  for (double& rival : found.rivals) rival = std::min(rival, weakest);
+  // The last scouts avoid the hosts that earlier ones tried.
+  double best = 0;
+  for (const double find : search.finds()) best = std::max(best, find < weakest ? find : 0);
+  if (found.rivals.empty() || best > found.rivals[0])
+    found.rivals.insert(found.rivals.begin(), best);
+  return found;
+}
+
+// What the root has found on a core.
+struct Verdict {
+  double lead = 0;
+  bool is_worth_lifting = false;
+  bool is_preferred = false;  // It need not fit better.
+  Improved left_out;
+};
+
+class Improver {
+ public:
+  Improver(Als& als, Factors& model, uint64_t seed) : als_(als), model_(model), seed_(mix(seed)) {}
+
+  Improved run(Effort effort) {
+    const double swept = team_.agree(is_zero(model_)) ? 0 : als_.quick_sweep(model_);
+    const double residual = als_.residual_energy(model_) + swept;
+    Improved found = is_own_core() ? search_here(effort) : search_cores(effort, swept);
+    found.gain = residual - als_.residual_energy(model_);
+    return team_.agree(found);
+  }
+
+ private:
+  double allowance() const { return cp::allowance(als_.fit(model_), als_.energy()); }
+
+  // The usual core, or a larger one if light patterns matter to the fit.
+  CoreSize core_size() const {
+    const Settings& settings = als_.settings();
+    const double fineness = is_zero(model_)
+                                ? kUsualFineness
+                                : fineness_for(model_.grams, als_.fit(model_), als_.energy());
+    const double wanted = policy_.work * std::min(fineness / kUsualFineness, policy_.most_finer);
+    const double fitting = std::max(settings.search_bytes / policy_.bytes, policy_.least_work);
+    return {std::min(wanted, fitting), policy_.work_of_a_label(settings.rank),
+            static_cast<size_t>(policy_.labels_for_fineness * fineness)};
+  }
+
+  bool is_own_core() const {
+    const CoreSize size = core_size();
+    const tensor::Cells& cells = als_.layout().cells();
+    return team_.size() == 1 && !als_.has_faint_rows() &&
+           size.work_of(cells.pieces(), cells.label_count()) <= size.work;
+  }
+
+  Improved search_here(Effort effort) {
+    Search search(als_, std::move(model_), seed_);
+    run_plan(search, effort, seed_);
+    Improved found = left_out(search);
+    model_ = std::move(search.best());
+    return found;
+  }
+
+  // A core ranks patterns only roughly. So once much is at stake another is drawn, and is made
+  // exact for the model's rivals too.
+  Improved search_cores(Effort effort, double gained) {
+    Verdict verdict;
+    std::optional<bool> is_barren;
+    for (int round = 0; round < policy_.most_cores; ++round) {
+      CoreTensor core(als_, team_.agree(core_size()), ++seed_);
+      if (round > 0 && team_.agree(core.grain() > 0 && has_room())) weigh_rivals(core);
+      const Factors base = on_core(core);
+      Factors found;
+      if (team_.is_root()) verdict = search_core(core, base, effort, found);
+      verdict = team_.agree(verdict);
+      is_barren = verdict.left_out.is_barren ? verdict.left_out.is_barren : is_barren;
+      const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
+      if (team_.is_root()) {
+        spdlog::debug(
+            "a core of {} cells and {} labels led by {:.2f} allowances, and gained {:.2f}",
+            core.als().layout().cells().pieces(), core.als().layout().cells().label_count(),
+            verdict.lead / allowance(), gain / allowance());
+      }
+      const double at_stake =
+          std::max(gain, round == 0 ? std::max(verdict.lead, effort.sudden - allowance()) : 0);
+      if (!team_.agree(core.grain() > 0 && at_stake > policy_.worth_another * allowance())) break;
+      effort = {.growth = policy_.growth_of_another,
+                .is_barren = is_barren.value_or(effort.is_barren)};
+    }
+    follow_up(gained);
+    verdict.left_out.is_barren = is_barren;
+    return verdict.left_out;
+  }
+
+  // Whether the memory holds a model of twice the rank, beside a few of its own.
+  bool has_room() const {
+    size_t rows = 0;
+    for (const tensor::Matrix& own : model_.rows.own) rows += own.rows() * own.stride();
+    return policy_.copies * rows * sizeof(float) < als_.settings().search_bytes;
+  }
+
+  Factors on_core(CoreTensor& core) const {
+    Factors base = core.shrunk(model_);
+    for (int done = 0; team_.is_root() && done < policy_.base_sweeps; ++done)
+      core.als().sweep(base);
+    return base;
+  }
+
+  // Lifts a *pool* of nonnegative patterns, which are the model's and its rivals, for their exact
+  // norms.
+  void weigh_rivals(CoreTensor& core) {
+    const Factors base = on_core(core);
+    Factors pool;
+    if (team_.is_root()) {
+      Als als = core.als();
+      als.solve_for(factors::Kind::kNonnegative);
+      Shards rows = positive_part(base.rows);
+      for (tensor::Matrix& own : rows.own)
+        own = side_by_side(own, tensor::Matrix(own.rows(), policy_.pool_rivals));
+      Factors start = als.factors(std::move(rows));
+      als.sweep(start);
+      Search search(als, std::move(start), ++seed_);
+      search.try_scouts(Search::Seeds::kUsual);
+      search.try_scouts(Search::Seeds::kFine);
+      pool = std::move(search.best());
+    }
+    const factors::Kind kind = als_.settings().factors;
+    als_.solve_for(factors::Kind::kNonnegative);
+    pool = core.lifted(model_, base, pool);
+    als_.quick_sweep(pool);
+    als_.solve_for(kind);
+    core.shrunk(pool);
+  }
+
+  Verdict search_core(const CoreTensor& core, const Factors& base, Effort effort, Factors& found) {
+    const Als& als = core.als();
+    Search search(als, base, seed_);
+    const double least = std::min(policy_.worth_lifting * search.allowance(),
+                                  (kClearLead - 1) * search.weakest() + core.grain());
+    Verdict verdict{.is_preferred = run_plan(search, effort, seed_), .left_out = left_out(search)};
+    found = std::move(search.best());
+    verdict.lead = als.cost(base) - als.cost(found);
+    verdict.is_worth_lifting = verdict.is_preferred || verdict.lead > least;
+    return verdict;
+  }
+
+  // The first sweep solves the sources against only the core's labels, so there are two. Returns
+  // the gain over the model, and sets `gained` to that of the winner's last sweep.
+  double lift(const CoreTensor& core, const Factors& base, const Factors& found,
+              const Verdict& verdict, double& gained) {
+    model_.rows.copies.clear();
+    Factors challenger = core.lifted(model_, base, found);
+    als_.quick_sweep(challenger);
+    challenger.faint = {};
+    const double last = als_.quick_sweep(challenger);
+    const double gain = als_.cost(model_) - als_.cost(challenger);
+    if (!team_.agree(gain > (verdict.is_preferred ? -kClearWin * allowance() : 0))) {
+      als_.layout().share(model_.rows);
+      return 0;
+    }
+    model_ = std::move(challenger);
+    gained = last;
+    return gain;
+  }
+
+  // One sweep leaves a much changed model unsettled: its hosts' rows were solved for ports and
+  // times that have since moved.
+  void follow_up(double gained) {
+    if (team_.agree(has_room())) settle(als_, model_, gained);
+    for (int done = 0; done < policy_.most_follow_ups; ++done) {
+      if (!team_.agree(gained > policy_.worth_another * allowance())) return;
+      gained = als_.quick_sweep(model_);
+    }
+  }
+
+  Als& als_;
+  Team& team_ = als_.layout().team();
+  const CorePolicy& policy_ = als_.settings().search->core;
+  Factors& model_;
+  uint64_t seed_;
+};
+
+}  // namespace
+
+Improved improve(Als& als, Factors& model, Effort effort, uint64_t seed) {
+  return Improver(als, model, seed).run(effort);
+}
+
+}  // namespace tidecp::cp

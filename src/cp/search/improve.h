@@ -1,0 +1,22 @@
+#pragma once
+
+// The search of a tensor of any size, spread over any team. The root searches a core of it. What
+// leads there is *lifted*: sweeps over all cells give every label its row, and the exact fit.
+
+#include "cp/search/plan.h"
+
+namespace tidecp::cp {
+
+// It is the same on every member.
+struct Improved {
+  double gain = 0;             // In energy explained.
+  std::vector<double> rivals;  // The energies of the best patterns that are left out, descending.
+  std::vector<Holes> holes;    // Theirs.
+  double futile = 0;           // See negative.h.
+  std::optional<bool> is_barren;  // Its inventory, if it has taken one.
+};
+
+// `model` is zero, or has a good time mode. Afterwards it is swept. Collective.
+Improved improve(Als& als, Factors& model, Effort effort, uint64_t seed);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,253 @@
+#include "cp/search/plan.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+
+#include "base/parallel.h"
+#include "cp/gate.h"
+#include "cp/search/core_tensor.h"
+#include "cp/search/tangle.h"
+#include "cp/search/verify.h"
+#include "cp/search_policy.h"
+
+namespace tidecp::cp {
+namespace {
+
+// Each kind of random start finds optima that the others miss, so they take turns.
+Factors random_start(Search& search, size_t number, uint64_t seed) {
+  const Als& als = search.als();
+  const Settings& settings = als.settings();
+  const EffortPolicy& policy = settings.search->effort;
+  const Signs both = settings.nonnegative() ? Signs::kHalfZero : Signs::kBoth;
+  Factors start = als.random(settings.rank, seed, number % 2 == 0 ? Signs::kPositive : both);
+  for (int done = 0; done < policy.wild_sweeps; ++done)
+    als.sweep(start, Restraint::kReadable, kOrders[number / 2 % kOrders.size()]);
+  als.accelerate(start, policy.long_run, policy.settled_start);
+  // Most nonnegative starts lose a column or two, and no sweep brings those back.
+  if (hadamard(start.grams).diagonal().minCoeff() > 0) return start;
+  return search.regrown(std::move(start.rows), settings.factors);
+}
+
+// The best of a few random starts meets the search's model.
+double try_starts_here(Search& search, uint64_t seed) {
+  const Als& als = search.als();
+  Factors best;
+  for (int i = 0; i < als.settings().search->effort.starts_in_a_try; ++i) {
+    Factors start = random_start(search, i, mix(seed) + i);
+    if (i == 0 || als.cost(start) < als.cost(best)) best = std::move(start);
+  }
+  return search.try_model(std::move(best));
+}
+
+// The same on a smaller core, if the tensor is large enough to have one.
+double try_starts(Search& search, uint64_t seed) {
+  const Als& als = search.als();
+  const EffortPolicy& policy = als.settings().search->effort;
+  const CoreSize size{policy.work_of_starts, policy.label_work, SIZE_MAX / 4};
+  const tensor::Cells& cells = als.layout().cells();
+  if (size.work_of(cells.pieces(), cells.label_count()) < 2 * size.work)
+    return try_starts_here(search, seed);
+  CoreTensor core(als, size, seed);
+  Factors base = core.shrunk(search.best());
+  core.als().sweep(base);
+  core.als().accelerate(base, policy.wild_sweeps, policy.settled_start);
+  Search rehearsal(core.als(), base, seed);
+  if (try_starts_here(rehearsal, seed) == 0) return 0;
+  Factors other = core.lifted(search.best(), base, rehearsal.best());
+  als.sweep(other, Restraint::kReadable, Order::kByNumber);
+  als.accelerate(other, policy.paid_sweeps, policy.settled_start);
+  return search.try_model(std::move(other));
+}
+
+// Where the challenger of a try comes from. The dearest are first, so that threads end together.
+enum class Start : uint8_t { kNothing, kWeakest, kRide, kRandom, kTwins };
+
+double try_from(Start start, Search& search, uint64_t seed) {
+  const Settings& settings = search.als().settings();
+  switch (start) {
+    case Start::kNothing:  // Components that cancel early can trap a signed search.
+      return search.try_model(
+          search.regrown(search.als().zeros(settings.rank).rows, factors::Kind::kNonnegative));
+    case Start::kWeakest:
+      return search.try_regrowing();
+    case Start::kRide:
+      return search.try_ride();
+    case Start::kRandom:
+      return try_starts(search, seed);
+    case Start::kTwins:
+      return search.try_twins();
+  }
+  return 0;
+}
+
+class Plan {
+ public:
+  Plan(Search& search, Effort effort, uint64_t seed)
+      : search_(search), effort_(effort), seed_(mix(seed)) {}
+
+  bool run() {
+    note("scouts", search_.grow(tries(policy_.scouts)));
+    const bool unfolded = is_signed() && !is_crowded(grams()) && search_.unfold();
+    if (unfolded) note("unfolding", 0);
+    if (fit() < kPromisedRatio) fold();
+    if (fit() < kPromisedRatio) leave_optimum();
+    if (const int free = std::min<double>(effort_.sweeps / 3, policy_.long_run); free >= 2)
+      als_.accelerate(search_.best(), free, policy_.settled);
+    settle(als_, search_.best(), gained_);
+    int faint = 0;
+    while (faint < policy_.most_wins && search_.try_faint()) ++faint;
+    note("settling", 0);
+    return unfolded || faint > 0;
+  }
+
+ private:
+  const PerMode& grams() const { return search_.best().grams; }
+  double fit() const { return als_.fit(search_.best()); }
+  bool is_signed() const { return !als_.settings().nonnegative(); }
+
+  bool is_decisive(double energy) const {
+    return energy > std::max(search_.allowance(), policy_.least_cells * als_.mean_energy());
+  }
+
+  // Whether the changes may have brought patterns that no earlier search has met.
+  bool is_upset() const {
+    return effort_.growth >= policy_.growth_of_a_load || is_decisive(effort_.sudden) ||
+           gained_ > policy_.large_gain * search_.allowance();
+  }
+
+  // Whether another optimum could be 2% better by holding one pattern more, or in another way.
+  bool is_rugged() const {
+    return is_decisive(search_.best_left_out()) || fit() < als_.settings().search->very_poor_fit ||
+           is_crowded(grams()) || als_.values() == tensor::Values::kCount;
+  }
+
+  // Work that is too little for a try buys one now and then.
+  int tries(const MovePolicy& terms) {
+    const bool rugged = is_rugged();
+    const double earned = terms.for_growth * effort_.growth * (rugged ? policy_.rugged_bonus : 1);
+    const double free = effort_.sweeps * (1 + policy_.load_bonus * effort_.growth) / terms.sweeps;
+    const double luck = (mix(++seed_) >> 11) * 0x1p-53;
+    const int granted = !is_upset() ? 0 : rugged ? terms.if_rugged : terms.if_upset;
+    return std::clamp<double>(terms.least + earned + free + luck, granted, terms.if_rugged);
+  }
+
+  void note(std::string_view name, double gain) {
+    gained_ += gain;
+    spdlog::debug("{} gained {:.2f} of the allowance, for a fit of {:.5f}", name,
+                  gain / search_.allowance(), fit());
+  }
+
+  void fold() {
+    if (tries(effort_.is_barren && !is_upset() ? policy_.barren_folds : policy_.folds) == 0) return;
+    for (int wins = 0; wins < policy_.most_wins; ++wins) {
+      const double gain = search_.try_folds();
+      note("an inventory", gain);
+      if (gain == 0) return;
+    }
+  }
+
+  // Each try begins with the best model and sees no other, so they run side by side. The winners
+  // then meet in order. Returns their starts.
+  std::vector<Start> try_all(std::span<const Start> starts) {
+    std::vector<std::optional<Factors>> winners(starts.size());
+    std::atomic<size_t> next = 0;
+    const uint64_t seed = mix(++seed_);
+    const tensor::Cells& cells = als_.layout().cells();
+    const CorePolicy& core = als_.settings().search->core;
+    const double bytes =
+        core.bytes * core.work_of(cells.pieces(), cells.label_count(), grams()[0].cols());
+    const auto lanes = std::clamp<double>(als_.settings().search_bytes / bytes, 1, starts.size());
+    parallel_for(static_cast<size_t>(lanes), [&](size_t /*lane*/, int /*slot*/) {
+      for (size_t i = next++; i < starts.size(); i = next++) {
+        Search own = search_.fork(seed + i);
+        if (try_from(starts[i], own, seed + i) > 0) winners[i] = std::move(own.best());
+      }
+    });
+    std::vector<size_t> order;
+    for (size_t i = 0; i < starts.size(); ++i) {
+      if (winners[i]) order.push_back(i);
+    }
+    std::ranges::stable_sort(order, {}, [&](size_t i) { return als_.cost(*winners[i]); });
+    std::vector<Start> won;
+    const double before = als_.cost(search_.best());
+    for (const size_t i : order) {
+      if (won.empty()) {
+        search_.best() = *std::move(winners[i]);
+      } else if (won.size() < policy_.winners_met) {
+        search_.try_model(*std::move(winners[i]));
+      }
+      won.push_back(starts[i]);
+    }
+    note("other starts", before - als_.cost(search_.best()));
+    return won;
+  }
+
+  // A start that has won is tried again, and so are twins, which are cheap.
+  void leave_optimum() {
+    const bool may_ride = is_signed() && is_crowded(grams());
+    std::vector<Start> starts;
+    const auto add = [&](Start start, int count) { starts.insert(starts.end(), count, start); };
+    add(Start::kNothing, tries(policy_.rebuilds));
+    add(Start::kWeakest, tries(policy_.regrowths));
+    add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
+    add(Start::kRandom, tries(policy_.starts));
+    add(Start::kTwins, tries(policy_.twins));
+    for (int wins = 0; wins < policy_.most_wins && !starts.empty(); ++wins) {
+      starts = try_all(starts);
+      if (starts.empty()) return;
+      std::ranges::sort(starts);
+      starts.erase(std::ranges::unique(starts).begin(), starts.end());
+      add(Start::kTwins, tries(policy_.twins));
+      note("scouts", search_.grow(1));
+    }
+  }
+
+  Search& search_;
+  const Als& als_ = search_.als();
+  const EffortPolicy& policy_ = als_.settings().search->effort;
+  const Effort effort_;
+  uint64_t seed_;
+  double gained_ = 0;
+};
+
+}  // namespace
+
+Effort effort_for(Settings settings, const Summary& summary, double pieces) {
+  const EffortPolicy& policy = settings.search->effort;
+  const bool known = summary.accounts.trusted() && summary.energy > 0 && !is_inherited(summary);
+  const double rank = settings.rank;
+  const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
+  double sweeps = policy.free_work / one_sweep;
+  if (pieces < policy.tiny_pieces) sweeps = std::max(sweeps, 2 * policy.small_sweeps);
+  sweeps *= settings.effort;
+  return {.growth = known ? std::min(unswept(summary.accounts) / summary.energy, 1.0) : 1,
+          .sweeps = sweeps,
+          .small = sweeps >= policy.small_sweeps};
+}
+
+bool run_plan(Search& search, Effort effort, uint64_t seed) {
+  return Plan(search, effort, seed).run();
+}
+
+// ALS creeps where components cancel, and on raw counts.
+void settle(const Als& als, Factors& model, double gained) {
+  const EffortPolicy& policy = als.settings().search->effort;
+  const bool creeps =
+      als.values() == tensor::Values::kCount || inflation(model.grams) > policy.tangled;
+  const auto exceeds = [&](double share) {
+    return als.layout().team().agree(creeps &&
+                                     gained > share * allowance(als.fit(model), als.energy()));
+  };
+  for (int done = 0; done < policy.most_runs; ++done) {
+    if (!exceeds(done == 0 ? policy.unsettled : policy.worth_a_longer_run)) return;
+    const double before = als.cost(model);
+    als.accelerate(model, policy.paid_sweeps << done,
+                   done == 0 ? policy.settled_start : policy.settled);
+    gained = before - als.cost(model);
+  }
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,29 @@
+#pragma once
+
+// Which contests a search holds, and how many of each.
+
+#include "cp/search/search.h"
+
+namespace tidecp::cp {
+
+// What has happened since the last search.
+struct Effort {
+  double growth = 0;  // The share of the tensor's energy that has changed.
+  double sudden = 0;  // The energy of the best pattern that audits have found in those changes.
+  bool is_barren = false;  // The last inventory was, and they have found little since.
+  // The *free work*, in sweeps, which may be spent however little has changed. It is a fixed
+  // amount, so for a large tensor it is a small part of one sweep.
+  double sweeps = 0;
+  bool small = false;  // A full refresh costs so little that there is no call for audits.
+};
+
+// `pieces` are those of the whole team's cells.
+Effort effort_for(Settings settings, const Summary& summary, double pieces);
+
+// Returns whether the best model has changed for another reason than its fit.
+bool run_plan(Search& search, Effort effort, uint64_t seed);
+
+// Sweeps a model whose last sweep has gained this much, for as long as that pays. Collective.
+void settle(const Als& als, Factors& model, double gained);
+
+}  // namespace tidecp::cp
