@@ -17,6 +17,7 @@ REQUESTS = [
     *(("POST", f"/v1/{path}") for path in ("versions/latest/pin", "cluster/init", "cluster/resume", "verify")),
     ("GET", f"/v1/hours/{FIRST_HOUR}/components"),
     ("POST", "/v1/cluster/nodes?address=127.0.0.1:1"),
+    ("POST", "/v1/cluster/expire"),
     ("POST", "/v1/query"),
     ("POST", "/v1/decompose"),
     ("DELETE", "/v1/cluster/nodes/7"),

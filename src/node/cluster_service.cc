@@ -150,4 +150,16 @@ void ClusterService::remove_node(NodeId id) {
   env_.locked([&]() LOCKED { membership_.remove(id); });
 }
 
+void ClusterService::expire(uint64_t before) {
+  env_.locked([&]() LOCKED {
+    readiness_.await_quorum();
+    ledger_.confirm();
+    if (ledger_.state().retention.bins == 0) {
+      throw Error(Code::kConflict,
+                  "this cluster keeps everything: give every node --retain-hours to let bins expire");
+    }
+    ledger_.propose(ledger::Expire{before});
+  });
+}
+
 }  // namespace tidecp::node

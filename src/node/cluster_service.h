@@ -28,6 +28,7 @@ class ClusterService final : public serve::ClusterService {
   std::optional<consensus::Shortfall> resume(bool only_copies) override;
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
   void remove_node(NodeId id) override;
+  void expire(uint64_t before) override;
 
  private:
   Env& env_;

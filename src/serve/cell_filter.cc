@@ -41,7 +41,8 @@ KeyRange parse_range(const Schema& schema, int mode, std::string_view text) {
   return {key, key};
 }
 
-// "36h" and "7d" count back from now.
+}  // namespace
+
 std::optional<Key> time_of(const Body& body, std::string_view name, const Schema& schema) {
   const std::optional<std::string> text = body.time(name);
   if (!text) return std::nullopt;
@@ -54,8 +55,6 @@ std::optional<Key> time_of(const Body& body, std::string_view name, const Schema
     return schema.unbinned().parse_label(schema.modes() - 1, *text);
   });
 }
-
-}  // namespace
 
 Arguments CellFilter::with(std::initializer_list<std::string_view> fields) {
   return with_body(fields, with_body({kEachMode, "from", "to"}, of_a_read()));

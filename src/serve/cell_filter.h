@@ -6,6 +6,9 @@
 
 namespace tidecp::serve {
 
+// The time in that field of a body, if it has one. "36h" and "7d" count back from now.
+std::optional<Key> time_of(const Body& body, std::string_view name, const flows::Schema& schema);
+
 // The fields of a body that choose cells: a list for each mode, `from` and `to`.
 class CellFilter {
  public:

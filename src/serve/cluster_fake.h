@@ -34,6 +34,8 @@ class FakeCluster final : public ClusterService {
   void remove_node(NodeId id) override {
     if (id != 0) throw Error(Code::kNotFound, "there is no node {}", id);
   }
+
+  void expire(uint64_t /*before*/) override {}
 };
 
 }  // namespace tidecp::serve

@@ -1,6 +1,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "base/error.h"
+#include "serve/cell_filter.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
 
@@ -97,6 +98,15 @@ void remove_node(const Services& services, Call& call) {
   call.reply(json::object{{"id", id}, {"state", "leaving"}}, 202);
 }
 
+// Bins that have yet to begin keep their guard.
+void expire(const Services& services, Call& call) {
+  const std::optional<Key> given = time_of(call.body(), "before", services.cluster.settings().schema);
+  if (!given) throw Error(Code::kInvalid, "give the time before which bins may go, as \"before\"");
+  const uint64_t before = std::min<uint64_t>(given->low, time(nullptr));
+  services.cluster.expire(before);
+  call.reply(json::object{{"before", before}});
+}
+
 void verify(const Services& services, Call& call) {
   const Verification result = services.cluster.verify(call.integer("seed").value_or(1));
   call.reply(json::object{{"version", result.version},
@@ -135,6 +145,8 @@ Routes cluster_routes(const Services& services, std::optional<int64_t> certifica
        std::bind_front(add_node, services)},
       {"DELETE", "/v1/cluster/nodes/{id}", no_arguments(), Audience::kAdmin,
        std::bind_front(remove_node, services)},
+      {"POST", "/v1/cluster/expire", with_body({"before"}), Audience::kAdmin,
+       std::bind_front(expire, services)},
       {"POST", "/v1/verify", taking({{"seed"}}), Audience::kAdmin,
        std::bind_front(verify, services)},
       {"GET", "/v1/verify", no_arguments(), Audience::kAnyToken,

@@ -151,6 +151,10 @@ class ClusterService {
 
   // Starts the removal. The node leaves status() once it is safe to stop.
   virtual void remove_node(NodeId id) = 0;
+
+  // Lets retention expire the bins before that time without waiting at a gap. Throws kConflict if
+  // the cluster has no retention.
+  virtual void expire(uint64_t before) = 0;
 };
 
 }  // namespace tidecp::serve

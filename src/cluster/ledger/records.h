@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "cluster/ledger/arrival_book.h"
 #include "cluster/ledger/backlog.h"
 #include "cluster/ledger/backup_book.h"
 #include "cluster/ledger/batch_book.h"
@@ -68,6 +69,6 @@ using Record =
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
-                 RefuseFor>;
+                 RefuseFor, NoteBins, Expire>;
 
 }  // namespace tidecp::ledger

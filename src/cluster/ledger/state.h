@@ -30,6 +30,7 @@ struct State {
   ImprintBook imprints;
   Overload overload;
   RefusalBook refusals;
+  ArrivalBook arrivals;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

@@ -9,7 +9,7 @@
 #include "cluster/ledger/refusals.h"
 #include "cp/gate.h"
 #include "engine/window/filing.h"
-#include "engine/window/traffic.h"
+#include "engine/window/gaps.h"
 
 namespace tidecp::engine {
 namespace {
@@ -85,27 +85,19 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
           .stored_end = state.history.span ? state.history.span->traffic_end : end};
 }
 
-// The ledger does not say how a pack's cells are spread over its bins. So before anything is
-// deleted, each pack that the newest bin could expire is counted bin by bin, if it can be read.
-void count_filed_bins(const Attempt& attempt, int64_t clock, Traffic& traffic) {
-  if (choose_stored_end(traffic, clock) <= traffic.stored_end) return;
-  const uint64_t kept = latest_stored_start(traffic, clock);
-  std::vector<ledger::Pack>& packs = traffic.filed.packs;
-  for (const ledger::Pack& pack : std::exchange(packs, {})) {
-    if (pack.times.first.low >= kept || pack.times.first == pack.times.last) {
-      packs.push_back(pack);
-      continue;
-    }
-    try {
-      const auto contents = attempt.site.archive.contents(pack);
-      for (const auto& [bin, cells] : contents->cells) {
-        if (pack.times.contains(bin))
-          packs.push_back({.times = {bin, bin}, .cells = static_cast<uint64_t>(cells)});
-      }
-    } catch (const Error&) {
-      packs.push_back(pack);
-    }
+// Returns the ledger's book with the bins that are new. If it cannot take them yet, they count as
+// new at each check.
+ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic, int64_t clock) LOCKED {
+  ledger::ArrivalBook arrivals = attempt.state().arrivals;
+  const ledger::NoteBins note = find_new_bins(traffic, arrivals, clock);
+  arrivals.add(note);
+  if (note.has_traffic.empty() || attempt.state().roster.protocol() < kLevel8) return arrivals;
+  try {
+    attempt.site.ledger.propose(note);
+  } catch (const Error& error) {
+    spdlog::warn("could not record when some bins arrived: {}", error.what());
   }
+  return arrivals;
 }
 
 // Whether a bin can be filed, and so stay stored, although no traffic has moved the window past it.
@@ -115,18 +107,33 @@ bool may_file_early(const ledger::State& state, std::optional<Key> window_start)
          state.refusal() != ledger::Refusal::kDisk;
 }
 
+// What lack of memory calls for. Bins that leave the window for that reason stay stored.
+enum class Pressure : uint8_t {
+  kNone,
+  kFull,     // Bins that wait at a gap leave, one at a time.
+  kOverdue,  // So do those that the clock has left behind.
+};
+
 // Where the traffic puts the window, and the history's end if that lags behind.
-WindowMove follow_traffic(const Traffic& traffic, int64_t clock, std::optional<Key> current,
-                          bool history_may_lag, bool is_overdue) {
-  const uint64_t length = traffic.window_bins * traffic.bin_seconds;
-  const uint64_t stored_end = choose_stored_end(traffic, clock);
-  std::optional<Key> start = choose_window(traffic, clock);
-  if (!history_may_lag) start = std::min(start, window_before(traffic, stored_end));
-  if (start <= current && is_overdue) start = overdue_window(traffic, *current, clock);
-  WindowMove move;
+WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arrivals, int64_t clock,
+                          std::optional<Key> current, bool history_may_lag, Pressure pressure) {
+  const SpanEnd window = choose_end(traffic, Span::kWindow, arrivals, clock);
+  const SpanEnd stored = choose_end(traffic, Span::kStored, arrivals, clock);
+  std::optional<Key> start = window_before(traffic, window.allowed);
+  if (!history_may_lag) start = std::min(start, window_before(traffic, stored.allowed));
+  if (start <= current && pressure != Pressure::kNone && window.is_held()) {
+    start = std::min(window_before(traffic, window.wanted),
+                     std::optional(start_after_oldest_bin(traffic, *current)));
+  }
+  if (start <= current && pressure == Pressure::kOverdue) {
+    start = overdue_window(traffic, *current, clock, stored.wanted);
+  }
+  WindowMove move{.needs_another_check = window.is_held() || stored.is_held()};
   if (start > current) move.start = start;
   start = std::max(start, current);
-  if (start && stored_end < start->low + length) move.stored_end = stored_end;
+  if (start && stored.allowed < start->low + traffic.window_bins * traffic.bin_seconds) {
+    move.stored_end = stored.allowed;
+  }
   return move;
 }
 
@@ -180,21 +187,24 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                        const Share& share) {
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
-  auto [traffic, history_may_lag, is_overdue] = locked(attempt.env(), [&]() LOCKED {
-    const ledger::State& state = attempt.state();
-    return std::tuple(
-        traffic_of(state, check, bins, share.window_start),
-        state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
-        check.overdue && bins.has_waiting_sender && may_file_early(state, share.window_start));
-  });
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
-  count_filed_bins(attempt, clock, traffic);
-  WindowMove move = follow_traffic(traffic, clock, share.window_start, history_may_lag, is_overdue);
+  const auto [traffic, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
+    const ledger::State& state = attempt.state();
+    const Pressure if_full =
+        check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
+    return std::tuple(traffic_of(state, check, bins, share.window_start),
+                      state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
+                      check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
+  });
+  const ledger::ArrivalBook arrivals =
+      locked(attempt.env(), [&]() LOCKED { return note_arrivals(attempt, traffic, clock); });
+  WindowMove move =
+      follow_traffic(traffic, arrivals, clock, share.window_start, history_may_lag, pressure);
   std::optional<Key> end = std::max(move.start, share.window_start);
   if (end) end->low += check.bins * traffic.bin_seconds;
   move.far_future = find_far_future(bins.nonzeros, end, std::ranges::max(bins.clocks));
   // Later bins have less to outweigh once some cells have left, or late rows have been summed.
-  move.needs_another_check = (move.start || !traffic.filed.late.empty()) &&
+  move.needs_another_check |= (move.start || !traffic.filed.late.empty()) &&
                              bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
   attempt.env().locked([&]() LOCKED {
     move.needs_another_check |= catch_history_up(attempt, traffic.window_end, move);

@@ -9,26 +9,15 @@ namespace {
 
 using history::CellsByTime;
 
-// A bin is *real* with this many cells and this share of the mean bin's, and *light* with only the
+// A bin is *real* with kLeastCells and this share of the mean bin's, and *light* with only the
 // former.
-constexpr int64_t kLeastCells = 10;
 constexpr double kLeastShareOfMeanBin = 0.01;
 
 // How many older cells one cell of such a bin outweighs. One of any other bin outweighs one.
 constexpr double kWeightIfReal = 500;
 constexpr double kWeightIfLight = 100;
 
-constexpr double kMostIdleBins = 1;  // More are a gap.
-
-// After a gap, a bin resumes the feed if it has this share of the usual bin that would leave. One
-// of its cells then outweighs so many older ones.
-constexpr double kLeastShareToResume = 0.5;
-constexpr double kWeightAfterGap = 8;
 constexpr double kShareOfStrays = 0.1;  // Of the cells.
-
-// A lighter feed after a gap needs more than so many bins for each that would leave, or for each
-// that was idle.
-constexpr double kLightBinsPerBin = 2;
 
 constexpr uint64_t kMostSkewSeconds = 60;
 constexpr uint64_t kFarFutureSeconds = uint64_t{30} * 24 * 3600;
@@ -37,16 +26,6 @@ double sum(CellsByTime::const_iterator first, CellsByTime::const_iterator end) {
   double cells = 0;
   for (; first != end; ++first) cells += first->second;
   return cells;
-}
-
-// The modelled and the refused cells of the bins that have begun.
-CellsByTime seen_cells(const Traffic& traffic, int64_t wall_seconds) {
-  CellsByTime seen = traffic.modelled;
-  // The refused cells may be the stored ones again.
-  for (const auto& [time, cells] : traffic.refused) seen[time] = std::max(seen[time], cells);
-  const uint64_t skew = std::min(traffic.bin_seconds, kMostSkewSeconds);
-  seen.erase(seen.upper_bound({0, wall_seconds + skew}), seen.end());
-  return seen;
 }
 
 struct Amount {
@@ -73,54 +52,39 @@ double bins_of(const Traffic& traffic, tensor::Times times) {
   return bins;
 }
 
-// Some times of the history. These are estimates, which spread each part evenly over its times.
-struct Filed {
-  std::vector<Amount> packed;  // One for each run of packs that overlap.
-  Amount late;
-
-  Amount sum() const { return std::reduce(packed.begin(), packed.end(), late); }
-};
-
-Filed filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
+// Some times of the history. It is an estimate, which spreads each part evenly over its times.
+Amount filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
   if (first >= end) return {};
   const tensor::Times wanted{{0, first}, {0, end - 1}};
   const auto part = [&](tensor::Times times, double cells) -> Amount {
+    if (!times.meets(wanted)) return {};
     const double bins = bins_of(traffic, ledger::shared_times(times, wanted));
     return {cells * bins / bins_of(traffic, times), bins};
   };
-  const std::vector<tensor::Times> runs = traffic.filed.within(wanted).packed_times();
-  Filed filed;
-  for (const tensor::Times run : runs) filed.packed.push_back({0, bins_of(traffic, run)});
-  for (const ledger::Pack& pack : traffic.filed.packs) {
-    if (!pack.times.meets(wanted)) continue;
-    const auto run = std::ranges::lower_bound(runs, pack.times.first, {}, &tensor::Times::last);
-    filed.packed[run - runs.begin()].cells += part(pack.times, pack.cells).cells;
+  Amount late;
+  for (const ledger::LateStripe& stripe : traffic.filed.late) {
+    const Amount one = part(stripe.times, stripe.stripe.entries);
+    late = {late.cells + one.cells, std::max(late.bins, one.bins)};
   }
-  for (const ledger::LateStripe& late : traffic.filed.late) {
-    if (!late.times.meets(wanted)) continue;
-    const Amount one = part(late.times, late.stripe.entries);
-    filed.late = {filed.late.cells + one.cells, std::max(filed.late.bins, one.bins)};
+  Amount packed;
+  for (const ledger::Pack& pack : traffic.filed.packs) packed.cells += part(pack.times, pack.cells).cells;
+  for (const tensor::Times run : traffic.filed.within(wanted).packed_times()) {
+    packed.bins += bins_of(traffic, run);
   }
-  return filed;
+  return packed + late;
 }
 
-// The mean bin of those times, without the lightest, so that no number of strays lowers it much.
-// Late rows may all be of one bin.
-double usual_bin(const Traffic& traffic, uint64_t first, uint64_t end) {
-  auto [parts, late] = filed_in(traffic, first, end);
-  parts.push_back({late.cells, 1});
-  for (const auto& [time, cells] : traffic.modelled) {
-    if (first <= time.low && time.low < end) parts.push_back({static_cast<double>(cells), 1});
-  }
-  std::ranges::sort(parts, std::greater(), &Amount::mean);
-  const double enough = (1 - kShareOfStrays) * std::reduce(parts.begin(), parts.end()).cells;
+// The mean modelled bin, without the lightest, so that no number of strays lowers it much.
+double usual_bin(const Traffic& traffic) {
+  const auto counts = std::views::values(traffic.modelled);
+  std::vector<int64_t> bins(counts.begin(), counts.end());
+  std::ranges::sort(bins, std::greater());
+  const double enough = (1 - kShareOfStrays) * std::reduce(bins.begin(), bins.end());
   Amount heaviest;
-  for (auto part = parts.begin(); heaviest.cells < enough; ++part) heaviest = heaviest + *part;
+  for (auto bin = bins.begin(); heaviest.cells < enough; ++bin) {
+    heaviest = heaviest + Amount{static_cast<double>(*bin), 1};
+  }
   return heaviest.mean();
-}
-
-uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins) {
-  return end - std::min(end, bins * traffic.bin_seconds);
 }
 
 double weight_of_bin(int64_t cells, double mean) {
@@ -133,7 +97,7 @@ std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen)
   // Neither strays nor the bins that a full cluster has filed early lower the bar.
   const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
   const double mean = (amount_in(seen, 0, UINT64_MAX, kLeastCells) +
-                       filed_in(traffic, due, traffic.stored_end).sum())
+                       filed_in(traffic, due, traffic.stored_end))
                           .mean();
 
   std::vector<uint64_t> ends;
@@ -157,58 +121,30 @@ std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen)
     const double support = std::min(weight, own * bins);
     if (in_a_row < kLeastCells || support < mean) continue;
     const uint64_t end = time.low + traffic.bin_seconds;
-    const Amount expiring = filed_in(traffic, 0, start_of(traffic, end, traffic.stored_bins)).sum();
+    const Amount expiring = filed_in(traffic, 0, start_of(traffic, end, traffic.stored_bins));
     if (support >= leaving + expiring.cells) ends.push_back(end);
   }
   return ends;
 }
 
-// The end of the last bin before `end` that has more than a few cells.
-uint64_t end_of_feed(const Traffic& traffic, uint64_t end) {
-  uint64_t last = 0;
-  for (const auto& [time, cells] : traffic.modelled) {
-    if (time.low < end && cells >= kLeastCells) last = time.low;
-  }
-  for (const ledger::Pack& pack : traffic.filed.packs) {
-    if (pack.times.last.low < end && pack.cells >= kLeastCells)
-      last = std::max(last, pack.times.last.low);
-  }
-  return (last / traffic.bin_seconds + 1) * traffic.bin_seconds;
-}
-
-// Moves the end of a span of so many bins along the real traffic. A feed with no gap replaces one
-// bin by another. Rows with a wrong date would replace many at once, so a gap is harder to cross.
-uint64_t follow(const Traffic& traffic, int64_t wall_seconds, uint64_t end, uint64_t bins) {
-  const CellsByTime seen = seen_cells(traffic, wall_seconds);
+// Moves the end of a span of so many bins along the real traffic.
+uint64_t move_end(const Traffic& traffic, const CellsByTime& seen, uint64_t end, uint64_t bins) {
   const std::vector<uint64_t> ends = real_ends(traffic, seen);
-  uint64_t partial_end = 0;
   for (const uint64_t next : std::views::reverse(ends)) {
     if (next <= end) continue;
     const uint64_t first = start_of(traffic, end, bins);
     const uint64_t kept = std::min(start_of(traffic, next, bins), end);
-    const Amount older = amount_in(traffic.modelled, first, kept, kLeastCells) +
-                         filed_in(traffic, first, kept).sum();
+    const Amount older =
+        amount_in(traffic.modelled, first, kept, kLeastCells) + filed_in(traffic, first, kept);
     // Only the bins that the end passes pay for that step, so that no cell counts twice.
     const Amount newer = amount_in(seen, end, next, kLeastCells);
     const double cells = amount_in(seen, end, next, 0).cells;
     const bool is_light = newer.mean() < kLeastShareOfMeanBin * (older + newer).mean();
-    if (std::max(cells, newer.cells * (is_light ? kWeightIfLight : kWeightIfReal)) < older.cells)
-      continue;
-
-    const double idle_bins = static_cast<double>(next - end) / traffic.bin_seconds - newer.bins;
-    const bool has_gap = idle_bins > kMostIdleBins;
-    const Amount resumed =
-        amount_in(seen, end, next, kLeastShareToResume * usual_bin(traffic, first, kept));
-    if (!has_gap || std::max(cells, kWeightAfterGap * resumed.cells) >= older.cells ||
-        newer.bins > kLightBinsPerBin * std::min(older.bins, idle_bins)) {
+    if (std::max(cells, newer.cells * (is_light ? kWeightIfLight : kWeightIfReal)) >= older.cells) {
       end = next;
-    } else if (resumed.bins > 1) {
-      // Meanwhile each whole bin of a resumed feed replaces one, so that it needs no more room.
-      const auto whole = static_cast<uint64_t>(resumed.bins - 1);
-      partial_end = std::min(next, end_of_feed(traffic, end) + whole * traffic.bin_seconds);
     }
   }
-  return std::max(end, partial_end);
+  return end;
 }
 
 // The window may cross a gap long before the history does. What it has filed since is newer traffic
@@ -243,32 +179,48 @@ std::optional<Key> window_before(const Traffic& traffic, uint64_t end) {
   return end == 0 ? std::nullopt : window_ending_at(traffic, end - 1);
 }
 
-std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds) {
-  return window_before(traffic,
-                       follow(traffic, wall_seconds, traffic.window_end, traffic.window_bins));
+uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins) {
+  return end - std::min(end, bins * traffic.bin_seconds);
 }
 
-uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds) {
-  return follow(with_filed_bins_as_modelled(traffic), wall_seconds, traffic.stored_end,
-                traffic.stored_bins);
+CellsByTime begun_cells(const Traffic& traffic, CellsByTime cells, int64_t clock) {
+  const uint64_t skew = std::min(traffic.bin_seconds, kMostSkewSeconds);
+  cells.erase(cells.upper_bound({0, clock + skew}), cells.end());
+  return cells;
 }
 
-uint64_t latest_stored_start(const Traffic& traffic, int64_t wall_seconds) {
-  const CellsByTime seen = seen_cells(traffic, wall_seconds);
-  const uint64_t end = seen.empty() ? 0 : seen.rbegin()->first.low + traffic.bin_seconds;
-  return start_of(traffic, std::max(end, traffic.window_end), traffic.stored_bins);
+CellsByTime seen_cells(const Traffic& traffic, int64_t clock) {
+  CellsByTime seen = traffic.modelled;
+  // The refused cells may be the stored ones again.
+  for (const auto& [time, cells] : traffic.refused) seen[time] = std::max(seen[time], cells);
+  return begun_cells(traffic, std::move(seen), clock);
 }
 
-std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock) {
+uint64_t follow(const Traffic& traffic, Span span, int64_t clock, uint64_t until) {
+  const auto move = [&](const Traffic& weighed, uint64_t end, uint64_t bins) {
+    CellsByTime seen = seen_cells(weighed, clock);
+    seen.erase(seen.lower_bound({0, until}), seen.end());
+    return move_end(weighed, seen, end, bins);
+  };
+  if (span == Span::kWindow) return move(traffic, traffic.window_end, traffic.window_bins);
+  return move(with_filed_bins_as_modelled(traffic), traffic.stored_end, traffic.stored_bins);
+}
+
+Key start_after_oldest_bin(const Traffic& traffic, Key current) {
   const CellsByTime& cells = traffic.modelled;
-  double wanted = kShareOfStrays * usual_bin(traffic, current.low, UINT64_MAX);
+  double wanted = kShareOfStrays * usual_bin(traffic);
   Key next{0, current.low + traffic.bin_seconds};
   for (auto bin = cells.lower_bound(current); bin != cells.end() && wanted > 0; ++bin) {
     wanted -= bin->second;
     next.low = bin->first.low + traffic.bin_seconds;
   }
-  next = std::min(
-      {next, window_ending_at(traffic, clock).value_or(Key()), Key{0, traffic.stored_end}});
+  return next;
+}
+
+std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock, uint64_t traffic_end) {
+  const Key next = std::min({start_after_oldest_bin(traffic, current),
+                             window_ending_at(traffic, clock).value_or(Key()),
+                             Key{0, traffic_end}});
   return next > current ? std::optional(next) : std::nullopt;
 }
 

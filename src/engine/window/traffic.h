@@ -7,6 +7,11 @@
 
 namespace tidecp::engine {
 
+inline constexpr int64_t kLeastCells = 10;  // Fewer in a bin are strays.
+
+// The bins that are modelled, or those that are stored. Only the latter's move deletes cells.
+enum class Span : uint8_t { kWindow, kStored };
+
 // What a cluster holds and has been offered. Times and lengths are in seconds.
 struct Traffic {
   uint64_t bin_seconds = 1;
@@ -26,20 +31,23 @@ struct Traffic {
 std::optional<Key> window_ending_at(const Traffic& traffic, uint64_t time);
 std::optional<Key> window_before(const Traffic& traffic, uint64_t end);
 
-// The start of the latest window whose traffic outweighs the cells that would leave it. Bins that
-// lie ahead of the wall clock play no part.
-std::optional<Key> choose_window(const Traffic& traffic, int64_t wall_seconds);
+// Where so many bins start, if they end there.
+uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins);
 
-// The time from which the stored bins count back, by the same rule. This alone deletes cells.
-uint64_t choose_stored_end(const Traffic& traffic, int64_t wall_seconds);
+// Those of the bins that have begun by the clock. The others play no part.
+history::CellsByTime begun_cells(const Traffic& traffic, history::CellsByTime cells, int64_t clock);
+history::CellsByTime seen_cells(const Traffic& traffic, int64_t clock);  // Modelled or refused.
 
-// The first time that would still be stored if the newest bin counted.
-uint64_t latest_stored_start(const Traffic& traffic, int64_t wall_seconds);
+// The latest end of the span whose traffic before `until` outweighs the cells that would leave.
+uint64_t follow(const Traffic& traffic, Span span, int64_t clock, uint64_t until = UINT64_MAX);
+
+// The window's start once the oldest bin that frees some room has left it.
+Key start_after_oldest_bin(const Traffic& traffic, Key current);
 
 // A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin that
 // frees some room is filed, once the clock has left it behind. The window never starts after the
 // traffic's end.
-std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock);
+std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock, uint64_t traffic_end);
 
 // The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
 // window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells

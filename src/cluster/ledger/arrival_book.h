@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/ledger/book.h"
+
+namespace tidecp::ledger {
+
+// The cluster stores these bins, at that time by the nodes' clocks. Times are in seconds.
+struct NoteBins {
+  int64_t clock = 0;
+  std::map<uint64_t, bool> has_traffic;  // By the bin's time. The others have only stray cells.
+};
+
+// The operator's word that the bins before this time need not wait at a gap. It replaces the last.
+struct Expire {
+  uint64_t before = 0;
+};
+
+// The book of when each stored bin first arrived, which decides when it may expire across a gap.
+struct ArrivalBook {
+  static constexpr Section kSection{.name = "arrivals", .level = kLevel8};
+
+  struct Bin {
+    int64_t arrived_at = 0;
+    bool has_traffic = false;
+  };
+
+  std::map<uint64_t, Bin> bins;
+  uint64_t released_before = 0;
+
+  void apply(const Entry& entry, const NoteBins& note);
+  void apply(const Entry& /*entry*/, const Expire& expire) { released_before = expire.before; }
+
+  // Whether the book already says as much of that bin.
+  bool knows(uint64_t time, bool has_traffic) const;
+
+  void add(const NoteBins& note);
+
+  Flaw flaw(const State& /*state*/) const { return {}; }
+};
+
+}  // namespace tidecp::ledger

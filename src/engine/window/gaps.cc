@@ -1,0 +1,141 @@
+#include "engine/window/gaps.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidecp::engine {
+namespace {
+
+constexpr uint64_t kMostIdleBins = 1;  // More are a gap.
+
+// A bin has traffic with kLeastCells, or in a trickle with as many cells as any bin before it.
+std::map<uint64_t, bool> find_traffic(const history::CellsByTime& cells) {
+  std::map<uint64_t, bool> has_traffic;
+  int64_t most = 0;
+  int64_t total = 0;
+  for (const auto& [time, count] : cells) {
+    most = std::max(most, count);
+    total += count;
+    has_traffic[time.low] = count >= std::min(most, kLeastCells) && total >= kLeastCells;
+  }
+  return has_traffic;
+}
+
+// The times of some traffic with no gap.
+struct Run {
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
+// Refused cells count too, since a full cluster is shown no other traffic.
+std::vector<Run> find_runs(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
+                           int64_t clock) {
+  std::map<uint64_t, bool> bins = find_traffic(seen_cells(traffic, clock));
+  for (const auto& [time, bin] : arrivals.bins) bins[time] |= bin.has_traffic;
+  std::vector<Run> runs;
+  for (const auto& [time, has_traffic] : bins) {
+    if (!has_traffic) continue;
+    if (runs.empty() || time > runs.back().end + kMostIdleBins * traffic.bin_seconds) {
+      runs.push_back({time});
+    }
+    runs.back().end = time + traffic.bin_seconds;
+  }
+  return runs;
+}
+
+// The stored bins, as they stand to a span of that many seconds.
+class Ages {
+ public:
+  Ages(const ledger::ArrivalBook& arrivals, int64_t length, int64_t clock)
+      : arrivals_(arrivals), length_(length), clock_(clock) {}
+
+  // Of the bins from `first` to before `end`.
+  std::optional<uint64_t> first_young(uint64_t first, uint64_t end) const {
+    for (const auto& [time, bin] : between(std::max(first, arrivals_.released_before), end)) {
+      if (is_young(bin)) return time;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<uint64_t> last_stored(uint64_t first, uint64_t end) const {
+    const Bins bins = between(first, end);
+    return bins.empty() ? std::nullopt : std::optional(bins.back().first);
+  }
+
+  // The last that came while the clocks had it within the span, and has been stored for as long.
+  std::optional<uint64_t> last_of_live_feed(uint64_t first, uint64_t end) const {
+    for (const auto& [time, bin] : std::views::reverse(between(first, end))) {
+      if (!is_young(bin) && std::cmp_less(bin.arrived_at, time + length_)) return time;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  using Bin = ledger::ArrivalBook::Bin;
+  using Bins = std::ranges::subrange<std::map<uint64_t, Bin>::const_iterator>;
+
+  Bins between(uint64_t first, uint64_t end) const {
+    return {arrivals_.bins.lower_bound(first), arrivals_.bins.lower_bound(std::max(first, end))};
+  }
+
+  bool is_young(const Bin& bin) const { return clock_ < bin.arrived_at + length_; }
+
+  const ledger::ArrivalBook& arrivals_;
+  int64_t length_;
+  int64_t clock_;
+};
+
+}  // namespace
+
+ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
+                               int64_t clock) {
+  ledger::NoteBins note{clock, find_traffic(begun_cells(traffic, traffic.modelled, clock))};
+  // Late rows go straight to the history, of whose parts the ledger knows only the times. One that
+  // begins at the history's start may have been cut there.
+  const auto add_first_bin = [&](const auto& part) {
+    const uint64_t time = part.times.first.low / traffic.bin_seconds * traffic.bin_seconds;
+    if (time > start_of(traffic, traffic.stored_end, traffic.stored_bins)) {
+      note.has_traffic.try_emplace(time, false);
+    }
+  };
+  std::ranges::for_each(traffic.filed.packs, add_first_bin);
+  std::ranges::for_each(traffic.filed.late, add_first_bin);
+  std::erase_if(note.has_traffic,
+                [&](const auto& bin) { return arrivals.knows(bin.first, bin.second); });
+  return note;
+}
+
+SpanEnd choose_end(const Traffic& traffic, Span span, const ledger::ArrivalBook& arrivals,
+                   int64_t clock) {
+  const bool is_window = span == Span::kWindow;
+  const uint64_t bins = is_window ? traffic.window_bins : traffic.stored_bins;
+  const uint64_t width = traffic.bin_seconds;
+  const uint64_t wanted = follow(traffic, span, clock);
+  const uint64_t wanted_start = start_of(traffic, wanted, bins);
+  const Ages ages(arrivals, bins * width, clock);
+  const std::vector<Run> runs = find_runs(traffic, arrivals, clock);
+
+  uint64_t end = is_window ? traffic.window_end : traffic.stored_end;
+  const auto start = [&] { return start_of(traffic, end, bins); };
+  const auto expire = [&](std::optional<uint64_t> bin) {
+    if (bin) end = std::max(end, *bin + (bins + 1) * width);
+  };
+  // Bins go in order, so a collector whose clock is behind would otherwise hold up a live feed's.
+  for (const Run run : runs) {
+    const uint64_t due = std::min(start_of(traffic, run.end, bins), wanted_start);
+    expire(ages.last_of_live_feed(run.first, due));
+  }
+  for (auto run = runs.begin(); run != runs.end(); ++run) {
+    const uint64_t gap_end =
+        run + 1 == runs.end() ? wanted_start : std::min((run + 1)->first, wanted_start);
+    if (!ages.first_young(start(), gap_end)) continue;
+    end = std::max(end, follow(traffic, span, clock, run->end + kMostIdleBins * width));
+    if (const std::optional<uint64_t> young = ages.first_young(start(), gap_end)) {
+      expire(ages.last_stored(start(), *young));
+      return {end, wanted};
+    }
+  }
+  return {wanted, wanted};
+}
+
+}  // namespace tidecp::engine
