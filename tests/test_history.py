@@ -16,7 +16,7 @@ from promises.nemesis import Cluster, Node, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import ask, latest, put, rows
-from trial import ROOT, StartCluster, run, tidecp
+from trial import ROOT, StartCluster, let_expire, run, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
 
@@ -368,3 +368,38 @@ def test_flags_that_contradict_it_are_refused(tmp_path: Path, flags: tuple[objec
     outcome = run("node", "--dir", tmp_path / "node", "--history-hours", 4, *flags)
     assert outcome.returncode == 1
     assert cause in outcome.stderr
+
+
+def test_no_number_of_rows_beyond_a_gap_expires_an_hour_until_the_operator_says_so(start_cluster: StartCluster) -> None:
+    account = ten_hours(start_cluster)
+    for hour in range(1000, 1024):
+        account.send(hour, count=400)
+    restart(account.cluster, account.cluster.nodes, {})
+    for hour in (12, 13):  # The feed goes on, and its move shows that the window was checked.
+        assert account.send(hour)["outside_window"] == 0
+        account.await_spans(hour - 9, hour - 1)
+    account.check()
+
+    let_expire(account.cluster, time_of(13))
+    eventually("the older hours to go", lambda: bool(latest(account.cluster)["window_start"] == time_of(13)))
+    account.await_spans(5, 13)
+    let_expire(account.cluster, time_of(14))
+    account.await_spans(1014, 1022)
+    account.check()
+
+
+def test_bins_before_a_gap_go_once_the_clocks_have_passed_the_span(start_cluster: StartCluster) -> None:
+    seconds = 12
+    cluster = start_cluster(1, "--bin-seconds", 3, "--retain-hours", seconds / 3600, rank=2)
+    began = time.time()
+    for seq, second in enumerate((0, 3, 6, 9, 3000, 3003)):
+        latest(cluster, put(cluster, f"p/{seq}", rows(200, FIRST_HOUR + second)).json()["version"])
+    eventually("the first expiry", lambda: bool((latest(cluster)["window_start"] or 0) > FIRST_HOUR))
+    assert time.time() > began + seconds - 1  # The ledger counts whole seconds.
+    eventually("the later bins alone", lambda: bool(latest(cluster)["nonzeros"] == 400))
+
+
+def test_expire_needs_retention_and_a_time(start_cluster: StartCluster) -> None:
+    url = start_cluster(1, rank=2).urls[0]
+    assert "--retain-hours" in run("expire", "--url", url, "--before", "7d").stderr
+    assert "soon" in run("expire", "--url", url, "--before", "soon").stderr

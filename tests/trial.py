@@ -43,6 +43,12 @@ def tidecp(*arguments: object) -> str:
     return done.stdout
 
 
+def let_expire(cluster: Cluster, before: object = "0h") -> None:
+    """Gives the operator's word that no older bin need wait at a gap."""
+    urls = ",".join(cluster.urls)
+    eventually("the word to expire", lambda: run("expire", "--url", urls, "--before", before).returncode == 0)
+
+
 def batches_of(lines: list[str], size: int) -> list[str]:
     """Cuts CSV lines, the first of them a header, into batch bodies."""
     return ["\n".join([lines[0], *lines[first : first + size], ""]) for first in range(1, len(lines), size)]

@@ -10,7 +10,7 @@ struct ExpireOptions {
 };
 
 void run(const ExpireOptions& options) {
-  const boost::json::value body = boost::json::object{{"before", options.before}};
+  const boost::json::object body{{"before", options.before}};
   const boost::json::value reply =
       options.client.cluster().change("POST", "/v1/cluster/expire", body).json();
   fmt::print("Bins before {} now expire as soon as later traffic puts them outside retention.\n",
