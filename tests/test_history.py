@@ -380,9 +380,10 @@ def test_no_number_of_rows_beyond_a_gap_expires_an_hour_until_the_operator_says_
         account.await_spans(hour - 9, hour - 1)
     account.check()
 
-    let_expire(account.cluster, time_of(13))
-    eventually("the older hours to go", lambda: bool(latest(account.cluster)["window_start"] == time_of(13)))
-    account.await_spans(5, 13)
+    for before, window in ((7, 12), (13, 13)):
+        let_expire(account.cluster, time_of(before))
+        account.await_spans(before, window)
+        account.check()
     let_expire(account.cluster, time_of(14))
     account.await_spans(1014, 1022)
     account.check()

@@ -134,6 +134,11 @@ WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arr
   if (start && stored.allowed < start->low + traffic.window_bins * traffic.bin_seconds) {
     move.stored_end = stored.allowed;
   }
+  if (window.is_held() && arrivals.released_before != 0) {
+    const uint64_t released = arrivals.released_before / traffic.bin_seconds;
+    move.released_end =
+        std::min(stored.allowed, (released + traffic.stored_bins) * traffic.bin_seconds);
+  }
   return move;
 }
 
@@ -141,7 +146,8 @@ WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arr
 bool catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
   const auto& span = attempt.state().history.span;
   if (!span || attempt.state().roster.protocol() < kLevel7) return false;
-  const uint64_t end = std::min(move.stored_end.value_or(window_end), window_end);
+  const uint64_t end =
+      std::max(std::min(move.stored_end.value_or(window_end), window_end), move.released_end);
   try {
     if (end > span->traffic_end) attempt.site.ledger.propose(ledger::EndHistory{end});
   } catch (const Error& error) {

@@ -21,6 +21,7 @@ struct WindowMove {
   // before this.
   std::optional<uint64_t> file_until;
   std::optional<uint64_t> stored_end;  // Where the history ends, if that is before the window does.
+  uint64_t released_end = 0;  // The operator lets it end there, though the window waits at a gap.
 
   bool needs_another_check = false;  // Cells must be filed, or the window may move further.
 };
