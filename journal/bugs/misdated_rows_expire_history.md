@@ -6,3 +6,5 @@ Found by a model writing tests of the open bugs. 20 rows dated 1,000 hours later
 - **Fix.** A gap has its own, higher bar, the history ends apart from the window, and pressure only files. A bin counts from a minute before it begins. See [gaps-and-pressure.md](../gaps-and-pressure.md), also for what is left.
 - **Cost.** A new record, `EndHistory`. After a real gap, old bins stay longer.
 - **Tests.** `test_a_few_rows_with_a_wrong_date_expire_nothing`, `Retention.AWholeHourWithAWrongDateDeletesNothing` and `Retention.OneCollectorWithAWrongClockDoesNotLeadTheOthers`. Two lines of `Retention` tests and one test of `UnderPressure` had demanded this bug, and now demand the opposite.
+
+**In 0.8.0** no number of rows beyond a gap expires a bin early: see [two-clocks.md](../two-clocks.md). Misdated rows with no gap are a limit.
