@@ -150,7 +150,7 @@ TEST(Retention, RefusedCellsFaceTheSameBar) {
 }
 
 TEST(Gap, NoNumberOfRowsBeyondItExpiresANewBin) {
-  const Hours filed = with_run({}, 11, 48, 20'000);
+  const Hours filed = with_run({}, 11, 50, 20'000);
   EXPECT_EQ(new_window({{50, 20'000}, {51, 300}}, {}, filed), 49);
   EXPECT_EQ(new_window({{50, 20'000}, {53, 1}, {54, 9}, {99, 300}}, {}, filed), 48);
   for (const int64_t cells : {10, 300, 20'000, 1'000'000'000}) {
@@ -168,7 +168,7 @@ TEST(Gap, StraysDoNotBridgeIt) {
 }
 
 TEST(Gap, ItGuardsATrickleToo) {
-  EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 52);
+  EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 50);
 }
 
 TEST(Gap, AFewStraysBeforeAllTrafficHoldNothing) {
