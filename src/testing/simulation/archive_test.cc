@@ -276,6 +276,7 @@ TEST_F(Archived, AHeldViewOutlastsFoldsMergesAndExpiry) {
   begin(1, 4);
   for (const uint64_t hour : {0, 1, 2, 3}) send(hour);
   await_window(3);
+  let_expire();
   send(1);
   world().spawn([&] {
     for (const uint64_t hour : {1, 2, 20}) world().run_for(40s), send(hour);
@@ -343,6 +344,7 @@ TEST_F(Archived, FullDisksDropNoHourAndBatchesComeAgainWithRoom) {
   begin(2, 10);
   for (uint64_t hour = 0; hour < 10; ++hour) send(hour);
   await_window(8);
+  let_expire();
   const uint64_t capacity = drive(0).conditions().capacity_bytes;
   for (const NodeId node : {0, 1, 2}) {
     drive(node).conditions().capacity_bytes =

@@ -90,11 +90,36 @@ TEST_P(UnderPressure, NothingWithinTheRetainedSpanIsDeleted) {
 }
 
 TEST_P(UnderPressure, AFullClusterFollowsRealTrafficThatItRefuses) {
+  let_expire();
   set_memory_full(true);
   world().run_for(11s);
   ASSERT_FALSE(offer(90, 5, /*copies=*/400));
   ASSERT_FALSE(offer(50, kRealCells));
   EXPECT_TRUE(comes_to_end_at(50, 15s));
+}
+
+TEST_P(UnderPressure, TrafficBeyondAGapWaitsForTheClocksThroughRestarts) {
+  for (uint64_t bin = 4; bin < 8; ++bin) ASSERT_TRUE(offer(bin, kRealCells));
+  const Time newest_arrival = world().now();
+  for (uint64_t bin = 500; bin < 510; ++bin) ASSERT_TRUE(offer(bin, 2 * kRealCells));
+  ASSERT_TRUE(comes_to_end_at(7, 10s));
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  for (const NodeId node : {0, 1, 2}) cluster().start(node);
+  const Duration span = std::chrono::seconds(stored_bins() * kWidth);
+  world().run_for(newest_arrival + span - 5s - world().now());
+  EXPECT_EQ(last_retained_bin(), kFirstBin + 7);
+  EXPECT_TRUE(comes_to_end_at(509, 20s));
+}
+
+TEST_P(UnderPressure, AFullClusterFilesTheBinsThatWaitAtAGap) {
+  for (uint64_t bin = 500; bin < 502; ++bin) ASSERT_TRUE(offer(bin, kRealCells));
+  set_memory_full(true);
+  const auto has_filed = [&] {
+    return state().latest()->figures.window_start->low == (kFirstBin + 500) * kWidth;
+  };
+  EXPECT_TRUE(world().run_until(has_filed, 25s, 10ms));
+  EXPECT_EQ(last_retained_bin(), kFirstBin + 3);
+  EXPECT_GE(state().history.parts.cells(), stored_bins() * kRealCells);
 }
 
 TEST_P(UnderPressure, AFullClusterFilesItsBinsForAWaitingSenderAndDeletesNone) {

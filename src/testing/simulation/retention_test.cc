@@ -35,6 +35,7 @@ TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
   }
   ASSERT_TRUE(
       world().run_until([&] { return state().work.workers->size() == GetParam(); }, 60s, 10ms));
+  let_expire();
   for (const uint64_t age : {9, 8, 1, 0}) EXPECT_EQ(send(0, age).outside_window, 0);
   const auto has_expired = [&] {
     return state().backlog.pending_entries == 0 && state().latest()->figures.nonzeros == 40;

@@ -43,6 +43,12 @@ class Scenario : public testing::Test {
   sim::Drive& drive(NodeId node) { return cluster().machine(node).drive(); }
   const ledger::State& state() { return cluster().newest_state(); }
 
+  // The operator's word that no bin need wait at a gap.
+  void let_expire() {
+    const auto expire = [](node::Node& node) { node.cluster().expire(UINT64_MAX); };
+    while (cluster().ask(0, expire)) world().run_for(100ms);
+  }
+
   std::set<NodeId> all_but(const std::vector<NodeId>& some) {
     std::set<NodeId> rest = cluster().members();
     for (const NodeId node : some) rest.erase(node);
