@@ -106,6 +106,7 @@ def test_late_rows_are_in_the_next_version_and_outlive_a_crash_of_all(start_clus
 
 def test_a_month_loads_in_any_order_while_nodes_crash(start_cluster: StartCluster) -> None:
     account = Account(start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2))
+    let_expire(account.cluster)
     hours = [*range(0, 720, 3), 719, *random.Random(1).sample(range(720), 120)]
     with ThreadPoolExecutor(1) as pool:
         sending = pool.submit(lambda: [account.send(hour, count=50) for hour in hours])
@@ -224,7 +225,8 @@ def test_a_stray_in_the_feeds_own_pack_does_not_let_misdated_bins_delete_it(star
     send({0: 1} | dict.fromkeys(range(18, 24), 2000) | dict.fromkeys((24, 25), 400))
     account.await_spans(day + 26 - 720, day + 24)
     send(dict.fromkeys(range(1000, 1010), 400))
-    eventually("the window to cross", lambda: bool(latest(account.cluster)["window_start"] == time_of(day + 1008)))
+    send({26: 400})  # Its move shows that the window was checked.
+    account.await_spans(day + 27 - 720, day + 25)
     account.check()
 
 
@@ -339,14 +341,19 @@ def test_a_few_rows_with_a_wrong_date_expire_nothing(start_cluster: StartCluster
     account.check()
 
 
-def test_a_feed_that_resumes_expires_hour_for_hour_and_then_the_rest(start_cluster: StartCluster) -> None:
+def test_a_feed_that_resumes_expires_the_rest_on_the_operators_word(start_cluster: StartCluster) -> None:
     account = Account(start_cluster(1, "--retain-hours", 2, "--history-hours", 30, rank=2))
     for hour in range(30):
         account.send(hour)
     account.await_spans(0, 28)
-    for hour, first in ((900, 0), (901, 1), (902, 2), (903, 874), (904, 875)):
+    for hour in range(900, 903):
         account.send(hour)
-        account.await_spans(first, hour - 1)
+        account.await_spans(0, 28)
+        account.check()
+    let_expire(account.cluster, time_of(900))
+    for hour in (903, 904):
+        account.send(hour)
+        account.await_spans(hour - 29, hour - 1)
         account.check()
 
 

@@ -10,7 +10,7 @@ from promises.nemesis import Cluster, eventually, kill
 from promises.record import Json
 from test_history import restart, ten_hours, time_of
 from test_ledger import ask, latest, put, rows
-from trial import StartCluster
+from trial import StartCluster, let_expire
 
 CONTROL_MB = 4
 KEPT_FREE_MB = 32  # No checkpoint or pack may take these.
@@ -80,6 +80,7 @@ def test_a_window_with_no_disk_to_widen_still_moves_on(start_cluster: StartClust
     await_start(cluster, "window_start", 12)
     store_twelve_hours(cluster)
     await_folds(cluster)
+    let_expire(cluster)
     leave_little_disk(cluster, {"--retain-hours": 20})
     later = rows(100_000, time_of(50))
 

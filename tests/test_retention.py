@@ -9,7 +9,7 @@ from promises.nemesis import Cluster, Node, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import latest, put, rows
-from trial import StartCluster
+from trial import StartCluster, let_expire
 
 NOW = FIRST_HOUR + 100 * 3600
 
@@ -72,6 +72,7 @@ def test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened(
     """What has expired must not come back from the log, and what is sent again must outlive a restart."""
     cluster = start_cluster(3, "--retain-hours", 2, rank=2)
     store(cluster, "p/0", hours(0, 5, 6))
+    let_expire(cluster)
     eventually("the expiry", lambda: bool(latest(cluster)["nonzeros"] == 100))
     assert put(cluster, "p/1", hours(7)).json()["outside_window"] == 100
 
