@@ -14,7 +14,7 @@ from promises.nemesis import eventually, kill, start
 from test_decompose import TOGETHER, attacks, lines_of
 from test_hunt import EARLY_VICTIM, start_under_attack
 from test_ledger import latest, put
-from trial import StartCluster
+from trial import StartCluster, let_expire
 
 BEACON, SCANNER = "10.0.0.1", "2001:db8::bad"
 START = 1_700_002_800
@@ -130,6 +130,7 @@ def test_updates_keep_the_readers_place_and_links_last(browser: Browser, tmp_pat
         return path
 
     with local_cluster(1, "--rank", 2, "--threads", 1, "--retain-hours", 4) as url:
+        let_expire([url])
         tidecp("ingest", "--url", url, scans(range(60), 70))
         browser.open(url)
         browser.wait_for(".tabs button", "Port scan60")
@@ -347,6 +348,7 @@ def test_a_hosts_page_shows_what_it_received_and_its_ended_findings(
     browser: Browser, start_cluster: StartCluster
 ) -> None:
     cluster = start_cluster(1, "--retain-hours", 4, rank=2)
+    let_expire(cluster.urls)
     put(cluster, "p/0", "".join(f"{SCANNER},2001:db8::2,{port},{START},1\n" for port in range(1, 301)))
     browser.open(f"{cluster.urls[0]}/#/lookup/2001:db8::2")
     browser.wait_for("h2", "Findings that name it")

@@ -13,7 +13,7 @@ from promises.nemesis import Node, eventually, kill, start
 from promises.transport import Reply
 from promises.workload import FIRST_HOUR, HEADER
 from test_previous_protocol import LEVEL5, LEVEL6, found, upgrade
-from trial import TIDECP
+from trial import TIDECP, let_expire
 
 OLD_LOG = "edge-0123456789abcdef"
 
@@ -126,6 +126,7 @@ def test_a_restore_takes_the_cursor_back_with_the_rows(machines: Machines) -> No
 
 def test_a_log_is_forgotten_with_its_rows_and_may_then_be_sent_again(machines: Machines) -> None:
     (node,) = found(machines, [TIDECP], flags=("--retain-hours", 2))
+    let_expire([node.url])
     assert put(machines, node, "old/0", rows(0, 20), cursor="20").status == 200
     assert put(machines, node, "plain/0", rows(0, 20)).status == 200
     assert put(machines, node, "new/0", rows(0, 20, hour=5), cursor="20").status == 200

@@ -23,7 +23,7 @@ from promises.nemesis import eventually
 from promises.record import Json
 from receivers import Plant, Webhook, await_alerts, plant
 from test_events import Feed, port_scan
-from trial import TIDECP, StartCluster, tidecp
+from trial import TIDECP, StartCluster, let_expire, tidecp
 
 __all__ = ["plant"]
 
@@ -280,6 +280,7 @@ def test_an_alert_starts_in_the_past_and_keeps_its_start(feed: Feed, plant: Plan
 
 def test_a_finding_that_passes_through_a_filter_opens_and_ends(start_cluster: StartCluster, plant: Plant) -> None:
     feed, hook, growth = Feed(start_cluster(1, "--retain-hours", 4, rank=2)), plant.webhook(), plant.webhook()
+    let_expire(feed.cluster.urls)
     plant.forward(feed.cluster, "--webhook", hook.url, "--host", "10.9.0.0/16", "--type", "opened,ended")
     plant.forward(feed.cluster, "--webhook", growth.url, "--host", "10.9.0.0/16", "--type", "grew")
     for count, (victim, hour) in enumerate([("10.1.0.1", 0), ("10.9.0.1", 0), ("10.9.0.2", 0), ("10.1.0.2", 3)], 1):

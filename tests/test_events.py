@@ -12,7 +12,7 @@ import pytest
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from test_backup import back_up, restore, resume, while_stopped
-from trial import ROOT, TIDECP, StartCluster, tidecp
+from trial import ROOT, TIDECP, StartCluster, let_expire, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
 
@@ -87,6 +87,7 @@ def test_a_second_caller_and_a_scanner_that_moves_on_are_news(start_cluster: Sta
 
 def test_events_say_why_a_finding_ended_and_outlast_every_node(start_cluster: StartCluster) -> None:
     feed = Feed(cluster := start_cluster(3, "--retain-hours", 6, rank=2))
+    let_expire(cluster.urls)
     later = range(4, 8)
     feed.send(port_scan("198.51.100.1", "10.0.1.1", hour=2) + port_scan("198.51.100.2", "10.0.1.1", hour=7))
     feed.send(calls("10.0.0.1", hours=later))

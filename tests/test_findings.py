@@ -10,7 +10,7 @@ from local_cluster import local_cluster, tidecp
 from promises.nemesis import eventually, kill, start
 from promises.record import Json
 from promises.transport import Transport
-from trial import StartCluster, run
+from trial import StartCluster, let_expire, run
 
 DATA = Path(os.environ.get("TIDECP_DATA", Path(__file__).resolve().parents[2] / "shared" / "data"))
 needs_captures = pytest.mark.skipif(not DATA.is_dir(), reason=f"the captures are not in {DATA}")
@@ -38,6 +38,7 @@ def test_findings_keep_their_ids_through_a_lost_disk_and_outlast_their_cells(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(3, "--retain-hours", 8)
+    let_expire(cluster.urls)
     url = cluster.urls[0]
 
     def get(path: str, node: str = url) -> Json:

@@ -54,6 +54,7 @@ def test_a_misdated_batch_that_it_refuses_deletes_nothing(drive: Path, start_clu
 
     def has_failed_to_file() -> bool:
         assert put(cluster, "stray/0", rows(200, time_of(5000))).status == 429
+        assert put(cluster, "next/0", rows(200, time_of(40))).status == 429
         return "to the history" in cluster.nodes[0].log.read_text().partition("could not")[2]
 
     eventually("a filing with no room", has_failed_to_file)

@@ -48,6 +48,6 @@ def test_refused_hours_after_a_gap_expire_old_ones_on_the_operators_word(
         assert refusal.status == 429
         assert "tidecp expire" in refusal.json()["error"]
     assert latest(cluster)["history_start"] == time_of(0)
-    let_expire(cluster, time_of(3))
+    let_expire(cluster.urls, time_of(3))
     await_expiry(cluster, 3)
     assert latest(cluster)["history_start"] == time_of(3)

@@ -106,7 +106,7 @@ def test_late_rows_are_in_the_next_version_and_outlive_a_crash_of_all(start_clus
 
 def test_a_month_loads_in_any_order_while_nodes_crash(start_cluster: StartCluster) -> None:
     account = Account(start_cluster(3, "--retain-hours", 24, "--history-hours", 720, rank=2))
-    let_expire(account.cluster)
+    let_expire(account.cluster.urls)
     hours = [*range(0, 720, 3), 719, *random.Random(1).sample(range(720), 120)]
     with ThreadPoolExecutor(1) as pool:
         sending = pool.submit(lambda: [account.send(hour, count=50) for hour in hours])
@@ -350,7 +350,7 @@ def test_a_feed_that_resumes_expires_the_rest_on_the_operators_word(start_cluste
         account.send(hour)
         account.await_spans(0, 28)
         account.check()
-    let_expire(account.cluster, time_of(900))
+    let_expire(account.cluster.urls, time_of(900))
     for hour in (903, 904):
         account.send(hour)
         account.await_spans(hour - 29, hour - 1)
@@ -388,10 +388,10 @@ def test_no_number_of_rows_beyond_a_gap_expires_an_hour_until_the_operator_says_
     account.check()
 
     for before, window in ((7, 12), (13, 13)):
-        let_expire(account.cluster, time_of(before))
+        let_expire(account.cluster.urls, time_of(before))
         account.await_spans(before, window)
         account.check()
-    let_expire(account.cluster, time_of(14))
+    let_expire(account.cluster.urls, time_of(14))
     account.await_spans(1014, 1022)
     account.check()
 

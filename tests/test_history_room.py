@@ -80,7 +80,7 @@ def test_a_window_with_no_disk_to_widen_still_moves_on(start_cluster: StartClust
     await_start(cluster, "window_start", 12)
     store_twelve_hours(cluster)
     await_folds(cluster)
-    let_expire(cluster)
+    let_expire(cluster.urls)
     leave_little_disk(cluster, {"--retain-hours": 20})
     later = rows(100_000, time_of(50))
 

@@ -72,7 +72,7 @@ def test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened(
     """What has expired must not come back from the log, and what is sent again must outlive a restart."""
     cluster = start_cluster(3, "--retain-hours", 2, rank=2)
     store(cluster, "p/0", hours(0, 5, 6))
-    let_expire(cluster)
+    let_expire(cluster.urls)
     eventually("the expiry", lambda: bool(latest(cluster)["nonzeros"] == 100))
     assert put(cluster, "p/1", hours(7)).json()["outside_window"] == 100
 

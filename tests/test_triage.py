@@ -14,7 +14,7 @@ from test_campaigns import await_window
 from test_events import Feed, Row, port_scan
 from test_ledger import ask, latest, put
 from test_tokens import Secured
-from trial import ROOT, StartCluster, tidecp
+from trial import ROOT, StartCluster, let_expire, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
 
@@ -37,6 +37,7 @@ def scan(cluster: Cluster, source: str, hour: int = 0) -> Json:
 
 def test_triage_outlasts_failures_and_comes_back_with_its_finding(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, "--retain-hours", 4)
+    let_expire(cluster.urls)
     first, other = scan(cluster, "198.51.100.1"), scan(cluster, "198.51.100.2")
     assert (first["status"], first["owner"], first["notes"]) == ("new", None, [])
     note = 'Zoë said: "<b>wait</b>",\nso we do'
@@ -107,6 +108,7 @@ def test_no_part_of_a_printed_note_passes_for_another_note(start_cluster: StartC
 
 def test_a_verdict_does_not_cross_to_another_finding_of_its_host(start_cluster: StartCluster) -> None:
     feed = Feed(start_cluster(1, "--retain-hours", 4, rank=2))
+    let_expire(feed.cluster.urls)
 
     def attack(hour: int, *victims: str) -> int:
         feed.send((f"10.7.0.{i}", f"10.8.0.{i}", 443, hour, 1) for i in range(100))
@@ -169,6 +171,7 @@ def test_a_finding_that_is_born_beside_expiring_cells_is_judged_by_its_own(
 
 def test_a_return_is_judged_by_all_targets_of_both_passes(start_cluster: StartCluster) -> None:
     feed = Feed(start_cluster(1, "--retain-hours", 3, rank=2))
+    let_expire(feed.cluster.urls)
 
     def reach(hour: int, victim: int | None = None) -> list[Json]:
         feed.send(office(range(hour, hour + 1)))

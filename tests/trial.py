@@ -43,10 +43,9 @@ def tidecp(*arguments: object) -> str:
     return done.stdout
 
 
-def let_expire(cluster: Cluster, before: object = "0h") -> None:
+def let_expire(urls: list[str], before: object = "0h") -> None:
     """Gives the operator's word that no older bin need wait at a gap."""
-    urls = ",".join(cluster.urls)
-    eventually("the word to expire", lambda: run("expire", "--url", urls, "--before", before).returncode == 0)
+    eventually("the word to expire", lambda: run("expire", "--url", ",".join(urls), "--before", before).returncode == 0)
 
 
 def batches_of(lines: list[str], size: int) -> list[str]:

@@ -44,9 +44,13 @@ Error only_smaller_batches(NodeId node) {
 
 Error cluster_refusal(const ledger::State& state) {
   const ledger::Refusal cause = state.refusal();
-  const bool may_expire = state.retention.bins != 0 && ledger::is_for_room(cause) && ledger::refuses_all(cause);
-  return Error(ledger::error_kind(cause), "{}{}", state.backlog.refusing,
-               may_expire ? ". If old bins wait at a gap in the traffic, `tidecp expire --before TIME` lets them go" : "");
+  const bool may_expire =
+      state.retention.bins != 0 && ledger::is_for_room(cause) && ledger::refuses_all(cause);
+  return Error(
+      ledger::error_kind(cause), "{}{}", state.backlog.refusing,
+      may_expire
+          ? ". If old bins wait at a gap in the traffic, `tidecp expire --before TIME` lets them go"
+          : "");
 }
 
 }  // namespace

@@ -155,8 +155,9 @@ void ClusterService::expire(uint64_t before) {
     readiness_.await_quorum();
     ledger_.confirm();
     if (ledger_.state().retention.bins == 0) {
-      throw Error(Code::kConflict,
-                  "this cluster keeps everything: give every node --retain-hours to let bins expire");
+      throw Error(
+          Code::kConflict,
+          "this cluster keeps everything: give every node --retain-hours to let bins expire");
     }
     ledger_.propose(ledger::Expire{before});
   });

@@ -100,7 +100,8 @@ void remove_node(const Services& services, Call& call) {
 
 // Bins that have yet to begin keep their guard.
 void expire(const Services& services, Call& call) {
-  const std::optional<Key> given = time_of(call.body(), "before", services.cluster.settings().schema);
+  const std::optional<Key> given =
+      time_of(call.body(), "before", services.cluster.settings().schema);
   if (!given) throw Error(Code::kInvalid, "give the time before which bins may go, as \"before\"");
   const uint64_t before = std::min<uint64_t>(given->low, time(nullptr));
   services.cluster.expire(before);

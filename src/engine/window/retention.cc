@@ -87,7 +87,8 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
 
 // Returns the ledger's book with the bins that are new. If it cannot take them yet, they count as
 // new at each check.
-ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic, int64_t clock) LOCKED {
+ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic,
+                                  int64_t clock) LOCKED {
   ledger::ArrivalBook arrivals = attempt.state().arrivals;
   const ledger::NoteBins note = find_new_bins(traffic, arrivals, clock);
   arrivals.add(note);
@@ -115,8 +116,9 @@ enum class Pressure : uint8_t {
 };
 
 // Where the traffic puts the window, and the history's end if that lags behind.
-WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arrivals, int64_t clock,
-                          std::optional<Key> current, bool history_may_lag, Pressure pressure) {
+WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
+                          int64_t clock, std::optional<Key> current, bool history_may_lag,
+                          Pressure pressure) {
   const SpanEnd window = choose_end(traffic, Span::kWindow, arrivals, clock);
   const SpanEnd stored = choose_end(traffic, Span::kStored, arrivals, clock);
   std::optional<Key> start = window_before(traffic, window.allowed);
@@ -198,9 +200,10 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
     const ledger::State& state = attempt.state();
     const Pressure if_full =
         check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
-    return std::tuple(traffic_of(state, check, bins, share.window_start),
-                      state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
-                      check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
+    return std::tuple(
+        traffic_of(state, check, bins, share.window_start),
+        state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
+        check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
   });
   const ledger::ArrivalBook arrivals =
       locked(attempt.env(), [&]() LOCKED { return note_arrivals(attempt, traffic, clock); });
@@ -211,7 +214,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   move.far_future = find_far_future(bins.nonzeros, end, std::ranges::max(bins.clocks));
   // Later bins have less to outweigh once some cells have left, or late rows have been summed.
   move.needs_another_check |= (move.start || !traffic.filed.late.empty()) &&
-                             bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
+                              bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
   attempt.env().locked([&]() LOCKED {
     move.needs_another_check |= catch_history_up(attempt, traffic.window_end, move);
     follow_history(attempt.state(), share.window_start, move);

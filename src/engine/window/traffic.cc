@@ -67,7 +67,8 @@ Amount filed_in(const Traffic& traffic, uint64_t first, uint64_t end) {
     late = {late.cells + one.cells, std::max(late.bins, one.bins)};
   }
   Amount packed;
-  for (const ledger::Pack& pack : traffic.filed.packs) packed.cells += part(pack.times, pack.cells).cells;
+  for (const ledger::Pack& pack : traffic.filed.packs)
+    packed.cells += part(pack.times, pack.cells).cells;
   for (const tensor::Times run : traffic.filed.within(wanted).packed_times()) {
     packed.bins += bins_of(traffic, run);
   }
@@ -96,9 +97,9 @@ double weight_of_bin(int64_t cells, double mean) {
 std::vector<uint64_t> real_ends(const Traffic& traffic, const CellsByTime& seen) {
   // Neither strays nor the bins that a full cluster has filed early lower the bar.
   const uint64_t due = start_of(traffic, traffic.stored_end, traffic.window_bins);
-  const double mean = (amount_in(seen, 0, UINT64_MAX, kLeastCells) +
-                       filed_in(traffic, due, traffic.stored_end))
-                          .mean();
+  const double mean =
+      (amount_in(seen, 0, UINT64_MAX, kLeastCells) + filed_in(traffic, due, traffic.stored_end))
+          .mean();
 
   std::vector<uint64_t> ends;
   auto first_kept = traffic.modelled.end();
@@ -217,10 +218,11 @@ Key start_after_oldest_bin(const Traffic& traffic, Key current) {
   return next;
 }
 
-std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock, uint64_t traffic_end) {
-  const Key next = std::min({start_after_oldest_bin(traffic, current),
-                             window_ending_at(traffic, clock).value_or(Key()),
-                             Key{0, traffic_end}});
+std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock,
+                                  uint64_t traffic_end) {
+  const Key next =
+      std::min({start_after_oldest_bin(traffic, current),
+                window_ending_at(traffic, clock).value_or(Key()), Key{0, traffic_end}});
   return next > current ? std::optional(next) : std::nullopt;
 }
 

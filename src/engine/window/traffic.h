@@ -47,7 +47,8 @@ Key start_after_oldest_bin(const Traffic& traffic, Key current);
 // A sender that waits at a refused batch shows nothing of its later traffic. So the oldest bin that
 // frees some room is filed, once the clock has left it behind. The window never starts after the
 // traffic's end.
-std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock, uint64_t traffic_end);
+std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock,
+                                  uint64_t traffic_end);
 
 // The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
 // window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells

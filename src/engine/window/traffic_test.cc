@@ -33,7 +33,8 @@ Traffic traffic_of(const Hours& modelled, const Hours& refused, const Hours& fil
 // As if every bin that the ledger lacks had arrived at that hour by the clocks.
 ledger::ArrivalBook arrived(const Traffic& traffic, int64_t hour, ledger::ArrivalBook book = {}) {
   Traffic modelled = traffic;
-  for (const ledger::Pack& pack : traffic.filed.packs) modelled.modelled[pack.times.first] = pack.cells;
+  for (const ledger::Pack& pack : traffic.filed.packs)
+    modelled.modelled[pack.times.first] = pack.cells;
   book.add(find_new_bins(modelled, book, hour * kHour));
   return book;
 }
@@ -54,7 +55,8 @@ std::optional<uint64_t> window(const Hours& modelled, const Hours& refused = {},
 std::optional<uint64_t> new_window(const Hours& modelled, const Hours& refused = {},
                                    const Hours& filed = {}) {
   const Traffic traffic = traffic_of(modelled, refused, filed);
-  return first_hour(traffic, choose_end(traffic, Span::kWindow, arrived(traffic, 100), 100 * kHour).allowed);
+  return first_hour(traffic,
+                    choose_end(traffic, Span::kWindow, arrived(traffic, 100), 100 * kHour).allowed);
 }
 
 // A history that has 1,000 cells in each hour up to 50, and then these.
@@ -167,9 +169,7 @@ TEST(Gap, StraysDoNotBridgeIt) {
   EXPECT_EQ(last_stored(with_run({{900, 1'000'000}}, 51, 900, 9)), 50);
 }
 
-TEST(Gap, ItGuardsATrickleToo) {
-  EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 50);
-}
+TEST(Gap, ItGuardsATrickleToo) { EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 50); }
 
 TEST(Gap, AFewStraysBeforeAllTrafficHoldNothing) {
   EXPECT_EQ(new_window(with_run({{3, 2}, {20, 1}}, 50, 60, 1000)), 57);
@@ -266,7 +266,8 @@ TEST(Retention, OnlyTheFarFutureIsDroppedAndOnlyIfTheClockFitsSomeTraffic) {
 TEST(Retention, AFullClusterFilesItsOldestRealBinAtOnce) {
   Traffic traffic = traffic_of(with_run(with_run({}, 10, 30, 1), 40, 50, 1000), {}, {});
   traffic.window_bins = 45;
-  EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 1000 * kHour, 50 * kHour), (Key{0, 41 * kHour}));
+  EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 1000 * kHour, 50 * kHour),
+            (Key{0, 41 * kHour}));
   EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 60 * kHour, 50 * kHour), (Key{0, 16 * kHour}));
   EXPECT_EQ(overdue_window(traffic, {0, 5 * kHour}, 49 * kHour, 50 * kHour), std::nullopt);
 }
