@@ -1,11 +1,13 @@
 """What stands around a cluster in a provider's plant: Kafka's brokers, collectors, and the receivers of alerts."""
 
 import ctypes
+import itertools
 import json
 import os
 import signal
 import struct
 import subprocess
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -41,7 +43,7 @@ class Kafka:
     """librdkafka's mock brokers with one topic. They keep about 5 MB of each partition, and delete what is older."""
 
     def __init__(self, partitions: int = 1, brokers: int = 1, compression: str = "none") -> None:
-        self.topic = "flows"
+        self.topic, self._partitions = "flows", partitions
         settings = {"test.mock.num.brokers": brokers, "compression.codec": compression, "log_level": 2}
         settings |= {"enable.idempotence": "true", "queue.buffering.max.messages": 10_000_000, "linger.ms": 50}
         conf, cause = call("conf_new", c_void_p), ctypes.create_string_buffer(512)
@@ -57,10 +59,13 @@ class Kafka:
         assert call(f"mock_{name}", c_int, self._mock, *arguments) == 0
 
     def produce(self, messages: Iterable[bytes], partition: int = 0) -> None:
+        """Their key is one that hashes to the partition, as an exporter's would."""
         copy = 2
+        key = next(it for it in map(varint, itertools.count()) if zlib.crc32(it) % self._partitions == partition)
+        key_size = c_size_t(len(key))
         for it in messages:
             size = c_size_t(len(it))
-            assert RDKAFKA.rd_kafka_produce(self._topic, partition, copy, it, size, None, c_size_t(0), None) == 0
+            assert RDKAFKA.rd_kafka_produce(self._topic, partition, copy, it, size, key, key_size, None) == 0
         assert call("flush", c_int, self._producer, 120_000) == 0
 
     def first_offset(self, partition: int) -> int:

@@ -10,6 +10,6 @@
 
 **Cost:** An empty batch for every 58 such flows, at the end of a pipe or of a run's last file. A follower stores them too: when a file ends, when it is stopped, and every 30 s while the file grows.
 
-**Still open:** A Kafka consumer stores none, so only 48 outlast its restart if the brokers have deleted the messages before its cursor (`DISABLED_ManyLastingFlowsOutlastTheirMessages` in `src/tools/kafka/stream_test.cc`).
+**In Kafka** only 48 outlasted a consumer's restart, if the brokers had deleted the messages before its cursor. Their next records are now unsure (`LastingFlowsDoNotCountAgainOnceTheirMessagesAreGone` in `src/tools/kafka/stream_test.cc`).
 
 **Tests:** `ManyLastingUdpFlowsCountOnceFileByFile` and the three below it in `src/tools/ingest/series_test.cc`.

@@ -9,8 +9,6 @@ from trial import StartCluster, run
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 
-CLIENT, SERVER = "10.0.0.1", "10.0.0.2"
-
 
 def test_a_small_piece_is_not_sent_again(start_cluster: StartCluster, tmp_path: Path) -> None:
     """k9_piece_counts_twice"""

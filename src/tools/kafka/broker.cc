@@ -145,6 +145,14 @@ Error failure(rd_kafka_resp_err_t error, const char* text = nullptr) {
 
 }  // namespace
 
+std::array<int32_t, 3> usual_partitions(std::string_view key, int32_t partitions) {
+  const auto by = [&](auto* partitioner) {
+    return partitioner(nullptr, key.data(), key.size(), partitions, nullptr, nullptr);
+  };
+  return {by(rd_kafka_msg_partitioner_consistent), by(rd_kafka_msg_partitioner_murmur2),
+          by(rd_kafka_msg_partitioner_fnv1a)};
+}
+
 // One broker may fail a login while it starts, so that counts only if the group is out of reach.
 void Group::News::note_error(int error, const char* text) {
   const auto code = static_cast<rd_kafka_resp_err_t>(error);
@@ -329,6 +337,7 @@ void Fetcher::fetch(absl::FunctionRef<bool(const Item&)> take) {
     if (!it->err) {
       item.message.time = rd_kafka_message_timestamp(it.get(), nullptr);
       item.message.payload = {static_cast<const char*>(it->payload), it->len};
+      item.message.key = {static_cast<const char*>(it->key), it->key_len};
       item.broker = rd_kafka_message_broker_id(it.get());
       next_ = it->offset + 1;
       bytes += it->len;

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <set>
@@ -19,6 +20,9 @@ struct rd_kafka_topic_s;
 namespace tidecp::kafka {
 
 using Handle = std::unique_ptr<rd_kafka_s, void (*)(rd_kafka_s*)>;
+
+// The partitions that the common producers choose for a key: librdkafka, Java's and Sarama.
+std::array<int32_t, 3> usual_partitions(std::string_view key, int32_t partitions);
 
 // A member of a consumer group. The group only deals out partitions: the member fetches nothing, so
 // it stays in the group however long the cluster holds the fetchers up. One thread at a time.

@@ -8,12 +8,13 @@ Time now() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 Carrier::Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
-                 Stream::Complain complain)
+                 Stream::Complain complain, IsScattered is_scattered)
     : run_(run),
       trail_(trail),
       upload_(upload),
       stream_(run.options, run.policy,
               start.bearings.has_flows ? std::optional(start) : std::nullopt, std::move(complain)),
+      is_scattered_(std::move(is_scattered)),
       cursor_(start),
       last_settled_(now()) {
   if (!upload.stored()) upload.add({.cursor = start});
@@ -30,6 +31,7 @@ void Carrier::read() {
   }
   silence_ += Fetcher::kWait;
   trail_.follow([&](const Message& message, const Mark& mark) {
+    if (is_scattered_(message)) stream_.scatter();
     stream_.read(message, mark);
     silence_ = 0s;
   });

@@ -9,9 +9,12 @@ namespace tidecp::kafka {
 // bearings in the cursors. Borrows what it is given. One thread at a time.
 class Carrier {
  public:
+  // Tells whether the topic spreads an exporter's rows over its partitions, given a message.
+  using IsScattered = std::function<bool(const Message&)>;
+
   // All three go on from `start`, which it stores if the cluster has no cursor.
   Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
-          Stream::Complain complain);
+          Stream::Complain complain, IsScattered is_scattered);
 
   // Waits a moment for messages. Throws what the trail does.
   void read();
@@ -31,6 +34,7 @@ class Carrier {
   Trail& trail_;
   Upload& upload_;
   Stream stream_;
+  const IsScattered is_scattered_;
   Cursor cursor_;          // The last that the upload got.
   Duration silence_ = 0s;  // Only the time in which the broker was asked counts.
   Time last_settled_;

@@ -11,6 +11,7 @@ struct Message {
   int64_t offset = 0;
   int64_t time = 0;  // In epoch milliseconds, or -1 if the broker keeps none. It need not rise.
   std::string_view payload;
+  std::string_view key;
 };
 
 // Tells a message from any other that a topic of the same name may have at its offset.

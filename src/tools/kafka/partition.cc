@@ -51,7 +51,8 @@ void Partition::carry() {
   const Cursor start = upload.stored() ? *upload.stored() : *first_;
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),
               std::bind_front(&Partition::say, this));
-  Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this));
+  Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this),
+                  std::bind_front(&Partition::is_scattered, this, client_.partitions()));
   std::exception_ptr gap;
   const auto read = [&] {
     try {
@@ -77,6 +78,22 @@ void Partition::carry() {
     if (is_cut_off_) ask_cluster();
   }
   if (gap) std::rethrow_exception(gap);
+}
+
+// A producer may set keys and still deal its messages out in turn, as goflow2 1.x does.
+bool Partition::is_scattered(int32_t partitions, const Message& message) const {
+  if (run_.is_scattered || partitions <= 1) return run_.is_scattered;
+  if (!message.key.empty() &&
+      std::ranges::count(usual_partitions(message.key, partitions), number_) > 0) {
+    return false;
+  }
+  if (!run_.is_scattered.exchange(true)) {
+    say(fmt::format(
+        "offset {} was not placed by a key, so a connection's records may be in any partition. "
+        "Those that do not show its beginning are stored as unsure. Key the messages by exporter",
+        message.offset));
+  }
+  return true;
 }
 
 // A partition that is gone is dealt to nobody, so the one that every topic has looks out for it.

@@ -42,6 +42,7 @@ class Partition {
  private:
   void work();
   void carry();
+  bool is_scattered(int32_t partitions, const Message& message) const;
   void watch_topic();
   void ask_cluster();
   void outlast(absl::FunctionRef<void()> step);
