@@ -25,14 +25,16 @@ def ingest(program: Path, log: Path, lines: list[str], *flags: object) -> subpro
     return subprocess.run([program, "ingest", *map(str, flags), log], capture_output=True, text=True, check=False)
 
 
-def calls(program: Path, log: Path, lines: list[str]) -> Counter[str]:
-    """The unsure ones are among them."""
+def calls(program: Path, log: Path, lines: list[str], least_label: int = 0) -> Counter[str]:
+    """The unsure ones are among them, under their plain ports."""
     rows = (row.split(",") for row in ingest(program, log, lines, "--dry-run").stdout.splitlines()[1:])
-    return Counter(f"{src},{dst},{int(port) % UNSURE}" for src, dst, port, *_ in rows)
+    return Counter(f"{src},{dst},{int(port) % UNSURE}" for src, dst, port, *_ in rows if int(port) >= least_label)
 
 
 def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, rank=2)
+
+    taken_back: Counter[str] = Counter()  # Rows that were sent as unsure, and that a later row may stand for.
 
     def send(number: int, case: Case) -> Counter[str]:
         """Gives what the cluster must then have. A log that gave no entry has left no trace, and is read anew."""
@@ -40,6 +42,7 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
         top, log = lines[: len(case.header) + (len(case.rows) + 1) // 2], tmp_path / f"{number}.log"
         flags = ["--url", cluster.urls[0], "--sensor", f"s{number}"]
         sent = calls(PREVIOUS, log, top)
+        taken_back.update(calls(PREVIOUS, log, top, UNSURE))
         assert ingest(PREVIOUS, log, top, *flags).returncode == 0 or not sent
         for _ in range(2):
             done = ingest(TIDECP, log, lines, *flags)
@@ -59,7 +62,7 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
             counts[f"{row['src']},{row['dst']},{row['port']}"] += row["count"] + row["unsure"]
         return +counts
 
-    assert eventually("a version with every batch", stored) == wanted
+    assert wanted <= eventually("a version with every batch", stored) <= wanted + taken_back
 
 
 def test_a_topic_goes_on_behind_what_was_sent(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -40,7 +40,7 @@ Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
 bool Scanner::read(End end) {
   if (has_ended_) return false;
   // Many records may wait, and are not moved for each block.
-  if (2 * (first_ - base_) >= records_.size()) {
+  if (4 * (first_ - base_) >= records_.size()) {
     records_.erase(records_.begin(), records_.begin() + (first_ - std::exchange(base_, first_)));
   }
   if (const std::string_view text = lines_.next(); !text.empty()) {

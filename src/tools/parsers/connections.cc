@@ -149,22 +149,22 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
       waiting.may_lack_opposite = past_->may_lack(*record, record->end - kMaxSkew);
     }
   }
-  release(setup_.most_waiting, /*hurry=*/false, out);
+  release(Urge::kNone, out);
 }
 
 void Connections::pause(bool is_quiet, std::vector<Flow>& out) {
   if (is_quiet) quiet_at_ = entries_;
-  release(0, /*hurry=*/false, out);
+  release(Urge::kPause, out);
 }
 
-void Connections::finish(std::vector<Flow>& out) { release(0, /*hurry=*/true, out); }
+void Connections::finish(std::vector<Flow>& out) { release(Urge::kEnd, out); }
 
 void Connections::drop_bare(std::vector<Flow>& out) {
   const size_t dropped =
       std::erase_if(queue_, [](const Waiting& it) { return it.doubt == Doubt::kBare; });
   tally_.left -= dropped;
   tally_.others += dropped;
-  release(setup_.most_waiting, /*hurry=*/false, out);
+  release(Urge::kNone, out);
 }
 
 void Connections::begin_log() {
@@ -207,7 +207,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   const bool is_opposite = known != nullptr && known->client_is_first != ends.src_is_first;
   const Way way = way_of(record, ends, is_opposite ? known : nullptr);
   if (is_opposite && record.unit != Unit::kSession) {
-    if (!known->has_only_replies) past_->note_pair();
+    if (!known->has_only_replies) past_->note_pair(*known);
     Waiting* const opposite = waiting_of(*known);
     if (overturns(*known, record, ends)) {
       if (opposite != nullptr) return replace(*opposite, flow);
@@ -291,7 +291,7 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   const bool has_reply = is_same_way && known->has_only_replies && may_answer(*known, record);
   if (has_reply) {
-    past_->note_pair();
+    past_->note_pair(*known);
     take_back(*known);
   }
   const bool is_further = may_be_further(record, ends, is_same_way ? known : nullptr);
@@ -607,8 +607,20 @@ void Connections::take_for_reply(Waiting& waiting) {
   connection->is_unsure = connection->has_only_replies = connection->was_answered = true;
 }
 
-void Connections::release(uint64_t most_waiting, bool hurry, std::vector<Flow>& out) {
-  for (; judged_ < queue_.size() && (hurry || has_verdict(queue_[judged_])); ++judged_) {
+// To hold a million rows back doubles the cost of a log, so one that is in order is spared that.
+bool Connections::waits_on(const Waiting& waiting) const {
+  const uint64_t waited = entries_ - waiting.position;
+  if (waiting.doubt != Doubt::kLikePorts) {
+    return waited < kLongWait &&
+           (waiting.may_have_lasted || waiting.flow.standing != Standing::kCounts);
+  }
+  const bool is_overdue = waited >= kLongWait && past_->has_close_pairs() &&
+                          last_seconds_ > waiting.flow.seconds + kMaxAnswerTime / kSecond;
+  return waited < setup_.most_waiting && !is_overdue;
+}
+
+void Connections::release(Urge urge, std::vector<Flow>& out) {
+  for (; judged_ < queue_.size() && (urge == Urge::kEnd || has_verdict(queue_[judged_])); ++judged_) {
     give_verdict(queue_[judged_]);
   }
   for (; judged_ > 0; --judged_, --tally_.left, queue_.pop_front()) {
@@ -619,13 +631,9 @@ void Connections::release(uint64_t most_waiting, bool hurry, std::vector<Flow>& 
                                                                    : tally_.repeats);
       continue;
     }
-    const bool is_alone = waiting.doubt == Doubt::kLikePorts;
-    if ((is_alone || waiting.may_have_lasted || flow.standing != Standing::kCounts) &&
-        entries_ < waiting.position + most_waiting) {
-      return;
-    }
+    if (urge == Urge::kNone && waits_on(waiting)) return;
     // Its opposite may have counted in another log.
-    if (is_alone && waiting.may_lack_opposite && (past_->has_pairs() || past_->is_scattered())) {
+    if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite && (past_->has_pairs() || past_->is_scattered())) {
       flow.standing = Standing::kUnsure;
     }
     give(flow, out);

@@ -39,7 +39,6 @@ struct Flow {
 class Connections {
  public:
   static constexpr size_t kMaxStarts = 1 << 18;   // Any list of them keeps only the latest.
-  static constexpr uint64_t kLongWait = 1 << 15;  // In rows.
 
   struct Setup {
     // What earlier readers have left to a log that begins so. It is asked if the past has no log.
@@ -48,7 +47,7 @@ class Connections {
     // Whether other logs show that the firewall of this end logs beginnings.
     std::function<bool(const Sighting& end)> has_begins;
 
-    uint64_t most_waiting = kLongWait;  // In rows, for a flow that waits on.
+    uint64_t most_waiting = kLongWait;  // In rows, for a flow whose direction is open.
     bool keeps_repeats = false;
   };
 
@@ -109,6 +108,12 @@ class Connections {
     kLoneEnd,     // Its beginning may be out of sight, if its firewall logs any.
   };
 
+  enum class Urge : uint8_t {
+    kNone,
+    kPause,  // No flow waits on.
+    kEnd,    // Nor does one wait for its verdict.
+  };
+
   struct Waiting {
     Flow flow;
     uint64_t ends = 0;      // Its key in the past.
@@ -155,7 +160,8 @@ class Connections {
   bool has_verdict(const Waiting& waiting) const;
   void give_verdict(Waiting& waiting);
   void take_for_reply(Waiting& waiting);
-  void release(uint64_t most_waiting, bool hurry, std::vector<Flow>& out);
+  bool waits_on(const Waiting& waiting) const;
+  void release(Urge urge, std::vector<Flow>& out);
   void give(Flow flow, std::vector<Flow>& out);
 
   std::shared_ptr<Past> past_;

@@ -93,7 +93,13 @@ class Past {
 
   // Whether most records have had an opposite, so that a lone one stands out.
   bool has_pairs() const { return 2 * (2 * pairs_) >= records_; }
-  void note_pair() { ++pairs_; }
+  void note_pair(const Connection& opposite) {
+    ++pairs_;
+    far_pairs_ += rows_ - opposite.row > kLongWait / 2;
+  }
+
+  // Whether nearly all of those lay close together, as in a log that is in order.
+  bool has_close_pairs() const { return has_pairs() && 8 * far_pairs_ <= pairs_; }
 
   Volleys& volleys() { return volleys_; }
 
@@ -117,6 +123,7 @@ class Past {
   uint64_t rows_ = 0;  // Besides the records, it counts the connections that came without one.
   uint64_t records_ = 0;
   uint64_t pairs_ = 0;
+  uint64_t far_pairs_ = 0;
   uint64_t groups_ = 0;
   uint32_t last_log_ = 0;
   int64_t log_first_ = 0;  // The end of the first record of the log in hand.

@@ -38,8 +38,8 @@ class Reader {
     std::function<std::vector<Handover>(const Span& start, std::string_view header)> recall;
     std::function<bool(const Sighting& end, std::string_view header)> has_begins;
 
-    // A flow waits so many rows at most for one that settles it.
-    uint64_t most_waiting = Connections::kLongWait;
+    // As for Connections.
+    uint64_t most_waiting = kLongWait;
 
     std::optional<LogDate> date;  // Where the log before this one ended.
   };

@@ -29,6 +29,9 @@ inline constexpr int64_t kMaxAnswerTime = 30 * kSecond;
 // So many rows show the habits of their exporter.
 inline constexpr uint64_t kTellingRows = 256;
 
+// In a log that is in order, the opposite of a flow lies within so many rows.
+inline constexpr uint64_t kLongWait = 1 << 15;
+
 inline constexpr uint8_t kTcp = 6;
 inline constexpr uint8_t kUdp = 17;
 
