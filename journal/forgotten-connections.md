@@ -1,5 +1,7 @@
 # Connections whose earlier rows are out of sight
 
+Since 0.8.0 [unsure rows](unsure-rows.md) replace the guesses, the shelf and the roster that are described here.
+
 ## The problem
 
 [The rules](records-and-connections.md) assume a day's memory of open connections. In 0.6.0 they got seven files, two stretches of a partition, 450,000 connections, or nothing from an earlier pipe, and file names decided what was one series.

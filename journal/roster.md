@@ -1,5 +1,7 @@
 # Knowing which open connections were counted: the roster
 
+Since 0.8.0 [unsure rows](unsure-rows.md) replace the guesses, the shelf and the roster that are described here.
+
 ## The problem
 
 A log that is sent alone [leaves out](forgotten-connections.md) each record from the middle of a connection, since an earlier log will have counted it. That guess lost every connection whose start no log had: one that was idle at the feed's start, began in a gap, or lost its first line on the way. With one beginning in ten missing, files of ten minutes lost 119 of an SRX's 3,562 connections, and 289 of NSEL's, with exit 0.

@@ -34,7 +34,7 @@ def calls(program: Path, log: Path, lines: list[str], least_label: int = 0) -> C
 def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, rank=2)
 
-    taken_back: Counter[str] = Counter()  # Rows that were sent as unsure, and that a later row may stand for.
+    taken_back: Counter[str] = Counter()  # Replies above the cut, whose requests below it take their place.
 
     def send(number: int, case: Case) -> Counter[str]:
         """Gives what the cluster must then have. A log that gave no entry has left no trace, and is read anew."""
@@ -42,7 +42,8 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
         top, log = lines[: len(case.header) + (len(case.rows) + 1) // 2], tmp_path / f"{number}.log"
         flags = ["--url", cluster.urls[0], "--sensor", f"s{number}"]
         sent = calls(PREVIOUS, log, top)
-        taken_back.update(calls(PREVIOUS, log, top, UNSURE))
+        if len(case.rows) == 2:
+            taken_back.update(calls(TIDECP, log, top, UNSURE))
         assert ingest(PREVIOUS, log, top, *flags).returncode == 0 or not sent
         for _ in range(2):
             done = ingest(TIDECP, log, lines, *flags)
@@ -62,7 +63,8 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
             counts[f"{row['src']},{row['dst']},{row['port']}"] += row["count"] + row["unsure"]
         return +counts
 
-    assert wanted <= eventually("a version with every batch", stored) <= wanted + taken_back
+    found = eventually("a version with every batch", stored)
+    assert (wanted - found, found - wanted - taken_back) == (Counter(), Counter())
 
 
 def test_a_topic_goes_on_behind_what_was_sent(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -15,3 +15,5 @@
 **Test:** `FlowsCountOnceIfTheNewestLogComesFirst` in `src/tools/ingest/series_test.cc`.
 
 **Two more cases,** seen by a model running a tester's random feeds, and not traced. Lasting UDP flows counted twice after a log that 0.6.0 had sent alone (11 of 600), and across a missing file (2 to 4 of 600). Neither has a test of its own.
+
+**Fixed in 0.8.0.** A record that may go on from an unseen log is one of the [unsure rows](../unsure-rows.md), in a feed's first log too. `test_a_parallel_backfill_counts_each_tunnel_once` shows it.

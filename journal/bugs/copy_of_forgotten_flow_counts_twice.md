@@ -11,3 +11,5 @@
 **Still open:** Those copies do count (`DISABLED_CopiesCountOnceInFilesOfAnySize`). A merge of the files by time would need no such memory, and was not built.
 
 **Tests:** `RoutersTest` in `src/tools/ingest/series_test.cc`.
+
+**Fixed in 0.8.0.** Beyond that memory, a possible copy is one of the [unsure rows](../unsure-rows.md), and the run no longer fails. `CopiesCountOnceInFilesOfAnySize` passes.

@@ -14,3 +14,5 @@ With 12 partitions, some cursors then stayed about 256 rows before the end. That
 **Weighed, and not built:** storing the late request too gives the right cell, but the reversed one cannot be taken back, so the connection counts twice.
 
 **Test:** `DISABLED_ARequestThatComesAfterTheWaitGivesTheDirection` in `src/tools/kafka/stream_test.cc` shows what is left.
+
+**Fixed in 0.8.0.** The late request is stored as one of the [unsure rows](../unsure-rows.md), so the right cell exists and the pair still counts once. The direction of that count stays a limit, for the reason above. `ARequestThatComesAfterTheWaitIsUnsure` shows it.

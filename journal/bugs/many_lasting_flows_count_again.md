@@ -13,3 +13,5 @@
 **In Kafka** only 48 outlasted a consumer's restart, if the brokers had deleted the messages before its cursor. Their next records are now unsure (`LastingFlowsDoNotCountAgainOnceTheirMessagesAreGone` in `src/tools/kafka/stream_test.cc`).
 
 **Tests:** `ManyLastingUdpFlowsCountOnceFileByFile` and the three below it in `src/tools/ingest/series_test.cc`.
+
+**Fixed in 0.8.0.** Flows that no roster has are [unsure rows](../unsure-rows.md). `LastingFlowsDoNotCountAgainOnceTheirMessagesAreGone` and `FlowsThatTheRosterHasNoRoomForAreUnsure` show it.

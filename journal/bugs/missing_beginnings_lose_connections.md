@@ -48,3 +48,5 @@ The fix also had to weaken the test that a connection counts in its first hour. 
 **Tests,** expected to fail: those in `roster_test.cc` that begin with `DISABLED_`.
 
 The same model found two older cases, which have no test yet. After a missing or late hourly log of flows, lasting connections count twice, since `leads_up_to` allows only 30 minutes. And if an ASA's logs 1 and 3 are sent in one run after 0 and 2, sessions from log 2 into 3 count twice.
+
+**Fixed in 0.8.0.** Such a record is stored as one of the [unsure rows](../unsure-rows.md), and a FortiGate's report too. `duration=0` is a duration again. The tests that were expected to fail now pass, and `kafka/promise_test.cc` draws feeds with missing and late logs.

@@ -13,3 +13,5 @@ A cursor also lists the last 40 such rows that were judged only because the run 
 **Still open:** Under twenty probes at the end of a rotated file or of a pipe are lost (`DISABLED_ALogMayBeRotatedAmongAScansFirstProbes`), and likewise where a Kafka consumer stops waiting. No later run reads them together with the rest.
 
 **Tests:** `AScanCountsIfTheNextRowBeginsAnother` and the two below it in `src/tools/ingest/series_test.cc`.
+
+**Fixed in 0.8.0.** The probes before a log's end are stored as [unsure rows](../unsure-rows.md), and the cursor no longer lists them. `ALogMayBeRotatedAmongAScansFirstProbes` passes.

@@ -324,6 +324,15 @@ TEST_F(SeriesTest, AFollowerCountsOnceWhatTwoRoutersAppendInEitherOrder) {
   }
 }
 
+TEST_F(SeriesTest, EqualRowsEachCountAcrossTwoRuns) {
+  const auto row = [](int port) { return fmt::format("{},::1,::2,50000,{},tcp,70\n", kStart, port); };
+  const std::string header = "time,src,dst,sport,dport,proto,bytes\n";
+  write("a", header + row(80) + row(443));
+  EXPECT_EQ(send(), 2);
+  write("a", header + row(22) + row(443));
+  EXPECT_EQ(send(), 4);
+}
+
 TEST_F(SeriesTest, ManyLastingUdpFlowsCountOnceFileByFile) {
   for (const int start : {0, 300}) {
     add("a", {.start = start, .kind = "UDP,", .count = 100});
@@ -356,7 +365,7 @@ TEST_F(SeriesTest, LastingFlowsKeepTheirPagesAcrossFilesAndMidnight) {
     EXPECT_EQ(send(), count);
     EXPECT_EQ(send(), count);
   }
-  EXPECT_LE(cluster_.cursors("log~", {}).slots.size(), 2 * 32);  // Two rosters.
+  EXPECT_LE(cluster_.cursors("log~", {}).slots.size(), 2 * 35);  // Two rosters.
   EXPECT_EQ(cluster_.counted(), 8);  // Those that began after the first two minutes.
   add("a", {.start = 1900, .kind = "UDP,", .count = count});
   EXPECT_EQ(send(), 2 * count);

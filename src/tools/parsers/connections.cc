@@ -46,10 +46,11 @@ int64_t earliest_beginning(const Sighting& event) {
   return event.start - kMaxSkew - (event.unit == Unit::kUnknown && !event.has_start ? lasted : 0);
 }
 
-// An exporter with windows gives a short exchange the length of its window too. Then only a second
-// record shows that the flow is a lasting one.
-bool fills_window_thinly(const Sighting& record) {
-  return record.has_windows && record.packets <= kMaxAnswerPackets;
+// Whether a long record may be no more than a question and its retries. An exporter with windows
+// gives those the length of its window. Only a second record then shows that the flow has lasted.
+bool may_be_one_call(const Sighting& record) {
+  return record.packets <= kMaxAnswerPackets && !record.was_cut &&
+         (record.has_windows || (record.packets > 0 && record.end - record.start < kMaxAnswerTime));
 }
 
 // Whether another router may have reported the same flow.
@@ -208,7 +209,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   const Way way = way_of(record, ends, is_opposite ? known : nullptr);
   if (is_opposite && record.unit != Unit::kSession) {
     if (!known->has_only_replies) past_->note_pair(*known);
-    Waiting* const opposite = waiting_of(*known);
+    Waiting* const opposite = known->is_doubted ? waiting_of(*known) : nullptr;
     if (overturns(*known, record, ends)) {
       if (opposite != nullptr) return replace(*opposite, flow);
       // The reply was given, and stands for the pair.
@@ -356,7 +357,7 @@ bool Connections::may_be_further(const Sighting& record, const Ends& ends,
   }
   if (past_->is_scattered() && (is_any_packet(record) || midway == Midway::kPerhaps)) return true;
   if (may_lack_forerunner(record, known) &&
-      (past_->is_scattered() || !fills_window_thinly(record))) {
+      (past_->is_scattered() || !may_be_one_call(record))) {
     return true;
   }
   return may_be_copy(record) && past_->departed().may_lack_copy(
@@ -502,8 +503,14 @@ void Connections::go_on(Connection& connection, const Sighting& record) {
   if (!may_change || waiting_of(connection) == nullptr) connection.row = past_->rows();
 }
 
+// It searches from the end, where nearly all are found.
 Connections::Waiting* Connections::waiting_of(const Connection& connection) {
-  const auto waiting = std::ranges::lower_bound(queue_, connection.row, {}, &Waiting::row);
+  if (queue_.empty() || connection.row < queue_.front().row) return nullptr;
+  ptrdiff_t back = 1;
+  while (back < std::ssize(queue_) && queue_.end()[-back].row >= connection.row) back *= 2;
+  const auto from = queue_.end() - std::min(back, std::ssize(queue_));
+  const auto waiting =
+      std::ranges::lower_bound(from, queue_.end(), connection.row, {}, &Waiting::row);
   return waiting == queue_.end() || waiting->row != connection.row ? nullptr : &*waiting;
 }
 

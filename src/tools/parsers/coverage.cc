@@ -1,6 +1,7 @@
 #include "tools/parsers/coverage.h"
 
-#include <algorithm>
+#include <cstdlib>
+#include <utility>
 
 namespace tidecp::parsers {
 namespace {

@@ -1,6 +1,7 @@
 #include "tools/parsers/handover.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidecp::parsers {
 namespace {
@@ -9,6 +10,8 @@ struct StoredConnection {
   uint64_t ends = 0;
   uint64_t later = 0;  // Its start, from that of the one before.
   uint32_t milliseconds = 0;
+  uint32_t bytes = 0;
+  uint16_t text = 0;
   uint32_t age = 0;
   uint32_t id = 0;
   uint16_t observer = 0;
@@ -32,6 +35,7 @@ Connection unpack(const StoredConnection& stored, int64_t start) {
   const auto bit = [&](int number) { return (stored.bits >> (2 + number) & 1) != 0; };
   return {.start = start,
           .milliseconds = stored.milliseconds,
+          .bytes = stored.bytes,
           .id = stored.id,
           .observer = stored.observer,
           .flags = stored.flags,
@@ -51,7 +55,8 @@ Connection unpack(const StoredConnection& stored, int64_t start) {
           .was_reported_again = bit(10),
           .cut_gap = stored.cut_gap,
           .unended = stored.unended,
-          .age = stored.age};
+          .age = stored.age,
+ .text = stored.text};
 }
 
 struct StoredPrelude {
@@ -80,7 +85,7 @@ void Handover::Open::write(wire::Writer& writer) const {
   uint64_t before = 0;
   for (const auto& [ends, it] : sorted) {
     const auto start = static_cast<uint64_t>(it.start);
-    writer.put(StoredConnection{ends, start - std::exchange(before, start), it.milliseconds, it.age,
+    writer.put(StoredConnection{ends, start - std::exchange(before, start), it.milliseconds, it.bytes, static_cast<uint16_t>(it.text), it.age,
                                 it.id, it.observer, it.unended, it.flags, it.cut_gap,
                                 pack_bits(it)});
   }
