@@ -801,3 +801,16 @@ def test_replies_whose_requests_took_another_route_are_stored(tmp_path: Path) ->
     done = run("ingest", "--dry-run", save(tmp_path, table(replies)))
     assert (done.returncode, done.stdout.splitlines()[1:]) == (0, [unsure()] * 100)
     assert "100 sent, 100 of them as unsure" in done.stderr
+
+
+@pytest.mark.parametrize("folders", ["%Y/%m/%d", "year=%Y/month=%m/day=%d/hour=%H"])
+@pytest.mark.parametrize("begins", [0, 5], ids=["open at the start", "later"])
+def test_one_connection_lasts_through_the_files_of_aws(tmp_path: Path, folders: str, begins: int) -> None:
+    for now in range(HOUR, HOUR + 4 * 3600, 600):
+        lines = [f"2 0 eni-1 {A} {B} 50001 22 6 1 60 {now} {now + 59} ACCEPT OK"] if now == HOUR else []
+        minutes = range(max(now, HOUR + 60 * begins), now + 600, 60)
+        lines += [f"2 0 eni-1 {A} {B} 50001 443 6 90 9000 {it} {it + 59} ACCEPT OK" for it in minutes]
+        (folder := tmp_path / iso(now, folders)).mkdir(parents=True, exist_ok=True)
+        digest = "40718265" if now == HOUR + 7200 else f"c{now % 10**6:06x}f"
+        save(folder, {f"fl-1_{iso(now, '%Y%m%dT%H%MZ')}_{digest}.log": text(AWS, *lines)})
+    assert entries(tmp_path) == sorted([entry(22), entry() if begins else unsure()])

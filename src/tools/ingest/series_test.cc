@@ -325,7 +325,9 @@ TEST_F(SeriesTest, AFollowerCountsOnceWhatTwoRoutersAppendInEitherOrder) {
 }
 
 TEST_F(SeriesTest, EqualRowsEachCountAcrossTwoRuns) {
-  const auto row = [](int port) { return fmt::format("{},::1,::2,50000,{},tcp,70\n", kStart, port); };
+  const auto row = [](int port) {
+    return fmt::format("{},::1,::2,50000,{},tcp,70\n", kStart, port);
+  };
   const std::string header = "time,src,dst,sport,dport,proto,bytes\n";
   write("a", header + row(80) + row(443));
   EXPECT_EQ(send(), 2);

@@ -356,8 +356,7 @@ bool Connections::may_be_further(const Sighting& record, const Ends& ends,
     return true;
   }
   if (past_->is_scattered() && (is_any_packet(record) || midway == Midway::kPerhaps)) return true;
-  if (may_lack_forerunner(record, known) &&
-      (past_->is_scattered() || !may_be_one_call(record))) {
+  if (may_lack_forerunner(record, known) && (past_->is_scattered() || !may_be_one_call(record))) {
     return true;
   }
   return may_be_copy(record) && past_->departed().may_lack_copy(
@@ -627,7 +626,8 @@ bool Connections::waits_on(const Waiting& waiting) const {
 }
 
 void Connections::release(Urge urge, std::vector<Flow>& out) {
-  for (; judged_ < queue_.size() && (urge == Urge::kEnd || has_verdict(queue_[judged_])); ++judged_) {
+  for (; judged_ < queue_.size() && (urge == Urge::kEnd || has_verdict(queue_[judged_]));
+       ++judged_) {
     give_verdict(queue_[judged_]);
   }
   for (; judged_ > 0; --judged_, --tally_.left, queue_.pop_front()) {
@@ -640,7 +640,8 @@ void Connections::release(Urge urge, std::vector<Flow>& out) {
     }
     if (urge == Urge::kNone && waits_on(waiting)) return;
     // Its opposite may have counted in another log.
-    if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite && (past_->has_pairs() || past_->is_scattered())) {
+    if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite &&
+        (past_->has_pairs() || past_->is_scattered())) {
       flow.standing = Standing::kUnsure;
     }
     give(flow, out);

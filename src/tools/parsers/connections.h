@@ -38,7 +38,7 @@ struct Flow {
 // if a later row could still take it back or turn it round, it waits on. Borrows the tally.
 class Connections {
  public:
-  static constexpr size_t kMaxStarts = 1 << 18;   // Any list of them keeps only the latest.
+  static constexpr size_t kMaxStarts = 1 << 18;  // Any list of them keeps only the latest.
 
   struct Setup {
     // What earlier readers have left to a log that begins so. It is asked if the past has no log.

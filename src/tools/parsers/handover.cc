@@ -56,7 +56,7 @@ Connection unpack(const StoredConnection& stored, int64_t start) {
           .cut_gap = stored.cut_gap,
           .unended = stored.unended,
           .age = stored.age,
- .text = stored.text};
+          .text = stored.text};
 }
 
 struct StoredPrelude {
@@ -85,9 +85,9 @@ void Handover::Open::write(wire::Writer& writer) const {
   uint64_t before = 0;
   for (const auto& [ends, it] : sorted) {
     const auto start = static_cast<uint64_t>(it.start);
-    writer.put(StoredConnection{ends, start - std::exchange(before, start), it.milliseconds, it.bytes, static_cast<uint16_t>(it.text), it.age,
-                                it.id, it.observer, it.unended, it.flags, it.cut_gap,
-                                pack_bits(it)});
+    writer.put(StoredConnection{ends, start - std::exchange(before, start), it.milliseconds,
+                                it.bytes, static_cast<uint16_t>(it.text), it.age, it.id,
+                                it.observer, it.unended, it.flags, it.cut_gap, pack_bits(it)});
   }
 }
 
