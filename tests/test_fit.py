@@ -152,4 +152,4 @@ def test_a_large_nonnegative_scene_of_near_ties(pytestconfig: pytest.Config) -> 
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
     study = ROOT / "bench" / "large_fit.py"
-    assert subprocess.call([sys.executable, study, "--factors", "nonnegative", "--seeds", "618"]) == 0
+    assert subprocess.call([sys.executable, study, "--factors", "nonnegative", "--seeds", "618", "88020"]) == 0

@@ -95,12 +95,6 @@ def test_a_restart_of_all_nodes_takes_little_longer_for_a_day_than_for_three_hou
 
 
 @pytest.mark.usefixtures("at_scale")
-def test_a_nonnegative_version_keeps_its_fit_among_ties() -> None:
-    command = [sys.executable, "bench/large_fit.py", "--factors", "nonnegative", "--seeds", "88020"]
-    assert subprocess.run(command, cwd=ROOT, check=False).returncode == 0
-
-
-@pytest.mark.usefixtures("at_scale")
 def test_the_disks_never_hold_over_16_bytes_a_cell() -> None:
     text = bench("disk.py", TIDECP, "--entries", 360_000_000)
     assert max(map(float, re.findall(r"peak: ([\d.]+) bytes", text))) <= 16, text

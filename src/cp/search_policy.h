@@ -33,9 +33,9 @@ struct EffortPolicy {
   MovePolicy scouts{2, 5, 20, 3, 4};
   MovePolicy folds{0, 50, 100, 1, 1};
   MovePolicy barren_folds{0, 1, 100, 1, 1};
-  MovePolicy twins{0, 6, 100, 2, 6};
+  MovePolicy twins{0, 4, 100, 2, 6};
   MovePolicy regrowths{0, 1, 200, 1, 3};
-  MovePolicy rebuilds{0, 1, 400, 0, 1};
+  MovePolicy rebuilds{0, 0.25, 400, 0, 1};
   MovePolicy rides{0, 2, 200, 1, 2};
   MovePolicy starts{0, 2, 400, 1, 8};
   double least_cells = 2;   // A pattern with less energy than so many usual cells is a stray.
@@ -86,6 +86,7 @@ struct CorePolicy {
 
   int base_sweeps = 2;  // The model's on a core, so that no lead comes of fitting the core's noise.
   int pool_rivals = 32;
+  int pool_contests = 3;  // For a pool from nothing.
   double worth_lifting = 0.2;
   double worth_another = 0.3;  // Core, or sweep.
   double growth_of_another = 0.1;

@@ -91,29 +91,33 @@ class Improver {
     return found;
   }
 
-  // A core ranks patterns only roughly. So once much is at stake another is drawn, and is made
+  // A core ranks patterns only roughly. So when much is at stake another is drawn, and is made
   // exact for the model's rivals too.
   Improved search_cores(Effort effort, double gained) {
     Verdict verdict;
     std::optional<bool> is_barren;
     for (int round = 0; round < policy_.most_cores; ++round) {
-      CoreTensor core(als_, team_.agree(core_size()), ++seed_);
-      if (round > 0 && team_.agree(core.grain() > 0 && has_room())) weigh_rivals(core);
+      const CoreSize size = team_.agree(core_size());
+      CoreTensor core(als_, size, ++seed_);
+      const bool is_new = team_.agree(is_zero(model_));
+      if (team_.agree((round > 0 || is_new) && core.grain() > 0 && has_room())) weigh_rivals(core);
       const Factors base = on_core(core);
       Factors found;
       if (team_.is_root()) verdict = search_core(core, base, effort, found);
       verdict = team_.agree(verdict);
-      is_barren = verdict.left_out.is_barren ? verdict.left_out.is_barren : is_barren;
+      if (verdict.left_out.is_barren) is_barren = verdict.left_out.is_barren;
       const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
       if (team_.is_root()) {
-        spdlog::debug(
-            "a core of {} cells and {} labels led by {:.2f} allowances, and gained {:.2f}",
-            core.als().layout().cells().pieces(), core.als().layout().cells().label_count(),
-            verdict.lead / allowance(), gain / allowance());
+        spdlog::debug("a core of {} cells led by {:.2f} allowances, and its lift gained {:.2f}",
+                      core.als().layout().cells().pieces(), verdict.lead / allowance(),
+                      gain / allowance());
       }
-      const double at_stake =
-          std::max(gain, round == 0 ? std::max(verdict.lead, effort.sudden - allowance()) : 0);
-      if (!team_.agree(core.grain() > 0 && at_stake > policy_.worth_another * allowance())) break;
+      const double at_stake = is_new      ? std::abs(verdict.lead - gain)
+                              : round > 0 ? gain
+                                          : std::max({gain, verdict.lead, effort.sudden - allowance()});
+      const bool goes_on = at_stake > policy_.worth_another * allowance() ||
+                           (is_new && core_size().mode_labels > size.mode_labels);
+      if (!team_.agree(core.grain() > 0 && goes_on)) break;
       effort = {.growth = policy_.growth_of_another,
                 .is_barren = is_barren.value_or(effort.is_barren)};
     }
@@ -150,7 +154,8 @@ class Improver {
       Factors start = als.factors(std::move(rows));
       als.sweep(start);
       Search search(als, std::move(start), ++seed_);
-      search.try_scouts(Search::Seeds::kUsual);
+      for (int held = 0; held < (is_zero(base) ? policy_.pool_contests : 1); ++held)
+        search.try_scouts(Search::Seeds::kUsual);
       search.try_scouts(Search::Seeds::kFine);
       pool = std::move(search.best());
     }
