@@ -112,9 +112,11 @@ class Improver {
                       core.als().layout().cells().pieces(), verdict.lead / allowance(),
                       gain / allowance());
       }
+      const std::vector<double>& rivals = verdict.left_out.rivals;
+      const double sudden = std::min(effort.sudden - allowance(), rivals.empty() ? 0 : rivals[0]);
       const double at_stake = is_new      ? std::abs(verdict.lead - gain)
                               : round > 0 ? gain
-                                          : std::max({gain, verdict.lead, effort.sudden - allowance()});
+                                          : std::max({gain, verdict.lead, sudden});
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
                            (is_new && core_size().mode_labels > size.mode_labels);
       if (!team_.agree(core.grain() > 0 && goes_on)) break;

@@ -89,7 +89,7 @@ class Plan {
       : search_(search), effort_(effort), seed_(mix(seed)) {}
 
   bool run() {
-    note("scouts", search_.grow(tries(policy_.scouts)));
+    note("scouts", search_.grow(fit() < kPromisedRatio ? tries(policy_.scouts) : 1));
     const bool unfolded = is_signed() && !is_crowded(grams()) && search_.unfold();
     if (unfolded) note("unfolding", 0);
     if (fit() < kPromisedRatio) fold();
