@@ -176,8 +176,9 @@ def is_scanlike(cells: Cells, fibres: list[Fibre], share: float = 0.8) -> bool:
     return fresh_share(cells, fibres) >= share or fmean(revisited) >= 0.75 or are_retries(cells, fibres)
 
 
-def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
-    found = []
+def port_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]:
+    """Its fibres, and all to its targets."""
+    found, aimed = [], []
     for fan in grouped(own, lambda it: it[1]):
         in_a_bin = max(Counter(hour for it in fan for hour in cells[it]).values())
         is_wide = len(fan) >= 64 or in_a_bin >= 32 or len(fan) >= max(20, len(own) / 10)
@@ -187,12 +188,13 @@ def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
             most = 8 * sorted(flows.values())[-20]
             tried = [it for it in fan if flows[it] <= most]
             found += tried if len(tried) >= 20 else fan
-    return found
+            aimed += fan
+    return found, aimed
 
 
 def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[int]:
     """Together they are most of what the source does beside its port scan."""
-    victims = {it[1] for it in port_scan(cells, own)}
+    victims = {it[1] for it in port_scan(cells, own)[0]}
     fibres = sum(it[1] not in victims for it in own)
     most = 0.75 * fibres
     groups: dict[object, dict[int, int]] = defaultdict(dict)
@@ -217,8 +219,9 @@ def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[
     return {port for port, count in hosts.items() if (on_web >= 1024 if port in WEB else count >= 64)}
 
 
-def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
-    found = []
+def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]:
+    """Likewise."""
+    swept = {}
     probes = [it for it in own if is_probe(cells[it], it[2])]
     scattered = scattered_ports(cells, own, probes)
     for fan in grouped(probes, lambda it: it[2]):
@@ -226,9 +229,17 @@ def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
         if fan[0][2] in scattered:
             others = [it for it in fan if it[1] >> 8 not in blocks]
             beside = {block + step for block in blocks for step in (-1, 1)}
-            blocks |= {it[1] >> 8 for it in others} if len(others) >= 64 else beside
-        found += [it for it in fan if it[1] >> 8 in blocks]
-    return found
+            blocks |= {it[1] >> 8 for it in own} if len(others) >= 64 else beside
+        swept[fan[0][2]] = blocks
+    aimed = [it for it in own if it[1] >> 8 in swept.get(it[2], ())]
+    return [it for it in aimed if is_probe(cells[it], it[2])], aimed
+
+
+def with_attacks(cells: Cells, scan: list[Fibre], aimed: list[Fibre]) -> list[Fibre]:
+    """A heavy fibre between a scan's hosts and ports counts if it began as one of its probes."""
+    own = figures(cells, scan)
+    heavy = {it: min(cells[it]) for it in set(aimed).difference(scan) if it[1] in own.dst and it[2] in own.port}
+    return scan + [it for it, first in heavy.items() if first >= own.hours[0] and cells[it][first] <= 8]
 
 
 def is_share(cells: Cells, part: list[Fibre]) -> bool:
@@ -386,23 +397,20 @@ def callers(cells: Cells, fibres: list[Fibre], may_move: Callable[[Fibre], bool]
 def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list[Fibre]]:
     """The fibres of each finding."""
     fibres = [it for it in cells if not is_good(it[0]) and it[2] < UNSURE]
-    small = {source for source, count in Counter(it[0] for it in fibres).items() if count <= 8192}
-    on_port, room = Counter((it[0], it[2]) for it in fibres), Counter[int]()
-    for (source, _), count in on_port.items():
-        room[source] += min(count, 512)
     found: dict[Subject, list[Fibre]] = {}
     by_target = defaultdict(list)
+    aimed: dict[Subject, list[Fibre]] = defaultdict(list)
     for own in grouped(fibres, lambda it: (it[0], site_seen(it))):
         for rule in (port_scan, host_scan):
-            if scan := rule(cells, own):
+            scan, targets = rule(cells, own)
+            if scan:
                 found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
-        for target, part in shares(
-            cells, [it for it in own if it[0] in small or (on_port[it[0], it[2]] <= 512 and room[it[0]] <= 8192)]
-        ).items():
-            if own[0][0] in small or len(target) > 1:
-                by_target[target].append(part)
+                aimed[rule.__name__, own[0][0], 0] += targets
+        for target, part in shares(cells, own).items():
+            by_target[target].append(part)
 
     scanned = set[Fibre]().union(*found.values())
+    found = {subject: with_attacks(cells, scan, aimed[subject]) for subject, scan in found.items()}
     ports = Counter(it[:2] for it in fibres)
     addresses = Counter(it[0] for it in fibres if ports[it[:2]] <= 4 and may_be_moving(cells[it]))
     steady = callers(cells, fibres, lambda it: addresses[it[0]] <= 8192 and not is_good(it[1]))

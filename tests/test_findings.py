@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,7 +12,7 @@ from local_cluster import local_cluster, tidecp
 from promises.nemesis import eventually, kill, start
 from promises.record import Json
 from promises.transport import Transport
-from trial import StartCluster, let_expire, run
+from trial import TIDECP, StartCluster, let_expire, run
 
 DATA = Path(os.environ.get("TIDECP_DATA", Path(__file__).resolve().parents[2] / "shared" / "data"))
 needs_captures = pytest.mark.skipif(not DATA.is_dir(), reason=f"the captures are not in {DATA}")
@@ -153,5 +155,15 @@ def test_takes_no_server_for_a_scanner() -> None:
         assert not any("147.32.82.62" in it["src"] for it in findings_at(url))
 
 
-def test_the_demo_lists_its_twelve_attacks_and_nothing_else() -> None:
-    assert "has 12 findings." in tidecp("demo")
+def test_the_demo_lists_its_twelve_attacks_above_anything_else() -> None:
+    """A survey may see the first calls of a client, which then stay with a low score."""
+    with subprocess.Popen([TIDECP, "demo", "--keep-running"], stdout=subprocess.PIPE, text=True) as demo:
+        try:
+            line = next(it for it in demo.stdout or () if "Press Ctrl-C" in it)
+            findings = json.loads(tidecp("findings", "--url", re.findall(r"http://[^/]+", line)[0], "--json"))[
+                "findings"
+            ]
+        finally:
+            demo.terminate()
+    assert [it.get("looks_like") for it in findings] == [None] * 12 + ["client"] * (len(findings) - 12)
+    assert len(findings) <= 14

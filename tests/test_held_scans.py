@@ -2,7 +2,7 @@
 
 from promises.nemesis import kill, start
 from test_campaigns import campaigns
-from test_events import Feed, Row
+from test_events import Feed, Row, port_scan
 from trial import StartCluster
 
 
@@ -45,3 +45,23 @@ def test_scans_keep_the_victims_that_are_attacked_and_the_scanners_that_browse(s
         ]
     )
     assert sizes() == {"host_scan": [1, 250, 1, 2250], "distributed_scan": [24, 1, 432, 432]}
+
+
+def test_a_scan_that_comes_to_look_ordinary_stays_and_says_so(start_cluster: StartCluster) -> None:
+    def polls(hours: range, flows: int) -> list[Row]:
+        return [("10.0.0.8", f"10.4.4.{i}", 161, hour, flows) for i in range(100) for hour in hours]
+
+    feed = Feed(cluster := start_cluster(3, rank=2))
+    feed.send(polls(range(1), 1) + port_scan("198.51.100.1", "10.0.1.1", ports=20))
+    monitor, narrowest = feed.surveyed()["findings"]
+    assert (monitor["kind"], monitor.get("looks_like")) == ("host_scan", None)
+    feed.send(polls(range(1, 24), 6))
+    feed.surveyed()
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    feed.send(polls(range(24, 25), 6))
+    first, last = feed.surveyed()["findings"]
+    assert (first["id"], last["id"], last["looks_like"]) == (narrowest["id"], monitor["id"], "monitor")
+    assert last["counts"]["flows"] == 100 * (1 + 24 * 6)
+    assert last["reason"].endswith("It now looks like a monitor.")
+    assert [it["type"] for it in feed.client.events()] == ["opened", "opened"]

@@ -1,6 +1,7 @@
 """With `hide`, an event has the figures that its version's list has."""
 
 from collections.abc import Callable
+from ipaddress import IPv4Address
 
 import pytest
 
@@ -53,3 +54,17 @@ def test_hide_corrects_the_figures_of_events(
     eventually(
         "the same events", lambda: list(ask(cluster, "GET", f"/v1/events?{HIDE}").json()["events"]) == list(events)
     )
+
+
+def test_hide_gives_null_for_the_figures_that_it_cannot_correct(start_cluster: StartCluster) -> None:
+    """A scan of so many hosts has no room for each source's share."""
+    cluster = start_cluster(1, rank=2)
+    rows = "".join(f"10.8.0.{10 + i % 20},{IPv4Address((11 << 24) + 200 * i)},3389,{START},1\n" for i in range(70_000))
+    latest(cluster, put(cluster, "p/0", rows).json()["version"])
+    (whole,) = eventually("the scan", lambda: listed(cluster, "kind=distributed_scan"))
+    assert whole["counts"] == {"sources": 20, "destinations": 70_000, "ports": 1, "flows": 70_000}
+    assert listed(cluster, "kind=distributed_scan&hide=10.9.0.0/16") == [whole]
+    (event,) = ask(cluster, "GET", f"/v1/events?kind=distributed_scan&{HIDE}").json()["events"]
+    for finding in (event["finding"], *listed(cluster, f"kind=distributed_scan&{HIDE}")):
+        assert finding["counts"] == {"sources": 14, "destinations": None, "ports": 1, "flows": None}
+        assert (finding["dst"], "dst" in finding["cut"], "70,000" in finding["reason"]) == ([], True, False)

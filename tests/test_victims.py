@@ -1,6 +1,7 @@
 """A query by findings, of a scan that lasts longer than the window."""
 
 import json
+from ipaddress import IPv4Address
 
 from promises.nemesis import eventually
 from promises.record import Json
@@ -49,3 +50,15 @@ def test_excused_targets_are_no_victims(start_cluster: StartCluster) -> None:
     await_expiry(feed, 1400)
     post(feed, "/v1/known-good", {"add": [{"host": "10.1.1.1", "peer": "10.8.0.0/24"}]})
     assert set(victims_after(feed, sweep(8, 7) + sweep(9, 7))) == {row[1] for row in sweep(9, 7)}
+
+
+def test_a_scan_that_knows_its_hosts_roughly_has_victims_only_on_request(start_cluster: StartCluster) -> None:
+    feed = Feed(start_cluster(1, rank=2))
+    hosts = 135_000
+    feed.send(("10.1.1.1", IPv4Address((20 << 24) + 5 * i), 445, 0, 1) for i in range(hosts))
+    [scan] = feed.surveyed("kind=host_scan")["findings"]
+    body = {"findings": [scan["id"]], "group_by": []}
+    refusal = feed.cluster.transport.request("POST", f"{feed.cluster.urls[0]}/v1/query", json.dumps(body).encode())
+    assert (refusal.status, "rough" in refusal.json()["error"]) == (413, True)
+    reply = post(feed, "/v1/query", body | {"rough": True})
+    assert (reply["rows"][0]["count"], "only roughly" in reply["warning"]) == (hosts, True)

@@ -10,3 +10,5 @@
 - **What is left:** If the same survey sees enough new probes, or an expiry, the fall is hidden. A finding does not say which pairs it had. `Held.DISABLED_AScanCountsAnAttackThatComesWithMoreProbes` shows it.
 - **Failed attempt:** Every changed scan of several hosts and ports was counted again. That test then passed, but a scan beside ordinary use had 2,600 flows for 798 (`Held.MoreProbesBringNoOrdinaryUseIntoAScan`), and `Held.ExpiryBringsNoOrdinaryUseIntoAScan` failed too.
 - **Test:** `Held.AScanOfSeveralHostsAndPortsCountsAnAttackOnSomePairs`, which failed before. `Held.ExpiryBringsNoOrdinaryUseIntoAScan` guards the other side.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

@@ -12,3 +12,5 @@
   - A scan kept a count of the hosts that it had added since its last pass. An audit of four hours with 80 changing hosts among 1,080 became new (`Routine.ASlowAuditOfHostsThatComeAndGoIsOne`).
   - The calmest pass, and not the newest, showed how many hosts come and go. One day without guests made an audit new (`Routine.AnAuditThatMeetsNoGuestsOnOneDayIsOne`).
 - **Test:** `Routine.TheBookRecallsNoPassForNewHostsInAnAuditsNetwork`, which failed before.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

@@ -15,3 +15,5 @@
 **Limit:** A finding that knows its hosts only roughly, because it is huge or lost its detail for room, can still bring in strangers. The reply says so.
 
 **Tests:** `test_a_campaigns_victims_are_no_strangers` and `test_a_sweeps_victims_are_its_targets`, in Chromium. An older test wanted a host among the victims that was tried a week before the sweep, and is in no finding. It now finds the same row behind the link *All that its sources called on its ports*.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

@@ -13,3 +13,5 @@
 Beyond that room, older events fall back to their summaries, as do those that 0.6.0 made (`EveryEventKeepsWhatHideNeeds`). Any hosts may be hidden, so an exact answer takes each host's figures at each event. For 300,000 events of up to 16,384 callers, no node has room for that.
 
 A target that a hidden source tried first is never `new`, even once another source tries it.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

@@ -9,3 +9,5 @@
 - **What failed:** At first a job of 7 flows a night passed for retries if its first calls had a bin to themselves.
 
 [Held scans](../held-scans.md) has the design.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

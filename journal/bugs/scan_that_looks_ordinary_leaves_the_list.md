@@ -7,3 +7,5 @@
 - **Fix, in part:** A sweep passes for a monitor only if it goes on with [most of its hosts](sweep_drops_victims_it_then_attacks.md).
 - **Still open:** The rest. `Held.AMonitorsFirstRoundDoesNotStay` demands an end for a round of port 22 and twelve hours of heavy calls. Password guessing on all of those hosts gives the very same cells, so no rule on cells can tell the two apart.
 - **Test:** `Held.DISABLED_AScanWithUnevenCountsStays` and `Held.DISABLED_AScanThatGoesOnAtAMonitorsPaceStays`.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

@@ -11,3 +11,5 @@
 - **Test:** `Escalation.AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts`, `Escalation.ADistributedScanIsListedThoughItsSourcesAreLarge` and `Held.ALargeSourceThatSpansWorkersJoinsADistributedScan`. `Escalation.DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOfPorts` shows what is open.
 
 [More attack](../more-attack.md) has the design, and the counts of false alarms.
+
+That was 0.7.0. [A judgement changes only a score](../only-the-score.md) has what 0.8.0 does.

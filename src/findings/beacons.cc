@@ -9,6 +9,7 @@
 #include "findings/distributed.h"
 #include "findings/policy.h"
 #include "findings/precedent.h"
+#include "findings/reach.h"
 #include "findings/scans.h"
 
 namespace tidecp::findings {
@@ -275,6 +276,24 @@ bool hide(Finding& finding, const Networks& known_good) {
   finding.src.clear();
   if (!members.empty()) sum_up(finding, members);
   return has_unlisted_left;
+}
+
+Unknowns unknown_without(const Finding& finding, const Networks& known_good) {
+  const auto is_good = [&](Key host) { return known_good.contains(host); };
+  const auto any_good = [&](std::span<const KeyRange> hosts) {
+    return std::ranges::any_of(hosts, [&](KeyRange it) { return known_good.meets(it); });
+  };
+  const bool lists_all = finding.src.size() == finding.sources;
+  const Networks sources = lists_all ? Networks::of({}, finding.src) : sources_of(finding);
+  if (finding.kind == Kind::kDistributedScan && finding.parts.empty() && any_good(sources.ranges()))
+    return {true, !lists_all && !finding.scanners.is_exact, true};
+  if (finding.kind != Kind::kBeacon) return {};
+  std::vector<Key> known;
+  std::ranges::transform(callers_of(finding), std::back_inserter(known), &Caller::source);
+  const bool has_others =
+      known.size() < finding.sources && any_good(Networks::of({}, known).left_of(sources.ranges()));
+  return {has_others || (finding.parts.empty() && std::ranges::any_of(finding.dst, is_good)),
+          has_others && !lists_all};
 }
 
 std::vector<Caller> callers_of(const Finding& beacon) {

@@ -83,6 +83,15 @@ Finding describe(Beacon beacon, uint64_t bin_seconds);
 // The targets of a scan stay: a good host that is scanned is still news.
 bool hide(Finding& finding, const Networks& known_good);
 
+// The figures that hide() cannot correct, because the finding has had no room for each host's.
+struct Unknowns {
+  bool flows = false;
+  bool sources = false;
+  bool targets = false;  // Of a distributed scan: its hosts, or the ports of its host.
+};
+
+Unknowns unknown_without(const Finding& finding, const Networks& known_good);
+
 // Those that its detail has, the strongest first.
 std::vector<Caller> callers_of(const Finding& beacon);
 

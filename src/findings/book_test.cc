@@ -133,11 +133,6 @@ TEST_F(BookTest, EventsHaveNoWholeFindingsBesideAnEarlierRelease) {
   EXPECT_FALSE(is_whole(book, 1));
 }
 
-TEST_F(BookTest, DISABLED_EveryEventKeepsWhatHideNeeds) {
-  book.apply(large_beacons(20), 1);
-  EXPECT_TRUE(is_whole(book, 1));
-}
-
 TEST_F(BookTest, GivesANewIdOnlyToNewActivity) {
   survey({scan(1, 100, 5), scan(2, 200, 5)});
   survey({});

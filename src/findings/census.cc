@@ -1,5 +1,8 @@
 #include "findings/census.h"
 
+#include <deque>
+#include <ranges>
+
 #include "base/parallel.h"
 
 namespace tidecp::findings {
@@ -12,6 +15,7 @@ struct Census::Finds {
   size_t room_for_clues;  // In bytes.
   ScanSurvey::Finds scans;
   std::map<Key, Clues> clues;
+  std::vector<Key> unkept;
   ByHost<Tracks> tracks;
 };
 
@@ -39,17 +43,19 @@ std::vector<Key> Census::sources_to_recount(const tensor::Cells& changes) const 
 
 // Returns those that then need no recount.
 std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tensor::Cells& changes) {
-  std::map<Key, std::vector<Endpoint>> changed;
+  std::map<Key, std::map<Endpoint, double>> changed;  // With the flows that each fibre has gained.
   const tensor::Entries entries = changes.entries();
   for (size_t i = 0; i < entries.size(); ++i) {
     if (flows::is_unsure(entries.keys[flows::kPort][i])) continue;
     const auto it = tracks_.values.find(entries.keys[kSrc][i]);
     if (it != tracks_.values.end() && it->second.size != Tracks::Size::kSmall)
-      changed[it->first].push_back({entries.keys[kDst][i], entries.keys[flows::kPort][i]});
+      changed[it->first][{entries.keys[kDst][i], entries.keys[flows::kPort][i]}] +=
+          entries.counts[i];
   }
   std::set<Key> amended;
-  for (auto& [source, fibres] : changed) {
-    make_distinct(fibres);
+  for (const auto& [source, gains] : changed) {
+    const auto endpoints = std::views::keys(gains);
+    const std::vector fibres(endpoints.begin(), endpoints.end());
     if (!scans_.amend({reader, busy_}, source, fibres)) continue;
     amended.insert(source);
     std::vector<Key> hosts;
@@ -60,22 +66,25 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
     std::vector<Tracks> renewed(thread_count());
     reader.read_destinations(hosts, source, [&](int slot, const Fibre& it) {
       by_slot[slot].add(it);
-      renewed[slot].all.push_back(track_of(it, reader.labels, busy_));
+      Track track = track_of(it, reader.labels, busy_);
+      if (reader.terms.known_good.covers(source, track.destination, track.port)) return;
+      // A fibre votes once, as it begins. Sums of fractions depend a little on their order.
+      const auto gain = gains.find({track.destination, track.port});
+      if (gain != gains.end() && track.flows() <= gain->second * (1 + 1e-12))
+        renewed[slot].votes.add(track.destination, track.port);
+      renewed[slot].all.push_back(std::move(track));
     });
     for (CallerCounter::Intake& it : by_slot) it.finish();
     Tracks& tracks = tracks_.values.at(source);
-    for (std::vector<Track>* kept : {&tracks.all, &tracks.minor.tracks}) {
-      std::erase_if(*kept, [&](const Track& it) {
-        return std::ranges::binary_search(hosts, it.destination);
-      });
-    }
+    std::erase_if(tracks.all, [&](const Track& it) {
+      return std::ranges::binary_search(hosts, it.destination);
+    });
     std::map<Key, uint64_t> ports;
     for (const Tracks& some : renewed) {
       for (const Track& it : some.all) ++ports[it.destination];
     }
     for (Tracks& some : renewed) {
       some.size = Tracks::Size::kLarge;
-      some.minor = {some.all};
       std::erase_if(some.all, [&](const Track& it) {
         return ports[it.destination] > kPolicy.most_fibres_of_address;
       });
@@ -107,6 +116,7 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
     const Networks sources = Networks::of({}, keys);
     scans_.forget(sources);
     callers_.forget(sources);
+    std::erase_if(unkept_, [&](Key it) { return sources.contains(it); });
     for (const Key source : keys) {
       clues_.erase(source);
       tracks_.values.erase(source);
@@ -129,6 +139,7 @@ void Census::count(const FibreReader& reader, const tensor::LabelSet* sources) {
   for (Finds& finds : by_tile) {
     scans_.add(std::move(finds.scans));
     clues_.merge(finds.clues);
+    std::ranges::copy(finds.unkept, std::back_inserter(unkept_));
     tracks_.add(finds.tracks);
   }
 }
@@ -146,8 +157,11 @@ void Census::count(const FibreReader& reader, size_t tile, const tensor::LabelSe
       const Key key = reader.labels[kSrc][*source];
       if (const double share = share_of(key, piece.range); share < 1) {
         finds.tracks.values[key].add(finder.take_tracks(share));
-      } else if (Clues own = finder.take_clues(key);
-                 !own.empty() && own.bytes() <= finds.room_for_clues) {
+      } else if (Clues own = finder.take_clues(key); own.empty()) {
+        return;
+      } else if (own.bytes() > finds.room_for_clues) {
+        finds.unkept.push_back(key);
+      } else {
         finds.room_for_clues -= own.bytes();
         finds.clues[key] = std::move(own);
       }
@@ -167,24 +181,71 @@ Scans Census::scans(Team& team, const FibreReader& reader) {
   return scans_.finish(team, {reader, busy_}).scans;
 }
 
-void Census::for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const {
+void Census::for_each_clue(const FibreReader& reader,
+                           absl::FunctionRef<void(Key, const Clues&)> visit) const {
   for (const auto* some : {&joined_clues_, &clues_}) {
     for (const auto& [source, clues] : *some) visit(source, clues);
   }
+  if (unkept_.empty()) return;
+  const tensor::LabelSet selected = reader.set_of(kSrc, unkept_);
+  ClueFinder finder(reader.labels, busy_, reader.terms);
+  std::optional<Key> source;
+  const auto finish = [&] {
+    if (source) visit(*source, finder.take_clues(*source));
+  };
+  for (size_t tile = 0; tile < reader.store.tiles().size(); ++tile) {
+    reader.for_each_piece(tile, [&](const tensor::Tile& piece) {
+      reader.read(piece, {kSrc, &selected}, [&](const Fibre& fibre) {
+        if (reader.labels[kSrc][fibre.src] != source) finish();
+        source = reader.labels[kSrc][fibre.src];
+        finder.add(fibre);
+      });
+    });
+  }
+  finish();
 }
 
-Scans Census::distributed_scans(Team& team, const Terms& terms) {
+Scans Census::distributed_scans(Team& team, const FibreReader& reader) {
   joined_clues_.clear();
   for (const auto& [source, tracks] : sum(team, tracks_).values)
-    joined_clues_[source] = clues_of(source, tracks, terms);
+    joined_clues_[source] = clues_of(source, tracks, reader.terms);
+  std::map<Subject, CrewSize> crews;
+  for_each_clue(reader, [&](Key /*source*/, const Clues& it) {
+    for (const auto& [target, share] : it.shares) crews[target].add({1, share.fibres});
+    for (const auto& [target, lead] : it.leads) crews[target].add({1, lead.most});
+  });
+  Scans scans;
+  const std::vector<Subject> targets = choose_targets(team, crews, scans.crowded_out);
+  if (targets.empty()) return scans;
+
   std::vector<const Shares*> shares;
-  for_each_clue([&](Key /*source*/, const Clues& it) { shares.push_back(&it.shares); });
-  return findings::distributed_scans(team, shares);
+  std::deque<Shares> read_again;
+  std::map<Key, Leads> own_leads;
+  std::map<Key, Leads> joined_leads;
+  for_each_clue(reader, [&](Key source, const Clues& it) {
+    const bool is_joined = joined_clues_.contains(source);
+    if (Leads leads = leads_for(targets, it.leads); !leads.empty())
+      (is_joined ? joined_leads : own_leads)[source] = std::move(leads);
+    if (is_joined || clues_.contains(source)) return shares.push_back(&it.shares);
+    for (const auto& share : it.shares) {
+      if (std::ranges::binary_search(targets, share.first))
+        shares.push_back(&read_again.emplace_back(Shares{share}));
+    }
+  });
+  const auto judge = [&](const std::map<Key, Leads>& leads, const Probings& probings) {
+    for (const auto& [source, it] : probings.values)
+      shares.push_back(&read_again.emplace_back(shares_among(source, leads.at(source), it)));
+  };
+  judge(own_leads, follow(own_leads, reader, busy_));
+  joined_leads = team.agree(joined_leads);
+  if (!joined_leads.empty()) judge(joined_leads, sum(team, follow(joined_leads, reader, busy_)));
+  scans.found = findings::distributed_scans(team, targets, shares);
+  return scans;
 }
 
-ByHost<Tracks> Census::moving(size_t most) const {
+ByHost<Tracks> Census::moving(const FibreReader& reader, size_t most) const {
   ByHost<Tracks> candidates;
-  for_each_clue([&](Key source, const Clues& it) {
+  for_each_clue(reader, [&](Key source, const Clues& it) {
     if (it.moving.empty() || it.moving.size() > most) return;
     most -= it.moving.size();
     candidates.values[source] = {it.moving};

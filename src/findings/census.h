@@ -27,10 +27,10 @@ class Census {
 
   // These are collective, and only the root's results mean anything.
   Scans scans(Team& team, const FibreReader& reader);
-  Scans distributed_scans(Team& team, const Terms& terms);
+  Scans distributed_scans(Team& team, const FibreReader& reader);
 
   // The candidates for moving beacons, by source, as of that last call. It keeps to so many tracks.
-  ByHost<Tracks> moving(size_t most) const;
+  ByHost<Tracks> moving(const FibreReader& reader, size_t most) const;
 
  private:
   struct Finds;
@@ -49,7 +49,8 @@ class Census {
   void count(const FibreReader& reader, const tensor::LabelSet* sources);
   void count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources, Finds& finds,
              CallerCounter::Intake& callers);
-  void for_each_clue(absl::FunctionRef<void(Key, const Clues&)> visit) const;
+  void for_each_clue(const FibreReader& reader,
+                     absl::FunctionRef<void(Key, const Clues&)> visit) const;
 
   std::optional<Basis> basis_;
   const std::atomic<bool>* stop_ = nullptr;
@@ -59,6 +60,7 @@ class Census {
   ScanSurvey scans_;
   CallerCounter callers_;
   std::map<Key, Clues> clues_;         // Of the sources that lie in one tile.
+  std::vector<Key> unkept_;            // Those of them whose clues had no room, and are read again.
   ByHost<Tracks> tracks_;              // Of the others.
   std::map<Key, Clues> joined_clues_;  // The root's, of those.
 };

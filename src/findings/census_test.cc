@@ -222,6 +222,49 @@ TEST(Census, AllGiveUpIfOneIsStoppedAndTheNextSurveyIsWhole) {
   });
 }
 
+TEST(Census, ReadsAgainTheCluesThatItHasNoMemoryFor) {
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = Traffic().store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      std::vector<Finding> found;
+      for (uint32_t step = 0; step < 20; ++step) {
+        const tensor::Cells changes = apply_own(step_of(step), team, store);
+        found = sorted(surveyor.survey_all(team, store, {}, {.memory_bytes = 2000}, &changes));
+        EXPECT_EQ(found, sorted(full_survey(team, store))) << step;
+      }
+      if (!team.is_root()) return;
+      EXPECT_EQ(std::ranges::count(found, Kind::kDistributedScan, &Finding::kind), 1);
+      EXPECT_TRUE(std::ranges::any_of(found, [](const Finding& it) {
+        return it.kind == Kind::kBeacon && it.destinations > 1;
+      }));
+    });
+  }
+}
+
+// The proxy's share of 20 hosts must be a quarter of its fibres on that port.
+TEST(Census, AmendsTheShareOfALargeSource) {
+  Traffic traffic = busy_day(1000);
+  for (uint32_t i = 0; i < 200; ++i)
+    traffic.add(i < 20 ? kAttacker : ipv4(9000 + i / 20), ipv4(0x0a200000 + 9 * i), 3389, 0);
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = traffic.store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      for (uint32_t others = 50; others < 64; ++others) {
+        Traffic more;
+        for (uint32_t i = 0; i < others; ++i) more.add(kAttacker, ipv4(mix(i + 77)), 3389, 1, 20);
+        const tensor::Cells changes = apply_own(more, team, store);
+        const auto found =
+            sorted(surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes));
+        if (team.is_root()) EXPECT_EQ(found.back().sources, others <= 60 ? 10 : 9) << others;
+      }
+    });
+  }
+}
+
 TEST(Census, FindsTheSureCallersThatItHasNoMemoryFor) {
   Traffic traffic;
   traffic.add_noise(1, 80'000, kHours);

@@ -1,6 +1,5 @@
 #include "findings/clues.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <bit>
@@ -13,17 +12,8 @@ using flows::kDst;
 using flows::kPort;
 using flows::kSrc;
 
-namespace {
-
-// Fibres lie at random in a source's positions, so twice its share shows that a bound is passed.
-double bound_of_part(size_t bound, double share) {
-  return std::min<double>(bound, 2 * share * bound + 64);
-}
-
-}  // namespace
-
 size_t Clues::bytes() const {
-  size_t bytes = 2 * sizeof *this;
+  size_t bytes = 2 * (sizeof *this + leads.size() * sizeof(Leads::value_type));
   for (const Track& it : moving) bytes += sizeof it + it.beats.size() * sizeof(Beat);
   for (const auto& [target, it] : shares) {
     bytes += 3 * sizeof it;
@@ -32,28 +22,17 @@ size_t Clues::bytes() const {
   return bytes;
 }
 
-void MinorPorts::add(const MinorPorts& more) {
-  if (is_full) return;
-  std::ranges::copy(more.tracks, std::back_inserter(tracks));
-  others.insert(more.others.begin(), more.others.end());
-  absl::flat_hash_map<Key, size_t> by_port;
-  for (const Track& it : tracks) {
-    if (by_port[it.port]++ == kPolicy.fibres_of_minor_port) others.insert(it.port);
-  }
-  std::erase_if(tracks, [&](const Track& it) { return others.contains(it.port); });
-  const size_t room = tracks.size() + others.size() * kPolicy.fibres_of_minor_port;
-  if (more.is_full || room > kPolicy.fibres_of_small_source) *this = {.is_full = true};
-  tracks.shrink_to_fit();
-}
-
 void Tracks::add(const Tracks& other) {
-  if (size == Size::kSmall && other.size != Size::kSmall) minor.add({all});
-  if (size != Size::kSmall && other.size == Size::kSmall) minor.add({other.all});
-  if (other.size != Size::kSmall) minor.add(other.minor);
+  const auto vote = [&](const Tracks& small) {
+    for (const Track& it : small.all) votes.add(it.destination, it.port);
+  };
+  if (size == Size::kSmall && other.size != Size::kSmall) vote(*this);
+  if (size != Size::kSmall && other.size == Size::kSmall) vote(other);
+  votes.add(other.votes);
   size = std::max(size, other.size);
   if (size != Size::kVast) std::ranges::copy(other.all, std::back_inserter(all));
   if (size == Size::kSmall && all.size() <= kPolicy.fibres_of_small_source) return;
-  if (size == Size::kSmall) minor.add({all});
+  if (size == Size::kSmall) vote(*this);
   std::erase_if(all, std::not_fn(may_be_address));
   size = std::max(size, all.size() > kPolicy.fibres_of_small_source ? Size::kVast : Size::kLarge);
   if (size == Size::kVast) all.clear();
@@ -70,47 +49,27 @@ Track track_of(const Fibre& fibre, std::span<const tensor::Labels> labels, const
 }
 
 Clues clues_of(Key source, const Tracks& tracks, const Terms& terms) {
-  const bool has_scopes = terms.known_good.has_scopes(source);
-  Tracks doubtful = has_scopes ? tracks : Tracks();
-  for (std::vector<Track>* some : {&doubtful.all, &doubtful.minor.tracks}) {
-    std::erase_if(*some, [&](const Track& it) {
-      return terms.known_good.covers(source, it.destination, it.port);
-    });
-  }
-  const auto& [all, size, minor] = has_scopes ? doubtful : tracks;
-  const bool is_small = size == Tracks::Size::kSmall;
-  Shares shares = shares_of(source, is_small ? all : minor.tracks, terms);
-  // A large source's share of one host would be so wide that it is a port scan by itself.
-  if (!is_small) std::erase_if(shares, [](const auto& it) { return !it.first.is_network(); });
-  return {moving_candidates(source, all, terms.bin_seconds), std::move(shares)};
+  return {moving_candidates(source, tracks.all, terms.bin_seconds),
+          tracks.size == Tracks::Size::kSmall ? shares_of(source, tracks.all, terms) : Shares(),
+          tracks.votes.leads(source)};
 }
 
 void ClueFinder::add(const Fibre& fibre) {
-  if (kept_.size == Tracks::Size::kVast && kept_.minor.is_full) return;
+  const KnownGood& good = terms_.known_good;
+  const auto key = [&](int mode, tensor::Index index) { return labels_[mode][index]; };
+  if (!has_scopes_) has_scopes_ = good.has_scopes(key(kSrc, fibre.src));
+  if (*has_scopes_ &&
+      good.covers(key(kSrc, fibre.src), key(kDst, fibre.dst), key(kPort, fibre.port)))
+    return;
+  if (kept_.size == Tracks::Size::kVast)
+    return kept_.votes.add(key(kDst, fibre.dst), key(kPort, fibre.port));
   fibres_.push_back(fibre);
   cells_.insert(cells_.end(), fibre.cells.begin(), fibre.cells.end());
-  if (fibres_.size() > kPolicy.fibres_of_small_source) keep_few(1);
-}
-
-// It counts first, since most fibres of a large source need no track.
-MinorPorts ClueFinder::minor_ports(double share) {
-  if (kept_.minor.is_full) return {};
-  const double most = bound_of_part(kPolicy.fibres_of_minor_port, share);
-  MinorPorts minor;
-  for (const Fibre& it : fibres_) {
-    if (by_port_[it.port]++ == static_cast<size_t>(most))
-      minor.others.insert(labels_[kPort][it.port]);
-  }
-  const auto is_minor = [&](const Fibre& it) { return by_port_[it.port] <= most; };
-  minor.is_full = std::ranges::count_if(fibres_, is_minor) >
-                  bound_of_part(kPolicy.fibres_of_small_source, share);
-  if (!minor.is_full) minor.tracks = tracks(is_minor).all;
-  for (const Fibre& it : fibres_) by_port_[it.port] = 0;
-  return minor;
+  if (fibres_.size() > kPolicy.fibres_of_small_source) keep_few();
 }
 
 // An address has only a few fibres, so the victim of a port scan is none.
-void ClueFinder::keep_few(double share) {
+void ClueFinder::keep_few() {
   link_cells();
   absl::flat_hash_set<tensor::Index> victims;
   for (size_t i = kPolicy.most_fibres_of_address; i < fibres_.size(); ++i) {
@@ -120,8 +79,8 @@ void ClueFinder::keep_few(double share) {
   Tracks more =
       tracks([&](const Fibre& it) { return is_address(it) && !victims.contains(it.dst); });
   more.size = Tracks::Size::kLarge;
-  more.minor = minor_ports(share);
   kept_.add(more);
+  for (const Fibre& it : fibres_) kept_.votes.add(labels_[kDst][it.dst], labels_[kPort][it.port]);
   clear();
 }
 
@@ -199,12 +158,12 @@ Tracks ClueFinder::tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const
 
 Clues ClueFinder::take_clues(Key source) {
   if (kept_.size != Tracks::Size::kSmall) return clues_of(source, take_tracks(1), terms_);
+  has_scopes_.reset();
   Clues clues;
   if (fibres_.size() > 1) {
     link_cells();
     for (const Fibre& fibre : fibres_) hosts_.push_back(labels_[kDst][fibre.dst]);
-    const bool may_share = may_share_a_host() || may_share_a_network() || may_span_sites() ||
-                           terms_.known_good.has_scopes(source);
+    const bool may_share = may_share_a_host() || may_share_a_network() || may_span_sites();
     if (may_share || may_move()) {
       clues = clues_of(source, tracks([&](const Fibre& it) { return may_share || is_address(it); }),
                        terms_);
@@ -216,9 +175,12 @@ Clues ClueFinder::take_clues(Key source) {
 }
 
 Tracks ClueFinder::take_tracks(double share) {
-  const double most = bound_of_part(kPolicy.fibres_of_small_source, share);
+  has_scopes_.reset();
+  // Fibres lie at random in a source's positions, so twice its share shows that a bound is passed.
+  const size_t bound = kPolicy.fibres_of_small_source;
+  const double most = std::min<double>(bound, 2 * share * bound + 64);
   if (kept_.size != Tracks::Size::kSmall || fibres_.size() > most) {
-    keep_few(share);
+    keep_few();
     if (kept_.all.size() > most) kept_.add({.size = Tracks::Size::kVast});
     return std::exchange(kept_, {});
   }

@@ -4,37 +4,29 @@
 // depend on who else calls their addresses, and distributed scans on other sources.
 
 #include "findings/busy_hosts.h"
-#include "findings/distributed.h"
+#include "findings/leads.h"
 #include "findings/report.h"
 
 namespace tidecp::findings {
 
 struct Clues {
   std::vector<Track> moving;  // See moving_candidates().
-  Shares shares;
+  Shares shares;              // Of a small source,
+  Leads leads;                // or else these.
 
-  bool empty() const { return moving.empty() && shares.empty(); }
+  bool empty() const { return moving.empty() && shares.empty() && leads.empty(); }
   size_t bytes() const;  // Of memory, roughly.
 };
 
-// A large source's fibres on the ports where it has few. Each other port takes the room of the most
-// that one may have, so the order in which these are added does not matter.
-struct MinorPorts {
-  std::vector<Track> tracks;
-  std::set<Key> others;
-  bool is_full = false;  // It then has nothing.
-
-  void add(const MinorPorts& more);
-};
-
-// The fibres of a source that lie in some of its tiles. Those of different tiles add up.
+// The fibres of a source that lie in some of its tiles, but for the known-good. Those of different
+// tiles add up.
 struct Tracks {
   // A large source keeps only those that may be part of a moving beacon, and a vast one none.
   enum class Size : uint8_t { kSmall, kLarge, kVast };
 
   std::vector<Track> all;
   Size size = Size::kSmall;
-  MinorPorts minor;  // Unless it is small.
+  TargetVotes votes;  // Unless it is small.
 
   void add(const Tracks& other);
 };
@@ -65,16 +57,16 @@ class ClueFinder {
   Tracks tracks(absl::FunctionRef<bool(const Fibre&)> is_wanted) const;
   bool is_address(const Fibre& fibre) const;
   void link_cells();
-  MinorPorts minor_ports(double share);
-  void keep_few(double share);
+  void keep_few();
   void clear();
 
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
   const Terms& terms_;
 
-  Tracks kept_;                // Of a source that is not small.
-  std::vector<Fibre> fibres_;  // The others. At most one more than a small source has.
+  std::optional<bool> has_scopes_;  // See KnownGood.
+  Tracks kept_;                     // Of a source that is not small.
+  std::vector<Fibre> fibres_;       // The others. At most one more than a small source has.
   std::vector<Fibre::Cell> cells_;
   std::vector<Key> hosts_;         // The destinations of those fibres.
   std::vector<uint16_t> by_port_;  // Counters that are all zero between calls.

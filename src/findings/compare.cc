@@ -98,6 +98,7 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
     if (next.kind != Kind::kBeacon && now.keeps_extras)
       next.expired = expired_of(before, next, now.known_good);
   }
+  next.memory.added_by_bin = still_added(before, next, now.retained_seconds);
   if (!is_full) next.components = before.components;
   // Only deep surveys read the history.
   if (!is_full && is_of_one_source(next.kind) && !now.recalls_routines && before.seen_before &&
@@ -121,7 +122,6 @@ void recall_routine(const Known& known, Candidate& candidate, const Circumstance
     return;
   }
   Finding scan = candidate.finding.unpack();
-  if (scan.seen_before) return;
   const Finding before = known.last->finding.unpack();
   const bool goes_on = candidate.before != nullptr;
   std::optional<uint64_t> bin = earlier_pass(before, scan, now.retained_seconds);
@@ -129,17 +129,19 @@ void recall_routine(const Known& known, Candidate& candidate, const Circumstance
     bin = before.seen_before;
   const Finding ended = known.ended != nullptr ? known.ended->finding.unpack() : Finding();
   if (!bin && known.ended != nullptr) bin = earlier_pass(ended, scan, now.retained_seconds);
+  const bool is_widened = goes_on && is_still_widened(before, scan, now.retained_seconds);
+  const bool was_routine = goes_on && before.seen_before;
+  if (!bin && !is_widened && !was_routine) return;
   // Without the expired labels, the rest of an ordinary pass would look new.
-  const bool has_widened =
-      bin && now.keeps_extras && adds_targets(std::array{&before, &ended}, scan);
-  if (!has_widened && goes_on && is_still_widened(before, scan, now.retained_seconds)) {
+  const bool has_widened = now.keeps_extras && add_targets(std::array{&before, &ended}, scan);
+  if (scan.seen_before) {
+    // The window has shown it, and knows which targets were repeated.
+  } else if (!has_widened && is_widened) {
     scan.standing.widened_bin = before.standing.widened_bin;
   } else if (!has_widened && bin) {
     mark_as_routine(scan, *bin);
-  } else if (has_widened || (goes_on && before.seen_before)) {
-    scan.standing.widened_bin = scan.hours.back().low;
   } else {
-    return;
+    scan.standing.widened_bin = scan.hours.back().low;
   }
   candidate.finding = Packed::of(scan);
 }
@@ -156,7 +158,11 @@ Cause cause_of_end(const Packed& packed, const Circumstances& now) {
   const uint64_t hosts = finding.sources + finding.destinations;
   const bool is_whole =
       hide(finding, now.known_good.hosts()) && finding.sources + finding.destinations == hosts;
-  return is_whole ? Cause::kUnmatched : Cause::kKnownGood;
+  if (!is_whole) return Cause::kKnownGood;
+  if (finding.kind == Kind::kBeacon) return Cause::kUnmatched;
+  // A scan is held for as long as it has its cells, and has had the room to know its sources.
+  if (finding.first_seen < now.window_start) return Cause::kExpired;
+  return finding.scanners.is_exact ? Cause::kUnmatched : Cause::kNoRoom;
 }
 
 // The list may have grown during the survey.
@@ -273,9 +279,13 @@ void Surveyed::update(const Surveyed& later) {
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
   for (Packed& it : surveyed.findings) {
-    if (now.keeps_extras || it.whole.empty() || is_of_one_source(it.kind)) continue;
+    if (now.keeps_likeness && now.keeps_extras) break;
     Finding plain = it.unpack();
-    plain.parts.clear();
+    plain.looks_like = Likeness::kNone;
+    if (!now.keeps_extras) {
+      plain.parts.clear();
+      plain.memory = {};
+    }
     it = Packed::of(plain);
   }
   std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());

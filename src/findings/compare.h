@@ -45,6 +45,7 @@ struct Circumstances {
   // A finding's `parts` and `expired`. A node of 0.6.0 does not read them, and would answer
   // otherwise.
   bool keeps_extras = true;
+  bool keeps_likeness = true;  // The same for `looks_like` and 0.7.0. The reason still says it.
 
   size_t most_current = kPolicy.most_current;
   bool may_drop = true;  // Whether a listed finding may lose its place to another.

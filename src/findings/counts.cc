@@ -1,6 +1,7 @@
 #include "findings/counts.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "findings/finding.h"
 #include "findings/policy.h"
@@ -41,6 +42,12 @@ bool Targets::has_probe(Key host, Key port) const {
   return sweep.has_site(site_of(host)) || sweep.networks.contains(network_of(host));
 }
 
+bool Targets::has_all(const SourceCounts& counts) const {
+  using std::views::keys;
+  return std::ranges::includes(keys(destinations), keys(counts.by_destination)) &&
+         std::ranges::includes(keys(ports), keys(counts.by_port));
+}
+
 void Targets::add(const Targets& other) {
   destinations.insert(other.destinations.begin(), other.destinations.end());
   for (const auto& [port, sweep] : other.ports) {
@@ -54,6 +61,7 @@ void Fan::add(const Fan& other) {
   cells += other.cells;
   flows += other.flows;
   reply_ports += other.reply_ports;
+  likenesses.add(other.likenesses);
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
   for (const auto& [bin, count] : other.once_by_bin) once_by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;
@@ -81,6 +89,10 @@ void Busiest::add(double more) {
   flows.insert(std::ranges::upper_bound(flows, more, std::greater()), more);
 }
 
+void HeavyFibres::add(const HeavyFibres& other) {
+  if (is_complete()) all.insert(all.end(), other.all.begin(), other.all.end());
+}
+
 void Tally::add_hosts(const std::vector<Key>& ascending) {
   unite(hosts, ascending);
   if (hosts.size() <= kPolicy.most_scanned_hosts) return;
@@ -94,6 +106,8 @@ void Tally::add(const Tally& other) {
     for (const double flows : others.flows) own.add(flows);
   }
   counts.add(other.counts);
+  heavy_to_victims.add(other.heavy_to_victims);
+  heavy_on_ports.add(other.heavy_on_ports);
   unite(ports, other.ports);
   add_hosts(other.hosts);
   last_host = std::max(last_host, other.last_host);

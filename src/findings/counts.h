@@ -11,9 +11,12 @@
 
 #include "base/key.h"
 #include "base/types.h"
+#include "findings/likeness.h"
 #include "findings/passes.h"
 
 namespace tidecp::findings {
+
+struct SourceCounts;
 
 // Which of a source's fibres to count.
 struct Targets {
@@ -34,6 +37,7 @@ struct Targets {
 
   bool has_fibre_to(Key host, double flows) const;
   bool has_probe(Key host, Key port) const;
+  bool has_all(const SourceCounts& counts) const;  // Of their victims and ports.
 
   bool empty() const { return destinations.empty() && ports.empty(); }
   void add(const Targets& other);
@@ -59,6 +63,7 @@ struct Fan {
   std::map<Key, uint64_t> once_by_bin;  // The labels of a single day, by their last bin.
   std::map<Key, uint64_t> by_network;   // Destinations, in the networks that the targets name.
   std::map<uint64_t, Spread> by_site;   // Of probes.
+  Likenesses likenesses;                // Of a held scan's probes.
 
   void add(const Fan& other);
 };
@@ -78,6 +83,14 @@ struct Busiest {
   void add(double more);
 };
 
+// The fibres of some targets that were too heavy to count.
+struct HeavyFibres {
+  std::vector<std::pair<Endpoint, Beat>> all;  // Each with its first bin.
+
+  bool is_complete() const { return all.size() <= kPolicy.most_kept_probes; }
+  void add(const HeavyFibres& other);
+};
+
 // Counts, with all the labels of their fans.
 struct Tally {
   SourceCounts counts;
@@ -85,6 +98,8 @@ struct Tally {
   std::vector<Key> hosts;          // Of `by_port`, likewise.
   std::map<Key, Busiest> busiest;  // Of `by_destination`.
   std::optional<Key> last_host;    // Set if `hosts` had no room for those up to this one.
+  HeavyFibres heavy_to_victims;    // If the targets have several,
+  HeavyFibres heavy_on_ports;      // and likewise.
 
   void add_hosts(const std::vector<Key>& ascending);
   void add(const Tally& other);

@@ -56,8 +56,8 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
   DeltaTeam for_beacons(team, messages_[2]);
   DeltaTeam for_held(team, messages_[3]);
   Scans scans = census_.scans(for_scans, reader);
-  scans.add(census_.distributed_scans(for_shares, terms));
-  ByHost<Tracks> moving = census_.moving(kPolicy.most_tracks_of_all / team.size());
+  scans.add(census_.distributed_scans(for_shares, reader));
+  ByHost<Tracks> moving = census_.moving(reader, kPolicy.most_tracks_of_all / team.size());
   moving.add(held_addresses(for_held, reader, census_.busy(), book));
   hold_scans(for_held, {reader, census_.busy()}, book, {}, scans);
   BeaconSurvey::Result judged =

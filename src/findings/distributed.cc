@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "findings/likeness.h"
 #include "findings/probes.h"
 #include "findings/report.h"
 #include "findings/scans.h"
@@ -24,12 +25,10 @@ std::optional<Share> share_among(Key source, const Group& probes, double least,
     passes.add_target(track->beats);
     flows += track->flows();
   }
-  if (passes.is_single(kPolicy.scattered_fresh_share)) return Share::of(source, probes, label);
-  const bool has_passes = passes.is_scanlike(kPolicy.scattered_fresh_share);
-  if (!(has_passes || passes.is_even()) || flows >= kPolicy.polls_in_bin * passes.total().tried)
-    return std::nullopt;
+  const std::optional<Share::Habit> habit = habit_of(passes, flows);
+  if (!habit) return std::nullopt;
   Share share = Share::of(source, probes, label);
-  share.habit = has_passes ? Share::Habit::kRepeated : Share::Habit::kIrregular;
+  share.habit = *habit;
   return share;
 }
 
@@ -50,17 +49,9 @@ std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_o
   return groups;
 }
 
-Group probes_among(Group tracks, const Terms& terms) {
-  std::erase_if(
-      tracks, [&](const Track* it) { return !is_probe(it->beats, it->port, terms.retained_bins); });
-  return tracks;
-}
-
-// Monitors share out the hosts of a network, but not the ports of a host.
-Group without_polls(Group tracks, const Terms& terms) {
-  std::erase_if(tracks, [&](const Track* it) {
-    return is_polled(it->beats, it->port, terms.retained_bins, terms.bin_seconds);
-  });
+Group probes_among(Group tracks, bool are_of_network, const Terms& terms) {
+  std::erase_if(tracks,
+                [&](const Track* it) { return !may_be_of_share(*it, are_of_network, terms); });
   return tracks;
 }
 
@@ -85,52 +76,14 @@ void add_site(Key source, const Group& tracks, const Terms& terms, Shares& share
   const double of_victim = kPolicy.victim_share * tracks.size();
   const double least = std::max<double>(kPolicy.ports_of_share, of_victim);
   for (const auto& [host, all] : large_groups(tracks, least, &Track::destination)) {
-    const Group own = probes_among(all, terms);
+    const Group own = probes_among(all, false, terms);
     if (std::optional<Share> share = share_among(source, own, least, &Track::port))
       shares[{Kind::kDistributedScan, host}] = *std::move(share);
   }
   const uint64_t hosts =
       std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
   for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
-    add_networks(source, without_polls(probes_among(all, terms), terms), all.size(), shares);
-}
-
-// The sources that have a share in a target.
-struct Crew {
-  uint64_t sources = 0;
-  uint64_t fibres = 0;
-
-  void add(const Crew& other) { *this = {sources + other.sources, fibres + other.fibres}; }
-};
-
-using ByTarget = std::map<Subject, std::vector<const Share*>>;
-
-Sums<Subject, Crew> largest_crews(const ByTarget& by_target, size_t most) {
-  std::vector<std::pair<Subject, Crew>> crews;
-  for (const auto& [target, parts] : by_target) {
-    Crew& crew = crews.emplace_back(target, Crew()).second;
-    for (const Share* part : parts) crew.add({1, part->fibres});
-  }
-  std::ranges::stable_sort(crews, std::greater(), [](const auto& it) { return it.second.sources; });
-  crews.resize(std::min(crews.size(), most));
-  return {{crews.begin(), crews.end()}};
-}
-
-// The targets whose probes the root gathers. The smallest get room first.
-std::vector<Subject> choose(const Sums<Subject, Crew>& crews, std::vector<Subject>& crowded_out) {
-  std::multimap<uint64_t, Subject> by_keys;
-  for (const auto& [target, crew] : crews.values) {
-    const uint64_t labels = uint64_t{1} << (target.is_network() ? target.port.high : 16);
-    if (crew.sources >= kPolicy.distributed_sources)
-      by_keys.emplace(crew.sources + std::min(crew.fibres, labels), target);
-  }
-  std::vector<Subject> chosen;
-  for (uint64_t all = 0; const auto& [keys, target] : by_keys) {
-    all += keys;
-    (all <= kPolicy.most_probes_of_all ? chosen : crowded_out).push_back(target);
-  }
-  std::ranges::sort(chosen);
-  return chosen;
+    add_networks(source, probes_among(all, true, terms), all.size(), shares);
 }
 
 // The first clients of a pool also seem to divide it, though some of them already meet.
@@ -199,6 +152,20 @@ void Share::add(const Share& other) {
   bins.assign(both.begin(), both.end());
 }
 
+// Monitors share out the hosts of a network, but not the ports of a host.
+bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms) {
+  return is_probe(track.beats, track.port, terms.retained_bins) &&
+         !(is_of_network &&
+           is_polled(track.beats, track.port, terms.retained_bins, terms.bin_seconds));
+}
+
+std::optional<Share::Habit> habit_of(const Passes& passes, double flows) {
+  if (passes.is_single(kPolicy.scattered_fresh_share)) return Share::Habit::kSingle;
+  if (flows >= kPolicy.polls_in_bin * passes.total().tried) return std::nullopt;
+  if (passes.is_scanlike(kPolicy.scattered_fresh_share)) return Share::Habit::kRepeated;
+  return passes.is_even() ? std::optional(Share::Habit::kIrregular) : std::nullopt;
+}
+
 Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms) {
   std::map<uint64_t, Group> by_site;
   for (const Track& track : tracks) by_site[site_of(source, track.destination)].push_back(&track);
@@ -207,22 +174,49 @@ Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms) 
   return shares;
 }
 
-Scans distributed_scans(Team& team, std::span<const Shares* const> shares) {
-  ByTarget by_target;
+// The crews are summed in as many groups as it takes for each to fit the root. The smallest scans
+// get room first.
+std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize>& mine,
+                                    std::vector<Subject>& crowded_out) {
+  const std::vector sizes = team.gather(mine.size());
+  const uint64_t groups =
+      team.agree(std::reduce(sizes.begin(), sizes.end()) / kPolicy.most_crews_of_all + 1);
+  std::multimap<uint64_t, Subject> by_keys;
+  for (uint64_t group = 0; group < groups; ++group) {
+    Sums<Subject, CrewSize> some;
+    for (const auto& it : mine) {
+      if (hash(it.first.host, it.first.port.low) % groups == group)
+        some.values.insert(some.values.end(), it);
+    }
+    for (const auto& [target, crew] : sum(team, some).values) {
+      const uint64_t labels = uint64_t{1} << (target.is_network() ? target.port.high : 16);
+      if (crew.sources >= kPolicy.distributed_sources)
+        by_keys.emplace(crew.sources + std::min(crew.fibres, labels), target);
+    }
+  }
+  std::vector<Subject> chosen;
+  for (uint64_t all = 0; const auto& [keys, target] : by_keys) {
+    all += keys;
+    (all <= kPolicy.most_probes_of_all ? chosen : crowded_out).push_back(target);
+  }
+  std::ranges::sort(chosen);
+  return team.agree(chosen);
+}
+
+std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
+                                      std::span<const Shares* const> shares) {
+  std::map<Subject, std::vector<const Share*>> by_target;
   for (const Shares* of_source : shares) {
-    for (const auto& [target, probes] : *of_source) by_target[target].push_back(&probes);
+    for (const auto& [target, share] : *of_source) {
+      if (std::ranges::binary_search(targets, target)) by_target[target].push_back(&share);
+    }
   }
-  Scans scans;
-  const std::vector<Subject> wanted =
-      choose(sum(team, largest_crews(by_target, kPolicy.most_crews_of_all / team.size())),
-             scans.crowded_out);
   Sums<Subject, Squads> mine;
-  for (const Subject& target : team.agree(wanted)) {
-    if (by_target.contains(target)) mine.values[target] = Squads::of(target, by_target.at(target));
-  }
+  for (const auto& [target, own] : by_target) mine.values[target] = Squads::of(target, own);
+  std::vector<Packed> scans;
   for (const auto& [target, squads] : sum(team, mine).values) {
     if (const std::optional<Probes> scan = squads.scan_of(target))
-      scans.found.push_back(Packed::of(describe(target, *scan)));
+      scans.push_back(Packed::of(describe(target, *scan)));
   }
   return scans;
 }
@@ -242,7 +236,9 @@ std::optional<Finding> scan_without(const Finding& scan, const Networks& sources
   }
   if (scan.standing.matched_bin) {
     std::optional<Finding> rest = scan_if_wide(scan.target, others);
-    if (rest) rest->standing = scan.standing;
+    if (!rest) return rest;
+    rest->standing = scan.standing;
+    mark_as_like(*rest, scan.looks_like);
     return rest;
   }
   const std::optional<Probes> rest = Squads::of(scan.target, others).scan_of(scan.target);

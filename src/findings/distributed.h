@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "findings/passes.h"
 #include "findings/report.h"
 #include "findings/track.h"
 
@@ -27,11 +28,31 @@ struct Share {
 
 using Shares = std::map<Subject, Share>;
 
-// The targets in which a source may have a share. These are all of its tracks.
+// Whether a fibre may be part of a share of a network, or else of a host's ports.
+bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms);
+
+// That of some probes with so many flows, or nothing if they are a client's or a monitor's.
+std::optional<Share::Habit> habit_of(const Passes& passes, double flows);
+
+// The shares of a source. These are all of its tracks.
 Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms);
 
-// Collective. The scans that the shares of all members' sources make up, on the root.
-Scans distributed_scans(Team& team, std::span<const Shares* const> shares);
+// The sources that may have a share in a target, and the most fibres that they have there.
+struct CrewSize {
+  uint64_t sources = 0;
+  uint64_t fibres = 0;
+
+  void add(const CrewSize& other) { *this = {sources + other.sources, fibres + other.fibres}; }
+};
+
+// Collective. The targets that have sources enough for a scan, ascending. The root adds to
+// `crowded_out` those whose probes it has no room for.
+std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize>& mine,
+                                    std::vector<Subject>& crowded_out);
+
+// Collective. The scans that all members' shares in those targets make up, on the root.
+std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
+                                      std::span<const Shares* const> shares);
 
 // The scan of these shares, if they have sources and targets enough, however they divide those.
 std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares);

@@ -207,6 +207,32 @@ TEST(Hiding, GivesTheFiguresThatKnownGoodHostsGive) {
   }
 }
 
+TEST(Hiding, NamesEachFigureThatASummaryCannotCorrect) {
+  for (const uint32_t callers : {16, 100}) {
+    Traffic traffic;
+    divide(traffic, false, 0x0a080000, 0);
+    for (uint32_t hour = 0; hour < 24; ++hour) {
+      traffic.add(kVictim, ipv4(0x0a080002 + hour % 6), 443, hour, 6);
+      for (uint32_t i = 0; i < callers; ++i)
+        traffic.add(ipv4(0x0a080000 + 3 * i), kAttacker, 443, hour, 12);
+    }
+    const Networks good = networks("10.8.0.0/30");
+    const std::vector<Finding> found = traffic.survey();
+    ASSERT_THAT(found, SizeIs(3));
+    for (Finding whole : found) {
+      Finding summary = Packed::of(whole).shortened().unpack();
+      EXPECT_FALSE(unknown_without(whole, good).flows);
+      EXPECT_FALSE(unknown_without(summary, networks("10.9.0.0/30")).flows);
+      const Unknowns unknown = unknown_without(summary, good);
+      ASSERT_TRUE(hide(whole, good) && hide(summary, good));
+      EXPECT_EQ(unknown.flows, whole.flows != summary.flows);
+      EXPECT_EQ(unknown.targets, whole.ports != summary.ports);
+      EXPECT_TRUE(unknown.sources || whole.sources == summary.sources);
+      EXPECT_EQ(unknown.sources, whole.sources > kPolicy.summary_labels);
+    }
+  }
+}
+
 TEST(Hiding, AScanThatLosesSomeSourcesEndsAsKnownGood) {
   Traffic traffic;
   for (uint32_t i = 0; i < 160; ++i) traffic.add(ipv4(0x0a080001 + i % 16), kVictim, 1 + i, 0);
@@ -236,8 +262,7 @@ TEST(Escalation, ADistributedScanIsListedThoughItsSourcesAreLarge) {
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 
-// A known issue: see journal/bugs/small_scans_go_unlisted.md.
-TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOfPorts) {
+TEST(Escalation, ADistributedScanIsListedThoughItsSourcesUseThousandsOfPorts) {
   Traffic traffic;
   divide(traffic, true, 1, 0);
   for (uint32_t i = 0; i < 16 * 9000; ++i)
@@ -245,11 +270,30 @@ TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesUseThousandsOf
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 
-TEST(Escalation, DISABLED_ADistributedScanIsListedThoughItsSourcesRepeatThousandsOfPorts) {
+TEST(Escalation, ADistributedScanIsListedThoughItsSourcesRepeatThousandsOfPorts) {
   Traffic traffic;
   divide(traffic, true, 1, 0);
   for (uint32_t i = 0; i < 16 * 9000; ++i)
     traffic.add(ipv4(1 + i % 16), ipv4(mix(i)), 1024 + i / 64, 0);
+  EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
+}
+
+TEST(Escalation, ADistributedScanIsListedOnTheBusyPortOfLargeSources) {
+  // Each source's 600 targets are a quarter of its fibres on that port, or one short of it.
+  for (const uint32_t others : {1800, 1801}) {
+    Traffic traffic;
+    for (uint32_t i = 0; i < 8 * 600; ++i)
+      traffic.add(ipv4(1 + i % 8), ipv4(0x0a000000 + 7 * i), 22, 0);
+    for (uint32_t i = 0; i < 8 * 9000; ++i)
+      traffic.add(ipv4(1 + i % 8), ipv4(0x20000000 | mix(i)), i < 8 * others ? 22 : 443, 0, 20);
+    EXPECT_EQ(lists(traffic, Kind::kDistributedScan, ipv4(1)), others == 1800);
+  }
+}
+
+TEST(Escalation, LargeSourcesShareOutThePortsOfAHost) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 8 * 400; ++i) traffic.add(ipv4(1 + i % 8), kVictim, 1 + i, 0);
+  for (uint32_t i = 0; i < 8 * 9000; ++i) traffic.add(ipv4(1 + i % 8), ipv4(mix(i)), 443, 0, 20);
   EXPECT_TRUE(lists(traffic, Kind::kDistributedScan, ipv4(1)));
 }
 

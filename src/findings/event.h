@@ -9,7 +9,7 @@ enum class Cause : uint8_t {
   kUnknown,    // It has not ended, or ended before protocol level 6.
   kExpired,    // Its last bin has left the window.
   kKnownGood,  // Its source or its server has become known good.
-  kUnmatched,  // Its cells no longer meet the rule.
+  kUnmatched,  // A beacon's cells no longer meet the rule. Before 0.8.0, a scan's too.
   kNoRoom,     // It may well go on.
 };
 inline constexpr std::array<std::string_view, 5> kCauseNames = {

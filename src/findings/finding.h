@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <string>
@@ -91,14 +92,38 @@ struct Detail {
   bool operator==(const Detail&) const = default;
 };
 
+// The ordinary traffic that a held scan has come to look like. Findings store the numbers.
+enum class Likeness : uint8_t { kNone, kClient, kMonitor, kJob };
+inline constexpr std::array<std::string_view, 4> kLikenessNames = {"", "client", "monitor", "job"};
+
+inline std::string_view name_of(Likeness it) { return kLikenessNames.at(static_cast<size_t>(it)); }
+
+// A fibre between a scan's hosts and ports that is too heavy for its rule. Findings store it.
+struct Uncounted {
+  Key host;
+  Key port;
+  bool began_as_probe = false;  // Its first bin was light, and no older than the scan.
+
+  friend auto operator<=>(const Uncounted&, const Uncounted&) = default;
+};
+
 // What a scan remembers of earlier surveys. See held.h.
 struct Standing {
-  bool is_provisional =
-      false;  // Whenever it met the rule, it might have been the start of ordinary use.
+  bool is_provisional = false;  // Whenever it met the rule, it had the counts of ordinary use.
   std::optional<uint64_t> matched_bin;  // If it is held: its newest bin when it last met the rule.
   std::optional<uint64_t> widened_bin;  // Its newest bin when new targets ended its routine.
 
   bool operator==(const Standing&) const = default;
+};
+
+// What one source's scan remembers too, while it has room. Findings store it.
+struct ScanMemory {
+  // If it has several hosts and ports: the only heavy fibres between them that it lacks, ascending.
+  std::optional<std::vector<Uncounted>> uncounted;
+  std::vector<Key> provisional_ports;         // Those that stay so once others make it firm.
+  std::map<uint64_t, uint64_t> added_by_bin;  // The targets that no earlier pass of a routine had.
+
+  bool operator==(const ScanMemory&) const = default;
 };
 
 // The labels that a scan had, and has lost with its expired bins.
@@ -146,6 +171,10 @@ struct Finding {
   // Nor does it read these.
   Standing standing;
   Expired expired;
+
+  // 0.7.0 passes over these.
+  Likeness looks_like = Likeness::kNone;
+  ScanMemory memory;
 
   Subject subject() const {
     if (kind == Kind::kDistributedScan) return target;

@@ -5,9 +5,10 @@
 
 #include <ranges>
 
-#include "base/parallel.h"
+#include "findings/likeness.h"
 #include "findings/moving.h"
 #include "findings/reach.h"
+#include "findings/read_tracks.h"
 #include "findings/scans.h"
 
 namespace tidecp::findings {
@@ -31,35 +32,6 @@ uint64_t oldest_bin(Team& team, const tensor::CellStore& store) {
   return bins.empty() ? 0 : std::ranges::min(bins);
 }
 
-// The sum of summarize(source, tracks, sum) for the wanted fibres of some sources. It is called for
-// each part of a source that has any.
-template <class Sum>
-Sum read_tracks(const FibreReader& reader, const BusyHosts& busy, std::span<const Key> sources,
-                auto is_wanted, auto summarize) {
-  if (sources.empty()) return {};
-  const tensor::LabelSet selected = reader.set_of(kSrc, sources);
-  const std::vector<tensor::Labels>& labels = reader.labels;
-  std::vector<Sum> by_tile(reader.store.tiles().size());
-  parallel_for(by_tile.size(), [&](size_t tile, int /*slot*/) {
-    reader.for_each_piece(tile, [&](const tensor::Tile& piece) {
-      Key source;
-      std::vector<Track> tracks;
-      const auto finish = [&] {
-        if (!tracks.empty()) summarize(source, std::exchange(tracks, {}), by_tile[tile]);
-      };
-      reader.read(piece, {kSrc, &selected}, [&](const Fibre& it) {
-        if (labels[kSrc][it.src] != source) finish();
-        source = labels[kSrc][it.src];
-        if (is_wanted(source, it)) tracks.push_back(track_of(it, labels, busy));
-      });
-      finish();
-    });
-  });
-  Sum all;
-  for (const Sum& it : by_tile) all.add(it);
-  return all;
-}
-
 // A finding that had no room for them is left with those that it lists.
 Targets targets_of(const Finding& scan) {
   if (!scan.detail.targets.empty()) return wire::decode<Targets>(scan.detail.targets);
@@ -79,7 +51,7 @@ Targets targets_of(const Finding& scan) {
 }
 
 Tally count(const SourceCounter& counter, Key source, const Targets& targets,
-            SourceCounter::Keep keep, const SourceCounter::IsHeld& is_held) {
+            const SourceCounter::IsHeld& is_held) {
   const tensor::CellStore& store = counter.reader().store;
   Part part{source, store.indexes_of(kSrc, std::array{source}).front()};
   if (part.index == tensor::Dictionary::kAbsent) return {};
@@ -88,7 +60,7 @@ Tally count(const SourceCounter& counter, Key source, const Targets& targets,
     const Range range = store.tiles()[i].range;
     if (range.first <= slice.last && slice.first <= range.last) part.tiles.push_back(i);
   }
-  return counter.count(part, targets, keep, is_held);
+  return counter.count(part, targets, SourceCounter::Keep::kAll, is_held);
 }
 
 Targets without(Targets targets, const Targets& others) {
@@ -119,155 +91,209 @@ bool has_fewer_flows(const Finding& scan, const Finding& other) {
   return scan.flows < other.flows * (1 - 1e-12);
 }
 
-// Whether a survey may have missed fibres of a listed scan, though it found their labels in others.
-bool may_lack_fibres(const Finding& found, const Finding& listed) {
-  const bool has_lost_bins = found.first_seen > listed.hours.front();
-  return listed.standing.matched_bin || (has_fewer_flows(found, listed) && !has_lost_bins);
+// The labels that each source of a distributed scan has tried, if the scan knows them.
+std::map<Key, Networks> labels_by_source(const Finding& scan) {
+  std::map<Key, Networks> labels;
+  if (scan.parts.empty()) return labels;
+  for (const Share& share : wire::decode<std::vector<Share>>(scan.parts)) {
+    std::vector<KeyRange> ranges;
+    for (const KeySet& it : std::views::values(share.bins))
+      std::ranges::copy(it.ranges(), std::back_inserter(ranges));
+    labels.emplace(share.source, Networks::of(std::move(ranges)));
+  }
+  return labels;
 }
 
-// A listed scan that a survey has missed, or has found only a part of.
+// A scan that a survey has missed, or has found only a part of.
 struct Missing {
   Packed listed;
   std::optional<Packed> found;
+  bool is_new = false;  // `listed` is then the same as `found`.
 };
 
-// The labels of which it tries many.
-Networks tried_by(const Finding& scan) {
-  return scans_ports(scan) ? ports_of(scan) : destinations_of(scan);
-}
-
-// Says which fibres a missing scan keeps, though no rule would count them.
+// Says which fibres a missing scan has, though no rule may count them.
 class Hold {
  public:
-  explicit Hold(const Missing& scan) : listed(scan.listed.unpack()), tried_(tried_by(listed)) {
-    if (!scan.found) return;
-    const Finding found = scan.found->unpack();
-    if (is_of_one_source(found.kind)) found_targets = targets_of(found);
-    found_sources = sources_of(found);
-    found_labels_ = tried_by(found);
-    found_from_ = found.first_seen;
-    if (may_lack_fibres(found, listed))
-      pivots_ = scans_ports(listed) ? destinations_of(listed) : ports_of(listed);
+  explicit Hold(const Missing& scan)
+      : listed(scan.listed.unpack()),
+        found(scan.found ? std::optional(scan.found->unpack()) : std::nullopt),
+        hosts_(destinations_of(listed)),
+        ports_(ports_of(listed)),
+        shares_(labels_by_source(listed)) {
+    if (!is_of_one_source(listed.kind)) return;
+    listed_targets = targets_of(listed);
+    if (found) found_targets = targets_of(*found);
+    // A finding of an earlier release does not say which fibres it left out.
+    const bool knows_fibres = !scan.is_new && (listed.memory.uncounted ||
+                                               std::min(listed.destinations, listed.ports) == 1);
+    if (found && found->memory.uncounted) {
+      for (const auto& [host, port, began_as_probe] : *found->memory.uncounted) {
+        if (began_as_probe || !knows_fibres) exceptions_[{host, port}] = began_as_probe;
+      }
+    }
+    if (!knows_fibres || !listed.memory.uncounted) return;
+    for (const Uncounted& it : *listed.memory.uncounted) exceptions_[{it.host, it.port}] = false;
   }
 
-  // Whether the fibre helps to keep the scan on the list. A monitor's or a job's does not.
-  bool is_evidence(Key host, Key port, std::span<const Beat> beats, const Terms& terms) const {
-    return !scans_ports(listed) && tried_.contains(host) &&
-           !(found_labels_.contains(host) && found_targets.has_probe(host, port)) &&
-           !is_job(beats) && may_be_rescanned(beats, port, terms.retained_bins, terms.bin_seconds);
+  // Whether the survey lacks anything that the scan has.
+  bool needs_recount() const {
+    if (!found || lacks_any(*found, listed)) return true;
+    if (is_of_one_source(listed.kind)) {
+      return found->memory.uncounted &&
+             std::ranges::any_of(*found->memory.uncounted,
+                                 [&](const Uncounted& it) { return has(it.host, it.port); });
+    }
+    const std::map<Key, Networks> now = labels_by_source(*found);
+    if (shares_.empty() || now.empty())
+      return listed.standing.matched_bin || has_fewer_flows(*found, listed);
+    return std::ranges::any_of(shares_, [&](const auto& it) {
+      return !now.at(it.first).left_of(it.second.ranges()).empty();
+    });
   }
 
-  // Whether the scan had it, and would lose it. A scan of several hosts and ports need not have
-  // every pair of them, and a fibre that is older than such a scan is taken for ordinary use.
-  bool is_lost(Key host, Key port, std::span<const Beat> beats) const {
-    const auto [label, pivot] = scans_ports(listed) ? std::pair(port, host) : std::pair(host, port);
-    const bool may_be_ordinary = listed.standing.is_provisional && !found_from_;
-    if (may_be_ordinary || !listed.detail.hosts.is_exact || !tried_.contains(label)) return false;
-    const bool is_older = beats.front().bin < listed.first_seen.low;
-    if (!found_labels_.contains(label))
-      return std::min(listed.destinations, listed.ports) == 1 || !is_older;
-    // Once the scan's first bin has expired, no fibre looks older.
-    const bool may_be_older =
-        listed.first_seen < found_from_ && beats.front().flows > kPolicy.most_flows_per_cell;
-    return pivots_.contains(pivot) && !is_older && !may_be_older;
+  bool is_provisional(Key port) const {
+    return listed.standing.is_provisional ||
+           std::ranges::binary_search(listed.memory.provisional_ports, port);
+  }
+
+  // For one source's scan, of a fibre of its targets.
+  bool counts(Key host, Key port, std::span<const Beat> beats, const Terms& terms) const {
+    if (has(host, port)) return true;
+    if (found_targets.destinations.contains(host))
+      return found_targets.has_fibre_to(host, flows_of(beats));
+    if (!is_probe(beats, port, terms.retained_bins)) return false;
+    return listed.kind == Kind::kPortScan || !is_provisional(port) ||
+           found_targets.has_probe(host, port) ||
+           listed_targets.ports.at(port).networks.contains(network_of(host));
+  }
+
+  // For a distributed scan, of a fibre to its target. An older one that another source has tried is
+  // taken for ordinary use.
+  bool counts(Key source, const Track& fibre, const Terms& terms) const {
+    if (is_probe(fibre.beats, fibre.port, terms.retained_bins)) return true;
+    if (!has(fibre.destination, fibre.port)) return false;
+    const auto share = shares_.find(source);
+    return shares_.empty() || fibre.beats.front().bin >= listed.first_seen.low ||
+           (share != shares_.end() &&
+            share->second.contains(scans_ports(listed) ? fibre.port : fibre.destination));
   }
 
   Finding listed;
+  std::optional<Finding> found;
+  Targets listed_targets;
   Targets found_targets;
-  Networks found_sources = Networks::of({});
 
  private:
-  Networks tried_;
-  Networks found_labels_ = Networks::of({});
-  std::optional<Key> found_from_;       // The first bin of what the survey found.
-  Networks pivots_ = Networks::of({});  // The victims or swept ports whose fibres it may lack.
+  bool has(Key host, Key port) const {
+    const auto exception = exceptions_.find({host, port});
+    if (exception != exceptions_.end()) return exception->second;
+    return hosts_.contains(host) && ports_.contains(port);
+  }
+
+  Networks hosts_;
+  Networks ports_;
+  std::map<Endpoint, bool> exceptions_;  // Whether it has these fibres, whatever its labels say.
+  std::map<Key, Networks> shares_;
 };
+
+using Holds = std::map<Subject, Hold>;
 
 std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const Scans& scans) {
   absl::flat_hash_map<Subject, const Packed*> known;
   for (const Subject& it : scans.crowded_out) known[it] = nullptr;
   for (const Packed& it : scans.found) known[it.subject()] = &it;
   std::vector<Missing> missing;
+  const auto check = [&](Missing scan) {
+    const Hold hold(scan);
+    const bool has_too_many_targets =
+        is_of_one_source(scan.listed.kind) && hold.found->detail.targets.empty();
+    if (!has_too_many_targets && hold.needs_recount()) missing.push_back(std::move(scan));
+  };
   for (const Packed& it : book.current()) {
     if (it.kind == Kind::kBeacon || !scope.contains(it.subject())) continue;
-    const auto place = known.find(it.subject());
-    if (place == known.end()) {
+    const auto place = known.extract(it.subject());
+    if (place.empty()) {
       missing.push_back({it});
-    } else if (const Packed* now = place->second; now != nullptr && now->summary != it.summary) {
-      const Finding found = now->unpack();
-      const bool has_too_many_targets = is_of_one_source(it.kind) && found.detail.targets.empty();
-      if (has_too_many_targets) continue;
-      const Finding listed = it.unpack();
-      if (lacks_any(found, listed) || may_lack_fibres(found, listed)) missing.push_back({it, *now});
+    } else if (const Packed* now = place.mapped();
+               now != nullptr && (now->summary != it.summary || now->whole != it.whole)) {
+      check({it, *now});
     }
+  }
+  // An attack may have come in one batch with the sweep before it.
+  for (const Packed& it : scans.found) {
+    if (is_of_one_source(it.kind) && !it.whole.empty() && known.contains(it.subject()))
+      check({it, it, true});
   }
   return missing;
 }
 
-using BySubject = std::map<Subject, Missing>;
-
-// A monitor or a job goes on with most of its first targets, and an attacker with those that
-// answer.
-bool is_mostly_in_use(uint64_t fibres_of_evidence, uint64_t fibres) {
-  return 2 * fibres_of_evidence < fibres;
+// Lowers a scan's score if all of its ports look ordinary. If only those that are held do, they add
+// nothing to it.
+void weigh(Finding& scan, const Tally& tally, const Hold& hold) {
+  Likenesses ports;
+  bool are_ordinary = true;
+  for (const auto& [port, fan] : tally.counts.by_port) {
+    if (hold.found_targets.ports.contains(port)) continue;
+    if (hold.is_provisional(port)) scan.memory.provisional_ports.push_back(port);
+    const Likeness likeness = likeness_of(port, fan, hold.is_provisional(port));
+    are_ordinary &= likeness != Likeness::kNone;
+    ports.add(likeness, fan.width);
+  }
+  if (!are_ordinary) return;
+  const Likeness likeness = ports.of_most(1);
+  if (!hold.found) {
+    mark_as_like(scan, likeness);
+  } else if (likeness != Likeness::kNone) {
+    scan.score = hold.found->score;
+    scan.weight = hold.found->weight;
+    scan.seen_before = hold.found->seen_before;
+  }
 }
 
-// Collective, and so is recount_crews().
-std::vector<Packed> recount_sources(Team& team, const SourceCounter& counter,
-                                    const BySubject& held) {
+// Collective, and so is recount_crews(). A source is read once, or twice if some of its targets
+// have become too narrow.
+std::vector<Finding> recount_sources(Team& team, const SourceCounter& counter, const Holds& holds,
+                                     uint64_t oldest_bin) {
   const Terms& terms = counter.reader().terms;
-  std::map<Subject, Hold> holds;
-  std::map<Subject, Targets> listed;
-  for (const auto& [subject, scan] : held) {
+  std::map<Subject, Targets> asked;
+  for (const auto& [subject, hold] : holds) {
     if (!is_of_one_source(subject.kind) || terms.known_good.hosts().contains(subject.host))
       continue;
-    const Hold& hold = holds.emplace(subject, scan).first->second;
-    Targets& targets = listed[subject] = targets_of(hold.listed);
-    // What is provisional must be wide by itself.
-    if (hold.listed.standing.is_provisional) targets = without(targets, hold.found_targets);
-    std::ranges::fill(std::views::values(targets.destinations), Targets::kAnyFlows);
+    asked[subject] = hold.found_targets;
+    asked[subject].add(hold.listed_targets);
   }
-  const auto count_all = [&](const std::map<Subject, Targets>& all, SourceCounter::Keep keep,
-                             bool with_lost) {
+  std::vector<Finding> scans;
+  while (!asked.empty()) {
     Sums<Subject, Tally> mine;
-    for (const auto& [subject, targets] : all) {
+    for (const auto& [subject, targets] : asked) {
       const Hold& hold = holds.at(subject);
-      const auto is_held = [&](Key host, Key port, std::span<const Beat> beats) {
-        return hold.is_evidence(host, port, beats, terms) ||
-               (with_lost && hold.is_lost(host, port, beats));
-      };
-      mine.values[subject] = count(counter, subject.host, targets, keep, is_held);
+      mine.values[subject] =
+          count(counter, subject.host, targets, [&](Key host, Key port, std::span<const Beat> it) {
+            return hold.counts(host, port, it, terms);
+          });
     }
-    return sum(team, mine).values;
-  };
-  std::map<Subject, Targets> wide;
-  std::map<Subject, Targets> narrow;
-  const auto evidence = count_all(listed, SourceCounter::Keep::kNone, false);
-  for (const auto& [subject, tally] : evidence) {
-    const Hold& hold = holds.at(subject);
-    wide[subject] = still_wide(listed.at(subject), tally, hold.listed.standing.is_provisional);
-    wide[subject].add(hold.found_targets);
-    for (const Key port : std::views::keys(tally.counts.by_port)) {
-      if (!wide[subject].ports.contains(port)) narrow[subject] = listed.at(subject);
+    std::map<Subject, Targets> narrowed;
+    for (const auto& [subject, tally] : sum(team, mine).values) {
+      const Hold& hold = holds.at(subject);
+      Targets targets = asked.at(subject);
+      if (hold.listed.first_seen.low < oldest_bin || terms.known_good.has_scopes(subject.host)) {
+        targets = still_wide(targets, tally);
+        targets.add(hold.found_targets);
+      }
+      if (targets.empty()) continue;
+      if (!targets.has_all(tally.counts)) {
+        narrowed[subject] = std::move(targets);
+        continue;
+      }
+      limit_flows(targets, tally);
+      for (const auto& [host, most] : hold.found_targets.destinations)
+        targets.destinations[host] = most;
+      for (const Packed& it : describe_scans(subject.host, targets, tally))
+        weigh(scans.emplace_back(it.unpack()), tally, hold);
     }
+    asked = team.agree(narrowed);
   }
-  for (const auto& [subject, tally] :
-       count_all(team.agree(narrow), SourceCounter::Keep::kNone, true)) {
-    const std::map<Key, Fan>& fans = evidence.at(subject).counts.by_port;
-    Targets more =
-        still_wide(listed.at(subject), tally, holds.at(subject).listed.standing.is_provisional);
-    std::erase_if(more.ports, [&](const auto& it) {
-      return !fans.contains(it.first) ||
-             is_mostly_in_use(fans.at(it.first).width, tally.counts.by_port.at(it.first).width);
-    });
-    wide[subject].add(more);
-  }
-  std::erase_if(wide, [](const auto& it) { return it.second.empty(); });
-  std::vector<Packed> found;
-  for (const auto& [subject, tally] : count_all(team.agree(wide), SourceCounter::Keep::kAll, true))
-    std::ranges::move(describe_scans(subject.host, wide.at(subject), tally),
-                      std::back_inserter(found));
-  return found;
+  return scans;
 }
 
 bool aims_at(const Subject& target, Key host, Key port) {
@@ -291,66 +317,62 @@ bool is_share_of_job(std::span<const Track* const> tracks, const Terms& terms) {
 
 // What the sources of a distributed scan have sent to its target.
 struct Crew {
-  ByHost<Share> evidence;  // All but polls and jobs.
-  ByHost<Share> kept;
+  ByHost<Share> shares;
+  Likenesses likenesses;
 
   void add(const Crew& other) {
-    evidence.add(other.evidence);
-    kept.add(other.kept);
+    shares.add(other.shares);
+    likenesses.add(other.likenesses);
   }
 
+  // Monitors share out the hosts of a network, but not the ports of a host.
   void add(Key source, std::span<const Track> tracks, const Hold& hold, const Terms& terms) {
     const Subject& target = hold.listed.target;
-    const bool is_found = hold.found_sources.contains(source);
-    std::vector<const Track*> probes;
-    std::vector<const Track*> all;
+    std::vector<const Track*> own;
     for (const Track& it : tracks) {
-      if (!aims_at(target, it.destination, it.port)) continue;
-      const bool counts =
-          (!is_found || is_probe(it.beats, it.port, terms.retained_bins)) &&
-          (!target.is_network() ||
-           may_be_rescanned(it.beats, it.port, terms.retained_bins, terms.bin_seconds));
-      if (counts) probes.push_back(&it);
-      if (counts || hold.is_lost(it.destination, it.port, it.beats)) all.push_back(&it);
+      if (aims_at(target, it.destination, it.port) && hold.counts(source, it, terms))
+        own.push_back(&it);
     }
+    if (own.empty()) return;
     const auto label = target.is_network() ? &Track::destination : &Track::port;
-    if (!all.empty()) kept.values[source].add(Share::of(source, all, label));
-    if (!probes.empty() && (is_found || !is_share_of_job(probes, terms)))
-      evidence.values[source].add(Share::of(source, probes, label));
+    shares.values[source].add(Share::of(source, own, label));
+    const size_t polls = std::erase_if(own, [&](const Track* it) {
+      return target.is_network() && likeness_of(it->beats, it->port, terms) == Likeness::kMonitor;
+    });
+    likenesses.add(Likeness::kMonitor, polls);
+    likenesses.add(is_share_of_job(own, terms) ? Likeness::kJob : Likeness::kNone, own.size());
   }
 };
 
-uint64_t fibres_of(const ByHost<Share>& crew) {
-  uint64_t fibres = 0;
-  for (const Share& it : std::views::values(crew.values)) fibres += it.fibres;
-  return fibres;
-}
-
-std::optional<Finding> scan_of(const Subject& target, const ByHost<Share>& crew,
-                               uint64_t least_fibres = 0) {
+std::optional<Finding> scan_of(const Subject& target, const Crew& crew, const Hold& hold) {
+  // A scan that others carry on must not keep for good the sources whose shares have expired.
+  const uint64_t of_share =
+      target.is_network() ? kPolicy.regions.front().least_hosts : kPolicy.ports_of_share;
   std::vector<const Share*> shares;
-  for (const Share& it : std::views::values(crew.values)) {
-    if (it.fibres >= least_fibres) shares.push_back(&it);
+  for (const Share& it : std::views::values(crew.shares.values)) {
+    if (!hold.found || it.fibres >= of_share) shares.push_back(&it);
   }
-  return scan_if_wide(target, shares);
+  std::optional<Finding> scan = scan_if_wide(target, shares);
+  if (!scan || hold.found) return scan;
+  const Likeness of_most = crew.likenesses.of_most(kPolicy.distributed_targets);
+  const bool are_clients = of_most == Likeness::kNone && hold.listed.standing.is_provisional;
+  mark_as_like(*scan, are_clients ? Likeness::kClient : of_most);
+  return scan;
 }
 
-std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, const BySubject& held) {
+std::vector<Finding> recount_crews(Team& team, const SourceCounter& counter, const Holds& holds) {
   const FibreReader& reader = counter.reader();
   const Terms& terms = reader.terms;
-  std::map<Subject, Hold> holds;
   std::map<Key, std::set<Subject>> by_source;
   const auto add_sources = [&](const Finding& scan) {
     for (const Key source :
          scan.scanners.is_exact ? keys_of(scan.scanners.ranges(), scan.sources) : scan.src)
       by_source[source].insert(scan.target);
   };
-  for (const auto& [subject, missing] : held) {
+  for (const auto& [subject, hold] : holds) {
     if (subject.kind != Kind::kDistributedScan) continue;
-    const Finding& scan = holds.emplace(subject, missing).first->second.listed;
-    if (scan.standing.is_provisional && !missing.found) continue;
-    add_sources(scan);
-    if (missing.found) add_sources(missing.found->unpack());
+    add_sources(hold.listed);
+    if (hold.found) add_sources(*hold.found);
   }
   const auto is_wanted = [&](Key source, const Fibre& fibre) {
     const Key host = reader.labels[kDst][fibre.dst];
@@ -367,28 +389,20 @@ std::vector<Packed> recount_crews(Team& team, const SourceCounter& counter, cons
   const auto sources = std::views::keys(by_source);
   const auto mine = read_tracks<Crews>(
       reader, counter.busy(), std::vector(sources.begin(), sources.end()), is_wanted, summarize);
-  std::vector<Packed> found;
+  std::vector<Finding> scans;
   for (const auto& [target, crew] : sum(team, mine).values) {
-    if (is_mostly_in_use(fibres_of(crew.evidence), fibres_of(crew.kept)) &&
-        !scan_of(target, crew.evidence))
-      continue;
-    // A scan that others carry on must not keep for good the sources whose shares have expired.
-    const uint64_t of_share =
-        target.is_network() ? kPolicy.regions.front().least_hosts : kPolicy.ports_of_share;
-    if (const auto scan = scan_of(target, crew.kept, held.at(target).found ? of_share : 0))
-      found.push_back(Packed::of(*scan));
+    if (auto scan = scan_of(target, crew, holds.at(target))) scans.push_back(*std::move(scan));
   }
-  return found;
+  return scans;
 }
 
 // That of a recounted scan, unless it adds nothing to the survey or has nothing left that met a
 // rule.
-std::optional<Standing> standing_of(const Finding& scan, const Missing& missing) {
-  const Finding before = missing.listed.shortened().unpack();
-  bool is_provisional = before.standing.is_provisional;
-  uint64_t matched = matched_bin(before);
-  if (missing.found) {
-    const Finding found = missing.found->unpack();
+std::optional<Standing> standing_of(const Finding& scan, const Hold& hold) {
+  bool is_provisional = hold.listed.standing.is_provisional;
+  uint64_t matched = matched_bin(hold.listed);
+  if (hold.found) {
+    const Finding& found = *hold.found;
     const bool has_more = lacks_any(found, scan) || has_fewer_flows(found, scan);
     if (!has_more || lacks_any(scan, found)) return std::nullopt;
     is_provisional &= found.standing.is_provisional;
@@ -405,25 +419,25 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
   std::vector missing = team.is_root() ? missing_scans(book, scope, scans) : std::vector<Missing>();
   if (team.agree(missing.empty())) return;
   const uint64_t oldest = oldest_bin(team, counter.reader().store);
-  std::erase_if(missing,
-                [&](const Missing& it) { return matched_bin(it.listed.unpack()) < oldest; });
+  std::erase_if(missing, [&](const Missing& it) {
+    return matched_bin(it.listed.shortened().unpack()) < oldest;
+  });
   Scans recounted;
   absl::flat_hash_set<Subject> subjects;
   for (size_t left = team.agree(missing.size()); left > 0;) {
     left -= std::min(left, kRecountedAtOnce);
     std::vector<Missing> some;
     for (; missing.size() > left; missing.pop_back()) some.push_back(std::move(missing.back()));
-    BySubject held;
-    for (const Missing& it : team.agree(some)) held[it.listed.subject()] = it;
-    for (const auto recount : {recount_sources, recount_crews}) {
-      for (const Packed& it : recount(team, counter, held)) {
-        Finding scan = it.unpack();
-        const std::optional<Standing> standing = standing_of(scan, held.at(scan.subject()));
-        if (!standing) continue;
-        scan.standing = *standing;
-        recounted.found.push_back(Packed::of(scan));
-        subjects.insert(scan.subject());
-      }
+    Holds holds;
+    for (const Missing& it : team.agree(some)) holds.emplace(it.listed.subject(), it);
+    std::vector<Finding> counted = recount_sources(team, counter, holds, oldest);
+    std::ranges::move(recount_crews(team, counter, holds), std::back_inserter(counted));
+    for (Finding& scan : counted) {
+      const std::optional<Standing> standing = standing_of(scan, holds.at(scan.subject()));
+      if (!standing) continue;
+      scan.standing = *standing;
+      recounted.found.push_back(Packed::of(scan));
+      subjects.insert(scan.subject());
     }
   }
   std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });

@@ -1,13 +1,14 @@
 #pragma once
 
 // The rules are ratios, which further traffic can spoil. So a listed scan that no longer meets its
-// rule is *held*: its targets are counted again, and only their number matters. That lasts until
-// the bins in which it met the rule have expired, it is known to be good, or it has turned out to
-// be polling or a nightly job.
+// rule is *held*: its fibres are counted again, however heavy they have become. That lasts until
+// the bins in which it met the rule have expired, or too little is left beside what has expired or
+// is known to be good. What it has come to look like changes only its score: see likeness.h.
 //
 // A client's first calls can meet a rule too, before it has returned or its servers have other
-// callers. So a scan with a client's counts is provisional, and only its dense networks are held.
-// So is one that an earlier release listed by its own rules, until it meets today's.
+// callers. So a scan with a client's counts is *provisional*, as is one that an earlier release
+// listed by its own rules. It gains scattered hosts only by meeting a rule, or it would take in all
+// that the client ever calls.
 
 #include "findings/clues.h"
 #include "findings/source_counter.h"

@@ -1,10 +1,12 @@
 // What is listed stays so, whatever traffic follows.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "findings/quick_survey.h"
 #include "findings/reach.h"
+#include "findings/scans.h"
 #include "findings/traffic_test.h"
 #include "tools/study/thread_team.h"
 
@@ -37,10 +39,10 @@ class Watch {
 
   void put(const Packed& finding) { book.apply({.put = {{finding}}}, ++version_); }
 
-  void expire_before(uint64_t hour) {
+  void expire_before(uint64_t hour, const Traffic& with = {}) {
     now.window_start = {0, hour * kHour};
     store_.drop_before(now.window_start);
-    add({});
+    add(with);
   }
 
   // The causes for which the first finding has ended.
@@ -53,6 +55,14 @@ class Watch {
   }
 
   Finding first() const { return book.history().find(1)->finding.unpack(); }
+
+  // It must have stayed, below any new scan that meets a rule, and must say why.
+  void expect_like(Likeness likeness) const {
+    EXPECT_THAT(ends(), ElementsAre());
+    EXPECT_EQ(name_of(first().looks_like), name_of(likeness));
+    EXPECT_LT(first().score, score_of_scan(kPolicy.ports_of_quiet_source) / 2);
+    EXPECT_THAT(first().reason, testing::EndsWith(fmt::format("a {}.", name_of(likeness))));
+  }
 
   Book book;
   Circumstances now;
@@ -227,8 +237,7 @@ TEST(Held, AScanOfSeveralHostsAndPortsCountsAnAttackOnSomePairs) {
   }
 }
 
-// A known issue: see journal/bugs/attack_after_two_port_sweep_is_uncounted.md.
-TEST(Held, DISABLED_AScanCountsAnAttackThatComesWithMoreProbes) {
+TEST(Held, AScanCountsAnAttackThatComesWithMoreProbes) {
   SoloTeam team;
   Watch watch(team);
   watch.add(grid(200, 2, 0));
@@ -236,6 +245,47 @@ TEST(Held, DISABLED_AScanCountsAnAttackThatComesWithMoreProbes) {
   traffic.add(kAttacker, ipv4(kNetwork), 22, 1, 50);
   watch.add(traffic);
   EXPECT_EQ(watch.first().flows, 850);
+}
+
+TEST(Held, AScanCountsAnAttackHoweverItsFlowsAreBatched) {
+  for (const auto [hosts, ports] : {std::pair(200U, 2U), {4, 100}}) {
+    for (const bool comes_at_once : {false, true}) {
+      // The attack may share its first bin with the probe, if a survey has seen that alone.
+      for (uint64_t hour = comes_at_once ? 1 : 0; hour < 2; ++hour) {
+        study::run_team(2, [&](Team& team) {
+          Watch watch(team);
+          Traffic traffic = grid(hosts, ports, 0);
+          if (!comes_at_once) watch.add(std::exchange(traffic, {}));
+          traffic.entries.append(grid(hosts, ports, hour).entries);
+          traffic.entries.append(grid(2, 1, hour, 50).entries);
+          for (const Traffic& it : {traffic, Traffic()}) {
+            watch.add(it);
+            EXPECT_EQ(watch.first().flows, 900) << hosts << " " << comes_at_once << " " << hour;
+          }
+        });
+      }
+    }
+  }
+}
+
+TEST(Held, AScanCountsAnAttackThatComesWithAnExpiry) {
+  SoloTeam team;
+  Watch watch(team);
+  for (const uint64_t hour : {0, 1}) watch.add(grid(200, 2, hour));
+  watch.expire_before(1, grid(2, 1, 1, 50));
+  EXPECT_EQ(watch.first().flows, 500);
+}
+
+TEST(Held, ACrewCountsAnAttackOnAHostThatAnotherOfItsSourcesHasTried) {
+  study::run_team(2, [&](Team& team) {
+    Watch watch(team);
+    Traffic sweep = pass(Shape::kSharedHosts, 0);
+    probe(sweep, Shape::kSharedHosts, 0, 1, 0, 1);
+    watch.add(sweep);
+    probe(sweep, Shape::kSharedHosts, 0, 0, 0, 50);
+    watch.add(sweep);
+    EXPECT_EQ(watch.first().flows, 452);
+  });
 }
 
 TEST(Held, MoreProbesBringNoOrdinaryUseIntoAScan) {
@@ -414,19 +464,21 @@ TEST(Held, AScanEndsOnceItIsKnownToBeGood) {
   }
 }
 
-TEST(Held, AMonitorsFirstRoundDoesNotStay) {
+TEST(Held, AMonitorsFirstRoundStaysWithALowScore) {
   for (const Shape shape : {Shape::kBlock, Shape::kScattered, Shape::kSharedHosts}) {
     for (const auto [port, flows] : {std::pair(161, 4), {22, 12}}) {
       SoloTeam team;
       Watch watch(team);
       watch.add(pass(shape, 0, 1, port));
       for (uint64_t hour = 1; hour <= 12; ++hour) watch.add(pass(shape, hour, flows, port));
-      EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched)) << port;
+      SCOPED_TRACE(port);
+      watch.expect_like(Likeness::kMonitor);
+      EXPECT_EQ(watch.first().flows, 200 * (1 + 12 * flows));
     }
   }
 }
 
-TEST(Held, TheFirstCallsOfClientsDoNotStay) {
+TEST(Held, TheFirstCallsOfClientsStayWithALowScore) {
   for (const Shape shape : {Shape::kScattered, Shape::kSharedHosts}) {
     std::mt19937_64 random(1);
     SoloTeam team;
@@ -440,12 +492,11 @@ TEST(Held, TheFirstCallsOfClientsDoNotStay) {
       }
       watch.add(traffic);
     }
-    EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched));
+    watch.expect_like(Likeness::kClient);
   }
 }
 
-// This and the next are known issues: see journal/bugs/scan_that_looks_ordinary_leaves_the_list.md.
-TEST(Held, DISABLED_AScanWithUnevenCountsStays) {
+TEST(Held, AScanWithUnevenCountsStays) {
   SoloTeam team;
   Watch watch(team);
   Traffic traffic;
@@ -455,7 +506,7 @@ TEST(Held, DISABLED_AScanWithUnevenCountsStays) {
   EXPECT_THAT(watch.ends(), ElementsAre());
 }
 
-TEST(Held, DISABLED_AScanThatGoesOnAtAMonitorsPaceStays) {
+TEST(Held, AScanThatGoesOnAtAMonitorsPaceStays) {
   SoloTeam team;
   Watch watch(team);
   for (uint64_t hour = 0; hour <= 12; ++hour)
@@ -463,7 +514,64 @@ TEST(Held, DISABLED_AScanThatGoesOnAtAMonitorsPaceStays) {
   EXPECT_THAT(watch.ends(), ElementsAre());
 }
 
-TEST(Held, TheFirstCallsOfANightlyJobDoNotStay) {
+// A scan with a client's counts, whose source then calls a thousand others as a client does.
+void add_client(Watch& watch) {
+  Traffic first;
+  Traffic later;
+  for (uint32_t i = 0; i < 200; ++i) probe(first, Shape::kScattered, i, i, 0, 1 + i % 3);
+  for (uint32_t i = 0; i < 1000; ++i) {
+    probe(later, Shape::kScattered, 200 + i, i, 1, 1 + i % 3);
+    later.add(kAttacker, ipv4(mix(~i)), 25, 1, 20);
+  }
+  watch.add(first);
+  watch.add(later);
+}
+
+TEST(Held, AClientGainsNoTargetsUntilItMeetsARuleAgain) {
+  SoloTeam team;
+  Watch watch(team);
+  add_client(watch);
+  watch.expect_like(Likeness::kClient);
+  EXPECT_EQ(watch.first().destinations, 200);
+  watch.add(pass(Shape::kBlock, 2, 1, 445));
+  EXPECT_EQ(watch.first().destinations, 400);
+  EXPECT_EQ(watch.first().looks_like, Likeness::kNone);
+  EXPECT_EQ(watch.first().score, score_of_scan(200));
+}
+
+TEST(Held, AScanWithALowScoreHidesNoBeacon) {
+  SoloTeam team;
+  Watch watch(team);
+  add_client(watch);
+  Traffic calls;
+  for (uint64_t hour = 1; hour < 16; ++hour) probe(calls, Shape::kScattered, 2, 0, hour, 3);
+  watch.add(calls);
+  watch.expect_like(Likeness::kClient);
+  EXPECT_EQ(watch.book.news()[Kind::kBeacon], 1);
+  EXPECT_EQ(watch.book.current_count(), 2);
+}
+
+TEST(Held, AScanThatLooksOrdinaryEndsByExpiry) {
+  SoloTeam team;
+  Watch watch(team);
+  for (uint64_t hour = 0; hour <= 12; ++hour)
+    watch.add(pass(Shape::kBlock, hour, hour == 0 ? 1 : 60));
+  watch.expect_like(Likeness::kMonitor);
+  watch.expire_before(1);
+  EXPECT_THAT(watch.ends(), ElementsAre(Cause::kExpired));
+}
+
+TEST(Held, BesideAnEarlierReleaseOnlyTheReasonSaysWhatAScanLooksLike) {
+  SoloTeam team;
+  Watch watch(team);
+  watch.now.keeps_likeness = false;
+  add_client(watch);
+  EXPECT_EQ(watch.first().looks_like, Likeness::kNone);
+  EXPECT_THAT(watch.first().reason, testing::EndsWith("a client."));
+  EXPECT_LT(watch.first().score, 0.2);
+}
+
+TEST(Held, TheFirstCallsOfANightlyJobStayWithALowScore) {
   for (const Shape shape : std::span(kShapes).subspan(1)) {
     // Its first calls may also have a bin to themselves.
     for (const uint64_t delay : {0, 1}) {
@@ -477,7 +585,8 @@ TEST(Held, TheFirstCallsOfANightlyJobDoNotStay) {
               probe(job, shape, i, i, 24 * night + delay, least + i % 3);
             watch.add(job);
           }
-          EXPECT_THAT(watch.ends(), ElementsAre(Cause::kUnmatched)) << delay << " " << least;
+          SCOPED_TRACE(testing::Message() << delay << " " << least);
+          watch.expect_like(Likeness::kJob);
         });
       }
     }
@@ -492,6 +601,8 @@ TEST(Held, AScanThatReturnsOnLaterDaysIsNoJob) {
       for (uint64_t day = 0; day < 5; ++day)
         watch.add(pass(shape, 24 * day, day == 0 ? first : later));
       EXPECT_EQ(watch.first().flows, 200 * (first + 4 * later));
+      EXPECT_EQ(watch.first().weight < 1, watch.first().seen_before.has_value());
+      EXPECT_EQ(watch.first().looks_like, Likeness::kNone);
       EXPECT_THAT(watch.ends(), ElementsAre());
     }
   }
@@ -521,7 +632,7 @@ Packed without_standing(Finding scan) {
   return packed;
 }
 
-TEST(Held, AScanOfAnEarlierReleaseIsHeldOnceItHasMetTodaysRule) {
+TEST(Held, AScanOfAnEarlierReleaseIsProvisionalUntilItHasMetTodaysRule) {
   for (const Shape shape : {Shape::kFewPorts, Shape::kScattered, Shape::kSharedHosts}) {
     for (const bool meets_rule : {false, true}) {
       SoloTeam team;
@@ -530,7 +641,10 @@ TEST(Held, AScanOfAnEarlierReleaseIsHeldOnceItHasMetTodaysRule) {
       watch.put(without_standing(watch.first()));
       if (meets_rule) watch.add({});
       watch.add(cover(shape, 1));
-      EXPECT_EQ(watch.ends().empty(), meets_rule);
+      EXPECT_THAT(watch.ends(), ElementsAre());
+      EXPECT_EQ(watch.first().standing.is_provisional, !meets_rule);
+      EXPECT_EQ(watch.first().looks_like == Likeness::kNone,
+                meets_rule || shape == Shape::kFewPorts);
     }
   }
 }

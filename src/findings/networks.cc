@@ -29,6 +29,12 @@ void Networks::assign(std::vector<KeyRange> ranges) {
   }
 }
 
+absl::uint128 Networks::size() const {
+  absl::uint128 keys = 0;
+  for (const auto& [first, last] : ranges_) keys += number_of(last) - number_of(first) + 1;
+  return keys;
+}
+
 bool Networks::meets(KeyRange hosts) const {
   const auto next = std::ranges::lower_bound(ranges_, hosts.first, {}, &KeyRange::last);
   return next != ranges_.end() && next->first <= hosts.last;

@@ -22,6 +22,7 @@ class Networks {
     return of(std::move(more));
   }
 
+  absl::uint128 size() const;
   bool empty() const { return ranges_.empty(); }
   const std::vector<KeyRange>& ranges() const { return ranges_; }
   bool contains(Key host) const { return meets({host, host}); }

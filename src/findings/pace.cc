@@ -257,9 +257,7 @@ KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds) {
 }
 
 bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins) {
-  double flows = 0;
-  for (const Beat& beat : beats) flows += beat.flows;
-  if (flows > kPolicy.most_flows_per_cell * beats.size()) return false;
+  if (flows_of(beats) > kPolicy.most_flows_per_cell * beats.size()) return false;
   if (!kPolicy.is_monitoring(port)) return true;
   const std::optional<Timer> polls = pace_of(beats, false);
   return !polls || polls->caller.steady_bins < kPolicy.polled_bins_of(retained_bins) ||
@@ -296,12 +294,6 @@ bool is_job(std::span<const Beat> beats) {
     }
   }
   return days_left == 0;
-}
-
-bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
-                      uint64_t bin_seconds) {
-  return !is_polled(beats, port, retained_bins, bin_seconds) &&
-         (!kPolicy.is_monitoring(port) || is_probe(beats, port, retained_bins));
 }
 
 bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {

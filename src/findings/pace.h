@@ -22,6 +22,12 @@ struct Beat {
 using Beats = absl::InlinedVector<Beat, 32>;
 Beats beats_of(const Fibre& fibre, const tensor::Labels& bins);
 
+inline double flows_of(std::span<const Beat> beats) {
+  double sum = 0;
+  for (const Beat& beat : beats) sum += beat.flows;
+  return sum;
+}
+
 // Calls that keep a pace.
 struct Timer {
   Caller caller;
@@ -54,9 +60,5 @@ bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins, ui
 
 // Whether the calls come as a nightly job's do: several at a time from the start, day after day.
 bool is_job(std::span<const Beat> beats);
-
-// Whether the calls of a target that was scanned could be more of that scan, however heavy.
-bool may_be_rescanned(std::span<const Beat> beats, Key port, uint64_t retained_bins,
-                      uint64_t bin_seconds);
 
 }  // namespace tidecp::findings

@@ -12,7 +12,7 @@
 // The bytes are, in this order: the near end, the ports, the components, the hosts at the
 // other end, and then all that no filter reads. The *near* end is the subject's host, with a
 // beacon's other addresses, or else a distributed scan's target and sources. A whole finding ends
-// with its `parts`.
+// with its `parts`, or with what stands in their place for one source's scan.
 
 namespace tidecp::findings {
 namespace {
@@ -120,7 +120,11 @@ void get_hours(wire::Reader& reader, Finding& finding) {
 // That of a finding which is stored without one, as are all of earlier releases.
 Standing implied_standing(Kind kind) { return {.is_provisional = kind != Kind::kBeacon}; }
 
-Bytes encode(const Finding& it, bool with_parts = false) {
+Bytes parts_of(const Finding& it) {
+  return it.memory == ScanMemory() ? it.parts : wire::encode(it.memory);
+}
+
+Bytes encode(const Finding& it, const Bytes& parts = {}) {
   const bool is_beacon = it.kind == Kind::kBeacon;
   const Detail& detail = it.detail;
   wire::Writer writer;
@@ -134,7 +138,10 @@ Bytes encode(const Finding& it, bool with_parts = false) {
   writer.put(it.components);
   put_mode(writer, is_beacon ? it.src : it.dst, detail.hosts, kAnyHost);
   put_hours(writer, it);
-  writer.put(std::array{it.sources, it.destinations, it.ports, detail.bin_seconds});
+  // Only a scan has a likeness, and only a beacon reads the length of a bin.
+  const auto likeness = static_cast<uint64_t>(it.looks_like);
+  writer.put(std::array{it.sources, it.destinations, it.ports,
+                        likeness != 0 ? likeness : detail.bin_seconds});
   writer.put(it.flows);
   writer.put(detail.is_rare);
   writer.put(abbreviated(it.reason));
@@ -144,9 +151,9 @@ Bytes encode(const Finding& it, bool with_parts = false) {
   writer.put(it.weight);
   writer.put(it.seen_before);
   // 0.6.0 stops reading here.
-  if (it.standing != implied_standing(it.kind) || it.expired != Expired() || with_parts)
+  if (it.standing != implied_standing(it.kind) || it.expired != Expired() || !parts.empty())
     writer.put(std::pair(it.standing, it.expired));
-  return writer.take() + (with_parts ? it.parts : Bytes());
+  return writer.take() + parts;
 }
 
 // Leaves the first of a list, and a few ranges that hold all of the mode's labels.
@@ -199,7 +206,8 @@ Packed Packed::of(const Finding& finding) {
                 finding.score, site_of(finding), Blob(encode(finding))};
   if (packed.summary.size() > kPolicy.most_summary_bytes)
     packed.whole = std::exchange(packed.summary, Blob(encode(summary_of(finding))));
-  if (!finding.parts.empty()) packed.whole = Blob(encode(finding, true));
+  if (const Bytes parts = parts_of(finding); !parts.empty())
+    packed.whole = Blob(encode(finding, parts));
   return packed;
 }
 
@@ -220,6 +228,8 @@ Finding Packed::unpack() const {
   get_hours(reader, it);
   for (uint64_t* number : {&it.sources, &it.destinations, &it.ports, &detail.bin_seconds})
     *number = reader.varint();
+  if (!is_beacon && detail.bin_seconds < kLikenessNames.size())
+    it.looks_like = static_cast<Likeness>(std::exchange(detail.bin_seconds, 0));
   it.flows = reader.get<double>();
   detail.is_rare = reader.get<bool>();
   it.reason = spelt_out(reader.raw(reader.count()));
@@ -231,6 +241,7 @@ Finding Packed::unpack() const {
   it.standing = implied_standing(kind);
   if (!reader.rest().empty())
     std::tie(it.standing, it.expired) = reader.get<std::pair<Standing, Expired>>();
+  if (is_of_one_source(kind) && !reader.rest().empty()) it.memory = reader.get<ScanMemory>();
   it.parts = reader.rest();
   return it;
 }

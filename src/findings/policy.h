@@ -54,10 +54,9 @@ struct Policy {
   uint64_t hosts_of_burst = 16;
   double flows_of_trickle = 1.25;
 
-  // Of a source with more fibres, the next rule sees only the minor ports, and that for moving
-  // beacons only the fibres that may be part of one. Each has room for as many again.
+  // Of a source with more fibres, a survey keeps only its leads, and as many again of the fibres
+  // that may be part of a moving beacon.
   size_t fibres_of_small_source = 8192;
-  size_t fibres_of_minor_port = 512;
 
   // A source's share in a distributed scan is some ports of one host, or hosts of one network.
   uint64_t ports_of_share = 4;
@@ -197,7 +196,7 @@ struct Policy {
   size_t most_nominees_of_all = 1 << 17;
   size_t most_callers_of_all = 1 << 19;
   size_t most_tracks_of_all = 1 << 17;  // Of moving beacons.
-  size_t most_crews_of_all = 1 << 19;   // The targets of distributed scans,
+  size_t most_crews_of_all = 1 << 19;   // The targets of distributed scans at a time,
   size_t most_probes_of_all = 1 << 22;  // and their sources and labels.
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.

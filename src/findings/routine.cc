@@ -25,15 +25,21 @@ uint64_t hosts_beyond(const Finding& before, const Finding& now) {
   return hosts;
 }
 
-// Whether a fan had many labels that no other day has between two of these times. Those since the
-// last, when its newest pass began, show how many come and go as a rule.
-bool has_strayed(const Fan& fan, std::span<const uint64_t> times) {
-  std::vector<uint64_t> strays(times.size());
+// Whether the targets that a scan added in a bin still make it new. The slack lets a pass that
+// comes a window later count, though the last widened only at its end.
+bool is_recent(uint64_t bin, const Finding& now, uint64_t retained_seconds) {
+  return now.hours.back().low + kPolicy.seconds_between_passes < bin + retained_seconds;
+}
+
+// Whether a fan has, since its first pass ended, enough labels for a new scan that no other day
+// has. They no longer count once they are too old for a precedent of its newest pass.
+bool has_strayed(const Fan& fan, uint64_t end_of_first, uint64_t start_of_newest) {
+  uint64_t strays = 0;
   for (const auto& [bin, count] : fan.once_by_bin) {
-    if (bin.low >= times.front() && bin.low + kPolicy.look_back_seconds >= times.back())
-      strays[std::ranges::upper_bound(times, bin.low) - times.begin() - 1] += count;
+    if (bin.low > end_of_first && bin.low + kPolicy.look_back_seconds >= start_of_newest)
+      strays += count;
   }
-  return std::ranges::max(strays) >= 2 * strays.back() + kPolicy.labels_of_precedent;
+  return strays >= kPolicy.labels_of_precedent;
 }
 
 // As repeated_pass(), if a pass ends where the next bin starts over so many seconds after its last.
@@ -43,10 +49,11 @@ std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
   uint64_t start = 0;
   uint64_t covered = 0;  // The last bin of the newest pass that has most labels.
   uint64_t cells = 0;
-  uint64_t newest = 0;          // The cells of that pass,
-  uint64_t recent = 0;          // those since its start,
-  uint64_t usual = 0;           // and those of the largest before it.
-  std::vector<uint64_t> times;  // The end of the first pass, and the starts of the others.
+  uint64_t newest = 0;  // The cells of that pass,
+  uint64_t recent = 0;  // those since its start,
+  uint64_t usual = 0;   // and those of the largest before it.
+  uint64_t end_of_first = 0;
+  uint64_t start_of_newest = 0;
   for (std::optional<Key> last; const auto& [bin, count] : fan.by_bin) {
     if (!last || bin.low > last->low + longest_step) std::tie(start, cells) = std::pair(bin.low, 0);
     if (start > covered + kPolicy.look_back_seconds) {
@@ -61,12 +68,14 @@ std::optional<uint64_t> repeated_pass(const Fan& fan, uint64_t longest_step) {
     newest = recent = cells;
     covered = bin.low;
     if (!first) first = start;
-    if (start == *first) times = {bin.low + 1};
-    if (start > times.back()) times.push_back(start);
+    if (start == *first) end_of_first = bin.low;
+    start_of_newest = start;
     is_repeated = start >= *first + kPolicy.least_routine_seconds;
   }
   const bool has_widened = std::min(recent, fan.width) >= usual + kPolicy.labels_of_precedent;
-  return is_repeated && !has_widened && !has_strayed(fan, times) ? first : std::nullopt;
+  return is_repeated && !has_widened && !has_strayed(fan, end_of_first, start_of_newest)
+             ? first
+             : std::nullopt;
 }
 
 }  // namespace
@@ -111,20 +120,32 @@ bool keeps_to_targets(const Finding& before, const Finding& now) {
          hosts_beyond(before, now) < kPolicy.hosts_in_network;
 }
 
-bool adds_targets(std::span<const Finding* const> earlier, const Finding& now) {
+bool add_targets(std::span<const Finding* const> earlier, Finding& now) {
   const bool of_ports = scans_ports(now);
   const KeySet& tried = of_ports ? now.detail.ports : now.detail.hosts;
   if (!tried.is_exact) return false;
   std::vector<KeyRange> added = tried.ranges();
   for (const Finding* it : earlier)
     added = (of_ports ? all_ports_of(*it) : all_destinations_of(*it)).left_of(added);
-  return keys_of(added, kPolicy.labels_of_precedent).size() == kPolicy.labels_of_precedent;
+  if (added.empty()) return false;
+  now.memory.added_by_bin[now.hours.back().low] +=
+      keys_of(added, kPolicy.labels_of_precedent).size();
+  const auto counts = std::views::values(now.memory.added_by_bin);
+  if (std::reduce(counts.begin(), counts.end()) < kPolicy.labels_of_precedent) return false;
+  now.memory.added_by_bin.clear();
+  return true;
 }
 
-// The slack lets a pass that comes a window later count, though the last widened only at its end.
+std::map<uint64_t, uint64_t> still_added(const Finding& before, const Finding& now,
+                                         uint64_t retained_seconds) {
+  std::map<uint64_t, uint64_t> added = before.memory.added_by_bin;
+  std::erase_if(added, [&](const auto& it) { return !is_recent(it.first, now, retained_seconds); });
+  return added;
+}
+
 bool is_still_widened(const Finding& before, const Finding& now, uint64_t retained_seconds) {
   const std::optional<uint64_t> bin = before.standing.widened_bin;
-  return bin && now.hours.back().low + kPolicy.seconds_between_passes < *bin + retained_seconds;
+  return bin && is_recent(*bin, now, retained_seconds);
 }
 
 void mark_as_routine(Finding& scan, uint64_t bin) {

@@ -21,8 +21,13 @@ std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
 // been away for too long. `before` may have lost most of its labels to expiry.
 bool keeps_to_targets(const Finding& before, const Finding& now);
 
-// Whether a scan has enough targets for a new one that none of these had, even in expired bins.
-bool adds_targets(std::span<const Finding* const> earlier, const Finding& now);
+// Notes in `added_by_bin` the targets of a scan that none of these had, even in expired bins. Once
+// they add up to enough for a new scan, it returns true and begins to count anew.
+bool add_targets(std::span<const Finding* const> earlier, Finding& now);
+
+// What is left of `before.added_by_bin` in the window of its next revision.
+std::map<uint64_t, uint64_t> still_added(const Finding& before, const Finding& now,
+                                         uint64_t retained_seconds);
 
 // Whether the window still has the targets that ended a scan's routine. Until they expire, only a
 // pass that repeats them makes it routine again.

@@ -170,12 +170,11 @@ TEST(Routine, TheBookRecallsNoPassForNewHostsInAnAuditsNetwork) {
   EXPECT_TRUE(last_listed(traffic, 104).seen_before);
 }
 
-// This and the next are known issues: see journal/bugs/audit_hides_attack_without_history.md.
-TEST(Routine, DISABLED_AttacksWithTwoPassesInARowAreNew) {
+TEST(Routine, AttacksWithTwoPassesInARowAreNew) {
   EXPECT_FALSE(audit_with_attacks({75, 99}).survey().at(0).seen_before);
 }
 
-TEST(Routine, DISABLED_NewHostsAddUpOverSurveys) {
+TEST(Routine, NewHostsAddUpOverSurveys) {
   Traffic traffic;
   for (uint32_t i = 0; i < 250; ++i) {
     const Key host = ipv4(0x0a010000 + i);
@@ -186,33 +185,41 @@ TEST(Routine, DISABLED_NewHostsAddUpOverSurveys) {
   EXPECT_FALSE(last_listed(traffic, 70).seen_before);
 }
 
-TEST(Routine, AnAuditOfHostsThatComeAndGoIsOne) {
-  Traffic traffic;
-  for (uint32_t day = 0; day < 5; ++day) {
-    for (uint32_t i = 0; i < 4200; ++i)
-      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : 200 * day)), 445, 24 * day);
-    EXPECT_EQ(traffic.survey().at(0).seen_before.has_value(), day > 0) << day;
-  }
-}
-
-TEST(Routine, AnAuditThatMeetsNoGuestsOnOneDayIsOne) {
-  Traffic traffic;
-  for (uint32_t day = 0; day < 5; ++day) {
-    for (uint32_t i = 0; i < (day == 2 ? 4000 : 4200); ++i)
-      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : 200 * day)), 445, 24 * day);
-  }
-  EXPECT_TRUE(traffic.survey().at(0).seen_before);
-}
-
-TEST(Routine, ASlowAuditOfHostsThatComeAndGoIsOne) {
-  Traffic traffic;
-  for (uint32_t day = 0; day < 4; ++day) {
-    for (uint32_t i = 0; i < 1080; ++i) {
-      traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 1000 ? 0 : 80 * day)), 445,
-                  24 * day + i % 4);
+// An audit's guests have the cells of an attack that comes with each pass, so they add up.
+TEST(Routine, AnAuditOfHostsThatComeAndGoIsOneUntilTheyAddUpTo64) {
+  for (const uint32_t guests : {15, 21, 22, 200}) {
+    Traffic traffic;
+    for (uint32_t day = 0; day < 5; ++day) {
+      for (uint32_t i = 0; i < 4000 + guests; ++i)
+        traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : guests * day)), 445, 24 * day);
+      EXPECT_EQ(traffic.survey().at(0).seen_before.has_value(), day > 0 && day * guests < 64)
+          << guests << " " << day;
     }
   }
-  EXPECT_TRUE(last_listed(traffic, 80).seen_before);
+}
+
+TEST(Routine, ADayWithoutGuestsChangesNothing) {
+  for (const uint32_t guests : {21, 22}) {
+    Traffic traffic;
+    for (uint32_t day = 0; day < 5; ++day) {
+      for (uint32_t i = 0; i < (day == 2 ? 4000 : 4000 + guests); ++i)
+        traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 4000 ? 0 : guests * day)), 445, 24 * day);
+    }
+    EXPECT_EQ(traffic.survey().at(0).seen_before.has_value(), 3 * guests < 64);
+  }
+}
+
+TEST(Routine, TheGuestsOfASlowAuditAddUpWhileTheyAreInTheWindow) {
+  for (const uint32_t guests : {63, 64, 80}) {
+    Traffic traffic;
+    for (uint32_t day = 0; day < 4; ++day) {
+      for (uint32_t i = 0; i < 1000 + guests; ++i) {
+        traffic.add(kAttacker, ipv4(0x0a010000 + i + (i < 1000 ? 0 : guests * day)), 445,
+                    24 * day + i % 4);
+      }
+    }
+    EXPECT_EQ(last_listed(traffic, 80).seen_before.has_value(), guests < 64) << guests;
+  }
 }
 
 TEST(Routine, AVictimBeyondTheListedOnesIsNew) {

@@ -17,6 +17,8 @@ uint64_t most_of(const std::map<Key, uint64_t>& counts) {
   return counts.empty() ? 0 : std::ranges::max(std::views::values(counts));
 }
 
+bool is_dense(const Fan& fan) { return most_of(fan.by_network) >= kPolicy.hosts_in_network; }
+
 // However many ports may be those of replies, they do not excuse a scan of the others.
 bool are_replies(const Fan& fan, uint64_t fibres_at_site) {
   return fan.reply_ports >= kPolicy.most_reply_share * fan.width &&
@@ -159,8 +161,24 @@ std::vector<Key> pivots_of(const std::map<Key, Fan>& fans) {
   return pivots;
 }
 
+// Those of the heavy fibres that lie between a scan's hosts and ports, which ascend.
+std::vector<Uncounted> uncounted_of(const HeavyFibres& heavy, std::span<const Key> hosts,
+                                    std::span<const Key> ports, Key first_seen) {
+  std::vector<Uncounted> uncounted;
+  for (const auto& [fibre, first] : heavy.all) {
+    if (!std::ranges::binary_search(hosts, fibre.host) ||
+        !std::ranges::binary_search(ports, fibre.port))
+      continue;
+    uncounted.push_back(
+        {fibre.host, fibre.port,
+         first.bin >= first_seen.low && first.flows <= kPolicy.most_flows_per_cell});
+  }
+  std::ranges::sort(uncounted);
+  return uncounted;
+}
+
 Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vector<Key> hosts,
-                 std::vector<Key> ports, const Targets& targets) {
+                 std::vector<Key> ports, const Targets& targets, const HeavyFibres& heavy) {
   Fan all;
   for (const auto& [pivot, fan] : fans) all.add(fan);
   Finding finding{.kind = kind,
@@ -181,6 +199,8 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
     mark_as_routine(finding, *first);
   std::ranges::sort(hosts);
   std::ranges::sort(ports);
+  if (hosts.size() > 1 && ports.size() > 1 && heavy.is_complete())
+    finding.memory.uncounted = uncounted_of(heavy, hosts, ports, finding.first_seen);
   Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};
   if (Bytes encoded = wire::encode(targets); encoded.size() <= kPolicy.most_target_bytes)
     detail.targets = std::move(encoded);
@@ -191,7 +211,7 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
 Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   const std::map<Key, Fan>& fans = tally.counts.by_destination;
   Finding finding = describe(Kind::kPortScan, source, fans, pivots_of(fans), tally.ports,
-                             {.destinations = targets.destinations});
+                             {.destinations = targets.destinations}, tally.heavy_to_victims);
   const Fan& widest = fans.at(finding.dst.front());
   const std::string others = fmt::format(" It scanned {} hosts in all.", grouped(fans.size()));
   finding.reason =
@@ -211,7 +231,7 @@ bool is_plain_scan(const std::pair<const Key, Fan>& on_port) {
 Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
   const std::map<Key, Fan>& fans = tally.counts.by_port;
   Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans),
-                             {.ports = targets.ports});
+                             {.ports = targets.ports}, tally.heavy_on_ports);
   const Fan& widest = fans.at(finding.port.front());
   if (tally.last_host) {
     std::vector<KeyRange> ranges = finding.detail.hosts.ranges();
@@ -273,23 +293,33 @@ Targets judge(Key source, const Tally& tally) {
   return targets;
 }
 
-Targets still_wide(const Targets& listed, const Tally& tally, bool is_provisional) {
+Targets still_wide(const Targets& listed, const Tally& tally) {
   Targets targets;
   for (const auto& [host, fan] : tally.counts.by_destination) {
-    if (fan.width >= kPolicy.ports_of_quiet_source && !is_provisional)
-      targets.destinations[host] = most_flows_of_scanned_port(fan, tally.busiest.at(host));
+    if (fan.width >= kPolicy.ports_of_quiet_source)
+      targets.destinations[host] = listed.destinations.at(host);
   }
   for (const auto& [port, fan] : tally.counts.by_port) {
     const Targets::Sweep& sweep = listed.ports.at(port);
     const auto is_scattered = [&](uint64_t site) {
-      return sweep.has_site(site) && !is_provisional &&
+      return sweep.has_site(site) &&
              hosts_of_family(port, site, tally.counts) >= kPolicy.scattered_hosts_on(port);
     };
-    if (most_of(fan.by_network) >= kPolicy.hosts_in_network ||
-        std::ranges::any_of(std::views::keys(fan.by_site), is_scattered))
+    if (is_dense(fan) || std::ranges::any_of(std::views::keys(fan.by_site), is_scattered))
       targets.ports[port] = sweep;
   }
   return targets;
+}
+
+void limit_flows(Targets& targets, const Tally& tally) {
+  for (const auto& [host, fan] : tally.counts.by_destination)
+    targets.destinations.at(host) = most_flows_of_scanned_port(fan, tally.busiest.at(host));
+}
+
+Likeness likeness_of(Key port, const Fan& fan, bool is_provisional) {
+  const Likeness of_most = fan.likenesses.of_most(kPolicy.hosts_in_network);
+  if (of_most != Likeness::kNone || !is_provisional || is_dense(fan)) return of_most;
+  return kPolicy.is_monitoring(port) ? Likeness::kMonitor : Likeness::kClient;
 }
 
 std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally) {

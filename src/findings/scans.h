@@ -9,8 +9,13 @@ namespace tidecp::findings {
 Targets judge(Key source, const Tally& tally);
 
 // Those of a scan's targets that are still as wide as a rule demands. The tally is of all of them.
-// Only dense networks count for a provisional scan.
-Targets still_wide(const Targets& listed, const Tally& tally, bool is_provisional);
+Targets still_wide(const Targets& listed, const Tally& tally);
+
+// Gives each victim the limit on flows that its ports now call for.
+void limit_flows(Targets& targets, const Tally& tally);
+
+// What a held scan's probes on one port look like.
+Likeness likeness_of(Key port, const Fan& fan, bool is_provisional);
 
 // The port scan and the host scan, if any. The tally is of the targets that judge() chose.
 std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally);

@@ -242,20 +242,34 @@ Tally SourceCounter::count(size_t tile, const Part& part, const Targets& targets
     const uint64_t site = site_of(part.source, host);
     ++tally.counts.fibres_by_site[site];
     if (has_scopes && terms_.known_good.covers(part.source, host, port)) return true;
-    if (const double flows = fibre.flows();
-        targets.has_fibre_to(host, flows) ||
-        (is_held && targets.destinations.contains(host) &&
-         is_held(host, port, beats_of(fibre, labels_[kHour])))) {
-      if (keep == Keep::kNone) tally.busiest[host].add(flows);
-      Fan& fan = tally.counts.by_destination[host];
-      add(fan, fibre, port, ports);
-      fan.reply_ports += port.low >= kPolicy.first_reply_port;
+    const bool is_to_victim = targets.destinations.contains(host);
+    const bool is_swept = targets.has_probe(host, port);
+    if (!is_to_victim && !is_swept) return true;
+    const Beats beats = is_swept || is_held ? beats_of(fibre, labels_[kHour]) : Beats();
+    const auto leave_out = [&](HeavyFibres& heavy, size_t pivots) {
+      if (keep == Keep::kAll && pivots > 1 && heavy.is_complete())
+        heavy.all.emplace_back(Endpoint{host, port}, beats_of(fibre, labels_[kHour]).front());
+    };
+    if (is_to_victim) {
+      const double flows = fibre.flows();
+      if (keep == Keep::kNone || is_held) tally.busiest[host].add(flows);
+      if (is_held ? is_held(host, port, beats) : targets.has_fibre_to(host, flows)) {
+        Fan& fan = tally.counts.by_destination[host];
+        add(fan, fibre, port, ports);
+        fan.reply_ports += port.low >= kPolicy.first_reply_port;
+      } else {
+        leave_out(tally.heavy_to_victims, targets.destinations.size());
+      }
     }
-    if (!targets.has_probe(host, port)) return true;
-    const Beats beats = beats_of(fibre, labels_[kHour]);
-    if (is_probe(beats, port, terms_.retained_bins) || (is_held && is_held(host, port, beats))) {
+    if (!is_swept) return true;
+    const bool is_light = is_probe(beats, port, terms_.retained_bins);
+    if (!(is_held ? is_held(host, port, beats) : is_light)) {
+      leave_out(tally.heavy_on_ports, targets.ports.size());
+    } else {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
+      if (is_held)
+        fan.likenesses.add(is_light ? Likeness::kNone : likeness_of(beats, port, terms_));
       if (hosts.size() > kPolicy.most_scanned_hosts)
         tally.add_hosts(sorted(std::exchange(hosts, {})));
       Fan::Spread& spread = fan.by_site[site];

@@ -64,7 +64,7 @@ class SourceCounter {
   // The labels that a count keeps.
   enum class Keep : uint8_t { kNone, kAll };
 
-  // Whether a fibre of the targets counts though it is too heavy for a rule.
+  // Whether a fibre of the targets counts for a held scan. It replaces the rule's limits on flows.
   using IsHeld = std::function<bool(Key host, Key port, std::span<const Beat>)>;
 
   SourceCounter(const FibreReader& reader, const BusyHosts& busy)

@@ -12,11 +12,7 @@ struct Track {
   std::vector<Beat> beats;
   bool is_listed = false;  // As part of a moving beacon.
 
-  double flows() const {
-    double sum = 0;
-    for (const Beat& beat : beats) sum += beat.flows;
-    return sum;
-  }
+  double flows() const { return flows_of(beats); }
 };
 
 }  // namespace tidecp::findings

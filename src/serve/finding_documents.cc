@@ -1,6 +1,7 @@
 #include "serve/finding_documents.h"
 
 #include "findings/policy.h"
+#include "findings/reach.h"
 
 namespace tidecp::serve {
 namespace {
@@ -8,11 +9,17 @@ namespace {
 using findings::Finding;
 
 // The lists that lack some of a finding's labels.
-json::array cut_lists(const Finding& finding, size_t top) {
+json::array cut_lists(const ShownFinding& shown, size_t top) {
+  const auto& [finding, unknown] = shown;
+  const auto lacks = [&](const std::vector<Key>& list, uint64_t count, bool is_unknown) {
+    return is_unknown || std::min(top, list.size()) < count;
+  };
+  const bool of_ports = scans_ports(finding);
   json::array names;
-  if (std::min(top, finding.src.size()) < finding.sources) names.emplace_back("src");
-  if (std::min(top, finding.dst.size()) < finding.destinations) names.emplace_back("dst");
-  if (std::min(top, finding.port.size()) < finding.ports) names.emplace_back("port");
+  if (lacks(finding.src, finding.sources, false)) names.emplace_back("src");
+  if (lacks(finding.dst, finding.destinations, unknown.targets && !of_ports))
+    names.emplace_back("dst");
+  if (lacks(finding.port, finding.ports, unknown.targets && of_ports)) names.emplace_back("port");
   if (finding.first_seen < finding.hours.front()) names.emplace_back("hours");
   return names;
 }
@@ -22,6 +29,16 @@ bool filters_are_exact(const Finding& finding) {
   return finding.detail.hosts.is_exact && finding.scanners.is_exact &&
          (finding.kind != findings::Kind::kBeacon ||
           finding.sources <= findings::kPolicy.kept_callers);
+}
+
+// Takes what would still count the hidden hosts out of a finding's document, or out of its growth.
+void drop_unknown(json::object& item, const ShownFinding& shown) {
+  json::object& counts = item.at("counts").as_object();
+  if (shown.unknown.sources) counts["sources"] = nullptr;
+  if (!shown.unknown.targets) return;
+  const bool of_ports = scans_ports(shown.finding);
+  counts[of_ports ? "ports" : "destinations"] = nullptr;
+  item[of_ports ? "port" : "dst"].emplace_array();
 }
 
 void add_case(json::object& item, const findings::Case& it) {
@@ -39,7 +56,8 @@ json::array FindingWriter::labels(int mode, std::span<const Key> keys, size_t mo
   return labels_json(notation, mode, keys.first(std::min(most, keys.size())));
 }
 
-json::object FindingWriter::listed(const Finding& finding) const {
+json::object FindingWriter::listed(const ShownFinding& shown) const {
+  const Finding& finding = shown.finding;
   json::array components;
   for (const uint64_t id : finding.components) {
     if (version == nullptr || std::ranges::count(version->components, id, &Component::id) > 0)
@@ -62,10 +80,17 @@ json::object FindingWriter::listed(const Finding& finding) const {
                     {"hours", labels(flows::kHour, finding.hours)},
                     {"first_seen", finding.first_seen.low},
                     {"last_seen", finding.hours.back().low}};
+  drop_unknown(item, shown);
+  if (shown.unknown.flows) {
+    item["counts"].at("flows") = nullptr;
+    item["reason"] = "There was no room for its figures without the hidden hosts.";
+  }
+  if (finding.looks_like != findings::Likeness::kNone)
+    item["looks_like"] = name_of(finding.looks_like);
   if (version == nullptr || version->is_of_level6)
     item["seen_before"] = finding.seen_before ? json::value(*finding.seen_before) : json::value();
   if (!finding.detail.is_missing()) {
-    item["cut"] = cut_lists(finding, top);
+    item["cut"] = cut_lists(shown, top);
     item["filters_exact"] = filters_are_exact(finding);
   }
   if (triage != nullptr) add_case(item, triage->of(case_key(finding.subject(), finding.id)));
@@ -73,14 +98,14 @@ json::object FindingWriter::listed(const Finding& finding) const {
 }
 
 json::object FindingWriter::in_history(const findings::Revision& revision,
-                                       const Finding& finding) const {
-  json::object item = listed(finding);
+                                       const ShownFinding& shown) const {
+  json::object item = listed(shown);
   item["ended"] = revision.is_current() ? json::value() : json::value(revision.until);
   if (revision.cause != findings::Cause::kUnknown) item["cause"] = name_of(revision.cause);
   return item;
 }
 
-json::object FindingWriter::event(const findings::Event& event, const Finding& finding,
+json::object FindingWriter::event(const findings::Event& event, const ShownFinding& shown,
                                   const findings::Growth& growth) const {
   using findings::Event;
   json::object item{{"id", event.number},
@@ -94,9 +119,10 @@ json::object FindingWriter::event(const findings::Event& event, const Finding& f
                                {"counts", json::object{{"sources", growth.src.count},
                                                        {"destinations", growth.dst.count},
                                                        {"ports", growth.port.count}}}};
+    drop_unknown(item["new"].as_object(), shown);
   }
   if (event.type == Event::Type::kEnded) item["cause"] = name_of(event.cause);
-  item["finding"] = listed(finding);
+  item["finding"] = listed(shown);
   return item;
 }
 

@@ -2,12 +2,19 @@
 
 // Findings and events as replies show them.
 
+#include "findings/beacons.h"
 #include "findings/book.h"
 #include "findings/growth.h"
 #include "findings/triage.h"
 #include "serve/documents.h"
 
 namespace tidecp::serve {
+
+// A finding less the hidden hosts.
+struct ShownFinding {
+  findings::Finding finding;
+  findings::Unknowns unknown;
+};
 
 // Writes the findings of one reply.
 struct FindingWriter {
@@ -18,10 +25,9 @@ struct FindingWriter {
   const VersionInfo* version = nullptr;
   const findings::Triage* triage = nullptr;  // An event has none either.
 
-  json::object listed(const findings::Finding& finding) const;
-  json::object in_history(const findings::Revision& revision,
-                          const findings::Finding& finding) const;
-  json::object event(const findings::Event& event, const findings::Finding& finding,
+  json::object listed(const ShownFinding& shown) const;
+  json::object in_history(const findings::Revision& revision, const ShownFinding& shown) const;
+  json::object event(const findings::Event& event, const ShownFinding& shown,
                      const findings::Growth& growth) const;
 
  private:

@@ -101,9 +101,11 @@ bool FindingFilter::may_vary_for(const Packed& finding) const {
           (!hidden_.empty() && !findings::is_of_one_source(finding.kind)));
 }
 
-Finding FindingFilter::shown(const Packed& finding) const {
-  Finding rest = finding.unpack();
-  if (findings::may_hide(finding, hidden_)) findings::hide(rest, hidden_);
+ShownFinding FindingFilter::shown(const Packed& finding) const {
+  ShownFinding rest{finding.unpack()};
+  if (!findings::may_hide(finding, hidden_)) return rest;
+  rest.unknown = findings::unknown_without(rest.finding, hidden_);
+  findings::hide(rest.finding, hidden_);
   return rest;
 }
 
@@ -117,7 +119,7 @@ findings::Growth FindingFilter::growth_of(const findings::Event& event,
                                           const Packed& finding) const {
   if (event.type != findings::Event::Type::kGrew) return {};
   auto growth = wire::decode<findings::Growth>(event.growth.view());
-  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, shown(finding));
+  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, shown(finding).finding);
   return growth;
 }
 

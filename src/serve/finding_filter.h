@@ -4,6 +4,7 @@
 #include "findings/growth.h"
 #include "findings/triage.h"
 #include "serve/call.h"
+#include "serve/finding_documents.h"
 
 namespace tidecp::serve {
 
@@ -40,7 +41,7 @@ class FindingFilter {
   bool may_vary_for(const findings::Packed& finding) const;
 
   // A finding that has passed, less the hidden hosts.
-  findings::Finding shown(const findings::Packed& finding) const;
+  ShownFinding shown(const findings::Packed& finding) const;
 
   // The finding by which an event is filtered and shown. It is whole if hidden hosts may change it.
   findings::Packed finding_of(const findings::Event& event, const findings::Events& events) const;

@@ -124,7 +124,7 @@ void reply_with(const Revision& revision, const findings::Triage& triage, const 
                 Call& call) {
   const FindingWriter writer{
       .notation = view.notation(), .version = &view.info(), .triage = &triage};
-  json::object item = writer.in_history(revision, revision.finding.unpack());
+  json::object item = writer.in_history(revision, {revision.finding.unpack()});
   item["version"] = view.info().version;
   call.reply(view, std::move(item));
 }
@@ -177,8 +177,9 @@ void get_events(const Services& services, Call& call) {
     // To hide hosts may leave nothing of a finding that no longer passes, so its end shows it
     // whole.
     const Packed it = filter.finding_of(event, events);
-    json::object item = writer.event(event, filter.passes(it) ? filter.shown(it) : it.unpack(),
-                                     filter.growth_of(event, it));
+    json::object item =
+        writer.event(event, filter.passes(it) ? filter.shown(it) : ShownFinding{it.unpack()},
+                     filter.growth_of(event, it));
     if (match == Match::kFirst) item["first_match"] = true;
     (match == Match::kUnknown ? other_ends : page).add(std::move(item));
     return !page.is_full() && !other_ends.is_full();

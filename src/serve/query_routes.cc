@@ -88,11 +88,14 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key windo
   size_t ranges = 0;
   for (const findings::Packed* packed : chosen) {
     const findings::Finding it = packed->unpack();
-    bool is_exact = it.detail.hosts.is_exact && it.detail.ports.is_exact && it.scanners.is_exact;
+    bool is_exact = true;
     query::Box box;
     query::Box with_expired;
-    const auto add_mode = [&](const findings::Networks& own, const findings::KeySet& expired) {
-      is_exact &= expired.is_exact;
+    // A rough set also has strangers, so it has more labels than the finding counts.
+    const auto add_mode = [&](findings::Networks own, const std::vector<Key>& list, uint64_t count,
+                              const findings::KeySet& expired) {
+      if (list.size() == count) own = findings::Networks::of({}, list);
+      is_exact &= own.size() <= count && expired.is_exact;
       box.emplace_back(own.ranges());
       with_expired.emplace_back((expired.is_exact ? own.with(expired.ranges()) : own).ranges());
       ranges += std::max(box.back().all().size(), with_expired.back().all().size());
@@ -101,9 +104,9 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key windo
       labels.push_back(flows::KeyRanges({{it.first_seen, last_bin}}));
       all.boxes.push_back(std::move(labels));
     };
-    add_mode(sources_of(it), it.expired.sources);
-    add_mode(destinations_of(it), it.expired.hosts);
-    add_mode(ports_of(it), it.expired.ports);
+    add_mode(sources_of(it), it.src, it.sources, it.expired.sources);
+    add_mode(destinations_of(it), it.dst, it.destinations, it.expired.hosts);
+    add_mode(ports_of(it), it.port, it.ports, it.expired.ports);
     add_box(std::move(box), it.hours.back());
     // The scan has no cells of its expired labels in the window.
     if (it.expired != findings::Expired() && it.first_seen < window_start)
@@ -127,6 +130,7 @@ void post_query(const Services& services, Call& call) {
   const flows::Schema schema = services.cluster.settings().schema;
   const CellFilter filter(body, schema);
   const auto wanted = wanted_findings(body, schema);
+  const bool allows_rough = body.flag("rough");
   const std::vector<uint8_t> group_by = group_by_of(body, schema);
   const query::Order order = order_of(body);
   const size_t limit = body.integer("limit", 1, kMaxCells).value_or(kUsualRows);
@@ -143,6 +147,13 @@ void post_query(const Services& services, Call& call) {
         boxes_of(findings_of(view, *wanted, query.times), view.info().window_start.value_or(Key()),
                  services.queries.policy().most_finding_ranges);
     rough = own.rough;
+    if (rough > 0 && !allows_rough) {
+      throw Error(
+          Code::kTooLarge,
+          "the hosts and ports of {} of these findings are known only roughly, so the answer "
+          "could have strangers: send \"rough\": true to accept that",
+          rough);
+    }
     query::keep_to(std::move(own.boxes), schema.modes(), query);
     return query;
   };
@@ -173,8 +184,8 @@ void post_query(const Services& services, Call& call) {
 Routes query_routes(const Services& services) {
   return {
       {"POST", "/v1/query",
-       CellFilter::with({"findings", "group_by", "order_by", "limit", "after"}), Audience::kReader,
-       std::bind_front(post_query, services), Work::kQuery},
+       CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "after"}),
+       Audience::kReader, std::bind_front(post_query, services), Work::kQuery},
   };
 }
 

@@ -60,8 +60,10 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
   const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });
-  now.keeps_extras =
-      locked(attempt.env(), [&]() LOCKED { return attempt.state().roster.protocol() >= kLevel7; });
+  const uint32_t protocol =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().roster.protocol(); });
+  now.keeps_extras = protocol >= kLevel7;
+  now.keeps_likeness = protocol >= kLevel8;
   now.recalls_routines = !is_format5 && locked(attempt.env(), [&]() LOCKED {
     const ledger::Retention& retention = attempt.state().retention;
     return retention.bins != 0 && retention.stored_bins() == retention.bins;

@@ -1,0 +1,49 @@
+# A judgement changes only a score, and a cap only the time
+
+## The problem
+
+0.7.0 listed six ways in which findings were lost or wrong, each with a test that was expected to fail. They had two causes. A guess about what traffic *is* could take a scan off the list, or keep its score low. And a table that was full dropped what did not fit, and said nothing. Earlier patches had each turned a miss into a false alarm or back, because two tests demanded opposite answers for one input.
+
+## What was chosen
+
+| Bug | Mechanism | Deleted |
+|---|---|---|
+| A scan that looks ordinary leaves the list | It is held like any other. What would have ended it gives it a routine's weight and a `looks_like` | The pass for "evidence", and `may_be_rescanned`. A held source is read once in place of two or three times |
+| An attack after a sweep of two ports | A scan remembers the heavy fibres between its hosts and ports that it does *not* have. Any other is its own, and so is one that began as a probe | The guesses from falling flows, older fibres and expired first bins |
+| An audit hides an attack | Targets of a single day add up, in the window and in the book | The allowance of twice the last pass's guests |
+| Large sources join no distributed scan | Misra-Gries votes name the targets in which one may have a share. It is read again only if eight sources aim there | `MinorPorts`, `fibres_of_minor_port`, and the exceptions in `tests/finding_rules.py` |
+| Short memory loses a scan | A source whose clues have no room is read again. Crews are summed in groups that fit | `largest_crews` |
+| `hide` in old events, and rough victims | Null, and 413. These are refusals, not answers | |
+
+## Options that lost
+
+None of these was built.
+
+- **Count only fibres whose first bin was a probe.** With hourly bins an attack usually shares that bin with its probe, so the memory is needed too.
+- **Remember the pairs that a scan has.** That grows with the scan. Those that it lacks are usually none.
+- **Send a large source's fibres to the root in groups of ports.** A proxy would send millions in each survey, for nothing.
+- **Count an audit's new targets from the cells alone.** In a window of a day, the second half of yesterday's pass and the first half of today's look like two sets of new hosts. The earlier attempt at a count began anew at each silence, which is probably why it failed. This one keeps each bin's number until the bin expires.
+- **Let a held client gain every host that it probes.** Its finding would grow for good, with an event each time.
+
+## Wrong guesses
+
+- A held client would have hidden its own beacons, since a fibre that a scan counts is no beacon. So a scan that looks ordinary hides none (`Held.AScanWithALowScoreHidesNoBeacon`).
+- One flag for the whole scan seemed enough. A real sweep from a client's host made it firm, and it then took in 1,000 of the client's hosts. Ports now stay provisional one by one.
+- A recount worked out each victim's limit on flows from fewer fibres than the rule had, and so hid 36 beacons. The comparison with `tests/finding_rules.py` caught it.
+
+## What the cells cannot decide
+
+| The same input | One truth | The other | Answer |
+|---|---|---|---|
+| A round of port 22, then twelve heavy hours on all hosts | A monitor | Guessed passwords | Listed, with a low score |
+| A nightly audit with 200 other hosts each night | Guests | An attack with each pass | New |
+| A pair that is heavy from its first survey, between a scan's hosts and ports | Ordinary use | An attack in one batch with its probe | Left out |
+
+The first means that a monitor's first round no longer leaves the list, so a check that wants an empty list for it now fails on purpose. `Held.AMonitorsFirstRoundStaysWithALowScore` takes its place. Such an alert is no longer resolved either, until the scan expires or is known good.
+
+## Left as limits
+
+The cap on one source's nominees, and those on the candidates for moving beacons, still drop what does not fit. Below protocol 8 the book has no `looks_like`, so a survey of beacons may end a held client's light beacon until the next full survey.
+
+## Measured
+
