@@ -22,7 +22,7 @@ A syslog server that dies between reading a line and writing it still loses that
 | Which client? | Our own, of about 120 lines, tested against rsyslog's `imrelp`. | librelp, judged from its source. `relpCltSendSyslog` returns before the answer, no call says which messages were answered, and a rejected one is freed. No bookmark could rest on that. It would have brought TLS. |
 | How does a gap show? | A `sequence` in the JSON, whose count is saved just before the bookmark. | The event's id, which filters and resumes make skip. RFC 5424's `sequenceId`, which rsyslog's usual templates drop, and which begins again at a restart, hiding a loss just before it. |
 
-Most of plain syslog's guessing stays. Only the rule that a close does not confirm lines added during a hold went, which no test needed. By reading, each other rule is what makes one test of delivery pass:
+Plain syslog's guessing stays. The rule that a close does not confirm lines added during a hold was removed once, since no test needed it. That lost an event which 0.7.0 delivers, so it is back with a test. By reading, each rule is what makes one test of delivery pass:
 
 | Rule | Test in `tests/test_delivery.py` |
 |---|---|
@@ -30,9 +30,12 @@ Most of plain syslog's guessing stays. Only the rule that a close does not confi
 | A longer pause after a late close | `test_a_syslog_server_that_always_closes_late_gets_later_events` |
 | A reset confirms nothing | `test_a_relay_that_reads_nothing_loses_no_event` |
 | Holds, and pacing | `test_a_syslog_server_that_confirms_nothing_gets_every_event` |
+| Lines added during a hold wait for the next close | `test_a_close_confirms_no_line_that_a_held_connection_took_later` |
 | The long trial | `test_a_relay_that_drops_a_large_backlog_loses_none_of_it` |
 
 A plain client that writes and forgets would be far smaller, and would lose every event of an outage behind HAProxy, which 0.7.0 delivers.
+
+A model that had not written it sent 36,002 events to rsyslog through 24 faults in mid-stream: kills of either side and of both, and pauses of up to 17 s. In three runs (rsyslog ended by SIGTERM, by SIGKILL, and by SIGKILL with a direct queue) no event and no number was missing, and 248 to 348 lines were repeats. rsyslog answers once a line is in its queue, so a kill could lose those, though none did.
 
 ## Rejected events
 
@@ -40,12 +43,14 @@ A 400 for every event is a wrong setting, and a 400 for one is that event's faul
 
 | Option | Outcome |
 |---|---|
-| Retry for ever, as 0.7.0 did | One event ends all alerts. |
+| **Retry for ever, as 0.7.0 did, and log the event's id** | The order holds. One event can hold up a webhook until someone mends that or skips the event. |
 | Drop it | A wrong setting loses every event. |
 | Drop it once a later one is taken | It is lost although the receiver may be mended. Not built. |
-| **Keep it, and let other findings pass after 5 s** | Nothing is lost, and a finding's events keep their order. The bookmark waits, so a restart repeats more. |
+| Keep it, and let other findings pass after 5 s | Built in fe4ed692, and removed. |
 
-Until some event is taken, the oldest kept one is offered before each new one. So when a setting is mended, the order breaks only if that happens between two requests. Alertmanager's alerts are sent again anyway, so a rejected request is halved until the alert at fault is alone. That also passes a proxy's limit on sizes.
+Passing lost for three reasons. It took 500 and 403 for rejections, so an ordinary outage of over 5 s could end between two requests and change the order. A receiver that relies on the promised order, and knows a repeat by the highest id, then drops the passed event for good. And the bug that led to it, a console URL that made every alert invalid, is refused at the start.
+
+Alertmanager's alerts have no order among findings, so a request that gets 400, 413 or 422 is halved until the alert at fault is alone. At first the bookmark went past such an alert, and a restart lost a rejected end, which no list of findings brings back. The bookmark now waits.
 
 ## A silent sensor
 

@@ -199,6 +199,25 @@ def test_a_syslog_server_that_confirms_nothing_gets_every_event(
     eventually("a bookmark", lambda: any(map(int, bookmarks(plant))))
 
 
+def test_a_close_confirms_no_line_that_a_held_connection_took_later(feed: Feed, plant: Plant) -> None:
+    """A relay's server goes away during the hold, and the relay goes on reading and closes promptly."""
+    server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    server.settimeout(120)
+    scan(feed, 1)
+    plant.forward(feed.cluster, "--syslog", f"127.0.0.1:{server.getsockname()[1]}")
+    for _ in range(2):
+        with server.accept()[0] as connection, connection.makefile() as lines:
+            lines.read()
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    with server.accept()[0] as connection, connection.makefile() as lines:
+        assert "198.51.100.1" in lines.readline()
+        scan(feed, 2)
+        assert "198.51.100.2" in lines.read()
+    scan(feed, 3)
+    with server.accept()[0] as connection, connection.makefile() as lines:
+        assert "198.51.100.2" in lines.readline()
+
+
 def test_a_relay_that_drops_a_large_backlog_loses_none_of_it(feed: Feed, plant: Plant) -> None:
     server = plant.stack.enter_context(socket.create_server(("127.0.0.1", 0)))
     server.settimeout(120)

@@ -1,4 +1,4 @@
-"""A receiver that acknowledges gets each event, plain syslog shows a gap, and no rejection blocks other alerts."""
+"""A receiver that acknowledges gets each event, plain syslog shows a gap, and a rejection loses nothing."""
 
 import json
 import signal
@@ -174,14 +174,37 @@ class Choosy:
         return any(f'"{source(number)}"'.encode() in it for it in self.taken)
 
 
-@pytest.mark.parametrize(("kind", "status"), [("webhook", 422), ("relp", 500), ("alertmanager", 400)])
-def test_a_rejected_event_holds_up_no_other_and_is_not_lost(
+@pytest.mark.parametrize(("kind", "status"), [("webhook", 422), ("webhook", 500), ("relp", 500)])
+def test_events_keep_their_order_through_rejections_and_a_restart(
     cluster: Cluster, plant: Plant, kind: str, status: int
 ) -> None:
-    receiver = Choosy(plant, kind, lambda body: status if f'"{source(1)}"'.encode() in body else 200)
+    """Eight attempts take over 10 s. A receiver that knows a repeat by the highest id would lose a passed event."""
+    offered: list[int] = []
+
+    def status_of(body: bytes) -> int:
+        offered.append(event_in(body)["id"])
+        return status if offered[-1] == 2 else 200
+
+    receiver = Choosy(plant, kind, status_of)
+    scan(cluster, 1, 2, 3, 4)
+    forwarder = plant.forward(cluster, f"--{kind}", receiver.address)
+    eventually("eight attempts", lambda: offered.count(2) >= 8)
+    # RELP has sent the next line by the time that it reads the first rejection.
+    assert offered.count(3) <= (kind == "relp") and 4 not in offered
+    forwarder.await_output("at event 2")
+    forwarder.stop(signal.SIGKILL)
+    receiver.taken.clear()
+    receiver.status_of = lambda _: 200
+    forwarder.start()
+    eventually("the last event", lambda: any(event_in(it)["id"] == 4 for it in receiver.taken))
+    assert [event_in(it)["id"] for it in receiver.taken] in ([2, 3, 4], [1, 2, 3, 4])
+
+
+def test_a_rejected_alert_holds_up_no_other_and_is_not_lost(cluster: Cluster, plant: Plant) -> None:
+    receiver = Choosy(plant, "alertmanager", lambda body: 400 if f'"{source(1)}"'.encode() in body else 200)
     scan(cluster, 1)
     scan(cluster, 2)
-    forwarder = plant.forward(cluster, f"--{kind}", receiver.address)
+    forwarder = plant.forward(cluster, "--alertmanager", receiver.address)
     eventually("the second event", lambda: receiver.has(2))
     forwarder.await_output("is rejected")
     forwarder.stop(signal.SIGKILL)
@@ -192,17 +215,27 @@ def test_a_rejected_event_holds_up_no_other_and_is_not_lost(
     eventually("the first event", lambda: receiver.has(1))
 
 
-def test_a_findings_end_waits_for_its_rejected_opening(cluster: Cluster, plant: Plant) -> None:
-    receiver = Choosy(plant, "webhook", lambda body: 400 if event_in(body)["id"] == 1 else 200)
+def test_a_rejected_end_of_an_alert_outlasts_a_restart(cluster: Cluster, plant: Plant) -> None:
+    """No list of findings can make up for it."""
+
+    def is_end(alert: Json) -> bool:
+        return bool(alert["labels"]["src"] == source(1) and alert["annotations"]["event"] == "2")
+
+    receiver = Choosy(plant, "alertmanager", lambda body: 400 if any(map(is_end, json.loads(body))) else 200)
     scan(cluster, 1)
+    forwarder = plant.forward(cluster, "--alertmanager", receiver.address)
+    eventually("the alert", lambda: receiver.has(1))
     tidecp("known-good", "--url", cluster.urls[0], "--add", source(1))
     eventually("its end", lambda: last_event(cluster) == 2)
     scan(cluster, 2)
-    plant.forward(cluster, "--webhook", receiver.address)
-    eventually("the other finding", lambda: receiver.has(2))
+    eventually("the next alert", lambda: receiver.has(2))
+    scan(cluster, 3)
+    eventually("a later alert", lambda: receiver.has(3))
+    forwarder.stop(signal.SIGKILL)
     receiver.status_of = lambda _: 200
-    eventually("all events", lambda: len(receiver.taken) >= 3)
-    assert [event_in(it)["id"] for it in receiver.taken] == [3, 1, 2]
+    forwarder.start()
+    eventually("the end", lambda: any(is_end(alert) for it in receiver.taken for alert in json.loads(it)))
+    eventually("a bookmark", lambda: "4" in (it.read_text()[0] for it in plant.folder.glob("state/*-" + "?" * 16)))
 
 
 def test_alerts_are_sent_in_parts_that_a_proxy_takes(cluster: Cluster, plant: Plant) -> None:

@@ -72,8 +72,13 @@ class Alertmanager final : public Receiver {
     }
     post(std::views::values(changed));
     for (auto& [id, alert] : changed) keep(id, std::move(alert));
+    since_rejection_ += changed.size();
+    note_rejections();
     return changed.size();
   }
+
+  // After a restart, only its event could bring back a rejected end.
+  size_t unconfirmed() const override { return since_rejection_; }
 
   void note_other_cluster() override {
     for (Alert& alert : std::views::values(alerts_)) alert.version = 0;
@@ -98,6 +103,7 @@ class Alertmanager final : public Receiver {
       return it.second.has_ended && !it.second.was_rejected && listing &&
              it.second.version <= listing->version;
     });
+    note_rejections();
     due_ = now() + std::clamp<Duration>(10 * (now() - began - kPolicy.poll_interval),
                                         kPolicy.alert_interval, kPolicy.alert_lifetime / 4);
   }
@@ -133,6 +139,10 @@ class Alertmanager final : public Receiver {
     alerts_.insert_or_assign(id, std::move(next));
   }
 
+  void note_rejections() {
+    if (std::ranges::none_of(std::views::values(alerts_), &Alert::was_rejected)) since_rejection_ = 0;
+  }
+
   void resolve_relabelled() {
     post(std::views::values(relabelled_));
     std::erase_if(relabelled_, [](const auto& it) { return !it.second.was_rejected; });
@@ -159,7 +169,7 @@ class Alertmanager final : public Receiver {
     try {
       endpoint_.post(documents);
     } catch (const Error& error) {
-      if (!is_rejection(error)) throw;
+      if (error.code() != Code::kInvalid && error.code() != Code::kTooLarge) throw;
       if (alerts.size() == 1) {
         alerts.front()->was_rejected = true;
         return warnings_.add("an alert is rejected, and is kept while the others go on", error);
@@ -172,6 +182,7 @@ class Alertmanager final : public Receiver {
   Endpoint endpoint_;
   Alerts alerts_;
   std::multimap<uint64_t, Alert> relabelled_;  // Their former selves, until those are resolved.
+  size_t since_rejection_ = 0;  // Events, from the last time at which no alert stood rejected.
   Time due_;
   std::optional<Time> began_;  // Of a renewal, between its listing and its posts.
   std::optional<Listing> listing_;

@@ -62,15 +62,13 @@ Endpoint::Endpoint(const std::string& url, const client::Credentials& credential
 }
 
 void Endpoint::post(const boost::json::value& document) {
-  // A web firewall answers 403, a store that has the event 409, and a handler that fails on it 500.
-  constexpr int kRejections[] = {400, 403, 409, 413, 422, 500};
   const client::Response response =
       connection_.notify(target_, "application/json", boost::json::serialize(document));
   try {
     response.require_success();
   } catch (const Error& error) {
     if (error.code() == Code::kTooLarge) throw;
-    const bool is_rejected = std::ranges::count(kRejections, response.status) > 0;
+    const bool is_rejected = response.status == 400 || response.status == 422;
     throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}", error.what());
   }
 }

@@ -13,7 +13,7 @@ class Endpoint {
   // Throws kInvalid for a malformed URL or header.
   Endpoint(const std::string& url, const client::Credentials& credentials);
 
-  // Throws unless the answer is 2xx. is_rejection() holds if the document may be the cause.
+  // Throws unless the answer is 2xx. The code is kInvalid or kTooLarge if it blames the document.
   void post(const boost::json::value& document);
 
  private:

@@ -98,7 +98,8 @@ void Forwarder::deliver(const Feed::Page& page) {
       }
       if (Clock::now() >= next_save_) save();
     } catch (const Error& error) {
-      back_off(target_.kind, error);
+      const uint64_t waiting = done < events.size() ? id_of(events[done]) : 0;
+      back_off(target_.kind, Error(error.code(), "at event {}: {}", waiting, error.what()));
     }
   }
 }

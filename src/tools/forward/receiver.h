@@ -25,11 +25,6 @@ struct Listing {
   std::vector<Event> events;
 };
 
-// Whether the receiver has answered that it does not take what it was sent.
-inline bool is_rejection(const Error& error) {
-  return error.code() == Code::kInvalid || error.code() == Code::kTooLarge;
-}
-
 // Where events go. A call that throws Error may be made again. One thread at a time.
 class Receiver {
  public:
@@ -56,9 +51,5 @@ std::unique_ptr<Receiver> to_alertmanager(std::string_view url,
                                           const client::Credentials& credentials);
 std::unique_ptr<Receiver> to_syslog(const std::string& address);
 std::unique_ptr<Receiver> to_relp(const std::string& address);
-
-// For a receiver that acknowledges. An event that it keeps rejecting stays unconfirmed and is tried
-// again, while the events of other findings go on.
-std::unique_ptr<Receiver> keeping_rejected(std::unique_ptr<Receiver> receiver);
 
 }  // namespace tidecp::forward

@@ -21,7 +21,7 @@ class Relp final : public Receiver {
     for (const Event& event : events) send("syslog", syslog_line(event));
     size_t taken = 0;
     try {
-      for (; taken < events.size(); ++taken) await_answer(first + taken, Code::kInvalid);
+      for (; taken < events.size(); ++taken) await_answer(first + taken);
       window_ = std::min(2 * window_, kPolicy.relp_window);
     } catch (const Error&) {
       window_ = 1;  // Or the lines behind a rejected one would come again at each attempt.
@@ -47,7 +47,7 @@ class Relp final : public Receiver {
     stream_->unsetf(std::ios::unitbuf);
     number_ = 0;
     send("open", "relp_version=0\nrelp_software=tidecp\ncommands=syslog");
-    await_answer(number_, Code::kUnavailable);
+    await_answer(number_);
   }
 
   void send(std::string command, std::string data) {
@@ -61,8 +61,8 @@ class Relp final : public Receiver {
     return RelpFrame::read(*stream_);
   }
 
-  // Throws `refusal` for any answer but 200. After any failure, a new session is needed.
-  void await_answer(uint32_t number, Code refusal) {
+  // Throws for any answer but 200. After any failure, a new session is needed.
+  void await_answer(uint32_t number) {
     const std::optional<RelpFrame> frame = receive();
     const bool is_answer = frame && frame->command == "rsp" && frame->number == number;
     if (is_answer && frame->data.starts_with("200")) {
@@ -71,7 +71,7 @@ class Relp final : public Receiver {
     }
     const boost::system::error_code error = stream_->error();
     stream_.reset();
-    if (is_answer) throw Error(refusal, "it answered {:?}", frame->data.substr(0, 200));
+    if (is_answer) throw Error(Code::kUnavailable, "it answered {:?}", frame->data.substr(0, 200));
     if (frame && frame->command == "serverclose") throw Error(Code::kUnavailable, "it is stopping");
     throw Error(Code::kUnavailable, "no answer in RELP came{}",
                 error ? ": " + error.message() : "");
@@ -86,7 +86,7 @@ class Relp final : public Receiver {
 }  // namespace
 
 std::unique_ptr<Receiver> to_relp(const std::string& address) {
-  return keeping_rejected(std::make_unique<Relp>(SyslogServer::parse(address)));
+  return std::make_unique<Relp>(SyslogServer::parse(address));
 }
 
 }  // namespace tidecp::forward

@@ -30,9 +30,11 @@ class Syslog final : public Receiver {
   explicit Syslog(SyslogServer server) : server_(std::move(server)) {}
 
   size_t deliver(std::span<const Event> events) override {
-    // After a failure, new lines go along with those that are sent again.
+    // A relay may not tell that its server has gone, so a close confirms only the lines that came
+    // without a pause. After a failure, new lines go along with those that are sent again.
     if (stream_ && is_held()) {
       is_full() ? await_long_trial() : insist_on_open_for(0s);
+      if (!early_lines_) early_lines_ = lines_.size();
     } else if (stream_ &&
                (is_full() ||
                 Clock::now() > std::min(trial_end_, written_at_ + kPolicy.poll_interval))) {
@@ -66,8 +68,7 @@ class Syslog final : public Receiver {
   void confirm() {
     insist_on_open_for(std::max<Duration>(trial_end_ - Clock::now(), quiet_));
     close();
-    lines_.clear();
-    bytes_ = 0;
+    for (size_t count = early_lines_.value_or(lines_.size()); count > 0; --count) forget_first();
     failures_ = 0;
     first_sent_.reset();
   }
@@ -83,10 +84,13 @@ class Syslog final : public Receiver {
 
   // It stays full, so that the next connection is paced too.
   void forget_read_lines() {
-    while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) {
-      bytes_ -= lines_.front().size();
-      lines_.pop_front();
-    }
+    while (bytes_ - lines_.front().size() > kPolicy.syslog_unconfirmed_bytes) forget_first();
+  }
+
+  void forget_first() {
+    bytes_ -= lines_.front().size();
+    lines_.pop_front();
+    if (early_lines_ > size_t{0}) --*early_lines_;
   }
 
   void connect() {
@@ -100,6 +104,7 @@ class Syslog final : public Receiver {
     if (!first_sent_) first_sent_ = now;
     trial_end_ = now + kPolicy.syslog_trial;
     long_trial_end_ = now + kPolicy.syslog_long_trial;
+    early_lines_.reset();
     hold_end_ = failures_ < 2
                     ? now
                     : now + std::max<Duration>(kPolicy.syslog_least_hold, now - *first_sent_);
@@ -181,6 +186,7 @@ class Syslog final : public Receiver {
   std::optional<tcp::iostream> stream_;  // It has been given all of `lines_`.
   std::deque<std::string> lines_;        // Not confirmed yet.
   size_t bytes_ = 0;
+  std::optional<size_t> early_lines_;  // So many came before the stream took more in its hold.
   std::optional<Time> first_sent_;  // The first connection since lines were confirmed,
   size_t failures_ = 0;             // and how many have failed after their trial.
   Time next_repeat_;

@@ -29,7 +29,7 @@ class Webhook final : public Receiver {
 
 std::unique_ptr<Receiver> to_webhook(const std::string& url,
                                      const client::Credentials& credentials) {
-  return keeping_rejected(std::make_unique<Webhook>(Endpoint(url, credentials)));
+  return std::make_unique<Webhook>(Endpoint(url, credentials));
 }
 
 }  // namespace tidecp::forward
