@@ -49,6 +49,23 @@ The last gained nothing, and was dropped.
 
 Variants of nine samples showed two misreadings, both fixed: a PAN-OS reply with no count of packets was a call, and text before a Matrix Market banner used up its line of sizes. A damaged protocol such as `UDP.`, or colour codes in a header, can still make one connection count twice.
 
+## What a second tester found
+
+A model that had not written the fixes ran about 200 made-up logs through this build and 0.7.0. The fixes had made these worse, and each now has a case in `tests/exporter_rows.py` or `tests/test_exporter_fields.py`.
+
+| Log | What went wrong | Now |
+|---|---|---|
+| `flow_start_ms` or the like is empty, 0, an uptime or a wrap off | Refused, or dated 2017 | The time of logging stands in, and shows the wrap |
+| An ASA's teardown with packets and no answer | Taken for one of PAN-OS's replies, which hid a scan from port 53 | A count of replies, even 0, or TCP with empty flags, shows a two-way event |
+| `OUT_PKTS` repeats `IN_PKTS`, as in the FortiGate's capture | With TCP flags, each reply was a call | Equal counts show no second direction, unless one packet has SYN and RST |
+| An AWS beacon of 61 s at two interfaces | The second took over as if the route had changed, and 6 of 8 calls counted | A record with a SYN or a window does not take over |
+| One session id at two interfaces | Counted at each | Equal ids tie, whoever saw them |
+| Matrix Market's sizes with `+` | Sent as a cell, and the first cell lost | Read as sizes |
+
+Also mended, and wrong in 0.7.0 too: ipfixcol2's name for reverse packets, pmacct's `stamp_updated` as the arrival, `%% MatrixMarket`, and Azure's blobs that are indented or have sorted keys.
+
+An event with packets, and with neither flags nor a count of replies, may be an ASA's or PAN-OS's. From a service's port it is unsure. [AWS's copies](bugs/aws_copy_stands_for_two_calls.md) and [idle connections in Argus](bugs/idle_argus_connection_counts_again.md) stay open. No real nProbe was at hand, and if it puts `CLIENT_TCP_FLAGS` in a one-way record of a reply, that reply counts.
+
 ## Logs that 0.7.0 has partly sent
 
 A cursor knows a log by its lines, so rows above it stay as they were sent, and only later ones are read the new way. If 0.7.0 sent no entry of a log, as for a hidden scan, it left no cursor and the whole log is now sent.

@@ -63,9 +63,9 @@ def ipfix(ends: Ends = CALL, **more: object) -> str:
     return json.dumps(row | {"protocolIdentifier": 6, "flowStartSeconds": T} | more)
 
 
-def telegraf(ends: Ends, **more: object) -> str:
+def telegraf(ends: Ends, logged: int = T + 3600, **more: object) -> str:
     fields = named("src src_port dst dst_port", ends) | {"protocol": "udp"} | more
-    return json.dumps({"fields": fields, "tags": {"source": "10.9.9.1"}, "timestamp": T + 3600})
+    return json.dumps({"fields": fields, "tags": {"source": "10.9.9.1"}, "timestamp": logged})
 
 
 def network_firewall(ends: Ends, flags: str, time: int = T) -> str:
@@ -113,6 +113,12 @@ SCANS = {
     "nprobe, open ports": [nprobe(from_53(it), TCP_FLAGS=22, IN_PKTS=2, OUT_PKTS=1) for it in PORTS],
     "nprobe, by the client's flags": [nprobe(from_53(it), TCP_FLAGS=22, CLIENT_TCP_FLAGS=2) for it in PORTS],
     "ipfix, both ways": [ipfix(from_53(it), tcpControlBits=27, reversePacketDeltaCount=3) for it in PORTS],
+    "ipfixcol2, both ways": [
+        ipfix(from_53(it), tcpControlBits=27, **{"iana@reverse:packetDeltaCount@reverse": 3}) for it in PORTS
+    ],
+    "nsel, unanswered": [
+        nfdump(from_53(it), proto=17, event="DELETE", connect_id=str(it), in_bytes=it, out_packets=0) for it in PORTS
+    ],
     "network firewall": [network_firewall(from_53(it), "02") for it in PORTS],
     "ufw": [iptables("[UFW BLOCK] ", f"PROTO=UDP SPT=53 DPT={it} LEN=40") for it in PORTS],
     "pf": [pf(it) for it in PORTS],
@@ -177,6 +183,7 @@ CASES = {
     ),
     "argus, by its flags": Case(argus("SPA_SPA PA_PA PA_PA FA_FA S_RA S_RA"), [443] * 3, ARGUS),
     "argus, by its states": Case(argus("CON CON CON FIN RST REQ"), [UNSURE + 443, 443, 443], ARGUS),
+    "argus, ten short reports": Case(argus("SPA_SPA" + " PA_PA" * 9), header=ARGUS),
     "argus, a udp beacon": Case(argus("CON CON CON", "udp"), [443] * 3, ARGUS),
     **{
         f"iptables, behind {prefix!r}": Case([iptables(prefix, SYN, it) for it in (0, 1, 3)])
@@ -212,6 +219,36 @@ CASES = {
             ("ADD64", "DEL64"),
         )
     },
+    "nsel, with no count of answers": Case(
+        [pmacct((A, 20, B, 50000), fw_event=2, tcp_flags="0", packets=9)], [50000]
+    ),
+    "pan-os, in a table with a column for answers": Case(
+        [f"{T},{a},{a_port},{b},{b_port},UDP,1,0,CREATE" for a, a_port, b, b_port in (DNS, ANSWER)],
+        [53],
+        ["ts,sa,sp,da,dp,pr,ipkt,opkt,evt"],
+    ),
+    "a session that idles and takes another route": Case(
+        [nfdump(time=T + 600 * it, proto=17, connect_id="7", output_snmp=1 + it) for it in range(3)]
+    ),
+    "netflow 9, whose OUT_PKTS repeats IN_PKTS": Case(
+        [nprobe(ends, TCP_FLAGS=27, IN_PKTS=it, OUT_PKTS=it) for ends, it in ((CALL, 5), (REPLY, 4))]
+    ),
+    "aws, a beacon whose second interface overtakes the first": Case(
+        [aws(*it) for it in ((1, T), (2, T), (2, T + 61), (1, T + 61), (1, T + 122), (2, T + 122))], [443] * 3, AWS
+    ),
+    "a start that is unset": Case([telegraf(CALL, flow_start_ms=0, logged=T)]),
+    "a start that is empty": Case(
+        [f"{T},{A},{B},443,", f"{T + 3600},{A},{B},22,{T}000"], [443, 22], ["timestamp,src,dst,port,flow_start_ms"]
+    ),
+    **{
+        f"a start that is no date: {start}": Case([f"{T},{A},{B},443,{start}"], header=[f"time,src,dst,port,{name}"])
+        for name, start in (
+            ("flow_start_ms", 86400123),
+            ("flow_start_ms", 1500000000),
+            ("start_time_s", 12.5),
+            ("start_time_utc", "00:00:05"),
+        )
+    },
     "nat: a binding": Case([nat("NAT44 BIB create", T, (A, 50000, "0.0.0.0", 0)), nat("NAT44 session create", T)]),
     "nat: pmacct": Case([pmacct(nat_event=1), pmacct(nat_event=2, timestamp_start=f"{T + 300}.0")]),
     "nat: ipfix": Case([ipfix(natEvent=4), ipfix(natEvent=5, flowStartSeconds=T + 300)]),
@@ -220,6 +257,8 @@ CASES = {
         for name, time in (("a wrap behind", T - WRAP), ("a wrap ahead", T + WRAP))
         for exporter, row in {
             "pmacct": pmacct(timestamp_start=f"{time:.6f}", timestamp_arrival=f"{T + 9}.000000"),
+            "pmacct's stamps": pmacct(timestamp_start=f"{time:.6f}", stamp_updated=str(T + 9)),
+            "telegraf": telegraf(CALL, flow_start_ms=int(time * 1000), logged=T + 9),
             "nfdump": nfdump(time=time),
             "goflow2": goflow(time),
         }.items()

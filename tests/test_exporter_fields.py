@@ -2,10 +2,11 @@
 
 import json
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from exporter_rows import CASES, HOUR, A, B, Case, T, pmacct
+from exporter_rows import CASES, HOUR, A, B, Case, T, azure, pmacct
 from trial import run
 
 
@@ -39,6 +40,12 @@ def test_azures_interface_may_be_named_lines_above_its_flows(tmp_path: Path) -> 
     assert dry_run(tmp_path, [json.dumps(blob, indent=1)]) == entries_of(case)
 
 
+@pytest.mark.parametrize("layout", [{"indent": 1}, {"sort_keys": True}], ids=["indented", "sorted"])
+def test_azures_blobs_need_not_name_their_interface_first(tmp_path: Path, layout: dict[str, Any]) -> None:
+    blobs = [json.loads(azure(mac, "O", time)) for mac, time in (("00A", T), ("00C", T + 1))]
+    assert dry_run(tmp_path, *([json.dumps(it, **layout)] for it in blobs)) == [f"{A},{B},443,{HOUR},1"]
+
+
 @pytest.mark.parametrize("days", [1, 48, 51])
 def test_a_flow_that_arrived_late_keeps_its_time(tmp_path: Path, days: int) -> None:
     row = pmacct(timestamp_arrival=f"{T + days * 86400}.0")
@@ -55,10 +62,14 @@ BANNER = "%%MatrixMarket tensor coordinate real general"
 
 
 @pytest.mark.parametrize(
-    "banner", [f" {BANNER}", f"\t{BANNER}", f'"{BANNER}"', f"\ufeff {BANNER}", BANNER.lower(), BANNER[1:]]
+    "banner", [f" {BANNER}", f"\t{BANNER}", f'"{BANNER}"', f"\ufeff {BANNER}", BANNER.lower(), BANNER[1:], f"%% {BANNER[2:]}"]
 )
 def test_the_sizes_under_a_banner_are_no_cell(tmp_path: Path, banner: str) -> None:
     assert dry_run(tmp_path, [banner, "% A remark", "20 30 40 1", "1 2 3 4.5"], flags=("--modes", "3")) == ["1,2,3,4.5"]
+
+
+def test_sizes_may_have_signs(tmp_path: Path) -> None:
+    assert dry_run(tmp_path, [BANNER, "+20 +30 +40 +1", "1 2 3 4"], flags=("--modes", "3")) == ["1,2,3,4"]
 
 
 @pytest.mark.parametrize("top", [f"\x1b[32m{BANNER}", f"{BANNER}\nA title"])
@@ -68,7 +79,7 @@ def test_a_broken_line_above_the_sizes_does_not_make_them_a_cell(tmp_path: Path,
     assert (done.returncode, done.stdout.splitlines()[1:]) == (1, ["1,2,3,4.5"])
 
 
-@pytest.mark.parametrize("remark", [f"# {BANNER}", "% MatrixMarket was its first form"])
+@pytest.mark.parametrize("remark", [f"# {BANNER}", "% MatrixMarket was its first form", "%% MatrixMarket it is not"])
 def test_a_remark_is_no_banner(tmp_path: Path, remark: str) -> None:
     assert dry_run(tmp_path, [remark, "20 30 40 1"], flags=("--modes", "3")) == ["20,30,40,1"]
 

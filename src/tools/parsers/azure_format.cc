@@ -73,7 +73,8 @@ class AzureFormat final : public Format {
         columns, [&](size_t at) { return at < values.size() ? values[at] : std::string_view(); });
     if (is_letter) fields[kProto] = protocol == "T" ? "tcp" : protocol == "U" ? "udp" : "icmp";
     const std::string rules = fmt::to_string(rules_);
-    fields[kObserver] = mac_;
+    // An interface begins a connection once, so until one is named, unlike flows are of two.
+    fields[kObserver] = mac_.empty() ? text : mac_;
     fields[kInput] = values[kDirectionField];
     fields[kOutput] = rules;
     return parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);

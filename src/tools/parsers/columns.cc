@@ -178,11 +178,19 @@ std::vector<std::string> named_as_start(const Header& header) {
   std::vector<std::string> usual = names_for(kTs, header, usual_names());
   if (!usual.empty() && std::ranges::count(plain_list(kLoggingTimes), usual[0]) == 0) return usual;
   for (const std::string& stem : plain_list(kStartStems)) {
-    for (const std::string& unit : plain_list(kTimeUnits)) {
-      if (header.has(stem + unit)) return {stem + unit};
+    for (const std::string_view units : {kFineTimeUnits, kTimeUnits}) {
+      for (const std::string& unit : plain_list(units)) {
+        if (header.has(stem + unit)) return {stem + unit};
+      }
     }
   }
   return usual;
+}
+
+// The time of logging, if such a start has gone before it.
+std::vector<std::string> named_as_arrival(const Header& header) {
+  std::vector<std::string> usual = names_for(kTs, header, usual_names());
+  return usual == named_as_start(header) ? std::vector<std::string>() : usual;
 }
 
 // The columns of a role, given those of the roles before it.
@@ -194,6 +202,7 @@ std::vector<std::string> candidates(Role role, const Header& header, const Colum
   if (role == kFirstFlags && !mapping[kFlags].empty()) return {};
   if (role == kArrival && !mapping[kTs].empty()) return {};
   if (role == kTs && columns.exporter == &usual_names()) return named_as_start(header);
+  if (role == kArrival && columns.exporter == &usual_names()) return named_as_arrival(header);
   if (role == kEvent && columns.exporter == &usual_names()) return named_as_events(header);
   if (role == kOutcome && columns.exporter == &usual_names()) return named_as_outcomes(header);
   std::vector<std::string> names = names_for(role, header, *columns.exporter);
@@ -215,6 +224,8 @@ void read_names(const Header& header, Columns& columns) {
     const std::string& name = header[*columns.index[kTs]];
     columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
                           (name != "ts" || columns.exporter->unit != Unit::kUnknown);
+    columns.start_is_guessed = columns.exporter == &usual_names() && columns.index[kArrival];
+    columns.ts_is_in_fine_units = std::ranges::any_of(plain_list(kFineTimeUnits), [&](const std::string& unit) { return name.ends_with(unit); });
     if (name == "ts") {
       columns.epoch = header.has("idorigh") ? flows::Epoch::kCertain : flows::Epoch::kAnyUnit;
     }

@@ -166,7 +166,8 @@ constexpr Exporter kExporters[] = {
      .router = "ra routerIP",
      .input = "in input",
      .output = "out output",
-     .only_ip_protocols = true},
+     .only_ip_protocols = true,
+     .pads_reply_packets = true},
 
     // nfdump's JSON.
     {.marks = {"src4_addr", "src6_addr"},
@@ -201,7 +202,7 @@ constexpr Exporter kExporters[] = {
                "ip_src port_dst"},
      .unit = Unit::kFlow,
      .ts = "timestamp_start timestamp_min timestamp_arrival timestamp_export stamp_inserted",
-     .arrival = "timestamp_export timestamp_arrival",
+     .arrival = "timestamp_export timestamp_arrival stamp_updated",
      .nat_event = "nat_event",
      .end = "timestamp_end timestamp_max",
      .router = "peer_ip_src PEER_SRC_IP",
@@ -284,7 +285,8 @@ constexpr Exporter kExporters[] = {
      .nat_event = "natEvent",
      .first_flags = "initialTCPFlags",
      .packets = "packetDeltaCount packetTotalCount initiatorPackets",
-     .reply_packets = "reversePacketDeltaCount reversePacketTotalCount responderPackets",
+     .reply_packets = "reversePacketDeltaCount reversePacketTotalCount responderPackets "
+ "iana@reverse:packetDeltaCount@reverse",
      .bytes = "octetDeltaCount octetTotalCount",
      .end = "flowEndMilliseconds flowEndSeconds flowEndMicroseconds flowEndNanoseconds",
      .observer = "originalExporterIPv4Address originalExporterIPv6Address exporterIPv4Address "

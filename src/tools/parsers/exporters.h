@@ -105,6 +105,7 @@ struct Exporter {
   bool ack_marks_reply = false;    // `flags` has both SYN and ACK only if one packet had.
   bool omits_unset_flags = false;  // A record with `syn_flag` and no `ack_flag` has no ACK.
   bool has_biflows = false;        // A record with `reply_packets` begins at the client's packet.
+  bool pads_reply_packets = false;  // It writes 0 also if the router counts no replies.
   bool has_windows = false;        // It reports each flow once a minute, at most.
   bool ts_is_end = false;          // A connection began `duration` before `ts`.
   bool port_is_optional = false;   // A record with no port is of a protocol that has none.
@@ -168,9 +169,9 @@ inline constexpr std::string_view kNetflowEvents = "event evt fw_event firewall_
 
 // A column whose name is one of these and then a unit has a flow's start.
 inline constexpr std::string_view kStartStems = "flow.start event.start start_time first_seen";
-inline constexpr std::string_view kTimeUnits =
-    "s sec secs seconds ms msec millis milliseconds us usec micros microseconds ns nsec nanos "
-    "nanoseconds epoch unix utc time timestamp";
+inline constexpr std::string_view kTimeUnits = "s sec secs seconds epoch unix utc time timestamp";
+inline constexpr std::string_view kFineTimeUnits =
+    "ms msec millis milliseconds us usec micros microseconds ns nsec nanos nanoseconds";
 
 // The names of times that say when a record was written, and not when its flow began.
 inline constexpr std::string_view kLoggingTimes = "timestamp datetime time rt syslog.time";

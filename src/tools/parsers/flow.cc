@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "base/bytes.h"
 #include "tools/parsers/text.h"
@@ -157,6 +158,14 @@ int64_t time_of(const Fields& fields, Role role, DecimalMark mark, const Columns
   return time ? static_cast<int64_t>(time.value) * kSecond : 0;
 }
 
+// A column that is only named like a start may be unset, or hold an uptime or an offset.
+bool start_is_date(const Fields& fields, DecimalMark mark, const Columns& columns,
+                   const Options& options) {
+  const int64_t start = time_of(fields, kTs, mark, columns, options);
+  const bool was_read_as_seconds = std::cmp_equal(start / kSecond, whole_number(fields[kTs]));
+  return start != 0 && !(columns.ts_is_in_fine_units && was_read_as_seconds);
+}
+
 // From the columns that each have one flag. SYN and ACK tell something only together.
 uint8_t single_flags(const Fields& fields, const Exporter& exporter) {
   if (!exporter.omits_unset_flags && (fields[kSynFlag].empty() || fields[kAckFlag].empty()))
@@ -179,7 +188,9 @@ void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, 
   const uint8_t first = fields[kFirstFlags].empty() ? 0 : parse_flags(fields[kFirstFlags]);
   record.flags = first | parse_flags(fields[kFlags], form) | single_flags(fields, exporter);
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
-  const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]);
+  // Some routers repeat a flow's count as OUT_PKTS. But one packet has no RST beside its SYN.
+  const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]) &&
+      (fields[kReplyPackets] != fields[kPackets] || (record.packets == 1 && (record.flags & kRst) != 0));
   // No packet has PSH or RST beside SYN, so such flags have been added up.
   const bool is_of_one_packet = first != 0 || exporter.unit == Unit::kPacket ||
                                 (exporter.ack_marks_reply && (record.flags & kPush) == 0) ||
@@ -222,6 +233,15 @@ Way stated_way(const Fields& fields) {
   return Way::kUnknown;
 }
 
+// PAN-OS's NetFlow has events for each direction, with the packets and TCP flags of only that one.
+// An ASA's count the replies too, and have no flags.
+bool is_event_of_one_direction(const Fields& fields, const Exporter& exporter, const Sighting& record) {
+  const bool counts_replies = exporter.pads_reply_packets ? !is_unset(fields[kReplyPackets]) : !fields[kReplyPackets].empty();
+  if (exporter.unit != Unit::kFlow || counts_replies || !is_unset(fields[kNatEvent])) return false;
+  const bool would_show_flags = record.protocol == kTcp && !fields[kFlags].empty();
+  return would_show_flags ? record.flags != 0 : record.packets > 0;
+}
+
 Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, DecimalMark mark,
                      const Columns& columns, const Options& options, uint8_t protocol) {
   const Exporter& exporter = *columns.exporter;
@@ -238,7 +258,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
       .phase = phase_of(fields, exporter),
       .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
                     is_among(fields[kSampled], "1 true SFLOW_5"),
-      .has_start = columns.ts_is_start,
+      .has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty()),
       .has_duration = exporter.unit == Unit::kSession && !fields[kDuration].empty(),
       .has_windows = exporter.has_windows,
       .has_tcp_flags = columns.flags_are_tcp,
@@ -263,13 +283,9 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
   const FlagsForm form = options.mapping[kFlags].empty() ? exporter.flags_form : FlagsForm::kUsual;
   read_flags(fields, exporter, form, row.cell[flows::kSrc], record);
   if (const Way way = stated_way(fields); way != Way::kUnknown) record.way = way;
-  // A firewall names first the end that began a connection. But PAN-OS's NetFlow has events for
-  // each direction, and has the packets and flags of only that one.
+  // A firewall names first the end that began a connection.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
-  const bool is_of_one_direction = exporter.unit == Unit::kFlow &&
-                                   (record.packets > 0 || record.flags != 0) &&
-                                   is_unset(fields[kReplyPackets]) && is_unset(fields[kNatEvent]);
-  if (is_event && !is_of_one_direction) record.way = Way::kRequest;
+  if (is_event && !is_event_of_one_direction(fields, exporter, record)) record.way = Way::kRequest;
   return record;
 }
 
@@ -350,6 +366,12 @@ bool is_zeek_conn(std::string_view path, const Columns& columns) {
 
 Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                const Options& options) {
+  if (columns.start_is_guessed && !fields[kArrival].empty() && !start_is_date(fields, mark, columns, options)) {
+    Fields logged = fields;
+    logged[kTs] = std::exchange(logged[kArrival], {});
+    logged[kEnd] = {};
+    return parse_flow(logged, mark, columns, options);
+  }
   const Exporter& exporter = *columns.exporter;
   Row row{.kind = kind_of(fields, columns, options)};
   if (row.kind == Kind::kOther && !exporter.is_zeek && !is_word(fields[kKind])) {

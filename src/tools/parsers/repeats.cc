@@ -129,7 +129,8 @@ bool continues(const Connection& connection, const Sighting& record) {
   if (record.is_undirected) {
     return record.id == connection.id || connection.was_built || is_begun(connection);
   }
-  if (record.id != 0 && connection.id != 0 && record.observer == connection.observer) {
+  if (record.id != 0 && connection.id != 0 &&
+      (record.observer == connection.observer || record.id == connection.id)) {
     return continues_by_id(connection, record, gap);
   }
   if (record.unit != Unit::kPacket) {
@@ -205,9 +206,10 @@ void extend(Connection& connection, const Sighting& record) {
   };
   connection.age = age_at(connection.start);
   // A record that comes late or from a second observer says nothing of what comes next, unless
-  // the flow has taken another route.
-  const bool is_copy =
-      record.observer != connection.observer && record.end <= connection.end() + record.skew();
+  // the flow has taken another route. One with a SYN or a window may be of the next connection.
+  const bool may_take_over = (record.flags & kSyn) == 0 && !record.has_windows;
+  const bool is_copy = record.observer != connection.observer &&
+      (may_take_over ? record.end : record.start) <= connection.end() + record.skew();
   if (record.start < connection.start || is_copy) return;
   connection.start = record.start;
   connection.age = age_at(record.start);

@@ -48,7 +48,7 @@ class TnsFormat final : public Format {
         is_among(fields_[0], "ktensor ttensor tensor matrix tenmat sptenmat")) {
       throw Error(Code::kInvalid, "it is a saved {}, and only an sptensor lists cells", fields_[0]);
     }
-    if (!absl::ascii_isdigit(fields_[0][0])) {
+    if (!absl::ascii_isdigit(fields_[0][0]) && fields_[0][0] != '+') {
       sizes_kind_ = Row::Kind::kOther;
     } else if (std::exchange(sizes_follow_, false) && take_sizes()) {
       return {.kind = sizes_kind_};
@@ -82,6 +82,7 @@ class TnsFormat final : public Format {
   // It may be indented or quoted, or follow the unended last line of another file.
   static bool is_banner(std::string_view line) {
     line.remove_prefix(std::min(line.find_first_of("#%"), line.size()));
+    if (consume(line, "%% ") && contains(line, " coordinate ")) return lowered(line).starts_with("matrixmarket");
     return (consume(line, "%%") || consume(line, "%")) && lowered(line).starts_with("matrixmarket");
   }
 
