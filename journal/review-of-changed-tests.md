@@ -152,3 +152,5 @@ A model that had written none of 30ca06e3, fe4ed692, e35904bb and 9ac46bf0 compa
 | The helpers of `test_forward.py` | `tests/receivers.py` | Moved unchanged. |
 
 That model then replaced two of the new tests, since [events keep their order again](forwarding.md#rejected-events): the webhook's and RELP's cases of `test_a_rejected_event_holds_up_no_other_and_is_not_lost`, and `test_a_findings_end_waits_for_its_rejected_opening`. `test_events_keep_their_order_through_rejections_and_a_restart` took their place, and nobody else has reviewed it yet.
+
+Since unsure rows came, `test_only_the_new_rows_of_each_exporters_log_are_sent` is looser: it adds them to the counts, and allows one more entry in a log of two rows whose first is unsure. Comparing each kind by itself passed against 0.7.0, but not with today's build as the earlier one, whose unsure rows stay unsure.
