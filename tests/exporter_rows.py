@@ -219,9 +219,7 @@ CASES = {
             ("ADD64", "DEL64"),
         )
     },
-    "nsel, with no count of answers": Case(
-        [pmacct((A, 20, B, 50000), fw_event=2, tcp_flags="0", packets=9)], [50000]
-    ),
+    "nsel, with no count of answers": Case([pmacct((A, 20, B, 50000), fw_event=2, tcp_flags="0", packets=9)], [50000]),
     "pan-os, in a table with a column for answers": Case(
         [f"{T},{a},{a_port},{b},{b_port},UDP,1,0,CREATE" for a, a_port, b, b_port in (DNS, ANSWER)],
         [53],

@@ -62,7 +62,8 @@ BANNER = "%%MatrixMarket tensor coordinate real general"
 
 
 @pytest.mark.parametrize(
-    "banner", [f" {BANNER}", f"\t{BANNER}", f'"{BANNER}"', f"\ufeff {BANNER}", BANNER.lower(), BANNER[1:], f"%% {BANNER[2:]}"]
+    "banner",
+    [f" {BANNER}", f"\t{BANNER}", f'"{BANNER}"', f"\ufeff {BANNER}", BANNER.lower(), BANNER[1:], f"%% {BANNER[2:]}"],
 )
 def test_the_sizes_under_a_banner_are_no_cell(tmp_path: Path, banner: str) -> None:
     assert dry_run(tmp_path, [banner, "% A remark", "20 30 40 1", "1 2 3 4.5"], flags=("--modes", "3")) == ["1,2,3,4.5"]

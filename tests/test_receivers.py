@@ -190,7 +190,8 @@ def test_events_keep_their_order_through_rejections_and_a_restart(
     forwarder = plant.forward(cluster, f"--{kind}", receiver.address)
     eventually("eight attempts", lambda: offered.count(2) >= 8)
     # RELP has sent the next line by the time that it reads the first rejection.
-    assert offered.count(3) <= (kind == "relp") and 4 not in offered
+    assert offered.count(3) <= (kind == "relp")
+    assert 4 not in offered
     forwarder.await_output("at event 2")
     forwarder.stop(signal.SIGKILL)
     receiver.taken.clear()

@@ -140,7 +140,8 @@ class Alertmanager final : public Receiver {
   }
 
   void note_rejections() {
-    if (std::ranges::none_of(std::views::values(alerts_), &Alert::was_rejected)) since_rejection_ = 0;
+    if (std::ranges::none_of(std::views::values(alerts_), &Alert::was_rejected))
+      since_rejection_ = 0;
   }
 
   void resolve_relabelled() {

@@ -187,8 +187,8 @@ class Syslog final : public Receiver {
   std::deque<std::string> lines_;        // Not confirmed yet.
   size_t bytes_ = 0;
   std::optional<size_t> early_lines_;  // So many came before the stream took more in its hold.
-  std::optional<Time> first_sent_;  // The first connection since lines were confirmed,
-  size_t failures_ = 0;             // and how many have failed after their trial.
+  std::optional<Time> first_sent_;     // The first connection since lines were confirmed,
+  size_t failures_ = 0;                // and how many have failed after their trial.
   Time next_repeat_;
   Time hold_end_;
   Time trial_end_;

@@ -225,7 +225,8 @@ void read_names(const Header& header, Columns& columns) {
     columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
                           (name != "ts" || columns.exporter->unit != Unit::kUnknown);
     columns.start_is_guessed = columns.exporter == &usual_names() && columns.index[kArrival];
-    columns.ts_is_in_fine_units = std::ranges::any_of(plain_list(kFineTimeUnits), [&](const std::string& unit) { return name.ends_with(unit); });
+    columns.ts_is_in_fine_units = std::ranges::any_of(
+        plain_list(kFineTimeUnits), [&](const std::string& unit) { return name.ends_with(unit); });
     if (name == "ts") {
       columns.epoch = header.has("idorigh") ? flows::Epoch::kCertain : flows::Epoch::kAnyUnit;
     }

@@ -28,12 +28,12 @@ struct Columns {
   double duration_unit = 1;    // In seconds.
   bool flags_are_tcp = false;  // The name of the flags' column says so.
   bool ts_is_start = false;    // The name of the time's column does not say that it is of logging.
-  bool start_is_guessed = false;  // By its name, and kArrival is the time of logging.
+  bool start_is_guessed = false;     // By its name, and kArrival is the time of logging.
   bool ts_is_in_fine_units = false;  // Its name says that it counts parts of a second.
-  bool id_is_of_session = false;  // The name of the id's column says so.
-  bool only_in_conn = false;      // There is a column that only Zeek's conn log has.
-  bool foreign_to_conn = false;   // There is one that it does not have.
-  std::string fault;              // Why the names cannot be used, if so.
+  bool id_is_of_session = false;     // The name of the id's column says so.
+  bool only_in_conn = false;         // There is a column that only Zeek's conn log has.
+  bool foreign_to_conn = false;      // There is one that it does not have.
+  std::string fault;                 // Why the names cannot be used, if so.
 
   // Names match whatever their case, spaces and punctuation. Of several that match a name in
   // `mapping`, one that is spelled just so wins. A record may be nested in another, as

@@ -286,7 +286,7 @@ constexpr Exporter kExporters[] = {
      .first_flags = "initialTCPFlags",
      .packets = "packetDeltaCount packetTotalCount initiatorPackets",
      .reply_packets = "reversePacketDeltaCount reversePacketTotalCount responderPackets "
- "iana@reverse:packetDeltaCount@reverse",
+                      "iana@reverse:packetDeltaCount@reverse",
      .bytes = "octetDeltaCount octetTotalCount",
      .end = "flowEndMilliseconds flowEndSeconds flowEndMicroseconds flowEndNanoseconds",
      .observer = "originalExporterIPv4Address originalExporterIPv6Address exporterIPv4Address "

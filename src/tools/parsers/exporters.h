@@ -101,14 +101,14 @@ struct Exporter {
 
   bool is_zeek = false;
   bool is_sampled = false;
-  bool only_ip_protocols = false;  // `proto` never names an application, such as "dns".
-  bool ack_marks_reply = false;    // `flags` has both SYN and ACK only if one packet had.
-  bool omits_unset_flags = false;  // A record with `syn_flag` and no `ack_flag` has no ACK.
-  bool has_biflows = false;        // A record with `reply_packets` begins at the client's packet.
+  bool only_ip_protocols = false;   // `proto` never names an application, such as "dns".
+  bool ack_marks_reply = false;     // `flags` has both SYN and ACK only if one packet had.
+  bool omits_unset_flags = false;   // A record with `syn_flag` and no `ack_flag` has no ACK.
+  bool has_biflows = false;         // A record with `reply_packets` begins at the client's packet.
   bool pads_reply_packets = false;  // It writes 0 also if the router counts no replies.
-  bool has_windows = false;        // It reports each flow once a minute, at most.
-  bool ts_is_end = false;          // A connection began `duration` before `ts`.
-  bool port_is_optional = false;   // A record with no port is of a protocol that has none.
+  bool has_windows = false;         // It reports each flow once a minute, at most.
+  bool ts_is_end = false;           // A connection began `duration` before `ts`.
+  bool port_is_optional = false;    // A record with no port is of a protocol that has none.
 
   // Whether a reply has a row of its own.
   bool is_one_way() const { return unit == Unit::kFlow || unit == Unit::kPacket; }

@@ -190,7 +190,8 @@ void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, 
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
   // Some routers repeat a flow's count as OUT_PKTS. But one packet has no RST beside its SYN.
   const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]) &&
-      (fields[kReplyPackets] != fields[kPackets] || (record.packets == 1 && (record.flags & kRst) != 0));
+                         (fields[kReplyPackets] != fields[kPackets] ||
+                          (record.packets == 1 && (record.flags & kRst) != 0));
   // No packet has PSH or RST beside SYN, so such flags have been added up.
   const bool is_of_one_packet = first != 0 || exporter.unit == Unit::kPacket ||
                                 (exporter.ack_marks_reply && (record.flags & kPush) == 0) ||
@@ -235,8 +236,10 @@ Way stated_way(const Fields& fields) {
 
 // PAN-OS's NetFlow has events for each direction, with the packets and TCP flags of only that one.
 // An ASA's count the replies too, and have no flags.
-bool is_event_of_one_direction(const Fields& fields, const Exporter& exporter, const Sighting& record) {
-  const bool counts_replies = exporter.pads_reply_packets ? !is_unset(fields[kReplyPackets]) : !fields[kReplyPackets].empty();
+bool is_event_of_one_direction(const Fields& fields, const Exporter& exporter,
+                               const Sighting& record) {
+  const bool counts_replies = exporter.pads_reply_packets ? !is_unset(fields[kReplyPackets])
+                                                          : !fields[kReplyPackets].empty();
   if (exporter.unit != Unit::kFlow || counts_replies || !is_unset(fields[kNatEvent])) return false;
   const bool would_show_flags = record.protocol == kTcp && !fields[kFlags].empty();
   return would_show_flags ? record.flags != 0 : record.packets > 0;
@@ -366,7 +369,8 @@ bool is_zeek_conn(std::string_view path, const Columns& columns) {
 
 Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                const Options& options) {
-  if (columns.start_is_guessed && !fields[kArrival].empty() && !start_is_date(fields, mark, columns, options)) {
+  if (columns.start_is_guessed && !fields[kArrival].empty() &&
+      !start_is_date(fields, mark, columns, options)) {
     Fields logged = fields;
     logged[kTs] = std::exchange(logged[kArrival], {});
     logged[kEnd] = {};

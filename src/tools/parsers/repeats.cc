@@ -208,7 +208,8 @@ void extend(Connection& connection, const Sighting& record) {
   // A record that comes late or from a second observer says nothing of what comes next, unless
   // the flow has taken another route. One with a SYN or a window may be of the next connection.
   const bool may_take_over = (record.flags & kSyn) == 0 && !record.has_windows;
-  const bool is_copy = record.observer != connection.observer &&
+  const bool is_copy =
+      record.observer != connection.observer &&
       (may_take_over ? record.end : record.start) <= connection.end() + record.skew();
   if (record.start < connection.start || is_copy) return;
   connection.start = record.start;

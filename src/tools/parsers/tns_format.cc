@@ -82,7 +82,8 @@ class TnsFormat final : public Format {
   // It may be indented or quoted, or follow the unended last line of another file.
   static bool is_banner(std::string_view line) {
     line.remove_prefix(std::min(line.find_first_of("#%"), line.size()));
-    if (consume(line, "%% ") && contains(line, " coordinate ")) return lowered(line).starts_with("matrixmarket");
+    if (consume(line, "%% ") && contains(line, " coordinate "))
+      return lowered(line).starts_with("matrixmarket");
     return (consume(line, "%%") || consume(line, "%")) && lowered(line).starts_with("matrixmarket");
   }
 
