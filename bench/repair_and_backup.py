@@ -35,8 +35,8 @@ def timed(run: Run, name: str, action: Callable[[], str]) -> None:
         print(done.result().rstrip(), flush=True)
 
 
-def transfer(run: Run, command: str, url: str, folder: Path) -> str:
-    return subprocess.check_output([run.options.binary, command, "--url", url, folder], text=True)
+def transfer(run: Run, command: str, url: str, folder: Path, *flags: str) -> str:
+    return subprocess.check_output([run.options.binary, command, "--url", url, folder, *flags], text=True)
 
 
 def nodes_of(run: Run) -> Any:
@@ -78,7 +78,7 @@ def restore(run: Run, backup: Path) -> None:
         copy = Run(run.options, run.node_flags[2:], Path(folder), stack)
         copy.start()
         began = time.monotonic()
-        transfer(copy, "restore", copy.url, backup)
+        transfer(copy, "restore", copy.url, backup, "--take-over", "--force")
         nonzeros = get(copy.url + "/v1/versions/latest")["nonzeros"]
         print(f"restore: a version of {nonzeros / 1e6:.0f}M nonzeros after {time.monotonic() - began:.1f} s")
 

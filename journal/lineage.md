@@ -1,5 +1,7 @@
 # One lineage
 
+From 0.8.0 on, [a restore is born a trial](trials.md). That replaces the rules below by which a client or a folder follows a descendant.
+
 Clients knew a cluster by its first id. A copy shares that, so it replaced the original's backup, took half of its topic and moved its bookmark. A restore loses it, so senders got 421 for good, and alerts came again as new.
 
 A cluster's *lineage* is now the lineage of the backup that it was restored from, which the ledger keeps, and then the ids in its control log. `kinship` in `base/lineage.h` compares two. It has a fifth answer beside same, descendant, forked and foreign: a client of a copy that meets the *ancestor* has strayed to the original.

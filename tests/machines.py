@@ -121,14 +121,28 @@ class Machines:
         eventually(f"{nodes} to start", lambda: all(self.transport.get(url).status == 200 for url in urls))
         tidecp("resume", "--url", nodes[0].url)
 
-    def publish(self, node: Node, producer: str) -> set[str]:
+    def resume_and_promote(self, copies: list[Node]) -> None:
+        """For copies, whose original may be running."""
+        self.resume(copies)
+        assert "is live" in tidecp("promote", "--url", copies[0].url, "--force")
+
+    def trial_id(self, node: Node) -> str:
+        eventually("a trial", lambda: bool(self.describe(node).get("trial")))
+        return str(self.describe(node)["trial"]["id"])
+
+    def naming(self, node: Node) -> Transport:
+        """For requests to the trial on that node."""
+        return self.transport.with_headers({"Tidecp-Cluster": self.trial_id(node)})
+
+    def publish(self, node: Node, producer: str, *, to_trial: bool = False) -> set[str]:
         """Sends a batch, and returns the producers in a version that covers it."""
+        transport = self.naming(node) if to_trial else self.transport
         seq = next(self._batches)
         url = f"{node.url}/v1/batches/{producer}/{seq}"
-        eventually("a 200", lambda: self.transport.request("PUT", url, Workload().batch(seq)).status == 200)
+        eventually("a 200", lambda: transport.request("PUT", url, Workload().batch(seq)).status == 200)
 
         def producers() -> set[str] | None:
-            reply = self.transport.get(f"{node.url}/v1/versions/latest")
+            reply = transport.get(f"{node.url}/v1/versions/latest")
             covers = reply.json()["covers"] if reply.status == 200 else {}
             return set(covers) if any(low <= seq <= high for low, high in covers.get(producer, [])) else None
 

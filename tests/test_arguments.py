@@ -18,6 +18,7 @@ REQUESTS = [
     ("GET", f"/v1/hours/{FIRST_HOUR}/components"),
     ("POST", "/v1/cluster/nodes?address=127.0.0.1:1"),
     ("POST", "/v1/cluster/expire"),
+    ("POST", "/v1/cluster/promote"),
     ("POST", "/v1/query"),
     ("POST", "/v1/decompose"),
     ("DELETE", "/v1/cluster/nodes/7"),

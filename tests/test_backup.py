@@ -244,4 +244,5 @@ def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster:
     eventually("the nodes to answer", lambda: cluster.transport.get(f"{cluster.urls[1]}/v1/cluster").status)
     url = f"{cluster.urls[0]}/v1/cluster/resume"
     eventually("a resume", lambda: cluster.transport.request("POST", url).status == 200)
+    cluster.transport = cluster.transport.with_headers({"Tidecp-Cluster": cluster.describe()["trial"]["id"]})
     assert all(began <= number <= number_at(int(time.time()) + 1) for number in scan(cluster, 0))

@@ -206,6 +206,7 @@ def test_an_abandoned_attempt_does_not_move_a_python_pin(start_cluster: StartClu
     published(cluster, "first")
     client = Client([url_of(hung), cluster.urls[0]], timeout=2)
     client._transport._current = 0
+    client._transport._must_choose = False  # So that the pin is the request that hangs.
     with client.pin(600) as document, hung.accept()[0] as abandoned:
         client_of_node = Client(cluster.urls)
         later = client_of_node.send("second", 0, ONE_FLOW).version

@@ -37,7 +37,7 @@ def test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired(mac
     traps = [socket.create_server(("127.0.0.1", int(flag(node, "--peer-port")))) for node in original]
 
     copies = machines.copy(original[:3])
-    machines.resume(copies)
+    machines.resume_and_promote(copies)
     machines.await_up(copies)
     assert addresses(machines, copies[0]) == {**dict(enumerate(map(address, copies))), 3: ""}
     assert machines.describe(copies[0])["ids"][:-1] == old_ids
@@ -71,7 +71,7 @@ def test_a_copy_is_not_resumed_unasked_while_most_of_its_folders_are_missing(mac
     shutil.copytree(original[1].folder, copies[1].folder)
     copies[1].start()
     eventually("a resume", lambda: resume_as_up_does().status == 200)
-    assert machines.publish(copies[2], "late") == {"early", "late"}
+    assert machines.publish(copies[2], "late", to_trial=True) == {"early", "late"}
 
 
 def test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines(machines: Machines) -> None:
@@ -80,7 +80,7 @@ def test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines(machines: 
     tidecp("members", "--url", rest[0].url, "remove", 0)
     kill([gone, *rest])
     copies = machines.copy(rest)
-    machines.resume(copies)
+    machines.resume_and_promote(copies)
     assert machines.publish(copies[0], "late") == {"early", "late"}
     assert addresses(machines, copies[0]) == dict(enumerate(map(address, copies), 1))
 
@@ -162,7 +162,7 @@ def test_trust_in_reboots_does_not_hide_a_disk_that_has_moved(machines: Machines
         node.folder.rename(clone.folder)
     start(clones)
     machines.await_complaint(clones[0], "copied or restored")
-    machines.resume(clones)
+    machines.resume_and_promote(clones)
     assert machines.publish(clones[0], "late") == {"early", "late"}
 
 
@@ -333,6 +333,7 @@ def test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another(
     kill(original.nodes)
     shutil.copytree(original.folder, tmp_path / "cluster-1")
     copy = start_cluster(3)
+    copy.promote()
     assert len(copy.nodes) == 2
     assert publish(Client(copy.urls, copy.transport), "late", [Workload().batch(1)]) > before
 
@@ -378,7 +379,7 @@ def test_a_restore_in_place_forgets_no_replacement_since_a_move(machines: Machin
     machines.publish(original[0], "early")
     kill(original)
     nodes = machines.copy(original)
-    machines.resume(nodes)
+    machines.resume_and_promote(nodes)
     machines.await_up(nodes)
     kill([nodes.pop()])
     late = machines.grow(nodes, "--replace", 2)
@@ -427,7 +428,7 @@ def test_rows_for_a_copy_do_not_reach_the_original(machines: Machines, tmp_path:
     kill(original)
     copies = machines.copy(original[:2])
     start(original)
-    machines.resume(copies)
+    machines.resume_and_promote(copies)
     machines.await_up(copies)
     machines.await_up(original)
     assert machines.describe(copies[0])["nodes"][2]["url"] == ""

@@ -114,7 +114,7 @@ def test_a_restore_takes_the_cursor_back_with_the_rows(machines: Machines) -> No
     epoch = get(machines, node, "cursors")["epoch"]
     kill(nodes)
     start([restored])
-    machines.resume([restored])
+    machines.resume_and_promote([restored])
     page = get(machines, restored, "cursors")
     assert (page["cursors"][0]["cursor"], page["epoch"] != epoch) == ("1", True)
     assert put(machines, restored, "late/0", rows(0), cursor="1", epoch=epoch).status == 409

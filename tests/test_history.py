@@ -16,7 +16,7 @@ from promises.nemesis import Cluster, Node, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import ask, latest, put, rows
-from trial import ROOT, StartCluster, let_expire, run, tidecp
+from trial import ROOT, TAKE_OVER, StartCluster, let_expire, run, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
 
@@ -181,7 +181,7 @@ def test_hours_keep_their_components_through_a_longer_window(start_cluster: Star
     assert components() == before
     tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
     account.cluster = start_cluster(1, "--retain-hours", 2, "--history-hours", 10, rank=2)
-    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", account.cluster.urls[0], tmp_path / "backup")
     account.check()
     assert components() == before
 
@@ -251,7 +251,7 @@ def test_a_backup_has_the_history_and_its_late_rows(start_cluster: StartCluster,
     tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
     kill(account.cluster.nodes)
     account.cluster = start_cluster(2, "--retain-hours", 2, "--history-hours", 10, rank=3)
-    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", account.cluster.urls[0], tmp_path / "backup")
     account.check()
     account.send(13)
     account.await_spans(4, 12)
@@ -264,7 +264,7 @@ def test_a_cluster_with_no_retention_answers_for_a_restored_history(
     account = ten_hours(start_cluster)
     tidecp("backup", "--url", account.cluster.urls[0], tmp_path / "backup")
     account.cluster = start_cluster(1, rank=2)
-    tidecp("restore", "--url", account.cluster.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", account.cluster.urls[0], tmp_path / "backup")
     eventually("all hours to be stored", lambda: latest(account.cluster)["history_start"] is None)
     account.check()
 

@@ -19,21 +19,42 @@ from test_kafka import calls
 from test_live_backup import refusal
 from test_other_cluster import found_anew as found_alone
 from tidecp import Client, Error
-from trial import TIDECP, StartCluster, run, tidecp
+from trial import TAKE_OVER, TIDECP, StartCluster, run, tidecp
 
 __all__ = ["feed", "plant"]
 
 ROW = {"src": ["192.0.2.1"], "dst": ["192.0.2.2"], "port": [80], "ts": [START]}
 
 
-def copy_of(original: Feed, start_cluster: StartCluster) -> Feed:
-    """Runs as the test's second cluster, beside the first."""
+def copy_of(original: Feed, start_cluster: StartCluster, *, stays_trial: bool = False) -> Feed:
+    """Runs as the test's second cluster, beside the first, and is promoted unless it is to stay a trial."""
     kill(original.cluster.nodes, signal.SIGTERM)
     shutil.copytree(original.cluster.folder, original.cluster.folder.with_name("cluster-1"))
     start(original.cluster.nodes)
     copy = Feed(start_cluster(1, rank=2))
     copy.batches = original.batches
+    if stays_trial:
+        name_trial(copy)
+    else:
+        copy.cluster.promote()
     return copy
+
+
+def naming(trial: Cluster) -> tuple[str, str]:
+    return "--cluster", trial.describe()["trial"]["id"]
+
+
+def name_trial(trial: Feed) -> None:
+    """The test's own requests name it from now on."""
+    _, name = naming(trial.cluster)
+    trial.cluster.transport = trial.cluster.transport.with_headers({"Tidecp-Cluster": name})
+    trial.client = Client(trial.cluster.urls, cluster=name)
+
+
+def refused_backup(trial: Cluster, folder: Path, *flags: str) -> str:
+    outcome = run("backup", "--url", trial.urls[0], *naming(trial), folder, *flags)
+    assert outcome.returncode == 1, outcome.stdout
+    return outcome.stderr
 
 
 def found_anew(cluster: Cluster, name: str = "anew") -> None:
@@ -59,13 +80,13 @@ def refusals(cluster: Cluster, url: str) -> int:
 def test_a_copy_does_not_replace_its_originals_backup(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
     scan(feed, 1)
     transfer("backup", feed, tmp_path / "older")
-    copy = copy_of(feed, start_cluster)
+    copy = copy_of(feed, start_cluster, stays_trial=True)
     scan(feed, 2)
     transfer("backup", feed, tmp_path / "newer")
     for number in 3, 4, 5:
         scan(copy, number)
     for name in "older", "newer":
-        assert "another cluster" in refusal("backup", copy.cluster, tmp_path / name)
+        assert "another cluster" in refused_backup(copy.cluster, tmp_path / name)
         transfer("backup", feed, tmp_path / name)
 
 
@@ -88,41 +109,33 @@ def test_a_trial_restore_gets_the_folder_only_if_told(feed: Feed, start_cluster:
     scan(feed, 1)
     transfer("backup", feed, folder)
     transfer("restore", trial, folder)
-    transfer("backup", trial, folder)
+    name_trial(trial)
     trial.batches = feed.batches
     scan(trial, 2)
-    assert "may still be running" in refusal("backup", trial.cluster, folder)
+    assert "may still be running" in refused_backup(trial.cluster, folder)
     scan(feed, 3)
     transfer("backup", feed, folder)
+    assert "promote" in refused_backup(trial.cluster, folder, "--take-over")
+    trial.cluster.promote()
+    assert "--take-over" in refusal("backup", trial.cluster, folder)  # The folder has a batch that it lacks.
     transfer("backup", trial, folder, "--take-over")
     transfer("backup", trial, folder)
     assert "another cluster" in refusal("backup", feed.cluster, folder)
 
 
-def test_a_trial_with_the_same_flows_writes_nothing(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
-    trial, folder = Feed(start_cluster(1, rank=2)), tmp_path / "backup"
+@pytest.mark.parametrize("flags", [(), ("--retain-hours", "2")], ids=["same_flows", "keeps_less"])
+def test_a_trial_writes_only_a_folder_of_its_own(
+    feed: Feed, start_cluster: StartCluster, tmp_path: Path, flags: tuple[str, ...]
+) -> None:
+    trial, folder = Feed(start_cluster(1, *flags, rank=2)), tmp_path / "backup"
     scan(feed, 1)
-    (finding,) = feed.surveyed()["findings"]
     transfer("backup", feed, folder)
     before = {path: path.read_bytes() for path in folder.iterdir()}
     transfer("restore", trial, folder)
-    transfer("backup", trial, folder)
+    assert "may still be running" in refused_backup(trial.cluster, folder)
+    for _ in range(2):
+        transfer("backup", trial, tmp_path / "own", *naming(trial.cluster))
     assert {path: path.read_bytes() for path in folder.iterdir()} == before
-    tidecp("known-good", "--url", trial.cluster.urls[0], "--add", "192.0.2.1")
-    assert "--take-over" in refusal("backup", trial.cluster, folder)
-    tidecp("known-good", "--url", trial.cluster.urls[0], "--remove", "192.0.2.1")
-    trial.client.triage(finding["id"], note="a drill")
-    assert "--take-over" in refusal("backup", trial.cluster, folder)
-    assert {path: path.read_bytes() for path in folder.iterdir()} == before
-
-
-def test_a_trial_that_keeps_less_leaves_the_backup(feed: Feed, start_cluster: StartCluster, tmp_path: Path) -> None:
-    trial, folder = Feed(start_cluster(1, "--retain-hours", "2", rank=2)), tmp_path / "backup"
-    scan(feed, 1)
-    transfer("backup", feed, folder)
-    transfer("restore", trial, folder)
-    eventually("the trial's own retention", lambda: bool(trial.cluster.describe()["history_hours"] == 2))
-    assert "may still be running" in refusal("backup", trial.cluster, folder)
 
 
 def test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -149,9 +162,10 @@ def test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder(start_cluster: 
         eventually("a request to the trial", was_turned_away)
     for seq, client in enumerate(clients):
         client.send("python", seq, ROW)
-    assert b"python" not in cluster.transport.get(f"{removed.url}/v1/producers").body
-    Client(removed.url).send("trial", 0, ROW)
-    assert "may still be running" in run("backup", "--url", removed.url, folder).stderr
+    name = cluster.transport.get(f"{removed.url}/v1/cluster").json()["trial"]["id"]
+    assert "python" not in str(Client(removed.url, cluster=name).get("/v1/producers"))
+    Client(removed.url, cluster=name).send("trial", 0, ROW)
+    assert "may still be running" in run("backup", "--url", removed.url, "--cluster", name, folder).stderr
     tidecp("backup", "--url", live.url, folder)
 
 
@@ -184,7 +198,7 @@ def test_a_trial_gets_no_rows_while_the_original_is_down(
     tidecp("members", "--url", live.url, "remove", cluster.id_of(removed))
     found_alone(cluster, removed)
     tidecp("restore", "--url", removed.url, folder)
-    trial = Client(removed.url)
+    trial = Client(removed.url, cluster=Client(removed.url).get("/v1/cluster")["trial"]["id"])
     restored = trial.get("/v1/producers")["producers"]
     eventually("a request to the trial", has_met_the_trial)
     kill([live], signal.SIGTERM)
@@ -204,7 +218,8 @@ def test_a_trial_gets_no_rows_while_the_original_is_down(
 
 
 def test_a_copy_gets_no_rows_of_its_originals_senders(feed: Feed, start_cluster: StartCluster, plant: Plant) -> None:
-    original, copy, logs = feed.cluster, copy_of(feed, start_cluster).cluster, plant.folder / "logs"
+    trial = copy_of(feed, start_cluster, stays_trial=True)
+    original, copy, logs = feed.cluster, trial.cluster, plant.folder / "logs"
     site, urls = Site(original, plant.folder), original.urls + copy.urls
     kill(copy.nodes, signal.SIGTERM)
     logs.mkdir()
@@ -217,7 +232,7 @@ def test_a_copy_gets_no_rows_of_its_originals_senders(feed: Feed, start_cluster:
     site.log("logs/2.csv", [2])
 
     def has_rows() -> bool:
-        return bool(Client(copy.urls).get("/v1/producers")["producers"])
+        return bool(trial.client.get("/v1/producers")["producers"])
 
     with ThreadPoolExecutor() as pool:
         sent = pool.submit(client.send, "python", 0, ROW)
@@ -236,7 +251,7 @@ def test_a_python_sender_waits_for_a_restore(feed: Feed, tmp_path: Path) -> None
     with ThreadPoolExecutor() as pool:
         sent = pool.submit(feed.client.send, "python", 1, ROW)
         eventually("a refusal", lambda: b'"421"' in cluster.transport.get(f"{cluster.urls[0]}/metrics").body)
-        transfer("restore", feed, tmp_path / "backup")
+        transfer("restore", feed, tmp_path / "backup", "--take-over")
         assert sent.exception() is None
 
 
@@ -247,7 +262,7 @@ def test_a_restore_keeps_both_known_good_lists(feed: Feed, start_cluster: StartC
     scan(feed, 1)
     feed.events(0, 1)
     transfer("backup", feed, tmp_path / "backup")
-    transfer("restore", target, tmp_path / "backup")
+    transfer("restore", target, tmp_path / "backup", *TAKE_OVER)
     assert target.client.get("/v1/known-good")["known_good"] == ["192.0.2.1", "192.0.2.2", "198.51.100.1"]
     assert target.events(1, 1)[0]["cause"] == "known_good"
 
@@ -294,7 +309,7 @@ def test_a_copys_events_can_be_told_from_its_originals(
     copy = Feed(start_cluster(1, rank=2)) if is_restored else copy_of(feed, start_cluster)
     if is_restored:
         transfer("backup", feed, plant.folder / "backup")
-        transfer("restore", copy, plant.folder / "backup")
+        transfer("restore", copy, plant.folder / "backup", *TAKE_OVER)
         copy.batches = feed.batches
     new_hook = plant.webhook()
     flags = ["--webhook", hook.url, "--webhook", new_hook.url, "--state", plant.folder / "state"]
@@ -335,7 +350,7 @@ def test_a_webhook_hears_what_a_restore_undoes(feed: Feed, plant: Plant, restart
     if restarts:
         forwarder.stop()
     found_anew(feed.cluster)
-    transfer("restore", feed, plant.folder / "backup")
+    transfer("restore", feed, plant.folder / "backup", "--take-over")
     scan(feed, 4)
     if restarts:
         forwarder.start()
@@ -421,7 +436,7 @@ def test_each_restore_of_one_backup_has_ends_of_its_own(feed: Feed, plant: Plant
         found_anew(feed.cluster, f"anew-{number}")
         if meets_it_empty and number == 3:
             eventually("the empty cluster's bookmark", lambda: has_bookmark(plant, feed.cluster))
-        transfer("restore", feed, plant.folder / "backup")
+        transfer("restore", feed, plant.folder / "backup", "--take-over")
     scan(feed, 4)
     hook.await_source("198.51.100.4")
     assert [types_of(hook.events, f"198.51.100.{it}") for it in (2, 3)] == [["opened", "ended"]] * 2
@@ -438,7 +453,7 @@ def test_an_undone_end_reopens_a_finding_that_has_grown_since(feed: Feed, plant:
     await_bookmark(plant, 2)
     forwarder.stop()
     found_anew(feed.cluster)
-    transfer("restore", feed, plant.folder / "backup")
+    transfer("restore", feed, plant.folder / "backup", "--take-over")
     feed.send(port_scan("198.51.100.1", "10.0.1.2"))
     feed.events(0, 2)
     forwarder.start()
@@ -464,7 +479,7 @@ def test_alerts_and_a_pipe_go_on_through_a_restore(feed: Feed, plant: Plant) -> 
         write(site.rows([3]))
         await_rows(3)
         found_anew(feed.cluster)
-        transfer("restore", feed, folder)
+        transfer("restore", feed, folder, "--take-over")
     await_rows(3)
     scan(feed, 2)
     hook.await_source("198.51.100.2")

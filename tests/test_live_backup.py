@@ -17,7 +17,7 @@ from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import ask, put, rows
 from test_outage import settled
 from test_tokens import Secured
-from trial import TIDECP, StartCluster, run, tidecp
+from trial import TAKE_OVER, TIDECP, StartCluster, run, tidecp
 
 TIME_SERVER = {"host": "192.0.2.98", "peer": "10.0.0.0/8@north", "port": 123, "reason": "NTP", "until": 2**33}
 SCAN = "".join(f"10.7.7.7,10.8.8.8,{port},{FIRST_HOUR},1\n" for port in range(1, 2000))
@@ -62,7 +62,7 @@ def test_everything_comes_along(
     cluster: Cluster, backup: Path, start_cluster: StartCluster, nodes: int, rank: int, factors: str
 ) -> None:
     copy = start_cluster(nodes, "--factors", factors, rank=rank)
-    tidecp("restore", "--url", copy.urls[0], backup)
+    tidecp("restore", *TAKE_OVER, "--url", copy.urls[0], backup)
     original, restored = settled(cluster), ask(copy, "GET", "/v1/versions/latest").json()
     assert contents(restored) == contents(original)
     assert restored["version"] >= VERSION_JUMP
@@ -109,7 +109,7 @@ def test_damage_is_named_and_the_next_backup_mends_it(
     for path in folder.glob("*.*"):
         damage(path)
     back_up(cluster, folder)
-    tidecp("restore", "--url", empty.urls[0], folder)
+    tidecp("restore", *TAKE_OVER, "--url", empty.urls[0], folder)
     assert contents(settled(empty)) == contents(settled(cluster))
 
 
@@ -139,6 +139,7 @@ def test_killed_commands_lose_nothing_and_a_second_backup_adds_only_changes(
         restore.kill()
     again = run("restore", "--url", copy.urls[0], folder)
     assert again.returncode == 0 or "restored already" in again.stderr
+    copy.promote()
     assert contents(settled(copy)) == first
 
     def adds_little() -> bool:
@@ -149,7 +150,7 @@ def test_killed_commands_lose_nothing_and_a_second_backup_adds_only_changes(
     eventually("a backup with no save since the one before", adds_little)
     assert not list(folder.glob("*.part"))
     last = start_cluster(1, rank=2)
-    tidecp("restore", "--url", last.urls[0], folder)
+    tidecp("restore", *TAKE_OVER, "--url", last.urls[0], folder)
     assert contents(settled(last)) == contents(settled(original))
     back_up(last, folder)
 
@@ -163,6 +164,6 @@ def test_a_restore_undoes_no_revocation_in_silence(start_cluster: StartCluster, 
     assert "/v1/backup/begin" in audited
     assert "/v1/backup/object" not in audited
     copy.add("bob", "admin")
-    assert "suspended" in tidecp("restore", *copy.as_admin, tmp_path / "backup")
+    assert "suspended" in tidecp("restore", *TAKE_OVER, *copy.as_admin, tmp_path / "backup")
     assert copy.states() == {"ann": "suspended", "bob": "active"}
     copy.await_everywhere(secret, 401)

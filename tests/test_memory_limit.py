@@ -12,7 +12,7 @@ from test_history import restart
 from test_history_room import admit, store, strangers
 from test_ledger import ask, latest
 from test_outage import settled
-from trial import StartCluster, run, tidecp
+from trial import TAKE_OVER, StartCluster, run, tidecp
 
 AMPLE_DISK_MB = 1000
 
@@ -89,5 +89,5 @@ def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: 
     settled(source)
     tidecp("backup", "--url", source.urls[0], tmp_path / "backup")
     target = start_cluster(1, "--memory-limit-mb", 500, rank=64)
-    tidecp("restore", "--url", target.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", target.urls[0], tmp_path / "backup")
     assert peak_bytes(target.nodes[0]) / MIB <= 500

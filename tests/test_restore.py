@@ -179,6 +179,7 @@ def test_up_resumes_a_copy_while_the_original_runs(start_cluster: StartCluster, 
     original.up()
     with closing(Cluster(TIDECP, tmp_path / "copy", 3, ("--rank", 8, "--threads", 1), Transport())) as other:
         other.up()
+        other.promote()
         others_client = Client(other.urls, other.transport)
         others_client.record = copy.deepcopy(client.record)
         assert publish(others_client, "to-the-copy", [Workload().batch(3)]) > VERSION_JUMP

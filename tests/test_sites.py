@@ -17,7 +17,7 @@ from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import ask, latest, put
 from test_previous_protocol import LEVEL5, LEVEL6, found, upgrade
 from test_python_client import Client, Error  # type: ignore[attr-defined]
-from trial import TIDECP, StartCluster, tidecp
+from trial import TAKE_OVER, TIDECP, StartCluster, tidecp
 
 PRIVATE = [
     "10.0.0.1",
@@ -177,7 +177,7 @@ def test_a_batch_that_its_cursor_rules_out_adds_no_site(start_cluster: StartClus
     publish(lost, "feed/0?cursor=a&site=north", calls(["10.0.0.1"]))
     tidecp("backup", "--url", lost.urls[0], tmp_path / "backup")
     assert put(target, "feed/1?cursor=b&previous=a&site=north", calls(["10.0.0.2"])).status == 409
-    tidecp("restore", "--url", target.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", target.urls[0], tmp_path / "backup")
     publish(target, "feed/1?cursor=b&previous=a&site=north", calls(["10.0.0.2"]))
     assert labels(target) == ["10.0.0.1@north", "10.0.0.2@north"]
 

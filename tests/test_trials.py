@@ -19,7 +19,7 @@ from receivers import Plant, plant
 from sensor import HEADER
 from test_events import START
 from test_lineage import ROW
-from test_previous_protocol import PREVIOUS, found, machines
+from test_previous_protocol import LEVEL6, PREVIOUS, found, machines
 from tidecp import Client, Error
 from trial import TIDECP, run, tidecp
 
@@ -56,8 +56,11 @@ class Senders:
         return True
 
     def stored(self, node: Node) -> int:
-        eventually("a version", lambda: self.machines.transport.get(f"{node.url}/v1/versions/latest").status == 200)
-        return len(Client(node.url).query(src=["10.9.9.9"]))
+        eventually("a description", lambda: "trial" in self.machines.describe(node))
+        trial = self.machines.describe(node)["trial"]
+        transport = self.machines.naming(node) if trial else self.machines.transport
+        eventually("a version", lambda: transport.get(f"{node.url}/v1/versions/latest").status == 200)
+        return len(Client(node.url, cluster=trial and trial["id"]).query(src=["10.9.9.9"]))
 
     def send(self, node: Node) -> None:
         self.write()
@@ -98,7 +101,7 @@ def restore_in_place(nodes: list[Node], kept: list[Node], backup: Path) -> None:
     tidecp("backup", "--url", urls(nodes), backup)
     kill(nodes)
     found_on(kept)
-    tidecp("restore", "--url", urls(nodes), backup)
+    tidecp("restore", "--take-over", "--url", urls(nodes), backup)
 
 
 def balancer(plant: Plant, backend: Callable[[], Node]) -> str:
@@ -132,7 +135,7 @@ def test_a_copy_on_retired_machines_gets_no_rows(machines: Machines, plant: Plan
     kill([live], signal.SIGTERM)
     start(retired)
     machines.resume(retired)
-    assert senders.are_refused_by(retired[0])
+    assert senders.are_refused_by(retired[0], 503)  # It is where it was, so only the generation tells.
     live.start()
     senders.send(live)
 
@@ -211,7 +214,7 @@ def test_senders_follow_a_proxy_to_a_restore_on_new_machines(machines: Machines,
     (senders := Senders(machines, plant, balancer(plant, lambda: backends[-1]))).send(lost)
     tidecp("backup", "--url", lost.url, plant.folder / "backup")
     kill([lost])
-    tidecp("restore", "--url", new.url, plant.folder / "backup")
+    tidecp("restore", "--take-over", "--url", new.url, plant.folder / "backup")
     backends.append(new)
     senders.send(new)
 
@@ -286,8 +289,8 @@ def test_a_balancer_that_also_leads_to_a_trial_gives_it_no_rows(machines: Machin
     eventually("an acknowledgement", senders.is_acknowledged)
     eventually("the row", lambda: senders.stored(live) + senders.stored(trial) > 2)
     assert senders.stored(trial) == 1
-    machines.publish(trial, "late")
-    assert machines.transport.get(f"{trial.url}/v1/versions/latest").json()["covers"]["python"] == [[1, 1]]
+    machines.publish(trial, "late", to_trial=True)
+    assert machines.naming(trial).get(f"{trial.url}/v1/versions/latest").json()["covers"]["python"] == [[1, 1]]
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -300,6 +303,61 @@ def test_commands_prefer_the_original_under_other_names(machines: Machines, plan
     both = urls([live, trial][::step]).replace("127.0.0.1", "localhost")
     assert "192.0.2.2" in run("query", "--url", both, "--src", "10.9.9.9").stdout
     assert live.url in run("status", "--url", both).stdout
+    assert live.url in run("members", "--url", both, "list").stdout
+    for client in [Client(both) for _ in range(8)]:  # Each starts at a random node.
+        assert client.get("/v1/cluster")["trial"] is None
+        assert len(client.query(src=["10.9.9.9"])) == 1
+
+
+def test_a_trial_on_all_known_machines_gets_no_rows(machines: Machines, tmp_path: Path) -> None:
+    nodes = machines.found(1)
+    (old,) = nodes
+    (client := Client(old.url, patience=1)).send("early", 0, ROW)
+    tidecp("backup", "--url", old.url, tmp_path / "backup")
+    machines.grow(nodes)
+    retire(machines, nodes, old)
+    restore_alone(old, tmp_path / "backup")
+    with pytest.raises(Error, match=r"421.*promote"):
+        client.send("late", 0, ROW)
+    assert "late" not in machines.publish(old, "trial", to_trial=True)
+
+
+def test_a_trial_behind_a_balancer_takes_no_new_clients_batch(machines: Machines, plant: Plant) -> None:
+    (live,), (trial,) = machines.found(1), machines.found(1)
+    machines.publish(live, "early")
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    tidecp("restore", "--url", trial.url, plant.folder / "backup")
+    turns = itertools.cycle([trial, live, trial])
+    url = balancer(plant, lambda: next(turns))
+    Client(url).send("late", 0, ROW)
+    tidecp("ingest", "--url", url, plant.file("flows.csv", f"{HEADER}10.9.9.9,192.0.2.2,80,{START},1\n"))
+    assert machines.publish(trial, "trial", to_trial=True) == {"early", "trial"}
+    assert "late" in machines.publish(live, "live")
+    assert len(Client(live.url).query(src=["10.9.9.9"])) == 1
+
+
+@pytest.mark.previous
+def test_an_idle_follower_knows_its_cluster_after_changes_that_were_not_counted(
+    machines: Machines, plant: Plant
+) -> None:
+    first, second = nodes = found(machines, [LEVEL6, LEVEL6])
+    (senders := Senders(machines, plant, urls(nodes))).send(first)
+    senders.follower.process.send_signal(signal.SIGSTOP)
+    try:
+        for _ in range(2):
+            nodes.append(machines.joiner(nodes))
+            nodes[-1].argv[0] = str(LEVEL6)
+            nodes[-1].start()
+            machines.await_up(nodes)
+        retire(machines, nodes, second)
+        reboot(nodes)
+        for node in nodes:
+            node.argv[0] = str(TIDECP)
+        start(nodes[:2])
+        machines.resume(nodes[:2])
+    finally:
+        senders.follower.process.send_signal(signal.SIGCONT)
+    senders.send(first)
 
 
 def test_a_forwarder_leaves_a_new_cluster_that_becomes_a_trial(machines: Machines, plant: Plant) -> None:

@@ -44,6 +44,7 @@ def test_the_folders_of_a_release_open_whole(
     cluster = start_cluster(3)
     if crash:
         crash_while_saving(cluster, old_files)
+    cluster.promote()
 
     # A later version is published only from cells that were read back from the disks.
     latest = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest").json()
@@ -78,7 +79,7 @@ def test_they_do_so_although_one_member_never_starts_again(archive: Path, tmp_pa
             node.set_flag("--rank", 8)
         start(present)
         machines.resume(present)
-        assert machines.publish(present[0], "new") == {"new", *held["latest"]["covers"]}
+        assert machines.publish(present[0], "new", to_trial=True) == {"new", *held["latest"]["covers"]}
 
 
 def test_a_pin_that_a_release_lost_keeps_no_node_from_being_up(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -86,6 +87,7 @@ def test_a_pin_that_a_release_lost_keeps_no_node_from_being_up(start_cluster: St
         packed.extractall(tmp_path / "cluster-0")
     pinned = json.loads((tmp_path / "cluster-0" / "held.json").read_text())["pinned"]
     cluster = start_cluster(3)
+    cluster.promote()
     cluster.await_repair()
     urls = [f"{cluster.urls[0]}/v1/versions/{version}/factors/port" for version in pinned]
     eventually("a lost pin", lambda: any(cluster.transport.get(url).status == 410 for url in urls))
@@ -109,6 +111,7 @@ def test_an_inherited_model_is_searched_once_and_before_any_version(
     last = unpack_poor_model("day", tmp_path)
     assert last["fit"] < PROMISED_FIT
     cluster = start_cluster(3)
+    cluster.promote()
     newest = version_of(cluster, "latest")["version"]
     assert newest > last["version"]
     for version in range(newest, max(newest - 20, last["version"]), -1):
@@ -126,6 +129,7 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
 ) -> None:
     last = unpack_poor_model("hosts", tmp_path)
     cluster = start_cluster(3, "--memory-limit-mb", 60)
+    cluster.promote()
     eventually("a refusal", lambda: "needs a higher limit" in cluster.describe().get("refusal", ""))
     assert version_of(cluster, f"{last['version']}/components")["components"]
     assert not any(node["refreshes"] for node in cluster.describe()["nodes"])

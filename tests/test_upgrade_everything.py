@@ -16,7 +16,7 @@ from test_ledger import ask, latest, put
 from test_tokens import Secured
 from test_triage import scan
 from test_upgrade import RELEASED
-from trial import StartCluster, tidecp
+from trial import TAKE_OVER, StartCluster, tidecp
 
 ARCHIVES = sorted(RELEASED.glob("everything/*.tar.xz"))
 assert ARCHIVES
@@ -77,6 +77,7 @@ def test_the_folders_open_with_everything(
     for path in [] if has_caches else [*folder.glob("node-*/cells-*"), *folder.glob("node-*/model-*")]:
         path.unlink()
     secured = Secured(start_cluster, tmp_path, *stored["settings"])
+    secured.cluster.promote()
     check_everything(secured, stored)
     audit = secured.audit()
     assert all(json.loads(line) in audit for line in stored["audit"])
@@ -85,5 +86,5 @@ def test_the_folders_open_with_everything(
 
 def test_the_backup_restores_everything(stored: Json, start_cluster: StartCluster, tmp_path: Path) -> None:
     secured = Secured(start_cluster, tmp_path, *stored["settings"])
-    tidecp("restore", *secured.as_admin, tmp_path / "released" / "backup")
+    tidecp("restore", *TAKE_OVER, *secured.as_admin, tmp_path / "released" / "backup")
     check_everything(secured, stored)

@@ -20,6 +20,9 @@ DATA = Path(os.environ.get("TIDECP_DATA", ROOT.parent / "shared" / "data"))
 
 LOG_LINES = 25
 
+# For a restore that is to be live at once, although its original still runs.
+TAKE_OVER = ("--take-over", "--force")
+
 # Light enough for several clusters on two cores.
 LIGHT_LOAD = Load(batches_per_second=10, connections=8, poll_seconds=0.1, audit_seconds=1.5, factor_bytes=3_000_000)
 

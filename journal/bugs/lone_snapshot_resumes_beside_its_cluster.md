@@ -25,4 +25,4 @@ A running client knows what the snapshot has forgotten. The ledger counts the ch
 
 **What failed:** The first version compared indexes of the control log, which a snapshot can overtake by writing records of its own. It failed the test.
 
-**Test:** `test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows` in `tests/test_trials.py`. A client that starts at the snapshot knows nothing, so for it the bug stays, as `tests/known_issues/test_idle_senders.py` shows.
+**Test:** `test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows` in `tests/test_trials.py`. A client that starts at the snapshot knows nothing, so for it this is a limit, as `tests/known_issues/test_idle_senders.py` shows.

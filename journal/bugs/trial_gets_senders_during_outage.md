@@ -18,4 +18,6 @@
 
 **Its tests:** `test_a_trial_at_a_senders_only_url_gets_no_rows_in_an_outage` and `test_no_client_starts_at_a_trial_if_it_names_the_original_too` in `tests/test_trials.py`
 
-**Still open:** a trial at most of a client's URLs, if the original answers at none that it knows, and the client is new or has been idle since the trial's machines were most of the cluster. Take the run in which the cluster was lost just after that client's last answer, and was restored there. The backup, the trial and the client have the same state in both, and the client must go on in that one. `tests/known_issues/test_idle_senders.py` is expected to fail.
+**What that left open:** a trial at most of a client's URLs, if the original answers at none that it knows, and the client is new or has been idle since the trial's machines were most of the cluster. Take the run in which the cluster was lost just after that client's last answer, and was restored there. The backup, the trial and the client have the same state in both, and the client must go on in that one.
+
+**Closed in 0.8.0:** a restore [is born a trial](../trials.md), and the rules above are gone. `test_a_trial_on_all_known_machines_gets_no_rows` in `tests/test_trials.py` shows it.

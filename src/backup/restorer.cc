@@ -23,8 +23,10 @@ void Restorer::insist_on_empty() const {
   if (is_empty(state_)) return;
   throw Error(Code::kConflict,
               "this cluster is not empty, since {}: a restore needs one that has had no batch",
-              state_.backups.restored_from != 0 ? "it has been restored already"
-                                                : "batches were sent to it");
+              state_.backups.restored_from == 0 ? "batches were sent to it"
+              : state_.trial.is_trial()
+                  ? "it has been restored already, and awaits `tidecp promote`"
+                  : "it has been restored already");
 }
 
 void Restorer::insist_on_uploading(BackupId backup) const {

@@ -21,6 +21,10 @@ inline bool descends_from(const Lineage& lineage, ClusterId heir, ClusterId ance
   return earlier != lineage.end() && std::find(earlier + 1, lineage.end(), heir) != lineage.end();
 }
 
+// A resume at other addresses draws an even id, and all other ids are odd. The folders may be of
+// any release, so this is the only mark that each of them can keep. See journal/trials.md.
+inline bool marks_a_copy(ClusterId id) { return id % 2 == 0; }
+
 // What a cluster is to one that was known before.
 enum class Kinship : uint8_t {
   kSame,
@@ -34,6 +38,12 @@ Kinship kinship(const Lineage& known, const Lineage& met);
 
 // In a request it names the cluster that is meant, and in a reply the one that answered.
 inline constexpr const char* kLineageHeader = "Tidecp-Cluster";
+
+// Each reply of a trial has its newest id under this name.
+inline constexpr const char* kTrialHeader = "Tidecp-Trial";
+
+// A request that names no cluster has this if it wants the reply to name one.
+inline constexpr const char* kWantLineageHeader = "Tidecp-Want-Cluster";
 
 // A lineage as HTTP carries it: hexadecimal ids, in a list or between commas. A malformed id is
 // read as 0, which no cluster has.

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -22,11 +21,6 @@ Machines parse_machines(std::string_view text) {
   Machines machines;
   for (const auto name : std::views::split(text, ',')) machines.emplace(name.begin(), name.end());
   return machines;
-}
-
-bool has_most_of(const Machines& own, const Machines& known) {
-  return 2 * std::ranges::count_if(known, [&](const std::string& it) { return own.contains(it); }) >
-         std::ssize(known);
 }
 
 }  // namespace tidecp

@@ -33,6 +33,7 @@ void Applier::apply(const Log& log, Index commit) {
     has_records_ = true;
     machine_.restore(applied_, unpack(snapshot.state));
     machine_.set_members(applied_, snapshot.members);
+    machine_.set_lineage(log.lineage_at(applied_));
   }
   while (applied_ < commit) {
     const Entry::Payload& payload = log.at(++applied_).payload;
@@ -41,6 +42,8 @@ void Applier::apply(const Log& log, Index commit) {
       machine_.apply(applied_, unpack(*record));
     } else if (const auto* members = std::get_if<Members>(&payload)) {
       machine_.set_members(applied_, *members);
+    } else if (std::holds_alternative<Founding>(payload)) {
+      machine_.set_lineage(log.lineage_at(applied_));
     }
   }
 }

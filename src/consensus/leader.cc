@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/protocol.h"
+
 namespace tidecp::consensus {
 namespace {
 
@@ -11,6 +13,14 @@ constexpr Duration kSharedReadGap = 7ms;
 constexpr int kPatiencesToSeat = 4;
 constexpr size_t kMaxSnapshotsInFlight = 4;
 constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
+
+// Whether most of the former addresses are left free, so that a cluster could still run there.
+bool has_left_its_place(const Members& before, const Members& after) {
+  const size_t left = std::ranges::count_if(before, [&](const Member& one) {
+    return !one.address.empty() && std::ranges::count(after, one.address, &Member::address) == 0;
+  });
+  return 2 * left > before.size();
+}
 
 }  // namespace
 
@@ -25,11 +35,15 @@ Leader::Leader(Replica& replica)
   replica_.shortfall.reset();
   add_peers();
   hear_self();
-  if (mandate_ && mandate_->record) append(*mandate_->record);
+  const bool resumes = mandate_ && mandate_->record;
+  if (resumes) append(*mandate_->record);
+  const Members before = replica_.log.members();
   // This also puts the founders into the log, so that later nodes need no other source for them.
   if (mandate_ || seats_due_) grant_seats(mandate_.value_or(Mandate()));
-  if (replica_.log.cluster() == 0 || (mandate_ && mandate_->record)) {
-    append(Founding{replica_.random() | 1});
+  if (replica_.log.cluster() == 0 || resumes) {
+    const bool is_copy = resumes && kProtocol.newest >= kLevel8 &&
+                         has_left_its_place(before, replica_.log.members());
+    append(Founding{is_copy ? (replica_.random() | 1) << 1 : replica_.random() | 1});
   }
   if (replica_.log.last().index < first_index_) append(Noop{});
   first_index_ = replica_.log.last().index;

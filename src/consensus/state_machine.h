@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lineage.h"
 #include "base/protocol.h"
 #include "base/types.h"
 
@@ -37,6 +38,9 @@ class StateMachine {
 
   // Each committed configuration, the first included, in order of id. It also follows restore().
   virtual void set_members(uint64_t index, const std::vector<Member>& members) = 0;
+
+  // The cluster's ids, after each new one and after restore().
+  virtual void set_lineage(const Lineage& /*ids*/) {}
 
   // Releases up to 0.4.0 did not log a move. In a log of theirs, this is where that member last
   // said that it serves clients. Otherwise it is empty.

@@ -1,6 +1,7 @@
 // Calls to the node that served this page. A token lasts as long as the tab.
 
 import { startStopwatch } from "./staleness.js";
+import { chosenTrial, noteTrial } from "./trial.js";
 
 const TIMEOUT_MS = 15000;
 const QUERY_TIMEOUT_MS = 60000;
@@ -31,10 +32,14 @@ export function forgetToken() {
 async function get(path, query = {}, options = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: {
+      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(chosenTrial() && { "Tidecp-Cluster": chosenTrial() }),
+    },
     signal: AbortSignal.timeout(TIMEOUT_MS),
     ...options,
   });
+  noteTrial(response);
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   throw new ApiError(response.status, body.error ?? response.statusText);

@@ -51,26 +51,56 @@ serve::Settings ClusterService::settings() {
   });
 }
 
-serve::Identity ClusterService::identity(bool caught_up) {
+serve::Identity ClusterService::identity() {
   return locked(env_, [&]() LOCKED {
-    if (caught_up || ledger_.consensus().lineage().empty()) readiness_.await_arrival();
+    if (ledger_.consensus().lineage().empty()) readiness_.await_arrival();
     const ledger::State& state = ledger_.state();
     const Lineage ids = ledger_.consensus().lineage();
-    const std::vector<std::string>& left = state.lineage.originals_urls;
     serve::Identity identity{.lineage = state.lineage.whole(state, ids),
-                             .since_founding = ids,
+                             .own_ids = state.trial.own_among(ids),
                              .branch = state.lineage.branch,
                              .generation = state.lineage.generation,
-                             .originals_urls = {left.begin(), left.end()},
-                             .is_in_place = state.lineage.is_in_place};
-    for (const std::string& address : state.lineage.former_addresses) {
-      identity.former_machines.insert(machine_at(address));
-    }
+                             .stage = state.trial.stage};
+    if (state.trial.is_trial()) identity.originals_urls = state.lineage.originals_urls;
     for (const ledger::Member& member : std::views::values(state.roster.members)) {
       identity.machines.insert(machine_at(member.address));
-      identity.originals_urls.erase(member.url);
     }
     return identity;
+  });
+}
+
+// Ledger::shown_trial() needs no lock.
+[[clang::no_thread_safety_analysis]] ClusterId ClusterService::known_trial() {
+  return ledger_.shown_trial();
+}
+
+ClusterId ClusterService::trial() {
+  if (has_arrived_ && known_trial() == 0) return 0;
+  return locked(env_, [this]() LOCKED {
+    if (!has_arrived_) readiness_.await_arrival();
+    has_arrived_ = true;
+    try {
+      if (ledger_.state().trial.is_trial() && ledger_.consensus().leader()) ledger_.confirm();
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable) throw;  // It stays a trial until it knows better.
+    }
+    return ledger_.shown_trial();
+  });
+}
+
+bool ClusterService::promote() {
+  return locked(env_, [this]() LOCKED {
+    readiness_.await_quorum();
+    ledger_.confirm();
+    if (!ledger_.state().trial.is_trial()) return false;
+    if (ledger_.state().roster.protocol() < kLevel8) {
+      throw Error(Code::kConflict,
+                  "a member last ran an earlier release: start it with this one, or replace or "
+                  "remove it");
+    }
+    ledger_.propose(
+        ledger::Promote{ledger_.consensus().middle_wall_seconds().value_or(env_.wall_seconds())});
+    return true;
   });
 }
 

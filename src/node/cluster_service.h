@@ -21,7 +21,10 @@ class ClusterService final : public serve::ClusterService {
   serve::NodeMetrics metrics() override;
   serve::HistoryStatus history() override;
   bool is_ready() override;
-  serve::Identity identity(bool caught_up) override;
+  serve::Identity identity() override;
+  ClusterId known_trial() override;
+  ClusterId trial() override;
+  bool promote() override;
   serve::Verification verify(uint64_t seed) override;
   serve::VerificationProgress verification_progress() override;
   void found() override;
@@ -38,6 +41,7 @@ class ClusterService final : public serve::ClusterService {
   leader::Membership& membership_ GUARDED;
   Reads& reads_ GUARDED;
   Census& census_ GUARDED;
+  std::atomic<bool> has_arrived_ = false;  // At any time since the start.
 };
 
 }  // namespace tidecp::node

@@ -91,12 +91,12 @@ Routes access_routes(const Services& services, bool has_credentials) {
        std::bind_front(change_token<ledger::Revoke>, services)},
       {"POST", "/v1/reinstate-tokens", taking({{"name"}}), Audience::kAdmin,
        std::bind_front(change_token<ledger::Reinstate>, services)},
-      {"GET", "/v1/whoami", no_arguments(), Audience::kAnyToken,
-       [](Call& call) {
-         call.reply(json::object{{"name", call.caller().name},
-                                 {"role", access::name_of(call.caller().role)}});
-       },
-       Work::kStatus},
+      open_in_trial({"GET", "/v1/whoami", no_arguments(), Audience::kAnyToken,
+                     [](Call& call) {
+                       call.reply(json::object{{"name", call.caller().name},
+                                               {"role", access::name_of(call.caller().role)}});
+                     },
+                     Work::kStatus}),
       {"GET", "/v1/audit", taking({{"after"}, {"from"}, {"to"}, {"who"}, {"limit"}}),
        Audience::kAdmin, std::bind_front(get_audit, services), Work::kList},
   };

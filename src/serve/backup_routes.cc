@@ -15,6 +15,8 @@ Routes backup_routes(const Services& services) {
        {"/v1/backup/begin", "/v1/restore/begin", "/v1/backup/{step}", "/v1/restore/{step}"}) {
     routes.push_back({"POST", path, no_arguments(), Audience::kAdmin, answer, Work::kBatch});
     routes.back().is_audited = path.ends_with("/begin");
+    // A restore makes the cluster a trial before its last steps, which share some with a backup.
+    routes.back().is_open_in_trial = path != "/v1/backup/begin";
   }
   return routes;
 }

@@ -18,7 +18,10 @@ class FakeCluster final : public ClusterService {
     return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
   }
 
-  Identity identity(bool /*caught_up*/) override { return {{1}, {1}}; }
+  Identity identity() override { return {{1}, {1}}; }
+  ClusterId known_trial() override { return 0; }
+  ClusterId trial() override { return 0; }
+  bool promote() override { return false; }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   VerificationProgress verification_progress() override { return {}; }

@@ -37,9 +37,14 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
                         {"zone_warning", status.zone_warning}};
   add_history(document, services.cluster.history(), settings.schema.bin_seconds());
   document["ids"] = json::value_from(lineage_names(status.lineage));
-  const Identity identity = services.cluster.identity(false);
+  const Identity identity = services.cluster.identity();
   document["lineage"] = json::value_from(lineage_names(identity.lineage));
   if (identity.branch != 0) document["branch"] = identity.branch;
+  document["trial"] = nullptr;
+  if (identity.stage == ledger::TrialBook::Stage::kTrial) {
+    document["trial"] = {{"id", cluster_name(identity.lineage.back())},
+                         {"originals_urls", json::value_from(identity.originals_urls)}};
+  }
   if (certificate_expiry) {
     document["certificate"] = {{"expires", *certificate_expiry},
                                {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};
@@ -78,11 +83,17 @@ void resume(const Services& services, Call& call) {
   const consensus::Shortfall nodes = risk.value_or(consensus::Shortfall());
   const bool has_tokens = !call.caller().name.empty();
   const json::value suspended = risk && has_tokens ? count_suspended(services) : 0;
+  const ClusterId trial = services.cluster.known_trial();
   call.reply(json::object{{"resumed", risk.has_value()},
+                          {"trial", trial == 0 ? json::value() : json::value(cluster_name(trial))},
                           {"suspended_tokens", suspended},
                           {"retired", json::value_from(nodes.absent)},
                           {"unproven", json::value_from(nodes.unproven)},
                           {"damaged", json::value_from(nodes.damaged)}});
+}
+
+void promote(const Services& services, Call& call) {
+  call.reply(json::object{{"promoted", services.cluster.promote()}});
 }
 
 void add_node(const Services& services, Call& call) {
@@ -129,6 +140,8 @@ void get_verification(const Services& services, Call& call) {
 void get_readiness(const Services& services, Call& call) {
   if (!services.cluster.is_ready())
     throw Error(Code::kUnavailable, "this node cannot take batches now");
+  if (services.cluster.trial() != 0)
+    throw Error(Code::kUnavailable, "this cluster is a trial until `tidecp promote`");
   call.reply(json::object{{"status", "ready"}});
 }
 
@@ -136,12 +149,14 @@ void get_readiness(const Services& services, Call& call) {
 
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry) {
   return {
-      {"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
-       std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus},
-      {"POST", "/v1/cluster/init", no_arguments(), Audience::kAdmin,
-       std::bind_front(found, services)},
-      {"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,
-       std::bind_front(resume, services)},
+      open_in_trial({"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
+                     std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus}),
+      open_in_trial({"POST", "/v1/cluster/init", no_arguments(), Audience::kAdmin,
+                     std::bind_front(found, services)}),
+      open_in_trial({"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,
+                     std::bind_front(resume, services)}),
+      {"POST", "/v1/cluster/promote", no_arguments(), Audience::kAdmin,
+       std::bind_front(promote, services)},
       {"POST", "/v1/cluster/nodes", taking({{"address"}, {"replaces"}}), Audience::kAdmin,
        std::bind_front(add_node, services)},
       {"DELETE", "/v1/cluster/nodes/{id}", no_arguments(), Audience::kAdmin,

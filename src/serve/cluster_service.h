@@ -78,13 +78,12 @@ struct HistoryStatus {
 // What tells a cluster from its copies and restores.
 struct Identity {
   Lineage lineage;
-  Lineage since_founding;  // Without the ids that came with a backup.
-  uint32_t branch = 0;     // It changes when the cluster goes on at other addresses.
+  Lineage own_ids;      // Without those from before it was restored or copied.
+  uint32_t branch = 0;  // It changes when the cluster goes on at other addresses.
   Machines machines;
-  uint64_t generation = 0;               // It rises whenever the machines change.
-  std::set<std::string> originals_urls;  // Of its original, and not its own.
-  bool is_in_place = false;              // It was restored on most of its original's machines.
-  Machines former_machines;              // Of members that have left.
+  uint64_t generation = 0;  // It rises whenever the machines change, and at a promotion.
+  ledger::TrialBook::Stage stage = {};
+  std::vector<std::string> originals_urls;  // Only a trial has them.
 };
 
 struct ClusterStatus {
@@ -124,9 +123,19 @@ class ClusterService {
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
-  // Throws kUnavailable until the node knows it. With `caught_up`, it also waits until the node has
-  // caught up, before which a resume may still make it another cluster's.
-  virtual Identity identity(bool caught_up) = 0;
+  // Throws kUnavailable until the node knows it. Before the node has caught up, a resume may still
+  // make it another cluster's.
+  virtual Identity identity() = 0;
+
+  // The cluster's newest id if this node last knew it for a trial, and otherwise 0. It never waits.
+  virtual ClusterId known_trial() = 0;
+
+  // The same, once the node has caught up and has asked whether a trial was promoted. It waits for
+  // nothing in a running cluster that is no trial.
+  virtual ClusterId trial() = 0;
+
+  // Ends a trial, and returns whether there was one.
+  virtual bool promote() = 0;
 
   virtual ClusterStatus status() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;   // This node's.

@@ -189,7 +189,7 @@ void get_events(const Services& services, Call& call) {
                      {"after", next},
                      {"last", events.last()},
                      {"forgotten", events.forgotten()}};
-  const Identity identity = services.cluster.identity(false);
+  const Identity identity = services.cluster.identity();
   if (identity.branch != 0) reply["branch"] = identity.branch;
   if (other_ends.size() > 0) reply["other_ends"] = other_ends.take();
   call.exchange().set_header(kLineageHeader, lineage_text(identity.lineage));

@@ -25,12 +25,18 @@ struct Route {
   Work work = Work::kRead;
   std::function<void(Call&, BytesView held, size_t total)> check_memory;  // See Plan.
   bool is_audited = true;
+  bool is_open_in_trial = false;  // Otherwise a trial answers only a request that names it.
 
   // A query and a pin are POSTs, but whoever may read may make them.
   bool is_write() const { return method != "GET" && audience != Audience::kReader; }
 };
 
 using Routes = std::vector<Route>;
+
+inline Route open_in_trial(Route route) {
+  route.is_open_in_trial = true;
+  return route;
+}
 
 Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_bytes);
 Routes version_routes(const Services& services);

@@ -4,24 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "flows/number.h"
+#include "serve/addressee.h"
 #include "serve/audit.h"
 #include "serve/listener.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
 
 namespace tidecp::serve {
-namespace {
-
-// Whether it has some of these machines, and has seen the others leave.
-bool has_stayed_on(const Identity& cluster, const Machines& known) {
-  return std::ranges::find_first_of(known, cluster.machines) != known.end() &&
-         std::ranges::all_of(known, [&](const std::string& it) {
-           return cluster.machines.contains(it) || cluster.former_machines.contains(it);
-         });
-}
-
-}  // namespace
 
 class Server::Impl {
  public:
@@ -55,12 +44,13 @@ class Server::Impl {
     std::ranges::move(cluster_routes(services, expiry), std::back_inserter(routes_));
     std::ranges::move(access_routes(services, options.credentials.has_value()),
                       std::back_inserter(routes_));
-    routes_.push_back({"GET", "/metrics", no_arguments(), Audience::kReader,
-                       [this](Call& call) {
-                         call.exchange().reply(200, Metrics::kContentType,
-                                               metrics_.scrape(services_, listener_.connections()));
-                       },
-                       Work::kStatus});
+    routes_.push_back(open_in_trial({"GET", "/metrics", no_arguments(), Audience::kReader,
+                                     [this](Call& call) {
+                                       call.exchange().reply(
+                                           200, Metrics::kContentType,
+                                           metrics_.scrape(services_, listener_.connections()));
+                                     },
+                                     Work::kStatus}));
     for (const Route& route : routes_) {
       if (route.pattern.starts_with("/v1/"))
         metrics_.expect_failures_of(std::string(route.pattern));
@@ -86,8 +76,7 @@ class Server::Impl {
     Call call(exchange);
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
-    if (route.audience != Audience::kAnyone)
-      call.set_caller(access_->identify(exchange, route.is_write()));
+    if (route.audience != Audience::kAnyone) call.set_caller(identify(exchange, route));
     if (const std::string cause = call.caller().objection(route.audience); !cause.empty()) {
       plan.work = Work::kStatus;
       plan.answer = [this, cause, call]() mutable { forbid(services_.access, call, cause); };
@@ -104,15 +93,15 @@ class Server::Impl {
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
     if (route.check_memory) {
       plan.check_memory = [this, &route, call](BytesView held, size_t total) mutable {
-        insist_on_cluster(call.exchange());
+        insist_on_addressee(services_.cluster, call.exchange(), route.is_open_in_trial);
         route.check_memory(call, held, total);
       };
     }
     plan.answer = [this, &route, takes_modes, call = std::move(call)]() mutable {
       if (route.audience != Audience::kAnyone) {
         // The token may have been revoked while the body came, or the request waited for a thread.
-        access_->identify(call.exchange(), route.is_write());
-        insist_on_cluster(call.exchange());
+        identify(call.exchange(), route);
+        insist_on_addressee(services_.cluster, call.exchange(), route.is_open_in_trial);
       }
       if (takes_modes) call.accept(with_modes_named(route.arguments));
       audited(services_.access, route, call, [&] {
@@ -137,47 +126,12 @@ class Server::Impl {
     return named;
   }
 
-  // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
-  // which shares no id, or the original of a copy, whose newest id the copy has left behind. A
-  // restore may be a trial, and a resumed cluster that lacks a machine may be a copy, so a client
-  // must choose either, by the headers of the reply. See journal/lineage.md.
-  void insist_on_cluster(Exchange& exchange) const {
-    const Lineage meant = parse_lineage(exchange.header(kLineageHeader));
-    if (meant.empty() && exchange.header("Tidecp-Want-Cluster").empty() &&
-        exchange.header(kUrlsHeader).empty()) {
-      return;
-    }
-    const Machines known = parse_machines(exchange.header(kMachinesHeader));
-    Identity own = services_.cluster.identity(false);
-    const auto is_meant = [&] {
-      const Kinship kin = kinship(meant, own.since_founding);
-      return kin == Kinship::kSame || (kin != Kinship::kAncestor && kin != Kinship::kForeign &&
-                                       (known.empty() || has_stayed_on(own, known)));
-    };
-    // A copy has its original's id until its resume, and its addresses a moment longer.
-    if (is_meant() &&
-        (meant.back() != own.lineage.back() || !std::ranges::includes(own.machines, known))) {
-      own = services_.cluster.identity(true);
-    }
-    exchange.set_header(kLineageHeader, lineage_text(own.lineage));
-    exchange.set_header(kMachinesHeader, machines_text(own.machines));
-    exchange.set_header(kGenerationHeader, std::to_string(own.generation));
-    if (!meant.empty() && !is_meant()) {
-      throw Rejection(421, "this node belongs to another cluster than the one that was meant");
-    }
-    if (!std::ranges::includes(own.machines, known) &&
-        own.generation < flows::parse_number<uint64_t>(exchange.header(kGenerationHeader))) {
-      throw Error(Code::kUnavailable,
-                  "this node has not heard of the cluster's newest members: it lags, or was "
-                  "started from a snapshot");
-    }
-    for (const std::string& url : parse_machines(exchange.header(kUrlsHeader))) {
-      if (!own.originals_urls.contains(url)) continue;
-      if (own.is_in_place) exchange.set_header(kInPlaceHeader, "1");
-      throw Rejection(421, fmt::format("this cluster is a copy or a restore of the one at {}: give "
-                                       "the URLs of only one of the two",
-                                       url));
-    }
+  Caller identify(Exchange& exchange, const Route& route) const try {
+    return access_->identify(exchange, route.is_write());
+  } catch (const Rejection& rejection) {
+    if (rejection.status() == 401)
+      refuse_if_unnamed_trial(services_.cluster, exchange, route.is_open_in_trial);
+    throw;
   }
 
   // Only a version can be gone for good. `latest` will name the next one.

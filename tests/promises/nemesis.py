@@ -211,6 +211,11 @@ class Cluster:
             "a founding", lambda: first.status == 200 or self.transport.request("POST", url).status in (200, 409)
         )
 
+    def promote(self) -> None:
+        """Ends the trial of a copy, without calling its original."""
+        naming = self.transport.with_headers({"Tidecp-Cluster": self.describe()["trial"]["id"]})
+        eventually("a promotion", lambda: naming.request("POST", f"{self.urls[0]}/v1/cluster/promote").status == 200)
+
     def down(self, number: signal.Signals = signal.SIGTERM) -> int:
         """Signals `up`, and returns its exit status."""
         assert self._up

@@ -52,7 +52,8 @@ class Client:
     """Talks to any of a cluster's nodes. Thread-safe.
 
     A request is tried again, on another of `urls`, for up to `patience` seconds. One attempt may
-    be silent for `timeout` seconds.
+    be silent for `timeout` seconds. A trial serves only a client that has its id as `cluster`,
+    or in the environment's TIDECP_CLUSTER.
     """
 
     def __init__(
@@ -63,8 +64,10 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         patience: float = 300,
         timeout: float = 60,
+        cluster: str | None = None,
     ) -> None:
-        self._transport = Transport(urls.split(",") if isinstance(urls, str) else urls, token, ca_file, timeout)
+        urls = urls.split(",") if isinstance(urls, str) else urls
+        self._transport = Transport(urls, token, ca_file, timeout, cluster or os.environ.get("TIDECP_CLUSTER"))
         self._patience = patience
         self._modes: list[str] = []
         self._protocol = 0  # The cluster has reached at least this one.

@@ -6,18 +6,18 @@ import json
 import math
 import os
 import random
+import re
 import socket
 import ssl
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
 _RETRIED = (None, 408, 421, 429, 503)
 _LEAST_SECONDS = 12  # For the last attempt, since a node may need nearly that long to say why it cannot serve.
-_SURVIVOR_SECONDS = 5  # For a node to show that its cluster is not lost.
-_PROXY_SECONDS = 3  # A balancer may lead to both a trial and its original, so it is asked again and again.
-_URLS_IN_HEADER = 64
+_PROBE_SECONDS = 1.5  # For a URL that the cluster does not list, to show that it leads to another.
 # A timeout is for a whole piece. The kernel holds no more unsent, or a slow link would look like silence.
 _PIECE_BYTES = 64 << 10
 
@@ -39,7 +39,12 @@ class Transport:
     """Thread-safe: each request has its own connection."""
 
     def __init__(
-        self, urls: Sequence[str], token: str | None, ca_file: str | os.PathLike[str] | None, timeout: float
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        timeout: float,
+        cluster: str | None = None,
     ) -> None:
         self._nodes = [urlsplit(url) for url in urls]
         if not urls or any(node.scheme not in ("http", "https") or not node.netloc for node in self._nodes):
@@ -50,11 +55,11 @@ class Transport:
         # Neighbours in the list tend to fail together. This stride leaves them, and still meets every node in turn.
         self._stride = next(step for step in itertools.count(int(0.382 * len(urls))) if math.gcd(step, len(urls)) == 1)
         self._current = random.randrange(len(urls))
-        self._lineage = ""  # Of the cluster that answered first. Any other answers 421 from then on.
-        self._machines = ""  # Where it last ran, as a hash of each member's address.
-        self._generation = ""  # How often those had changed.
-        self._ever: set[str] = set()
-        self._next_search = 0.0  # Searches must not take all of the original's turns at a balancer.
+        if cluster and not re.fullmatch("[0-9a-fA-F]{16}", cluster):
+            raise ValueError(f"expected a cluster's id of 16 hexadecimal digits, not {cluster!r}")
+        self._named = {"Tidecp-Cluster": cluster} if cluster else {}  # An id by itself opens a trial.
+        self._learnt: dict[str, str] = {}  # From the last reply. Only that cluster and its successors answer then.
+        self._must_choose = len(urls) > 1
         self._urls = [url.rstrip("/") for url in urls]
 
     def request(self, method: str, target: str, deadline: float | None, body: bytes | None = None) -> bytes:
@@ -65,14 +70,24 @@ class Transport:
         self, method: str, target: str, deadline: float | None, body: bytes | None = None
     ) -> tuple[http.client.HTTPResponse, bytes]:
         """The same, with the response's headers."""
+        if self._must_choose:
+            self._choose(deadline)
+        return self._exchange(method, target, deadline, body, [])
+
+    def _exchange(
+        self, method: str, target: str, deadline: float | None, body: bytes | None, tried: list[int]
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        """Appends each node that it asks to `tried`."""
         if deadline is not None and deadline <= time.monotonic():
             deadline = None  # With no patience there is one attempt, which gets the whole timeout.
         node = self._current
-        untrusted, foreign = set(), set()
+        untrusted: set[int] = set()
+        foreign: set[int] = set()
         for attempt in itertools.count():
             timeout = self._timeout_of(attempt, deadline)
             pause = min(0.01 * 2 ** min(attempt, 7), 1.0)
-            meant = self._lineage
+            learnt = self._learnt
+            tried.append(node)
             try:
                 response, reply = self._attempt(node, timeout, method, target, body, self._meant())
             except ssl.SSLCertVerificationError as error:
@@ -83,15 +98,22 @@ class Transport:
             except (OSError, http.client.HTTPException) as error:
                 failure = Error(None, f"{self._nodes[node].geturl()} did not answer: {error!r}")
             else:
-                if response.status == 200:
-                    if self._lineage == meant and response.getheader("Tidecp-Cluster"):
-                        self._keep_to(response)
+                trial = response.getheader("Tidecp-Trial")
+                if response.status == 200 and (not trial or self._named or len(foreign | {node}) == len(self._nodes)):
+                    if self._learnt is learnt and not trial:
+                        self._learnt = _identity(response) or learnt
+                    self._current = node
                     break
-                if response.status == 421:
-                    if self._follow_restore(node, meant, response):
-                        continue
-                    if not target.startswith("/v1/batches/"):  # A sender waits for a restore.
-                        foreign.add(node)
+                if trial and self._named and learnt.get("Tidecp-Cluster", "").endswith(trial):
+                    self._learnt = {}  # The named cluster was empty, and a restore has made it a trial.
+                    continue
+                if response.status == 200:  # A trial describes itself to anybody, but another URL may be the live one.
+                    foreign.add(node)
+                    node = (node + self._stride) % len(self._nodes)
+                    continue
+                # A sender waits for a restore, and any client of the original for a promotion.
+                if response.status == 421 and not target.startswith("/v1/batches/") and not (trial and learnt):
+                    foreign.add(node)
                 failure = _error(response.status, reply)
                 if response.status == 429 and (seconds := response.getheader("Retry-After", "")).isdecimal():
                     pause = float(seconds)
@@ -104,63 +126,43 @@ class Transport:
             time.sleep(pause * random.uniform(1, 1.25))
         return response, reply
 
-    def _keep_to(self, response: http.client.HTTPResponse) -> None:
-        self._machines = response.getheader("Tidecp-Machines", "")
-        self._generation = response.getheader("Tidecp-Generation", "")
-        self._ever.update(_names(self._machines))
-        self._lineage = response.getheader("Tidecp-Cluster", "")
-
-    def _follow_restore(self, node: int, meant: str, refusal: http.client.HTTPResponse) -> bool:
-        """Moves on to a restore in the cluster's place."""
-        met = refusal.getheader("Tidecp-Cluster", "")
-        known, ids = _names(meant), met.split(",")
-        is_kin = not known or (ids[-1] not in known and not known.isdisjoint(ids))
-        if met and is_kin and self._is_heir(node, refusal):
-            self._keep_to(refusal)
-        return self._lineage != meant
-
-    def _is_heir(self, node: int, refusal: http.client.HTTPResponse) -> bool:
-        """Whether it has the original's machines or its proxy, and no URL still leads to the original."""
-        if time.monotonic() < self._next_search:
-            return False
-        known, machines = _names(self._machines), _names(refusal.getheader("Tidecp-Machines", ""))
-        is_in_place = not known or 2 * len(known & machines) > len(known)
-        is_proxied = bool(known) and (is_in_place or machines.isdisjoint(self._ever)) and self._is_behind_proxy(node)
-        if not is_in_place and not is_proxied:
-            return False
-        end = time.monotonic() + (_PROXY_SECONDS if is_proxied else 0)
-        while True:
-            answers = [self._identify(other) for other in range(len(self._nodes))]
-            if any(status == 200 for status, _ in answers):
-                self._next_search = time.monotonic() + (_PROXY_SECONDS if is_proxied else 0)
-                return False
-            if time.monotonic() >= end:
-                has_urls = 2 * answers.count((421, refusal.getheader("Tidecp-Cluster", ""))) > len(answers)
-                return has_urls or bool(refusal.getheader("Tidecp-In-Place"))
-            time.sleep(0.02)
-
-    def _is_behind_proxy(self, node: int) -> bool:
-        with suppress(OSError, http.client.HTTPException, ValueError, KeyError):
-            nodes = json.loads(self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None, {})[1])["nodes"]
-            return all(it["url"] != self._urls[node] for it in nodes)
-        return False
-
     def _meant(self) -> dict[str, str]:
         """The headers that make any other cluster answer 421."""
-        if self._lineage:
-            return {
-                "Tidecp-Cluster": self._lineage,
-                "Tidecp-Machines": self._machines,
-                "Tidecp-Generation": self._generation,
-            }
-        urls = [url for url in self._urls[:_URLS_IN_HEADER] if url.isascii()]
-        return {"Tidecp-Want-Cluster": "1"} | ({"Tidecp-Urls": ",".join(urls)} if len(urls) > 1 else {})
+        return self._learnt or self._named or {"Tidecp-Want-Cluster": "1"}
 
-    def _identify(self, node: int) -> tuple[int | None, str]:
+    def _choose(self, deadline: float | None) -> None:
+        """Keeps to the one cluster at the URLs, or to the one that has taken the place of all others there."""
+        tried: list[int] = []
+        first, document = self._exchange("GET", "/v1/cluster", deadline, None, tried)
+        if not _identity(first):
+            self._must_choose = bool(first.getheader("Tidecp-Trial")) and not self._named
+            return
+        known = {it["url"] for it in json.loads(document)["nodes"]} | {self._urls[node] for node in tried}
+        unlisted = [node for node, url in enumerate(self._urls) if url not in known]
+        clusters = {_identity(first)["Tidecp-Cluster"]: (tried[-1], _identity(first))}
+        asking = self._named or {"Tidecp-Want-Cluster": "1"}
+        with ThreadPoolExecutor(max(len(unlisted), 1)) as pool:
+            for node, met in zip(unlisted, pool.map(lambda it: self._probe(it, asking), unlisted), strict=True):
+                if met:
+                    clusters.setdefault(met["Tidecp-Cluster"], (node, met))
+        heirs = [
+            (node, own)
+            for node, own in clusters.values()
+            if all(other is own or self._probe(node, other) for _, other in clusters.values())
+        ]
+        if len(heirs) != 1:
+            self._learnt = {}
+            urls = " and ".join(self._urls[node] for node, _ in clusters.values())
+            advice = "give the URLs of only one, or its id as `cluster`"
+            raise Error(421, f"{urls} belong to different clusters: {advice}", "wrong_cluster")
+        self._current, self._learnt = heirs[0]
+        self._must_choose = False
+
+    def _probe(self, node: int, meant: dict[str, str]) -> dict[str, str]:
+        """The identity of the cluster there, if it is live and serves a client that means this."""
         with suppress(OSError, http.client.HTTPException):
-            response = self._attempt(node, _SURVIVOR_SECONDS, "GET", "/v1/cluster", None, self._meant())[0]
-            return response.status, response.getheader("Tidecp-Cluster", "")
-        return None, ""
+            return _identity(self._attempt(node, _PROBE_SECONDS, "GET", "/v1/cluster", None, meant)[0])
+        return {}
 
     def _timeout_of(self, attempt: int, deadline: float | None) -> float:
         if deadline is None:
@@ -197,8 +199,11 @@ class Transport:
             return response, response.read()
 
 
-def _names(header: str) -> set[str]:
-    return set(header.split(",")) - {""}
+def _identity(response: http.client.HTTPResponse) -> dict[str, str]:
+    """What a client sends back to keep to the cluster that served it. A trial gives none."""
+    if response.status != 200 or response.getheader("Tidecp-Trial") or not response.getheader("Tidecp-Cluster"):
+        return {}
+    return {name: response.getheader(name, "") for name in ("Tidecp-Cluster", "Tidecp-Machines", "Tidecp-Generation")}
 
 
 def _error(status: int, reply: bytes) -> Error:

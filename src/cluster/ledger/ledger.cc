@@ -201,6 +201,7 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
   check(flaw.empty(), flaw);
   if (const auto* boot = std::get_if<Boot>(&record)) show_last_boot(boot->node);
   show_tokens();
+  show_trial();
 
   const Version latest = state_.latest_version();
   if (latest != before) {
@@ -228,6 +229,12 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
 
 void Ledger::set_members(uint64_t /*index*/, const std::vector<consensus::Member>& members) {
   state_.set_members(members);
+}
+
+void Ledger::set_lineage(const Lineage& ids) {
+  state_.trial.note_ids(ids);
+  id_ = ids.empty() ? 0 : ids.back();
+  show_trial();
 }
 
 void Ledger::show_last_boot(NodeId member) {

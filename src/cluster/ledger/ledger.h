@@ -42,6 +42,9 @@ class Ledger : private consensus::StateMachine {
   };
   ShownTokens shown_tokens() const;
 
+  // The cluster's newest id if it is a trial, and otherwise 0. It needs no lock.
+  ClusterId shown_trial() const { return shown_trial_; }
+
   // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
   std::optional<consensus::Shortfall> resume(bool only_copies);
 
@@ -96,11 +99,13 @@ class Ledger : private consensus::StateMachine {
 
   void apply(uint64_t index, BytesView record) override;
   void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
+  void set_lineage(const Lineage& ids) override;
   std::string unlogged_url_of(NodeId member) const override;
   Bytes resumption(int64_t now) override;
   std::function<Bytes()> snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
   void show_last_boot(NodeId member);
+  void show_trial() { shown_trial_ = state_.trial.is_trial() ? id_ : 0; }
   void show_tokens(std::optional<Time> confirmed_at = {});
 
   template <class T>
@@ -116,6 +121,8 @@ class Ledger : private consensus::StateMachine {
   bool in_touch_ = true;
   mutable std::mutex shown_mutex_;
   ShownTokens shown_;
+  ClusterId id_ = 0;  // The newest that has been applied.
+  std::atomic<ClusterId> shown_trial_ = 0;
   std::map<Version, Times> times_;
   std::map<std::string, Time> pinned_until_;
   std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.

@@ -1,7 +1,6 @@
 #include "cluster/ledger/lineage_book.h"
 
 #include "base/bytes.h"
-#include "base/machines.h"
 #include "cluster/ledger/producers.h"
 
 namespace tidecp::ledger {
@@ -11,14 +10,6 @@ uint32_t next_branch(uint32_t branch, const std::vector<consensus::Member>& memb
   std::string text = std::to_string(branch);
   for (const consensus::Member& member : members) text += " " + member.address;
   return static_cast<uint32_t>(checksum(text));
-}
-
-std::vector<std::string> urls_of(const Roster& roster) {
-  std::vector<std::string> urls;
-  for (const Member& member : std::views::values(roster.members)) {
-    if (!member.url.empty()) urls.push_back(member.url);
-  }
-  return urls;
 }
 
 }  // namespace
@@ -41,23 +32,18 @@ void LineageBook::note_change(const Roster& roster, const std::vector<consensus:
   if (roster.protocol() < kLevel7) return;
   const auto address = &consensus::Member::address;
   generation += !std::ranges::equal(roster.control_members(), next, {}, address, address);
-  if (2 * moved <= roster.members.size()) {
-    for (const Member& member : std::views::values(roster.members)) {
-      if (std::ranges::count(next, member.address, address) == 0) note_departure(member);
-    }
-    return;
-  }
+  if (2 * moved <= roster.members.size()) return;
   branch = next_branch(branch, next);
-  originals_urls = urls_of(roster);
-  is_in_place = false;
-  former_addresses.clear();
+  note_original(roster);
 }
 
-void LineageBook::note_departure(const Member& member) {
-  std::erase(originals_urls, member.url);
-  if (former_addresses.size() >= kMachinesInHeader)
-    former_addresses.erase(former_addresses.begin());
-  former_addresses.push_back(member.address);
+void LineageBook::note_original(const Roster& roster) {
+  for (const Member& member : std::views::values(roster.members)) {
+    if (!member.url.empty() && std::ranges::count(originals_urls, member.url) == 0)
+      originals_urls.push_back(member.url);
+  }
+  if (originals_urls.size() > kMaxNodes)
+    originals_urls.erase(originals_urls.begin(), originals_urls.end() - kMaxNodes);
 }
 
 void LineageBook::note_restore(const Roster& backup, const Roster& own) {
@@ -66,11 +52,15 @@ void LineageBook::note_restore(const Roster& backup, const Roster& own) {
     return std::ranges::count(members, it.second.address, &consensus::Member::address) > 0;
   });
   if (own.protocol() < kLevel7) return;
-  is_in_place = 2 * kept > backup.members.size();
-  if (!is_in_place) branch = next_branch(branch, members);
-  originals_urls = urls_of(backup);
-  for (const std::string& url : urls_of(own)) std::erase(originals_urls, url);
-  former_addresses.clear();
+  if (2 * kept <= backup.members.size()) branch = next_branch(branch, members);
+  note_original(backup);
+}
+
+// The original went on changing after its backup, and earlier trials may have been promoted. Only
+// the clock puts this cluster after them all, so a second outweighs any number of changes.
+void LineageBook::note_promotion(int64_t wall_seconds) {
+  generation = std::max(generation + 1, uint64_t{static_cast<uint32_t>(wall_seconds)} << 20);
+  originals_urls.clear();
 }
 
 void LineageBook::note_fork(const State& state) {

@@ -32,15 +32,14 @@ struct LineageBook {
   // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
   uint32_t branch = 0;
 
-  // Those of the cluster that it was last copied or restored from, but none of a member that has
-  // left.
+  // Of the clusters that it was copied or restored from, since it was last promoted.
   std::vector<std::string> originals_urls;
-  bool is_in_place = false;  // Whether it was restored on most of that cluster's machines.
 
-  // Of the last members that were removed or replaced, since the cluster moved or was restored.
+  // Nothing reads these two. They keep the form that release 0.7.0 expects in a snapshot.
+  bool was_in_place = false;
   std::vector<std::string> former_addresses;
 
-  uint64_t generation = 0;  // How often the members' addresses have changed.
+  uint64_t generation = 0;  // It rises when the members' addresses change, and at a promotion.
 
   void apply(const Entry& entry, const Inherit& inherit);
 
@@ -49,6 +48,8 @@ struct LineageBook {
 
   // For the members of a backup, and of the cluster that it is restored into.
   void note_restore(const Roster& backup, const Roster& own);
+
+  void note_promotion(int64_t wall_seconds);
 
   // Call it when the numbers have jumped.
   void note_fork(const State& state);
@@ -62,7 +63,7 @@ struct LineageBook {
   Flaw flaw(const State& state) const;
 
  private:
-  void note_departure(const Member& member);
+  void note_original(const Roster& roster);
 };
 
 }  // namespace tidecp::ledger

@@ -27,6 +27,7 @@
 #include "cluster/ledger/skip.h"
 #include "cluster/ledger/token_book.h"
 #include "cluster/ledger/triage_book.h"
+#include "cluster/ledger/trial_book.h"
 #include "cluster/ledger/versions.h"
 #include "cluster/ledger/work.h"
 
@@ -69,6 +70,6 @@ using Record =
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
-                 RefuseFor, NoteBins, Expire>;
+                 RefuseFor, NoteBins, Expire, Promote>;
 
 }  // namespace tidecp::ledger

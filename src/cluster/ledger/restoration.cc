@@ -55,6 +55,8 @@ void keep_own_books(const State& own, State& next) {
   next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
   next.lone = own.lone;
+  next.trial = own.trial;
+  if (own.roster.protocol() >= kLevel8) next.trial.stage = TrialBook::Stage::kTrial;
   next.work = own.work;
   next.overload = own.overload;
   next.backlog.refusing = own.backlog.refusing;
@@ -166,6 +168,12 @@ void State::on(const Entry& entry, const Restore& restore) {
   }
   tokens.named = Shared(std::move(all_tokens));
   review_catalog();
+}
+
+void State::on(const Entry& /*entry*/, const Promote& promote) {
+  if (!trial.is_trial()) return;
+  trial.stage = TrialBook::Stage::kPromoted;
+  lineage.note_promotion(promote.wall_seconds);
 }
 
 }  // namespace tidecp::ledger

@@ -27,6 +27,7 @@ struct State {
   BackupBook backups;
   LoneBook lone;
   LineageBook lineage;
+  TrialBook trial;
   ImprintBook imprints;
   Overload overload;
   RefusalBook refusals;
@@ -117,6 +118,7 @@ struct State {
   void on(const Entry& entry, const Skip& skip);
   void on(const Entry& entry, const Renumber& renumber);
   void on(const Entry& entry, const Restore& restore);
+  void on(const Entry& entry, const Promote& promote);
 
   void note_level(uint32_t before);
   void publish(const Entry& entry, const Publication& publication);

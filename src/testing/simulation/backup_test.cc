@@ -113,6 +113,37 @@ backup::RestoreReport restore_under_faults(Cluster& cluster, const Folder& folde
   }
 }
 
+// All members must agree.
+bool is_trial(Cluster& cluster) {
+  std::set<bool> answers;
+  for (const NodeId member : cluster.members()) {
+    const auto ask = [&](node::Node& node) {
+      answers.insert(node.services().cluster.trial() != 0);
+    };
+    EXPECT_TRUE(cluster.world().run_until([&] { return !cluster.ask(member, ask); }, 60s, 1s));
+  }
+  EXPECT_EQ(answers.size(), 1);
+  return answers.contains(true);
+}
+
+void promote_under_faults(Cluster& cluster) {
+  const NodeId victim = cluster.any_of(cluster.members());
+  bool is_back = false;
+  cluster.world().spawn([&] {
+    cluster.world().run_for(cluster.random().below(20) * 1ms);
+    cluster.stop(victim);
+    cluster.start(victim);
+    is_back = true;
+  });
+  const auto is_promoted = [&] {
+    return !cluster.ask(cluster.any_of(cluster.members()),
+                        [](node::Node& node) { node.services().cluster.promote(); });
+  };
+  EXPECT_TRUE(cluster.world().run_until(is_promoted, 120s, 1s));
+  cluster.world().run_until([&] { return is_back; }, 10s);
+  EXPECT_FALSE(is_trial(cluster));
+}
+
 // Throws Violation if the cells of the history are not those that the clients sent.
 std::optional<Error> compare_archive(Cluster& cluster, History history) {
   Clients clients(cluster);
@@ -158,6 +189,9 @@ TEST_P(Restored, HasExactlyTheBatchesThatItCovers) {
     };
     cluster.world().run_until(is_compared, 120s, 1s);
     ASSERT_FALSE(error) << error->what();
+    // The trial outlasts the faults of the restore, and its end a restart of all.
+    EXPECT_EQ(is_trial(cluster), !restarts);
+    if (!restarts) promote_under_faults(cluster);
   }
   for (const auto& [id, batch] : backed_up.history.batches) {
     if (batch.acknowledged() != nullptr && batch.acknowledged()->ended < backed_up.began) {
@@ -310,7 +344,7 @@ TEST_F(Transfers, NothingBoundsTheAgeOfARestoredBatch) {
   trial_.reset();
 }
 
-TEST_F(Transfers, ARestoreInPlaceInheritsAFolderOfFormat1) {
+TEST_F(Transfers, APromotedRestoreInheritsAFolderOfFormat1) {
   back_up_a_batch();
   const backup::Manifest earlier = *folder_.manifest();
   folder_.commit(earlier, std::nullopt);
@@ -318,6 +352,8 @@ TEST_F(Transfers, ARestoreInPlaceInheritsAFolderOfFormat1) {
   SimulatedLink link(cluster());
   restore(link, folder_);
   ASSERT_FALSE(clients().put(0, clients().new_batch("later")).error);
+  EXPECT_THROW(back_up(link, folder_), Error);
+  ASSERT_FALSE(cluster().ask(0, [](node::Node& node) { node.services().cluster.promote(); }));
   EXPECT_GT(back_up(link, folder_).manifest.batches, earlier.batches);
   trial_.reset();
 }

@@ -95,20 +95,6 @@ std::vector<std::span<const Receipt>> cut_into_runs(std::span<const Receipt> log
   return runs;
 }
 
-BackupReport check_earlier(Link& link, const Folder& folder) {
-  const Manifest earlier = *folder.manifest();
-  const std::vector<std::string> names = names_in(earlier);
-  std::atomic<uint64_t> bytes = 0;
-  link.for_each(names.size(), [&](size_t i) {
-    folder.read(names[i], [&](BytesView more) { bytes += more.size(); });
-  });
-  spdlog::warn(
-      "the folder belongs to the cluster that this one descends from, and stays as it is, since "
-      "its "
-      "backup has all of this one: later backups need another folder, or --take-over");
-  return {earlier, bytes};
-}
-
 }  // namespace
 
 // The log comes first, since the cluster cannot free what it has saved meanwhile.
@@ -121,13 +107,9 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
 
   Lease lease(link, manifest.id, bytes);
   Copier copier(link, folder, lease, manifest.id);
-  Claim claimed;
+  std::optional<Owner> owner;
   try {
-    claimed = claim(link, folder, manifest, takes_over);
-    if (!claimed.may_write) {
-      lease.end();
-      return check_earlier(link, folder);
-    }
+    owner = claim(link, folder, manifest, takes_over);
     folder.prune(manifest);  // What a killed run has left may take the room that this one needs.
     const std::vector<std::span<const Receipt>> runs = cut_into_runs(listing.log);
     link.for_each(runs.size(), [&](size_t i) { copier.copy(runs[i]); });
@@ -137,7 +119,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
     if (error.code() != Code::kUnavailable) lease.end();
     throw;
   }
-  folder.commit(manifest, claimed.owner);
+  folder.commit(manifest, owner);
   lease.end();
   return {manifest, bytes, copier.copied_bytes()};
 }

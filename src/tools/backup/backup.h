@@ -13,7 +13,7 @@ struct BackupReport {
 
 // Brings the folder up to date with every batch that was acknowledged before the call. Until that
 // is done, the folder's earlier backup stays whole. Throws kConflict if that is of another cluster,
-// unless this one `takes_over` the folder.
+// unless this one was promoted in its place or `takes_over` the folder.
 BackupReport back_up(Link& link, Folder& folder, bool takes_over = false);
 
 }  // namespace tidecp::backup

@@ -7,13 +7,9 @@
 
 namespace tidecp::backup {
 
-struct Claim {
-  bool may_write = true;       // If not, the backup is another cluster's, and has all of this one.
-  std::optional<Owner> owner;  // From now on. A cluster below protocol level 7 leaves it unset.
-};
-
-// For a backup that has just begun. Throws kConflict if it may not replace the folder's earlier one
-// and differs from it, unless the cluster `takes_over`.
-Claim claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
+// For a backup that has just begun. Returns the folder's owner from now on, which a cluster below
+// protocol level 7 leaves unset. Throws kConflict if it may not replace the folder's earlier
+// backup. With `takes_over`, any cluster may that is no trial.
+std::optional<Owner> claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
 
 }  // namespace tidecp::backup

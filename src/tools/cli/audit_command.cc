@@ -19,7 +19,6 @@ struct AuditOptions {
 
 void run(const AuditOptions& options) {
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   std::string target = fmt::format("/v1/audit?limit=1000&from={}&to={}", options.from, options.to);
   if (!options.who.empty()) target += "&who=" + client::percent_encode(options.who);
   std::set<std::string> absent;

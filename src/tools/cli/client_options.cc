@@ -21,6 +21,10 @@ CLI::Option* ClientOptions::add_to(CLI::App& command) {
                      "A file with the access token (default: $TIDECP_TOKEN)");
   command.add_option("--ca-file", ca_file, "The certificate that signed the nodes' own, for https")
       ->envname("TIDECP_CA_FILE");
+  command
+      .add_option("--cluster", cluster_id,
+                  "The id of the cluster that is meant, which a trial needs")
+      ->envname("TIDECP_CLUSTER");
   return url;
 }
 
@@ -34,7 +38,25 @@ client::Credentials ClientOptions::credentials() const {
     token = from_environment;
   }
   absl::StripAsciiWhitespace(&token);
-  return {token, ca_file};
+  return {token, ca_file, named_cluster(cluster_id)};
+}
+
+Lineage named_cluster(std::string_view id) {
+  const Lineage ids = parse_lineage(id);
+  if (ids.size() > 1 || lineage_text(ids) != absl::AsciiStrToLower(std::string(id))) {
+    throw Error(
+        Code::kInvalid,
+        "--cluster or TIDECP_CLUSTER must be a cluster's id of 16 hexadecimal digits, not '{}'",
+        id);
+  }
+  return ids;
+}
+
+std::string advice_on_trial(std::string_view id) {
+  return fmt::format(
+      "The cluster is a trial, and serves only clients that give --cluster {0} or set "
+      "TIDECP_CLUSTER={0}.\nTo make it the live one, run `tidecp promote`.\n",
+      id);
 }
 
 boost::json::value ClientOptions::post_patiently(const std::string& target,

@@ -13,9 +13,10 @@ struct ClientOptions {
   std::vector<std::string> urls;
   std::string token_file;
   std::string ca_file;
+  std::string cluster_id;
 
-  // Adds --url (repeated, or split by commas), --token-file and --ca-file, and returns the first,
-  // for the caller to require. These options must outlive the parsing.
+  // Adds --url (repeated, or split by commas), --token-file, --ca-file and --cluster, and returns
+  // the first, for the caller to require. These options must outlive the parsing.
   CLI::Option* add_to(CLI::App& command);
 
   // The token is the file's, or else that of the environment's TIDECP_TOKEN.
@@ -25,6 +26,12 @@ struct ClientOptions {
   // For a cluster that is not serving. Posts to each URL in turn while they are unavailable.
   boost::json::value post_patiently(const std::string& target, Duration patience) const;
 };
+
+// What a request names for an id that the operator gave. Throws kInvalid if it is malformed.
+Lineage named_cluster(std::string_view id);
+
+// Says how to go on with the trial of that id.
+std::string advice_on_trial(std::string_view id);
 
 // Waits a few seconds for a version that covers all that has been acknowledged so far, as one who
 // has just run `tidecp ingest` expects. Says so if there is only an older one.

@@ -45,7 +45,6 @@ void print_hour(const json::value& hour) {
 
 void run(const ComponentsOptions& options) {
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   await_acknowledged(cluster);
   json::array hours;
   for (const std::string& hour : options.hours) {

@@ -52,7 +52,6 @@ void run(const DecomposeOptions& options) {
   body["top"] = options.top;
   if (options.rank) body["rank"] = *options.rank;
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   await_acknowledged(cluster);
   const json::value model = post_read(cluster, "/v1/decompose", body);
   print_warning(model);

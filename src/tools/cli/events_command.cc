@@ -27,26 +27,31 @@ std::string line_of(const json::object& event) {
 }
 
 // A follower outlasts any outage of the cluster.
-client::Response read_page(client::Cluster& cluster, const std::string& target, bool follows) {
+// It then starts afresh, since another cluster may have taken the URLs.
+client::Response read_page(std::optional<client::Cluster>& cluster, const std::string& target,
+                           const EventsOptions& options) {
   for (bool has_warned = false;; std::this_thread::sleep_for(kPollInterval)) {
     try {
-      return cluster.get(target);
+      if (!cluster) cluster.emplace(options.client.urls, options.client.credentials());
+      return cluster->get(target);
     } catch (const Error& error) {
-      if (!follows || (error.code() != Code::kUnavailable && error.code() != Code::kBusy)) throw;
+      cluster.reset();
+      if (!options.follow || (error.code() != Code::kUnavailable && error.code() != Code::kBusy))
+        throw;
       if (!std::exchange(has_warned, true)) fmt::print(stderr, "Waiting: {}\n", error.what());
     }
   }
 }
 
 void run(const EventsOptions& options) {
-  client::Cluster cluster = options.client.cluster();
+  std::optional<client::Cluster> cluster;
   std::string filters;
   if (!options.kind.empty()) filters += "&kind=" + client::percent_encode(options.kind);
   for (const std::string& host : options.hosts) filters += "&host=" + client::percent_encode(host);
   Lineage known;
   for (uint64_t after = options.after;;) {
     const client::Response response =
-        read_page(cluster, fmt::format("/v1/events?after={}{}", after, filters), options.follow);
+        read_page(cluster, fmt::format("/v1/events?after={}{}", after, filters), options);
     const json::value page = response.json();
     const auto last = page.at("last").to_number<uint64_t>();
     const Lineage before = std::exchange(known, response.lineage());

@@ -126,7 +126,6 @@ void warn_if_full(const json::object& document) {
 void run(const FindingsOptions& options) {
   const std::string target = target_of(options);
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   const bool latest = options.version == "latest";
   if (latest) await_acknowledged(cluster);
   const json::value document = latest ? await_survey(cluster, target) : cluster.get_json(target);

@@ -65,7 +65,6 @@ void run(const KnownGoodOptions& options) {
   if (!changes && !options.fields.empty())
     throw CLI::RequiredError("With --peer or --port, --add or --remove");
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   if (changes) send_change(cluster, options);
   const json::value document = cluster.get_json("/v1/known-good");
   if (const json::value* entries = document.as_object().if_contains("entries")) {

@@ -18,7 +18,8 @@ struct MembersOptions {
 };
 
 void list(const MembersOptions& options) {
-  const json::value document = options.client.cluster().get_json("/v1/cluster");
+  client::Cluster cluster = options.client.cluster();
+  const json::value document = cluster.describe();
   std::vector<TableRow> rows = {{"ID", "URL", "PEER ADDRESS", "ZONE", "STATE"}};
   for (const json::value& node : document.at("nodes").as_array()) {
     const bool leads = node.at("url") == document.at("leader");
@@ -44,21 +45,14 @@ bool is_member(client::Cluster& cluster, NodeId id) {
                              [&](const json::value& node) { return node.at("id") == id; });
 }
 
-// The node that was asked may be the one that leaves, under whatever name it was given.
-client::Cluster with_every_node(client::Cluster& given) {
-  std::vector<std::string> urls = given.urls();
-  const json::value document = given.get_json("/v1/cluster", 1min);
-  for (const json::value& node : document.at("nodes").as_array()) {
-    if (!node.at("url").as_string().empty()) urls.emplace_back(node.at("url").as_string());
-  }
-  client::Credentials credentials = given.credentials();
-  credentials.urls = urls.front();  // A copy may list a member at its original's URL.
-  return {urls, credentials};
-}
-
 void remove(const MembersOptions& options) {
   client::Cluster given = options.client.cluster();
-  client::Cluster cluster = with_every_node(given);
+  client::Cluster cluster = options.client.cluster();
+  // The node that was asked may be the one that leaves, under whatever name it was given.
+  const json::value document = cluster.describe(1min);
+  for (const json::value& node : document.at("nodes").as_array()) {
+    if (!node.at("url").as_string().empty()) cluster.adopt(node.at("url").as_string());
+  }
   given.change("DELETE", fmt::format("/v1/cluster/nodes/{}", options.id));
   fmt::print("Node {} is leaving. Keep it running until it is no longer listed.\n", options.id);
   if (options.no_wait) return;

@@ -16,6 +16,7 @@
 #include "env/os/real_env.h"
 #include "node/node.h"
 #include "serve/server.h"
+#include "tools/cli/client_options.h"
 #include "tools/cli/join.h"
 #include "tools/cli/node_flags.h"
 
@@ -93,6 +94,9 @@ Join describe_join(const Flags& flags, const os::Options& machine,
   }
   client::Credentials as_admin;
   if (credentials) as_admin = {credentials->tokens().admin, flags.node.credentials() + "/ca.pem"};
+  // Only a trial that is named takes a new member. The node's own --cluster is a name, and no id.
+  if (const char* id = std::getenv("TIDECP_CLUSTER"); id != nullptr && !flags.join.empty())
+    as_admin.cluster = named_cluster(id);
   return {flags.join, as_admin, flags.replace, machine,
           flags.node.options().control.trusts_rebooted_disks};
 }

@@ -110,7 +110,6 @@ void run(const QueryOptions& options) {
   }
   body["order_by"] = options.order_by;
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   await_acknowledged(cluster);
   const uint64_t limit =
       options.limit.value_or(options.csv || options.json ? UINT64_MAX : kTableRows);

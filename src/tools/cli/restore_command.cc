@@ -1,8 +1,10 @@
 #include <fmt/chrono.h>
 
+#include "base/protocol.h"
 #include "tools/backup/http_link.h"
 #include "tools/backup/restore.h"
 #include "tools/cli/client_options.h"
+#include "tools/client/trial.h"
 
 namespace tidecp::cli {
 namespace {
@@ -10,21 +12,42 @@ namespace {
 struct Options {
   ClientOptions client;
   std::string folder;
+  bool takes_over = false;
+  bool is_forced = false;
 };
 
 void run(const Options& options) {
   const backup::Folder folder(options.folder, backup::Folder::Use::kRead);
-  client::Cluster cluster = options.client.cluster();
+  // A run that was killed may have left a trial.
+  client::Cluster cluster(options.client.urls,
+                          client::naming_trial(options.client.urls, options.client.credentials()));
+  const bool has_trials = cluster.describe().at("protocol").to_number<uint32_t>() >= kLevel8;
+  if (!has_trials && !options.takes_over) {
+    throw Error(
+        Code::kConflict,
+        "a restore would be live at once, since not every node of this cluster is upgraded: "
+        "upgrade them, or give --take-over");
+  }
   backup::HttpLink link(cluster);
   const auto [manifest, version, suspended_tokens] = restore(link, folder);
   fmt::print("Restored the {} batches that were acknowledged by {:%Y-%m-%dT%H:%M:%SZ}.\n",
              manifest.batches, fmt::gmtime(manifest.wall_seconds));
   if (version != 0) fmt::print("Version {} covers them. Send any later ones again.\n", version);
-  if (suspended_tokens == 0) return;
-  fmt::print(
-      "{} named tokens are suspended, since they may have been revoked after the backup: see "
-      "`tidecp tokens`.\n",
-      suspended_tokens);
+  if (suspended_tokens > 0) {
+    fmt::print(
+        "{} named tokens are suspended, since they may have been revoked after the backup: see "
+        "`tidecp tokens`.\n",
+        suspended_tokens);
+  }
+  client::Credentials named = options.client.credentials();
+  named.cluster = {cluster.current_id()};
+  if (options.takes_over) {
+    std::fflush(stdout);
+    client::promote(options.client.urls, named, options.is_forced);
+    fmt::print("The cluster is live, and takes its original's clients.\n");
+  } else {
+    fmt::print("{}", advice_on_trial(lineage_text(named.cluster)));
+  }
 }
 
 }  // namespace
@@ -34,6 +57,10 @@ void add_restore_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("restore", "Load a backup into a running, empty cluster");
   options->client.add_to(*command)->required();
   command->add_option("DIR", options->folder, "The folder that `tidecp backup` wrote")->required();
+  CLI::Option* takes_over = command->add_flag(
+      "--take-over", options->takes_over, "Promote it, so that it takes its original's clients");
+  command->add_flag("--force", options->is_forced, "Even if a node of the original still answers")
+      ->needs(takes_over);
   command->callback([options] { run(*options); });
 }
 

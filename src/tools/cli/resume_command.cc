@@ -28,6 +28,8 @@ void run(const ClientOptions& options) {
       "tensor may be left, and then no new version can be published.\n"
       "Compare `covers` with what the senders sent. Version numbers have jumped, so none is "
       "reused.\n");
+  if (const auto* trial = outcome.as_object().if_contains("trial"); trial && trial->is_string())
+    fmt::print("{}", advice_on_trial(trial->get_string()));
   warn_of_suspended_tokens(outcome);
 }
 

@@ -91,6 +91,9 @@ void print_summary(const json::value& cluster, const json::value& version) {
       {"Leader", cluster.at("leader").is_null() ? "none" : plain(cluster.at("leader"))},
       {"Model",
        fmt::format("rank {}, {} values", whole(cluster, "rank"), plain(cluster.at("values")))}};
+  if (const json::value* trial = cluster.as_object().if_contains("trial");
+      trial && !trial->is_null())
+    rows.push_back({"Trial", plain(trial->at("id")) + ", until `tidecp promote`"});
   if (cluster.at("refusing").as_bool()) rows.push_back({"Refusing", plain(cluster.at("refusal"))});
   if (cluster.as_object().contains("unreadable_bytes") && whole(cluster, "unreadable_bytes") > 0) {
     rows.push_back({"Unreadable", fmt::format("{} of stored data are on too few running nodes",
@@ -136,9 +139,8 @@ void print_nodes(const json::value& cluster) {
 
 void run(const StatusOptions& options) {
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one(8s);
   // A node waits 3 s before it says what the cluster awaits, and one of several gets half the time.
-  const json::value document = cluster.get_json("/v1/cluster", 8s);
+  const json::value document = cluster.describe(8s);
   const json::value version = latest_version(cluster);
   if (options.json) {
     fmt::print("{}", serve::to_text(json::object{{"cluster", document}, {"latest", version}}));

@@ -7,6 +7,7 @@
 #include "base/malloc_conf.h"
 #include "base/spilling_new.h"
 #include "env/os/limits.h"
+#include "tools/cli/paths.h"
 
 namespace tidecp::cli {
 #define TIDECP_COMMAND(add) void add(CLI::App& app);
@@ -48,6 +49,7 @@ int main(int argc, char** argv) {
 #define TIDECP_COMMAND(add) tidecp::cli::add(app);
 #include "commands.inc"
 #undef TIDECP_COMMAND
+  tidecp::cli::refuse_urls_as_paths(app);
 
   try {
     app.parse(tidecp::cli::arguments_of(argc, argv));

@@ -30,7 +30,6 @@ std::string quoted(const json::value& text) {
 
 void run(const TriageOptions& options) {
   client::Cluster cluster = options.client.cluster();
-  cluster.keep_to_one();
   const std::string target = fmt::format("/v1/findings/{}", options.id);
   const json::value finding = options.change.empty()
                                   ? cluster.get_json(target)

@@ -223,6 +223,8 @@ std::vector<Child> serving_members(const Flags& flags, const std::vector<Child>&
     throw Error(Code::kUnavailable, "the node at {} is no longer a member", asked.url);
   }
   if (has_lost_data) fmt::print(stderr, "Some stored data cannot be read: see `tidecp status`.\n");
+  if (const json::value& trial = cluster.at("trial"); !trial.is_null())
+    fmt::print(stderr, "{}", advice_on_trial(trial.at("id").as_string()));
   return members;
 }
 

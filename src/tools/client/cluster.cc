@@ -1,10 +1,8 @@
 #include "tools/client/cluster.h"
 
-#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/json.hpp>
-#include <future>
 #include <random>
 #include <thread>
 
@@ -25,12 +23,6 @@ constexpr Duration kBetweenProbes = 500ms;
 constexpr Duration kProbeLimit = 1500ms;
 constexpr Duration kProbeConnectLimit = 700ms;
 
-constexpr Duration kSurvivorLimit = 5s;  // For a node to show that its cluster is not lost.
-
-// A balancer may lead to both a trial and its original, so it is asked again and again.
-constexpr Duration kProxyCensus = 3s;
-constexpr Duration kBetweenCensuses = 20ms;
-
 // Neighbours in the list tend to fail together, as a zone does. So the turn skips this share of the
 // list after a failure. The golden section spreads successive tries most evenly.
 constexpr double kSkipAfterFailure = 0.382;
@@ -49,67 +41,13 @@ Settings settings_of(const json::value& document) {
   }
 }
 
-// Releases up to 0.6.0 have no `lineage`, and 0.4.0 has no `ids` either.
-Lineage lineage_in(const json::value& document) {
-  for (const char* name : {"lineage", "ids"}) {
-    if (const json::value* ids = document.as_object().if_contains(name)) {
-      return parse_lineage(absl::StrJoin(json::value_to<std::vector<std::string>>(*ids), ","));
-    }
-  }
-  return {};
-}
-
-Machines machines_in(const json::value& document) {
-  Machines machines;
-  for (const json::value& node : document.at("nodes").as_array()) {
-    if (const json::value* address = node.as_object().if_contains("address")) {
-      machines.insert(machine_at(address->as_string()));
-    }
-  }
-  return parse_machines(machines_text(machines));
-}
-
-bool lists(const json::value& document, const std::string& url) {
-  return std::ranges::any_of(document.at("nodes").as_array(), [&](const json::value& node) {
-    return node.at("url") == url.c_str();
-  });
-}
-
-// Asks all at once. A silent one has the status 0.
-std::vector<Response> describe_all(const std::vector<std::string>& urls,
-                                   const Credentials& credentials, Duration limit) {
-  const auto describe = [&](const std::string& url) {
-    try {
-      return Connection(url, credentials, limit).get("/v1/cluster");
-    } catch (const Error&) {
-      return Response();
-    }
-  };
-  std::vector<std::future<Response>> probes(urls.size());
-  std::ranges::transform(urls, probes.begin(), [&](const std::string& url) {
-    return std::async(std::launch::async, describe, url);
-  });
-  std::vector<Response> responses(urls.size());
-  std::ranges::transform(probes, responses.begin(), [](auto& probe) { return probe.get(); });
-  return responses;
-}
-
-bool names_leader(const Response& description) try {
-  return !description.json().at("leader").is_null();
-} catch (const std::exception&) {
-  return false;
-}
-
 }  // namespace
 
 Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
-    : credentials_(std::move(credentials)) {
+    : named_(credentials.cluster), credentials_(std::move(credentials)) {
   if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
   for (const std::string& url : urls) add(url);
-  given_ = nodes_.size();
-  const std::vector<std::string> normal = this->urls();
-  if (given_ > 1 && credentials_.urls.empty())
-    credentials_.urls = machines_text({normal.begin(), normal.end()});
+  must_choose_ = nodes_.size() > 1;
 }
 
 void Cluster::add(std::string_view url) {
@@ -117,8 +55,19 @@ void Cluster::add(std::string_view url) {
   if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, Time()});
 }
 
+void Cluster::adopt(std::string_view url) {
+  const std::lock_guard lock(mutex_);
+  add(url);
+}
+
 Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
                       Duration patience) {
+  if (must_choose_) identify(patience);
+  return ask_each(request, timeout, patience);
+}
+
+Response Cluster::ask_each(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
+                           Duration patience) {
   const Time deadline = Clock::now() + patience;
   const size_t least_attempts = std::min<size_t>(urls().size(), 8);
   for (size_t attempt = 1;; ++attempt) {
@@ -138,10 +87,14 @@ Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration
   }
 }
 
+Duration Cluster::timeout_of_get(Duration patience) const {
+  return std::max<Duration>(urls().size() > 1 ? std::min<Duration>(patience / 2, 10s) : patience,
+                            1s);
+}
+
 Response Cluster::get(std::string_view target, Duration patience) {
-  const Duration timeout =
-      std::max<Duration>(urls().size() > 1 ? std::min<Duration>(patience / 2, 10s) : patience, 1s);
-  return ask([&](Connection& node) { return node.get(target); }, timeout, patience);
+  return ask([&](Connection& node) { return node.get(target); }, timeout_of_get(patience),
+             patience);
 }
 
 json::value Cluster::get_json(std::string_view target, Duration patience) {
@@ -173,43 +126,70 @@ Response Cluster::change(std::string_view method, std::string_view target, const
   }
 }
 
-// A copy refuses a client that names its original, but may not know that by those URLs.
-std::optional<json::value> Cluster::original_of(const json::value& document) const {
-  const Lineage lineage = lineage_in(document);
-  if (!credentials().cluster.empty() || given_ < 2 || lineage.size() < 2) return std::nullopt;
-  std::vector<std::string> others = urls();
-  std::erase_if(others, [&](const std::string& url) { return lists(document, url); });
-  for (const Response& response : describe_all(others, credentials(), kProbeLimit)) {
-    if (response.status != 200) continue;
-    const Kinship kin = kinship(lineage, response.lineage());
-    if (kin != Kinship::kAncestor && kin != Kinship::kForked) continue;
-    json::value other = response.json();
-    const bool has_stayed =
-        document.as_object().contains("branch") && !other.as_object().contains("branch");
-    if ((kin == Kinship::kAncestor || has_stayed) &&
-        !has_most_of(machines_in(document), machines_in(other))) {
-      return other;
-    }
+// A trial describes itself to anybody. To a client that has not named it, that counts as a refusal.
+Probe Cluster::identify(Duration patience) {
+  Probe found;
+  const auto describe = [&](Connection& node) {
+    Credentials asking = credentials();
+    asking.wants_lineage = true;
+    node = Connection(node.url(), asking, timeout_of_get(patience));
+    found = {node.url(), node.get("/v1/cluster")};
+    if (!found.trial() || !named_.empty()) return found.response;
+    if (Response refusal = node.get("/v1/known-good"); refusal.status == 421) return refusal;
+    throw Error(Code::kUnavailable, "{} has led to a trial", node.url());
+  };
+  ask_each(describe, timeout_of_get(patience), patience);
+  if (must_choose_) found = choose_among_urls(std::move(found));
+  const Credentials learnt = found.trial() ? credentials() : found.keeping_to(credentials());
+  const std::lock_guard lock(mutex_);
+  credentials_ = learnt;
+  discovered_ = found.lineage();
+  if (!discovered_.empty()) current_id_ = discovered_.back();
+  must_choose_ = false;
+  return found;
+}
+
+// Only a cluster itself can say whether it has taken another's place: it then serves its clients.
+Probe Cluster::choose_among_urls(Probe first) const {
+  Credentials asking = credentials();
+  asking.wants_lineage = true;
+  std::vector<std::string> unlisted = urls();
+  const std::vector<std::string> listed = first.members();
+  std::erase_if(unlisted, [&](const std::string& url) {
+    return url == first.url || std::ranges::count(listed, url) > 0;
+  });
+  std::vector<Probe> clusters{std::move(first)};
+  for (Probe& probe : probe_all(unlisted, asking, kProbeLimit)) {
+    if (probe.response.status != 200 || probe.trial() || probe.lineage().empty()) continue;
+    const auto is_same = [&](const Probe& it) {
+      return kinship(it.lineage(), probe.lineage()) == Kinship::kSame;
+    };
+    if (std::ranges::none_of(clusters, is_same)) clusters.push_back(std::move(probe));
   }
-  return std::nullopt;
+  const auto succeeds_all = [&](const Probe& heir) {
+    return std::ranges::all_of(clusters, [&](const Probe& other) {
+      return &other == &heir || other.lineage().empty() ||
+             (kinship(other.lineage(), heir.lineage()) != Kinship::kForeign &&
+              probe_all({heir.url}, other.keeping_to(asking), kProbeLimit)[0].response.status ==
+                  200);
+    });
+  };
+  std::vector<Probe> heirs;
+  std::ranges::copy_if(clusters, std::back_inserter(heirs), succeeds_all);
+  if (heirs.size() == 1) return heirs.front();
+  throw Error(Code::kConflict,
+              "{} and {} belong to different clusters: give the URLs of only one, or its id with "
+              "--cluster",
+              clusters[0].url, clusters[1].url);
 }
 
 Settings Cluster::discover(bool adopt_nodes, Duration patience) {
-  const json::value first = get_json("/v1/cluster", patience);
-  const json::value document = original_of(first).value_or(first);
-  const Settings settings = settings_of(document);
-  const std::lock_guard lock(mutex_);
-  credentials_.cluster = discovered_ = lineage_in(document);
-  credentials_.machines = machines_in(document);  // Release 0.6.0 has no header for them.
-  ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
-  if (!credentials_.cluster.empty()) current_id_ = credentials_.cluster.back();
+  const Probe found = identify(patience);
+  const Settings settings = settings_of(found.response.json());
   if (!adopt_nodes) return settings;
 
-  std::vector<std::string> listed;
-  for (const json::value& node : document.at("nodes").as_array()) {
-    if (const auto* url = node.at("url").if_string(); url && !url->empty())
-      listed.emplace_back(*url);
-  }
+  const std::vector<std::string> listed = found.members();
+  const std::lock_guard lock(mutex_);
   if (std::ranges::find_first_of(nodes_, listed, {}, &Node::url) == nodes_.end()) return settings;
   for (const std::string& url : listed) add(url);
   next_ = std::random_device()();  // So that many clients do not all start at one node.
@@ -227,14 +207,10 @@ void Cluster::note_answer(const Response& response) {
   current_id_ = lineage.back();
   const std::lock_guard lock(mutex_);
   const Kinship kin = kinship(credentials_.cluster, lineage);
-  if (kin != Kinship::kForeign && kin != Kinship::kAncestor) keep_to(response);
-}
-
-void Cluster::keep_to(const Response& response) {
-  credentials_.cluster = response.lineage();
+  if (kin == Kinship::kForeign || kin == Kinship::kAncestor || response.is_of_trial()) return;
+  credentials_.cluster = lineage;
   credentials_.machines = response.machines();
   credentials_.generation = response.header(kGenerationHeader);
-  ever_.insert(credentials_.machines.begin(), credentials_.machines.end());
 }
 
 std::vector<std::string> Cluster::urls() const {
@@ -281,80 +257,27 @@ bool Cluster::should_leave(const std::string& url, Duration waited) {
   return is_silent;
 }
 
-// It is repeated for that long, unless it finds a survivor.
-Cluster::Census Cluster::take_census(const Lineage& restored, Duration length) const {
-  for (const Time end = Clock::now() + length;; std::this_thread::sleep_for(kBetweenCensuses)) {
-    const std::vector<Response> responses = describe_all(urls(), credentials(), kSurvivorLimit);
-    Census census;
-    for (size_t node = 0; node < responses.size(); ++node) {
-      const Response& response = responses[node];
-      if (response.lineage() == restored) {
-        census.given_to_restored += node < given_;
-      } else if (response.status == 200) {
-        census.has_survivor = true;
-        census.has_leader |= names_leader(response);
-      }
-    }
-    if (census.has_survivor || Clock::now() >= end) return census;
-  }
-}
-
-// Whether the cluster there has no node of that URL.
-bool Cluster::is_behind_proxy(const std::string& url) const try {
-  const Credentials own = credentials();
-  const json::value document =
-      Connection(url, {own.token, own.ca_file}, kSurvivorLimit).get("/v1/cluster").json();
-  return !lists(document, url);
-} catch (const std::exception&) {
-  return false;
-}
-
-// Ids cannot tell a trial from a restore after a disaster, so its place must: it has most of the
-// original's machines, or somebody has turned a proxy to it. See journal/lineage.md.
-bool Cluster::follow_restore(const std::string& url, const Response& refusal) {
-  const Lineage met = refusal.lineage();
-  const Machines machines = refusal.machines();
-  std::unique_lock lock(mutex_);
-  const Kinship kin = kinship(credentials_.cluster, met);
-  const bool is_first = credentials_.cluster.empty() && !met.empty();
-  if (!is_first && kin != Kinship::kDescendant && kin != Kinship::kForked)
-    return kin == Kinship::kSame;
-  if (std::ranges::count(std::span(nodes_).first(given_), url, &Node::url) == 0 ||
-      std::ranges::find_first_of(met, trials_) != met.end()) {
-    return false;
-  }
-  const bool is_in_place = is_first || has_most_of(machines, credentials_.machines);
-  const bool is_all_new = std::ranges::find_first_of(machines, ever_) == machines.end();
-  lock.unlock();
-  const bool is_proxied = !is_first && (is_in_place || is_all_new) && is_behind_proxy(url);
-  const Census census = take_census(met, is_proxied ? kProxyCensus : 0s);
-  const bool has_urls =
-      2 * census.given_to_restored > given_ || !refusal.header(kInPlaceHeader).empty();
-  const bool is_heir = !census.has_survivor && has_urls && (is_in_place || is_proxied);
-  lock.lock();
-  if (credentials_.cluster == met) return true;  // Another thread has followed it.
-  if (census.has_leader) trials_.push_back(met.back());
-  if (!is_heir) return false;
-  keep_to(refusal);
-  spdlog::warn("going on with the cluster that was restored at {}, since its original is silent",
-               url);
-  return true;
-}
-
 void Cluster::report_failure(const std::string& url, const Response& response) {
-  if (response.status == 421 && follow_restore(url, response)) return;
   const std::lock_guard lock(mutex_);
+  // The cluster that the operator named was empty, and a restore has made it a trial.
+  if (!named_.empty() && !credentials_.machines.empty() && response.is_of_trial() &&
+      parse_lineage(response.header(kTrialHeader)).back() == credentials_.cluster.back()) {
+    credentials_.cluster = named_;
+    credentials_.machines.clear();
+    return;
+  }
   const auto node = std::ranges::find(nodes_, url, &Node::url);
   if (node == nodes_.end()) return;
   const bool answered = response.status != 0;
   node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
   next_ += static_cast<size_t>(kSkipAfterFailure * (nodes_.size() - 1));
-  if (response.status == 421 && !std::exchange(node->was_foreign, true)) {
-    spdlog::warn(
-        "{} serves another cluster now, and gets nothing unless that is restored in this one's "
-        "place: to use it as it is, start this command again with only its URLs",
-        url);
-  }
+  if (response.status != 421 || discovered_.empty() || std::exchange(node->was_foreign, true))
+    return;
+  spdlog::warn("{} serves another cluster now, and gets nothing {}", url,
+               response.is_of_trial()
+                   ? "while that is a trial: `tidecp promote` makes it the live one"
+                   : "unless that is restored in this one's place: to use it as it is, start this "
+                     "command again with only its URLs");
 }
 
 }  // namespace tidecp::client

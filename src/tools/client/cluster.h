@@ -9,7 +9,7 @@
 #include "flows/schema.h"
 #include "tensor/entries.h"
 #include "tensor/values.h"
-#include "tools/client/connection.h"
+#include "tools/client/probe.h"
 
 namespace tidecp::client {
 
@@ -24,12 +24,14 @@ struct Settings {
 // The nodes that a client may talk to, and which of them have just failed it. Thread-safe.
 class Cluster {
  public:
-  // Throws kInvalid if `urls` is empty or one is malformed. Contacts nobody.
+  // Throws kInvalid if `urls` is empty or one is malformed. Contacts nobody. If the credentials
+  // have a cluster's id, that is the operator's choice, and may be a trial's.
   Cluster(std::vector<std::string> urls, Credentials credentials);
 
   // Returns the first success of `request`, which is made to one node after another for as long as
   // they are unavailable: for up to `patience`, but to each of a few nodes at least once. `timeout`
   // is that of Connection. Throws the last failure, and otherwise as Response::require_success.
+  // With several URLs, the first call begins as discover() does.
   Response ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout = 30s,
                Duration patience = 10s);
 
@@ -46,13 +48,17 @@ class Cluster {
 
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
   // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here. From then
-  // on, requests are only for this cluster, or one that has taken its place.
+  // on, requests are only for this cluster, or one that has taken its place. Throws kConflict if
+  // the given URLs lead to several clusters, of which none has taken the place of all others.
   Settings discover(bool adopt_nodes = true, Duration patience = 10s);
 
-  // Several URLs may lead to an original and its trial. From now on, requests are for one of them.
-  void keep_to_one(Duration patience = 10s) {
-    if (given_ > 1) discover(false, patience);
+  // The same, for the whole document. It adopts no nodes.
+  boost::json::value describe(Duration patience = 10s) {
+    return identify(patience).response.json();
   }
+
+  // Adds a node to the known ones.
+  void adopt(std::string_view url);
 
   // As discover() learnt it, and empty until then.
   Lineage lineage() const;
@@ -68,8 +74,7 @@ class Cluster {
   std::string pick(std::string_view other_than = {});
 
   // A node that did not even answer is passed over for longer, since trying it costs a timeout.
-  // One that serves another cluster is reported in the log, once, unless that was restored in this
-  // one's place. Then requests are for that one from now on.
+  // One that serves another cluster is reported in the log, once.
   void report_failure(const std::string& url, const Response& response = {});
 
   // Whether a request should leave this node for another, since it has gone silent. All callers
@@ -85,27 +90,19 @@ class Cluster {
     Time silent_until;  // After a probe that failed.
   };
 
-  // What the known URLs lead to, once a restore or a copy of the cluster has answered at one.
-  struct Census {
-    size_t given_to_restored = 0;  // So many of the given URLs lead to the restore.
-    bool has_survivor = false;     // A node of the original answers,
-    bool has_leader = false;       // and knows a leader.
-  };
-
   void add(std::string_view url);
-  Census take_census(const Lineage& restored, Duration length) const;
-  std::optional<boost::json::value> original_of(const boost::json::value& document) const;
-  bool is_behind_proxy(const std::string& url) const;
-  void keep_to(const Response& response);
-  bool follow_restore(const std::string& url, const Response& refusal);
+  Response ask_each(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
+                    Duration patience);
+  Duration timeout_of_get(Duration patience) const;
+  Probe identify(Duration patience);
+  Probe choose_among_urls(Probe first) const;
 
+  const Lineage named_;  // The operator's choice, if any.
   mutable std::mutex mutex_;
   Credentials credentials_;
   Lineage discovered_;
   std::vector<Node> nodes_;
-  size_t given_ = 0;               // The user named so many of the first nodes.
-  std::vector<ClusterId> trials_;  // Restores that have run beside the working original.
-  Machines ever_;                  // All that the cluster was seen on.
+  std::atomic<bool> must_choose_ = false;  // Several URLs were given, and none was asked yet.
   size_t next_ = 0;
   std::atomic<ClusterId> current_id_ = 0;
 };

@@ -105,8 +105,8 @@ class Connection::Impl {
       request.set(kLineageHeader, lineage_text(credentials_.cluster));
       request.set(kMachinesHeader, machines_text(credentials_.machines));
       request.set(kGenerationHeader, credentials_.generation);
-    } else if (!credentials_.urls.empty()) {
-      request.set(kUrlsHeader, credentials_.urls);
+    } else if (credentials_.wants_lineage) {
+      request.set(kWantLineageHeader, "1");
     }
     for (const auto& [name, value] : credentials_.headers) request.set(name, value);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
@@ -143,6 +143,7 @@ class Connection::Impl {
 
   const std::string url;
   std::function<bool(Duration)> is_hopeless;
+  bool was_accepted = false;
 
  private:
   // Runs one asynchronous operation to its end, since only those can time out.
@@ -178,6 +179,7 @@ class Connection::Impl {
     const auto endpoints = asio::ip::tcp::resolver(io_).resolve(host_, port_);
     require(await(std::min(timeout_, connect_limit_),
                   [&](auto done) { tcp_->async_connect(endpoints, done); }));
+    was_accepted = true;
     tcp_->socket().set_option(asio::ip::tcp::no_delay(true));
     setsockopt(tcp_->socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes,
                sizeof kUnsentBytes);
@@ -269,6 +271,8 @@ void Connection::give_up_if(std::function<bool(Duration)> is_hopeless) {
 bool Connection::has_hung(Duration limit, Duration connect_limit) const {
   return impl_->has_hung(limit, connect_limit);
 }
+
+bool Connection::was_accepted() const { return impl_->was_accepted; }
 
 Response Connection::get(std::string_view target) { return request("GET", target); }
 

@@ -16,10 +16,10 @@ namespace tidecp::client {
 struct Credentials {
   std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
-  Lineage cluster;      // Unless this is empty, a foreign cluster or an ancestor answers 421.
-  Machines machines;    // The same for a descendant that lacks one of these.
-  std::string generation;  // Of those. A node that has not reached it answers 503.
-  std::string urls;        // Until the cluster is known, a copy of one at these answers 421.
+  Lineage cluster;      // Unless this is empty, only that cluster and its successors answer.
+  Machines machines;    // Where it last ran. Without them, a single id in `cluster` opens a trial.
+  std::string generation;      // Of those. A node that has not reached it answers 503.
+  bool wants_lineage = false;  // Whether replies name their cluster even if `cluster` is empty.
   std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 
@@ -34,6 +34,8 @@ struct Response {
   // That of the cluster, or none if the answer does not name it.
   Lineage lineage() const;
   Machines machines() const { return parse_machines(header(kMachinesHeader)); }
+
+  bool is_of_trial() const { return !header(kTrialHeader).empty(); }
 
   std::string header(const char* name) const;  // Empty if there is none.
 
@@ -63,6 +65,9 @@ class Connection {
   // within `connect_limit`. One that refuses the call is not hung: a node that is stopping does so,
   // and ends its replies.
   bool has_hung(Duration limit, Duration connect_limit) const;
+
+  // Whether anything has ever accepted this connection, whatever it then said.
+  bool was_accepted() const;
 
   // `target` is a path and query, already percent-encoded.
   Response get(std::string_view target);

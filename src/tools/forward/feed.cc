@@ -28,16 +28,15 @@ bool try_discover(client::Cluster& cluster) try {
   return false;
 }
 
-bool is_at_most_of(const std::vector<std::string>& urls, const client::Cluster& cluster) {
-  const size_t count = std::ranges::count_if(urls, [&](const std::string& url) {
-    try {
-      client::Connection node(url, cluster.credentials(), kDiscoveryLimit);
-      return node.get("/v1/cluster").status == 200;
-    } catch (const Error&) {
-      return false;
-    }
-  });
-  return 2 * count > urls.size();
+// The one cluster that answers at all of those URLs, if there is one.
+std::unique_ptr<client::Cluster> sole_cluster_at(const Selection& selection) {
+  auto cluster = std::make_unique<client::Cluster>(selection.urls, selection.credentials);
+  if (!try_discover(*cluster)) return nullptr;
+  for (const client::Probe& probe :
+       probe_all(selection.urls, cluster->credentials(), kDiscoveryLimit)) {
+    if (probe.response.status != 200) return nullptr;
+  }
+  return cluster;
 }
 
 }  // namespace
@@ -45,38 +44,29 @@ bool is_at_most_of(const std::vector<std::string>& urls, const client::Cluster& 
 Feed::Feed(Selection selection) : selection_(std::move(selection)) {}
 
 void Feed::connect() {
-  if (!cluster_ || !try_discover(*cluster_)) {
-    auto other = std::make_unique<client::Cluster>(selection_.urls, selection_.credentials);
-    if (!cluster_) {
-      other->discover(true, kDiscoveryLimit);
-    } else if (!is_replacement(*other)) {
+  if (!cluster_) {
+    auto first = std::make_unique<client::Cluster>(selection_.urls, selection_.credentials);
+    first->discover(true, kDiscoveryLimit);
+    if (first->lineage().empty()) throw Error(Code::kNotFound, "its release has no events");
+    cluster_ = std::move(first);
+  } else if (!try_discover(*cluster_)) {
+    if (left_ && try_discover(*left_)) {
+      cluster_ = std::move(left_);
+    } else if (std::unique_ptr<client::Cluster> other = sole_cluster_at(selection_)) {
+      // Its own client follows whatever has taken the cluster's place, so this has not.
+      const Kinship kin = kinship(cluster_->credentials().cluster, other->lineage());
+      if (kin != Kinship::kForeign && kin != Kinship::kAncestor) return;
+      std::swap(cluster_, other);
+      if (!left_) left_ = std::move(other);
+    } else {
       return;
     }
-    if (other->lineage().empty()) throw Error(Code::kNotFound, "its release has no events");
-    if (cluster_ && !left_ && kinship(cluster_->lineage(), other->lineage()) == Kinship::kForeign) {
-      left_ = std::move(cluster_);
-    }
-    cluster_ = std::move(other);
   }
   note_lineage(cluster_->lineage());
 }
 
-// Every trial is a new cluster until its restore. The client of its original must then judge it.
 void Feed::note_lineage(Lineage lineage) {
-  if (left_ && kinship(left_->lineage(), lineage) != Kinship::kForeign) {
-    cluster_ = std::move(left_);
-    throw Error(Code::kUnavailable,
-                "it is the earlier cluster, or a restore of that, which may be a trial");
-  }
   if (!lineage.empty()) lineage_ = std::move(lineage);
-}
-
-// A restore or a copy is left to the known client, which follows it unless it is a trial.
-bool Feed::is_replacement(client::Cluster& other) const {
-  const std::vector<std::string> given = other.urls();
-  if (!try_discover(other)) return false;
-  const Kinship kin = kinship(cluster_->credentials().cluster, other.lineage());
-  return (kin == Kinship::kForeign || kin == Kinship::kAncestor) && is_at_most_of(given, other);
 }
 
 // Nothing if the next are forgotten.

@@ -43,7 +43,7 @@ class Feed {
 
   explicit Feed(Selection selection);
 
-  // Finds the cluster. It keeps to the one that it knew, unless that is silent and another has most
+  // Finds the cluster. It keeps to the one that it knew, unless that is silent and another has all
   // of the URLs.
   void connect();
 
@@ -71,7 +71,6 @@ class Feed {
   };
 
   void note_lineage(Lineage lineage);
-  bool is_replacement(client::Cluster& other) const;
   std::optional<boost::json::value> events_after(uint64_t after, std::string_view arguments);
   bool has_event(uint64_t id);
   Outcome outcome_after(uint64_t event);
@@ -86,7 +85,7 @@ class Feed {
 
   const Selection selection_;
   std::unique_ptr<client::Cluster> cluster_;
-  std::unique_ptr<client::Cluster> left_;  // The one that it left for a cluster that was no kin.
+  std::unique_ptr<client::Cluster> left_;  // The first one, which it returns to if the other fails.
   Lineage lineage_;
   std::string name_;
 };

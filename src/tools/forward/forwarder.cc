@@ -59,7 +59,8 @@ std::optional<Feed::Page> Forwarder::read() try {
   bookmark_.begin(page, feed_.name());
   return page;
 } catch (const Error& error) {
-  if (!has_read_ && (error.code() == Code::kInvalid || error.code() == Code::kIo)) throw;
+  const Code code = error.code();
+  if (!has_read_ && (code == Code::kInvalid || code == Code::kConflict || code == Code::kIo)) throw;
   is_connected_ = false;
   back_off("the cluster", error);
   return {};
