@@ -39,7 +39,7 @@ The first version let every such flow wait through 2^20 rows of a file. Nearly e
 | Every unsure flow waits 2^20 rows | 7.3 to 8.6 | 4.1 to 5.1 | 1.26 GB |
 | Short waits in an ordered log | 6.4 to 6.9 | 4.9 to 5.3 | 0.22 GB |
 | And the queue is searched from its end | 6.7 to 7.3 | 6.0 to 7.0 | 0.23 GB |
-@@LAST@@
+
 What is left is work that 0.7.0 skipped: a reply that comes first is remembered, queued and taken back. Zeek's logs do not pass through it, and take as long as before. Of those rows' 1,500,633 entries, 14,753 are unsure. 0.7.0 stored 1,486,926.
 
 ## Real logs
@@ -63,7 +63,7 @@ Unsure rows are no part of it, since they depend on where the reader paused. But
 - A pair between like ports that a seam parts counted in both logs. A lone flow in a log's first five seconds is now unsure, if most of the log's flows have opposites. Without that condition a short log of unanswered calls became unsure. To ask for a pair between like ports as the evidence failed on a log that had none.
 - Logs that are joined out of order in one pipe hid their gaps, as a log passed for steady only while its time was later than its first row's.
 
-Two wrong guesses showed in older tests. An unsure flow needs its direction too, so it must not skip the wait for its opposite. And the length of a record does not show that it was cut: AWS gives three packets the length of their window, and a DNS call with retries lasts five seconds. With up to eight packets, such a record counts unless another goes on with it.
+Three guesses were wrong. To take any FIN or RST for the end of a connection hid scans by FIN and ACK, and ACK scans in rows that have both directions. An unsure flow needs its direction too, so it must not skip the wait for its opposite. And the length of a record does not show that it was cut: AWS gives three packets the length of their window, and a DNS call with retries lasts five seconds. With up to eight packets, such a record counts unless another goes on with it.
 
 ## Limits
 

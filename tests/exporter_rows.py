@@ -109,6 +109,8 @@ MINUTES = range(T, T + 300, 60)
 
 SCANS = {
     "nprobe, closed ports": [nprobe((A, 50000, B, it), TCP_FLAGS=22, IN_PKTS=1, OUT_PKTS=1) for it in PORTS],
+    "nprobe, by ACK": [nprobe((A, 50000, B, it), TCP_FLAGS=20, IN_PKTS=1, OUT_PKTS=1) for it in PORTS],
+    "nprobe, by FIN and ACK": [nprobe((A, 50000, B, it), TCP_FLAGS=17, IN_PKTS=1) for it in PORTS],
     "nprobe, with no count of answers": [nprobe((A, 50000, B, it), TCP_FLAGS=22, IN_PKTS=1) for it in PORTS],
     "nprobe, open ports": [nprobe(from_53(it), TCP_FLAGS=22, IN_PKTS=2, OUT_PKTS=1) for it in PORTS],
     "nprobe, by the client's flags": [nprobe(from_53(it), TCP_FLAGS=22, CLIENT_TCP_FLAGS=2) for it in PORTS],

@@ -263,6 +263,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
                     is_among(fields[kSampled], "1 true SFLOW_5"),
       .has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty()),
       .has_duration = exporter.unit == Unit::kSession && !fields[kDuration].empty(),
+      .has_both_ways = exporter.unit == Unit::kSession || !is_unset(fields[kReplyPackets]),
       .has_windows = exporter.has_windows,
       .has_tcp_flags = columns.flags_are_tcp,
       .has_count =

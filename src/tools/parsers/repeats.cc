@@ -169,7 +169,11 @@ Midway midway_of(const Sighting& record) {
                                ? record.bytes > record.packets * kMaxBareBytes &&
                                      (record.hides_ack || (record.flags & kPush) != 0)
                                : (record.flags & kPush) != 0;
-  const bool closes = (record.flags & (kFin | kRst)) != 0;
+  // A probe may have FIN. Only its answer has RST.
+  const bool may_be_probe = record.has_both_ways
+                                ? record.packets == 1 || record.packets == 2
+                                : record.packets == 1 && (record.flags & kRst) == 0;
+  const bool closes = (record.flags & (kFin | kRst)) != 0 && !may_be_probe;
   return has_payload || closes || seems_cut(record) ? Midway::kYes : Midway::kPerhaps;
 }
 
