@@ -39,6 +39,7 @@ The first version let every such flow wait through 2^20 rows of a file. Nearly e
 | Every unsure flow waits 2^20 rows | 7.3 to 8.6 | 4.1 to 5.1 | 1.26 GB |
 | Short waits in an ordered log | 6.4 to 6.9 | 4.9 to 5.3 | 0.22 GB |
 | And the queue is searched from its end | 6.7 to 7.3 | 6.0 to 7.0 | 0.23 GB |
+| The same on a quieter machine | 5.5 to 5.8 | 4.7 to 5.3 | 0.23 GB |
 
 What is left is work that 0.7.0 skipped: a reply that comes first is remembered, queued and taken back. Zeek's logs do not pass through it, and take as long as before. Of those rows' 1,500,633 entries, 14,753 are unsure. 0.7.0 stored 1,486,926.
 

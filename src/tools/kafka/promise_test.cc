@@ -388,6 +388,7 @@ TEST_P(PromiseTest, ParallelRunsKeepTheBounds) {
   for (size_t at = 0; at < logs_.size(); ++at) plans[at].paths = {add_file(logs_[at])};
   {
     std::vector<std::jthread> runs;
+    runs.reserve(plans.size());
     for (const ingest::Plan& plan : plans) {
       runs.emplace_back([&] {
         ingest::Report report(stderr, false);

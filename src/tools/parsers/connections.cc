@@ -242,13 +242,16 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     return {};
   }
   if (!goes_on) return judge_first(record, ends, flow, known, way);
-
-  // The beginning of a connection has come after the rest.
-  take_back(*known);
-  known->is_unsure = false;
-  known->row = past_->rows();
-  go_on(*known, record);
+  take_beginning(*known, record);
   return Doubt::kNone;
+}
+
+// The beginning of an unsure connection has come after the rest, and counts.
+void Connections::take_beginning(Connection& connection, const Sighting& record) {
+  take_back(connection);
+  connection.is_unsure = false;
+  connection.row = past_->rows();
+  go_on(connection, record);
 }
 
 // A datagram stays as it was seen, since it may be a probe from a service's port.

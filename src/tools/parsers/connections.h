@@ -149,6 +149,7 @@ class Connections {
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
   bool shows_beginning(const Sighting& record, const Connection& known) const;
   bool is_lone_end(const Sighting& record);
+  void take_beginning(Connection& connection, const Sighting& record);
   void take_back(const Connection& connection);
   void note_answer(const Sighting& reply, Connection& request);
   void go_on(Connection& connection, const Sighting& record);

@@ -67,7 +67,7 @@ struct Sighting {
   bool has_start = false;     // `start` is when the flow began, and not when it was logged.
   bool has_duration = false;  // It is a firewall's event that says how long its session has lasted.
   bool has_both_ways = false;  // Its flags are also those of the answers.
-  bool has_windows = false;   // Its exporter reports a flow once a minute, at most.
+  bool has_windows = false;    // Its exporter reports a flow once a minute, at most.
   bool has_tcp_flags = false;  // The name of their column says that the flags are TCP's.
   bool has_count = false;      // The row has a count of its own, such as its bytes.
   bool was_cut = false;        // The exporter says that its active timeout ended the record.
