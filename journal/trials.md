@@ -19,6 +19,8 @@ The ledger says whether the cluster is a trial, and the server refuses on that a
 
 A request with no headers takes no lock for this, once the node has caught up. Before that it waits, or it could pass the check just before the resume that makes its node a trial. A trial confirms with its leader before it refuses, so no node answers 421 after `promote` has returned.
 
+`restore --take-over` first promoted after it had ended its transfer. A run that was killed or refused in between could then not be repeated, so the promotion is now the transfer's last step.
+
 ## What went
 
 The census of URLs, the search behind a proxy, the list of met trials, `Tidecp-Urls`, `Tidecp-In-Place` and the list of former members. So did the backup that succeeded without writing: a trial's is now refused.

@@ -135,6 +135,9 @@ def test_a_take_over_leaves_a_trial_while_the_original_hangs(machines: Machines)
     live.signal(signal.SIGSTOP)
     assert live.url in refusal("restore", "--take-over", "--url", target.url, backup)
     assert status(machines, target) == 421
+    kill([live])
+    tidecp("restore", "--take-over", "--url", target.url, backup)
+    assert machines.publish(target, "late") == {"early", "late"}
 
 
 def test_clients_follow_the_last_promotion_and_never_go_back(machines: Machines) -> None:

@@ -71,7 +71,8 @@ Apply::Reply await_version(Link& link, Lease& lease, const Manifest& manifest) {
 
 }  // namespace
 
-RestoreReport restore(Link& link, const Folder& folder) {
+RestoreReport restore(Link& link, const Folder& folder,
+                      absl::FunctionRef<void(const RestoreReport&)> conclude) {
   const std::optional<Manifest> found = folder.manifest();
   if (!found || found->objects.empty()) {
     throw Error(Code::kCorrupt, "{} has no manifest, so it holds no finished backup",
@@ -102,8 +103,10 @@ RestoreReport restore(Link& link, const Folder& folder) {
                   [&](size_t i) { upload(link, folder, lease, manifest.id, loads[i]); });
   }
   const Apply::Reply outcome = await_version(link, lease, manifest);
+  RestoreReport report{manifest, *outcome.version, outcome.suspended_tokens};
+  conclude(report);
   lease.end();
-  return {manifest, *outcome.version, outcome.suspended_tokens};
+  return report;
 }
 
 }  // namespace tidecp::backup

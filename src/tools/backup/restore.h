@@ -13,7 +13,9 @@ struct RestoreReport {
 
 // Returns once the cluster has published the backup's batches. It reads the whole backup before it
 // sends any, and throws kCorrupt if that is not whole. Throws kConflict if the cluster is not
-// empty.
-RestoreReport restore(Link& link, const Folder& folder);
+// empty. `conclude` is its last step: until that has returned, the restore can be run again.
+RestoreReport restore(
+    Link& link, const Folder& folder,
+    absl::FunctionRef<void(const RestoreReport&)> conclude = [](auto&) {});
 
 }  // namespace tidecp::backup

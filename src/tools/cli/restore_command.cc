@@ -16,6 +16,28 @@ struct Options {
   bool is_forced = false;
 };
 
+void conclude(const Options& options, const backup::RestoreReport& report, ClusterId id) {
+  const auto [manifest, version, suspended_tokens] = report;
+  fmt::print("Restored the {} batches that were acknowledged by {:%Y-%m-%dT%H:%M:%SZ}.\n",
+             manifest.batches, fmt::gmtime(manifest.wall_seconds));
+  if (version != 0) fmt::print("Version {} covers them. Send any later ones again.\n", version);
+  if (suspended_tokens > 0) {
+    fmt::print(
+        "{} named tokens are suspended, since they may have been revoked after the backup: see "
+        "`tidecp tokens`.\n",
+        suspended_tokens);
+  }
+  client::Credentials named = options.client.credentials();
+  named.cluster = {id};
+  if (options.takes_over) {
+    std::fflush(stdout);
+    client::promote(options.client.urls, named, options.is_forced);
+    fmt::print("The cluster is live, and takes its original's clients.\n");
+  } else {
+    fmt::print("{}", advice_on_trial(lineage_text(named.cluster)));
+  }
+}
+
 void run(const Options& options) {
   const backup::Folder folder(options.folder, backup::Folder::Use::kRead);
   // A run that was killed may have left a trial.
@@ -29,25 +51,9 @@ void run(const Options& options) {
         "upgrade them, or give --take-over");
   }
   backup::HttpLink link(cluster);
-  const auto [manifest, version, suspended_tokens] = restore(link, folder);
-  fmt::print("Restored the {} batches that were acknowledged by {:%Y-%m-%dT%H:%M:%SZ}.\n",
-             manifest.batches, fmt::gmtime(manifest.wall_seconds));
-  if (version != 0) fmt::print("Version {} covers them. Send any later ones again.\n", version);
-  if (suspended_tokens > 0) {
-    fmt::print(
-        "{} named tokens are suspended, since they may have been revoked after the backup: see "
-        "`tidecp tokens`.\n",
-        suspended_tokens);
-  }
-  client::Credentials named = options.client.credentials();
-  named.cluster = {cluster.current_id()};
-  if (options.takes_over) {
-    std::fflush(stdout);
-    client::promote(options.client.urls, named, options.is_forced);
-    fmt::print("The cluster is live, and takes its original's clients.\n");
-  } else {
-    fmt::print("{}", advice_on_trial(lineage_text(named.cluster)));
-  }
+  restore(link, folder, [&](const backup::RestoreReport& report) {
+    conclude(options, report, cluster.current_id());
+  });
 }
 
 }  // namespace
