@@ -18,7 +18,8 @@ bool ArrivalBook::knows(uint64_t time, bool has_traffic) const {
 
 void ArrivalBook::add(const NoteBins& note) {
   for (const auto& [time, has_traffic] : note.has_traffic) {
-    bins.try_emplace(time, Bin{note.clock}).first->second.has_traffic |= has_traffic;
+    const Bin first{note.were_live ? static_cast<int64_t>(time) : note.clock};
+    bins.try_emplace(time, first).first->second.has_traffic |= has_traffic;
   }
 }
 

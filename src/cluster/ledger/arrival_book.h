@@ -10,6 +10,7 @@ namespace tidecp::ledger {
 struct NoteBins {
   int64_t clock = 0;
   std::map<uint64_t, bool> has_traffic;  // By the bin's time. The others have only stray cells.
+  bool were_live = false;                // Each came at its own time, and not at `clock`.
 };
 
 // The operator's word that the bins before this time need not wait at a gap. It replaces the last.

@@ -243,6 +243,12 @@ void HistoryBook::note_version(const Entry& entry, std::optional<Key> window_sta
 // Hours that come back lose their kept components, which one forgotten flag must not bring about.
 void HistoryBook::note_longer_retention(const Entry& entry) { widen(entry, /*even_to_all=*/false); }
 
+void HistoryBook::keep_start(const State& state, uint64_t start) {
+  if (wanted_start(state) <= start) return;
+  const uint64_t seconds = state.seconds_in(state.retention.stored_bins());
+  span->traffic_end = std::min(span->traffic_end, std::max(start, span->start) + seconds);
+}
+
 // What was filed ahead of the window lacks the times that the shorter history would have dropped.
 void HistoryBook::widen(const Entry& entry, bool even_to_all) {
   if (!span) return;

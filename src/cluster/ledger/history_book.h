@@ -134,6 +134,10 @@ struct HistoryBook {
   // Call it once retention keeps more than it did, in the window or in the history.
   void note_longer_retention(const Entry& entry);
 
+  // Call it with wanted_start() from before a change of retention. A shorter history then starts
+  // there still, until the workers have seen whether a gap lies before its end.
+  void keep_start(const State& state, uint64_t start);
+
   // As in the Catalog. `objects` ascends.
   bool mark_lost(NodeId node, std::span<const fragments::ObjectId> objects);
   void remove_holder(NodeId node);

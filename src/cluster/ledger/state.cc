@@ -158,7 +158,10 @@ void State::on(const Entry& entry, const PinVersion& chosen) {
 void State::on(const Entry& /*entry*/, const Unpin& unpin) { release(versions.unpin(unpin.name)); }
 
 void State::on(const Entry& entry, const Retain& retain) {
-  if (!retention.change(*this, retain)) return;
+  const uint64_t start = history.wanted_start(*this);
+  const bool keeps_what_may_drop = retention.change(*this, retain);
+  if (roster.protocol() >= kLevel8) history.keep_start(*this, start);
+  if (!keeps_what_may_drop) return;
   history.note_longer_retention(entry);
   restart_attempt(entry);
 }

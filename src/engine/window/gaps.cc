@@ -27,11 +27,28 @@ struct Run {
   uint64_t end = 0;
 };
 
+// Calls `visit(time, cells)` for each bin that a part of the history spans, with the part's cells.
+void for_each_filed_bin(const Traffic& traffic, uint64_t end, auto visit) {
+  const uint64_t width = traffic.bin_seconds;
+  const auto visit_part = [&](tensor::Times times, int64_t cells) {
+    for (uint64_t time = times.first.low / width * width; time <= times.last.low && time < end;
+         time += width) {
+      visit(time, cells);
+    }
+  };
+  for (const ledger::Pack& pack : traffic.filed.packs) visit_part(pack.times, pack.cells);
+  for (const auto& late : traffic.filed.late) visit_part(late.times, late.stripe.entries);
+}
+
 // Refused cells count too, since a full cluster is shown no other traffic.
 std::vector<Run> find_runs(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
                            int64_t clock) {
   std::map<uint64_t, bool> bins = find_traffic(seen_cells(traffic, clock));
   for (const auto& [time, bin] : arrivals.bins) bins[time] |= bin.has_traffic;
+  // Bins from before the book, or that got only late rows, are judged by the history's parts.
+  const auto first = std::ranges::find_if(bins, [](const auto& bin) { return bin.second; });
+  for_each_filed_bin(traffic, first == bins.end() ? UINT64_MAX : first->first,
+                     [&](uint64_t time, int64_t cells) { bins[time] |= cells >= kLeastCells; });
   std::vector<Run> runs;
   for (const auto& [time, has_traffic] : bins) {
     if (!has_traffic) continue;
@@ -90,6 +107,14 @@ class Ages {
 ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
                                int64_t clock) {
   ledger::NoteBins note{clock, find_traffic(begun_cells(traffic, traffic.modelled, clock))};
+  if (arrivals.bins.empty() && traffic.stored_end != 0) {
+    // The bins are older than the book. They count as new, unless their feed is dated now.
+    const uint64_t gap_start = traffic.stored_end + (kMostIdleBins + 1) * traffic.bin_seconds;
+    note.were_live = std::cmp_less(clock, gap_start);
+    for_each_filed_bin(traffic, UINT64_MAX, [&](uint64_t time, int64_t /*cells*/) {
+      note.has_traffic.try_emplace(time, false);
+    });
+  }
   // Late rows go straight to the history, of whose parts the ledger knows only the times. One that
   // begins at the history's start may have been cut there.
   const auto add_first_bin = [&](const auto& part) {
@@ -132,6 +157,8 @@ SpanEnd choose_end(const Traffic& traffic, Span span, const ledger::ArrivalBook&
     end = std::max(end, follow(traffic, span, clock, run->end + kMostIdleBins * width));
     if (const std::optional<uint64_t> young = ages.first_young(start(), gap_end)) {
       expire(ages.last_stored(start(), *young));
+      // Strays move no end, but a full cluster can file bins only once it has a window.
+      if (end == 0) end = *young + width;
       return {end, wanted};
     }
   }

@@ -216,6 +216,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   move.needs_another_check |= (move.start || !traffic.filed.late.empty()) &&
                               bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
   attempt.env().locked([&]() LOCKED {
+    move.needs_another_check |= attempt.state().arrivals.bins.size() < arrivals.bins.size();
     move.needs_another_check |= catch_history_up(attempt, traffic.window_end, move);
     follow_history(attempt.state(), share.window_start, move);
     if (!move.file_until) return;
@@ -271,7 +272,7 @@ std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
   const Time now = attempt_.env().now();
   const bool full = watch_room(now);
   if (state.retention.bins == 0 || state.must_open_window()) {
-    last_bins_ = 0;  // So that a check follows as soon as there may be a window again.
+    last_retention_ = {};  // So that a check follows as soon as there may be a window again.
     return std::nullopt;
   }
   const std::optional<uint64_t> filed = filed_until(state);
@@ -287,15 +288,16 @@ std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
     check.overdue = overdue_at_.has_value();
     overdue_at_ = overdue_at_.value_or(now) + bin_time;
   }
+  const ledger::Retain retention{check.bins, state.retention.history_bins};
   const bool passed = newest_time_.low >= state.window_end().value_or(1);
   const bool is_unfinished =
       is_called_for_ || filed > state.latest()->figures.window_start.value_or(Key()).low;
-  if (!passed && !is_unfinished && !check.full && check.bins == last_bins_) return std::nullopt;
+  if (!passed && !is_unfinished && !check.full && retention == last_retention_) return std::nullopt;
   next_ = now + 2s;
   filed_until_ = filed.value_or(0);
   is_called_for_ = false;
   newest_time_ = {};
-  last_bins_ = check.bins;
+  last_retention_ = retention;
   return check;
 }
 

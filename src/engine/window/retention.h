@@ -63,7 +63,7 @@ class WindowSchedule {
 
   const Attempt& attempt_;
   Time next_;
-  uint64_t last_bins_ = 0;
+  ledger::Retain last_retention_;
   bool is_called_for_ = false;
   uint64_t filed_until_ = 0;  // At the last check.
   std::optional<Time> overdue_at_;

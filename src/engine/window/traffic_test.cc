@@ -33,6 +33,8 @@ Traffic traffic_of(const Hours& modelled, const Hours& refused, const Hours& fil
 // As if every bin that the ledger lacks had arrived at that hour by the clocks.
 ledger::ArrivalBook arrived(const Traffic& traffic, int64_t hour, ledger::ArrivalBook book = {}) {
   Traffic modelled = traffic;
+  modelled.stored_end = 0;  // The book is as old as the cluster.
+  modelled.filed = {};
   for (const ledger::Pack& pack : traffic.filed.packs)
     modelled.modelled[pack.times.first] = pack.cells;
   book.add(find_new_bins(modelled, book, hour * kHour));
@@ -210,6 +212,27 @@ TEST(Gap, OneThatIsFilledHoldsNothing) {
   const Traffic with_gap = history_with(with_run({}, 60, 70, 1000));
   const Traffic filled = history_with(with_run({}, 51, 70, 1000));
   EXPECT_EQ(last_hour(filled, arrived(filled, 10'000, arrived(with_gap, 10'000)), 10'000), 69);
+}
+
+TEST(Gap, ItGuardsAHistoryThatIsOlderThanTheBook) {
+  Traffic traffic = history_with({});
+  traffic.filed = traffic_of({}, {}, with_run({}, 11, 51, 1000)).filed;
+  traffic.modelled = by_time({{900, 1000}});  // An earlier release let the window cross.
+  ledger::ArrivalBook book;
+  book.add(find_new_bins(traffic, book, 10'000 * kHour));
+  EXPECT_EQ(last_hour(traffic, book, 10'039), 50);
+  EXPECT_EQ(last_hour(traffic, book, 10'040), 900);
+}
+
+TEST(Gap, ALiveFeedThatIsOlderThanTheBookPaysNothingForAnOutage) {
+  const auto last_after_outage = [](int64_t upgraded_at) {
+    ledger::ArrivalBook book;
+    book.add(find_new_bins(history_with({}), book, upgraded_at * kHour));
+    return last_hour(history_with({{55, 1000}}), book, 55);
+  };
+  EXPECT_EQ(last_after_outage(50), 55);
+  EXPECT_EQ(last_after_outage(52), 55);
+  EXPECT_EQ(last_after_outage(53), 50);  // These may be old logs that have just been loaded.
 }
 
 // Gives the hours by which a window of three lags behind a feed that is dated now.
