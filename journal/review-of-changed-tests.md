@@ -154,3 +154,22 @@ A model that had written none of 30ca06e3, fe4ed692, e35904bb and 9ac46bf0 compa
 That model then replaced two of the new tests, since [events keep their order again](forwarding.md#rejected-events): the webhook's and RELP's cases of `test_a_rejected_event_holds_up_no_other_and_is_not_lost`, and `test_a_findings_end_waits_for_its_rejected_opening`. `test_events_keep_their_order_through_rejections_and_a_restart` took their place, and nobody else has reviewed it yet.
 
 Since unsure rows came, `test_only_the_new_rows_of_each_exporters_log_are_sent` is looser: it adds them to the counts, and allows one more entry in a log of two rows whose first is unsure. Comparing each kind by itself passed against 0.7.0, but not with today's build as the earlier one, whose unsure rows stay unsure.
+
+## Unsure cells and the two clocks, since 0.7.0
+
+A model that had written none of b957aaae, 0f2732ca and e47dd8df to 52496823 compared their tests with those that they replaced. It read them, and undid no fix.
+
+| Old test | New test | As strict? |
+|---|---|---|
+| `test_flooded_sites.py`, an expected failure | `…_after_a_flood_of_likely_subnets` | It no longer demands the label `fd00::1@north`, which is now a stated limit. It is stricter on merging: distinct labels, and each site's own count. |
+| Two lines of `SitesTest.LeaveRoom…` | `is_hashed` | Looser alone. `KeepTheHostsOfFurtherSubnetsApart` pins a whole label. |
+| `test_hunt.py`, `as_groups` of `test_query.py`, `test_finding_rules.py` | The same, with `unsure` | Yes. `as_groups` ignores the new field, which `test_unsure_cells.py` checks. |
+| `test_wrong_dates.py`, an expected failure | `test_no_number_of_rows_beyond_a_gap…` | Stricter: 24 heavier hours, three nodes, a restart, and every cell. |
+| `test_forgotten_refusals.py`, `test_refused_hours_after_a_gap_expire_old_ones` | `…_on_the_operators_word` | Yes, for the new rule. The exact start is demanded before and after the word. The window's moves are no longer checked. |
+| `test_a_feed_that_resumes_expires_hour_for_hour…` | `…_on_the_operators_word` | Yes. Its first three checks could pass before the window was looked at, but the test above shows that it was. |
+| `test_a_stray_in_the_feeds_own_pack…` | It waits for the next hour, and not for a crossing | Yes for users. It no longer reaches the weighing of a pack, which is gone. |
+| `test_a_misdated_batch_that_it_refuses…` | It also offers the next hour | Yes. That hour now causes the failed filing. |
+| Four tests of weights in `traffic_test.cc` | The suite `Gap` | Stricter on deletion. `window()` now skips the gaps, so `new_window()` repeats the cases that have one. `ALightFeedExpires…` waits 40 hours, as the rule demands. |
+| The tests that only gained `let_expire` | The same assertions | Yes, with the word. `test_a_month_loads_in_any_order…` so no longer covers the default, under which its load waits. |
+
+None of them had a history that is older than the book of arrivals, real rows that came late, or a change of flags at a gap. Each of these [deleted rows](two-clocks.md#what-a-second-reader-broke).

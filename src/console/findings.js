@@ -147,6 +147,7 @@ export function findingsPage(refresh) {
       sharingOffer(filters.get("hide"), refresh),
       findings.length ? findingsTable(findings, cluster) : empty(none),
       (total > PAGE || reply.offset > 0) && pager(reply),
+      reply.warning && caveat(`Note that ${reply.warning}.`),
       reply.is_full && caveat(`The list is full, so ${unlisted(reply)}.`),
       surveyed < batches && empty(`Full surveys have counted ${count(surveyed)} of ${count(batches)} batches.`),
     );

@@ -160,14 +160,15 @@ Sites Sites::with(const Enrolment& wanted, Reserve reserve) const {
   return next;
 }
 
-void Sites::place(std::string_view site, std::span<Key> addresses) const {
+void Sites::place(std::string_view site, std::span<Key> addresses, Unnumbered unnumbered) const {
   const uint16_t number = number_of(site);
   check(number != 0, "the site is known");
   for (Key& address : addresses) {
     if (address.high == 0) {
       address.high = is_private(address) ? upper_half(number, 0) : 0;
     } else if (is_private(address)) {
-      address = numbered(number, address).value_or(hashed(number, address));
+      address = numbered(number, address)
+                    .value_or(unnumbered == Unnumbered::kKept ? address : hashed(number, address));
     }
   }
 }
@@ -234,12 +235,14 @@ std::vector<KeyRange> Sites::hashed_within(uint16_t site, KeyRange addresses) co
   return ranges;
 }
 
-bool Sites::may_miss_hosts_of(const Network& network) const {
+std::vector<KeyRange> Sites::doubtful_keys_of(const Network& network) const {
   const uint16_t site = number_of(network.site);
   const auto [first, last] = network.addresses;
-  return is_full(site) && is_private(first) && first.high != 0 &&
-         (first.high != last.high || !numbered(site, first)) &&
-         hashed_within(site, network.addresses).empty();
+  if (!is_private(first) || first.high == 0 || !hashed_within(site, network.addresses).empty()) {
+    return {};
+  }
+  const uint64_t free_bits = first.high == last.high ? 0 : kAllOnes >> 8;
+  return hashed_within(site, {{first.high & ~free_bits, 0}, {first.high | free_bits, kAllOnes}});
 }
 
 KeyRange Sites::stretch_from(Key place) const {

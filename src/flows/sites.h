@@ -74,7 +74,10 @@ class Sites {
   bool has_all(const Enrolment& wanted) const;  // Whether none of its hosts would be hashed.
 
   // Replaces each private address by the key of that host at a site that is known.
-  void place(std::string_view site, std::span<Key> addresses) const;
+  // Releases before 0.8.0 left a host as it was where it is now hashed.
+  enum class Unnumbered : uint8_t { kHashed, kKept };
+  void place(std::string_view site, std::span<Key> addresses,
+             Unnumbered unnumbered = Unnumbered::kHashed) const;
 
   // The key of a private address at a site. It also takes what append_host() writes for a
   // hashed key. If the site has no number, no stored host has the key.
@@ -86,7 +89,12 @@ class Sites {
 
   // Whether keys_of() may lack hashed hosts of that network. It has them for a /8 or a wider one, a
   // /64, and a /96 or a narrower one.
-  bool may_miss_hosts_of(const Network& network) const;
+  bool may_miss_hosts_of(const Network& network) const {
+    return !doubtful_keys_of(network).empty();
+  }
+
+  // The hashed keys among which those are.
+  std::vector<KeyRange> doubtful_keys_of(const Network& network) const;
 
   // A key with its subnet's place in the order of addresses, in place of that subnet's number. Any
   // network is at most a few ranges of such keys. They change as subnets are added.

@@ -12,6 +12,13 @@ flows::Sites SiteService::enrol(const flows::Enrolment& wanted, const ledger::Ba
   return sites;
 }
 
+bool SiteService::is_resend(const ledger::BatchId& id) {
+  return locked(env_, [&]() LOCKED {
+    ledger_.confirm();
+    return ledger_.producers().has(id);
+  });
+}
+
 flows::Sites SiteService::number(const flows::Enrolment& wanted, const ledger::BatchId& id,
                                  std::optional<ledger::CursorMove> move) {
   auto [known, reserve] = locked(env_, [&]() LOCKED {

@@ -13,6 +13,7 @@ class SiteService final : public serve::SiteService {
 
   flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                      std::optional<ledger::CursorMove> move) override;
+  bool is_resend(const ledger::BatchId& id) override;
 
  private:
   flows::Sites number(const flows::Enrolment& wanted, const ledger::BatchId& id,

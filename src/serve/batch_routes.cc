@@ -123,10 +123,18 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
   auto [entries, form] = read_entries(services, call, memory.capacity(), entry_memory);
-  place_at_site(services, call, {producer, seq}, move, entries);
-  const Acknowledgement ack =
-      services.batches.put(producer, seq, std::move(entries), form, std::move(move),
-                           [&](size_t bytes) { entry_memory.settle(bytes); });
+  std::optional former = place_at_site(services, call, {producer, seq}, move, entries);
+  const auto put = [&](tensor::Entries placed) {
+    return services.batches.put(producer, seq, std::move(placed), form, move,
+                                [&](size_t bytes) { entry_memory.settle(bytes); });
+  };
+  Acknowledgement ack;
+  try {
+    ack = put(std::move(entries));
+  } catch (const Error& error) {
+    if (!former || error.code() != Code::kConflict) throw;
+    ack = put(*std::move(former));
+  }
   if (ack.entries > 0) sensors.note(producer, call.text("site").value_or(""), time(nullptr));
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},

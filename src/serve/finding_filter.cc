@@ -22,9 +22,21 @@ std::optional<findings::Kind> kind_of(const Call& call) {
   return static_cast<findings::Kind>(known - kKindNames.begin());
 }
 
+// Hashed hosts that may lie in one of the networks.
+std::vector<findings::KeyRange> doubtful_hosts_of(const Call& call, const flows::Sites& sites) {
+  std::vector<findings::KeyRange> ranges;
+  for (const std::string& host : call.list("host")) {
+    std::ranges::copy(sites.doubtful_keys_of(flows::parse_network(host)),
+                      std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
+// An alert too many is better than one that is missed.
 std::optional<findings::Networks> hosts_of(const Call& call, const flows::Sites& sites) {
   const std::vector<std::string> hosts = call.list("host");
-  return hosts.empty() ? std::nullopt : std::optional(findings::Networks(hosts, sites));
+  if (hosts.empty()) return std::nullopt;
+  return findings::Networks(hosts, sites).with(doubtful_hosts_of(call, sites));
 }
 
 bool names_any(const Finding& finding, const findings::Networks& hosts) {
@@ -55,6 +67,7 @@ FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
                              Shared<findings::Triage> triage)
     : hidden_(call.list("hide"), sites),
       hosts_(hosts_of(call, sites)),
+      has_doubtful_hosts_(!doubtful_hosts_of(call, sites).empty()),
       kind_(kind_of(call)),
       port_(call.integer("port", 0, UINT16_MAX)),
       since_(call.integer("since")),

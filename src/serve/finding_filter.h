@@ -30,6 +30,9 @@ class FindingFilter {
   // book, which the filter borrows.
   void add_components_of(const findings::Book& book) { book_ = &book; }
 
+  // Whether it passes hashed hosts that may lie outside the networks that were asked for.
+  bool has_doubtful_hosts() const { return has_doubtful_hosts_; }
+
   bool has_kind(const findings::Packed& finding) const { return !kind_ || *kind_ == finding.kind; }
 
   // Whether the finding passes every filter but that of kind. To hide a caller may lower its score.
@@ -55,6 +58,7 @@ class FindingFilter {
 
   findings::Networks hidden_;
   std::optional<findings::Networks> hosts_;
+  bool has_doubtful_hosts_;
   std::optional<findings::Kind> kind_;
   std::optional<uint64_t> port_;
   std::optional<Version> since_;

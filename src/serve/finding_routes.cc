@@ -80,6 +80,9 @@ void get_findings(const Services& services, Call& call) {
       (extent.is_of_format5 && listed >= findings::format5::kMostCurrent)) {
     reply["is_full"] = true;
   }
+  if (filter.has_doubtful_hosts()) {
+    reply["warning"] = "a site has too many subnets, so its hashed hosts may be of other networks";
+  }
   call.reply(*view, std::move(reply));
 }
 

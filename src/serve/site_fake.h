@@ -15,6 +15,8 @@ class FakeSites final : public SiteService {
     return sites_ = sites_.with(wanted);
   }
 
+  bool is_resend(const ledger::BatchId& /*id*/) override { return false; }
+
  private:
   std::mutex mutex_;
   flows::Sites sites_;

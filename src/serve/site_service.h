@@ -17,6 +17,8 @@ class SiteService {
   // cursor rules out, and throws that batch's refusal.
   virtual flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                              std::optional<ledger::CursorMove> move) = 0;
+
+  virtual bool is_resend(const ledger::BatchId& id) = 0;
 };
 
 }  // namespace tidecp::serve

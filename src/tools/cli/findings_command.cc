@@ -130,6 +130,7 @@ void run(const FindingsOptions& options) {
   if (latest) await_acknowledged(cluster);
   const json::value document = latest ? await_survey(cluster, target) : cluster.get_json(target);
   warn_if_full(document.as_object());
+  print_warning(document);
   if (options.json) {
     fmt::print("{}", serve::to_text(document));
     return;
