@@ -34,8 +34,6 @@ struct EffortPolicy {
   MovePolicy folds{0, 50, 100, 1, 1};
   MovePolicy barren_folds{0, 1, 100, 1, 1};
   MovePolicy twins{0, 4, 100, 2, 6};
-  MovePolicy regrowths{0, 1, 200, 1, 3};
-  MovePolicy rebuilds{0, 0.25, 400, 0, 1};
   MovePolicy rides{0, 2, 200, 1, 2};
   MovePolicy starts{0, 2, 400, 1, 8};
   double least_cells = 2;   // A pattern with less energy than so many usual cells is a stray.

@@ -28,7 +28,7 @@ Factors random_start(Search& search, size_t number, uint64_t seed) {
   als.accelerate(start, policy.long_run, policy.settled_start);
   // Most nonnegative starts lose a column or two, and no sweep brings those back.
   if (hadamard(start.grams).diagonal().minCoeff() > 0) return start;
-  return search.regrown(std::move(start.rows), settings.factors);
+  return search.regrown(std::move(start.rows));
 }
 
 // The best of a few random starts meets the search's model.
@@ -63,24 +63,11 @@ double try_starts(Search& search, uint64_t seed) {
 }
 
 // Where the challenger of a try comes from. The dearest are first, so that threads end together.
-enum class Start : uint8_t { kNothing, kWeakest, kRide, kRandom, kTwins };
+enum class Start : uint8_t { kRide, kRandom, kTwins };
 
 double try_from(Start start, Search& search, uint64_t seed) {
-  const Settings& settings = search.als().settings();
-  switch (start) {
-    case Start::kNothing:  // Components that cancel early can trap a signed search.
-      return search.try_model(
-          search.regrown(search.als().zeros(settings.rank).rows, factors::Kind::kNonnegative));
-    case Start::kWeakest:
-      return search.try_regrowing();
-    case Start::kRide:
-      return search.try_ride();
-    case Start::kRandom:
-      return try_starts(search, seed);
-    case Start::kTwins:
-      return search.try_twins();
-  }
-  return 0;
+  if (start == Start::kRandom) return try_starts(search, seed);
+  return start == Start::kRide ? search.try_ride() : search.try_twins();
 }
 
 class Plan {
@@ -190,8 +177,6 @@ class Plan {
     const bool may_ride = is_signed() && is_crowded(grams());
     std::vector<Start> starts;
     const auto add = [&](Start start, int count) { starts.insert(starts.end(), count, start); };
-    add(Start::kNothing, tries(policy_.rebuilds));
-    add(Start::kWeakest, tries(policy_.regrowths));
     add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
     add(Start::kRandom, tries(policy_.starts));
     add(Start::kTwins, tries(policy_.twins));

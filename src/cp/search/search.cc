@@ -253,31 +253,10 @@ Shards Search::without(std::span<const size_t> components) const {
   return times(best_.rows, PerMode(best_.grams.size(), kept));
 }
 
-double Search::try_regrowing() {
-  const Eigen::VectorXd energies = hadamard(best_.grams).diagonal();
-  std::vector<size_t> weakest(best_.width());
-  std::iota(weakest.begin(), weakest.end(), 0);
-  std::ranges::stable_sort(weakest, {}, [&](size_t r) { return energies[r]; });
-  weakest.resize(1 + mix(++seed_) % ((weakest.size() + 1) / 2));
-  Shards rows = without(weakest);
-  const Shards random = als_.random(static_cast<int>(weakest.size() + 1) / 2, ++seed_).rows;
-  for (size_t mode = 0; mode < rows.own.size(); ++mode) {
-    for (size_t i = 0; i < rows.own[mode].rows(); ++i) {
-      for (size_t k = 0; k < random.own[mode].cols(); ++k)
-        rows.own[mode](i, weakest[k]) = random.own[mode](i, k);
-    }
-  }
+Factors Search::regrown(Shards rows) {
   Factors start = als_.factors(std::move(rows));
-  for (int done = 0; done < kPartingSweeps; ++done) als_.sweep(start);
-  return try_model(regrown(std::move(start.rows), als_.settings().factors));
-}
-
-Factors Search::regrown(Shards rows, factors::Kind kind) {
-  Als als = als_;
-  als.solve_for(kind);
-  Factors start = als.factors(std::move(rows));
-  als.sweep(start);
-  Search other(als, std::move(start), ++seed_);
+  als_.sweep(start);
+  Search other(als_, std::move(start), ++seed_);
   other.grow(1);
   als_.accelerate(other.best_, kSomeSweeps, kTolerance);
   return std::move(other.best_);
@@ -287,7 +266,7 @@ Factors Search::regrown(Shards rows, factors::Kind kind) {
 double Search::try_ride() {
   Search rider(als_, best_, ++seed_);
   if (holds_a_ride(best_.grams))
-    rider.best_ = regrown(times(best_.rows, untangle(best_.grams)), als_.settings().factors);
+    rider.best_ = regrown(times(best_.rows, untangle(best_.grams)));
   if (const std::optional<Ride> ride = ride_on(rider.best_.grams, ++seed_)) {
     Shards rows = rider.best_.rows;
     const size_t label = draw_label(als_.layout(), rows, ride->mode, seed_);
@@ -300,7 +279,7 @@ double Search::try_ride() {
 bool Search::unfold() {
   const std::vector<size_t> spent = spent_components(best_.grams, best_left_out(), allowance());
   if (spent.empty()) return false;
-  Factors plain = regrown(without(spent), als_.settings().factors);
+  Factors plain = regrown(without(spent));
   if (als_.cost(plain) > als_.cost(best_) + kClearWin * allowance()) return false;
   best_ = std::move(plain);
   return true;

@@ -57,11 +57,7 @@ class Search {
   // Another model of the same rank, which is swept. It may also win as it is.
   double try_model(Factors other);
 
-  // The model that scouts grow from these rows, with factors of this kind.
-  Factors regrown(Shards rows, factors::Kind kind);
-
-  // Up to half of the components, the weakest, grown anew from random columns and from scouts.
-  double try_regrowing();
+  Factors regrown(Shards rows);  // The model that scouts grow from these rows.
 
   // A label that rides on a family of components. See tangle.h.
   double try_ride();
