@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "cp/gate.h"
 #include "cp/search/fold.h"
 #include "cp/search/groups.h"
 #include "cp/search/negative.h"
@@ -187,10 +188,16 @@ class Inventory {
 
 }  // namespace
 
-// Components that cancel hold fewer patterns each than there are modes but one.
+// Components that cancel hold fewer patterns each than there are modes but one. A few cells are
+// taken for strays, unless the tensor is so small that they matter to its fit.
 double least_useful(const Standing& model) {
-  return std::max(losses(model.grams).front() / (model.grams.size() - 1),
-                  model.settings.search->least_decisive_cells * model.mean_energy);
+  constexpr double kMatters = 0.15;  // Of the gate's allowance.
+  const SearchPolicy& policy = *model.settings.search;
+  const double held = hadamard(model.grams).sum();
+  const double matters = kMatters * allowance(fit(model.energy - held, model.energy), model.energy);
+  const double strays = std::min(policy.least_decisive_cells * model.mean_energy,
+                                 std::max(matters, policy.effort.least_cells * model.mean_energy));
+  return std::max(losses(model.grams).front() / (model.grams.size() - 1), strays);
 }
 
 double most_gain_by_sharing(const Standing& model, std::span<const double> energies) {

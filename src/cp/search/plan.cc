@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cp/gate.h"
 #include "cp/search/core_tensor.h"
+#include "cp/search/fold.h"
 #include "cp/search/tangle.h"
 #include "cp/search/verify.h"
 #include "cp/search_policy.h"
@@ -180,14 +181,23 @@ class Plan {
     add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
     add(Start::kRandom, tries(policy_.starts));
     add(Start::kTwins, tries(policy_.twins));
-    for (int wins = 0; wins < policy_.most_wins && !starts.empty(); ++wins) {
+    if (starts.empty()) return;
+    // The gate books what a model forgoes by not letting its components cancel. Only the whole gain
+    // counts against that, since it may come in small steps.
+    const double booked =
+        is_signed() ? forgone(grams(), search_.best_left_out(), search_.allowance()) : 0;
+    std::optional<Factors> readable;
+    if (booked > 0) readable = search_.best();
+    for (int wins = 0; wins < policy_.most_wins; ++wins) {
       starts = try_all(starts);
-      if (starts.empty()) return;
+      if (starts.empty()) break;
       std::ranges::sort(starts);
       starts.erase(std::ranges::unique(starts).begin(), starts.end());
       add(Start::kTwins, tries(policy_.twins));
       note("scouts", search_.grow(1));
     }
+    if (readable && als_.cost(*readable) - als_.cost(search_.best()) < booked + kClearWin * search_.allowance())
+      search_.best() = *std::move(readable);
   }
 
   Search& search_;

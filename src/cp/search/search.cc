@@ -233,12 +233,7 @@ double Search::try_model(Factors other) {
   return gain + lead + contest(joined(best_.rows, other.rows), kSomeSweeps, clear_win());
 }
 
-// The gate has booked what the model forgoes by not letting its components cancel.
-double Search::clear_win() const {
-  const double booked =
-      als_.settings().nonnegative() ? 0 : forgone(best_.grams, best_left_out(), allowance());
-  return kClearWin * allowance() + booked;
-}
+double Search::clear_win() const { return kClearWin * allowance(); }
 
 double Search::best_left_out() const {
   const double most = kClearLead * weakest();
