@@ -79,7 +79,7 @@ class Folder {
         widths_(widths),
         only_weak_(only_weak),
         wide_(widened(grams, scouts, scouts.finds.size())),
-        worth_(loss_of_each(grams)),
+        worth_(price_of_each(grams)),
         single_(rank_),
         mix_(wide_.size(), Small::Identity(wide_[0].rows(), wide_[0].cols())) {
     const double weakest = std::ranges::min(worth_);
@@ -198,25 +198,6 @@ double third_pattern(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
   return std::reduce(seconds.begin(), seconds.end() - 2);
 }
 
-std::vector<double> price_of_each(const PerMode& grams) {
-  const Small overlap = hadamard(grams);
-  const Small congruence = hadamard(cosines_of(grams));
-  std::vector<double> all = loss_of_each(grams);
-  for (Eigen::Index r = 0; r < overlap.cols(); ++r) {
-    // The family grows by the component that is most opposed to one of its members.
-    Terms family{r};
-    for (Eigen::VectorXd opposed = congruence.col(r);;) {
-      opposed(family).setZero();
-      Eigen::Index s = 0;
-      if (!(opposed.minCoeff(&s) < kCancelling) || family.size() == kLargestFold) break;
-      family.push_back(s);
-      opposed = opposed.cwiseMin(congruence.col(s));
-      all[r] = std::min(all[r], overlap(family, family).sum() / family.size());
-    }
-  }
-  return all;
-}
-
 }  // namespace
 
 PerMode widened(const PerMode& grams, const Scouts& scouts, size_t count) {
@@ -253,6 +234,25 @@ double forgone(const PerMode& grams, double rival, double allowance) {
   const std::vector<double> worth(components.size());
   const auto groups = crossing_groups(cosines_of(grams), worth, components, components.size(), 2);
   return std::ranges::all_of(groups, &Group::is_loose) ? 0 : lead;
+}
+
+std::vector<double> price_of_each(const PerMode& grams) {
+  const Small overlap = hadamard(grams);
+  const Small congruence = hadamard(cosines_of(grams));
+  std::vector<double> all = loss_of_each(grams);
+  for (Eigen::Index r = 0; r < overlap.cols(); ++r) {
+    // The family grows by the component that is most opposed to one of its members.
+    Terms family{r};
+    for (Eigen::VectorXd opposed = congruence.col(r);;) {
+      opposed(family).setZero();
+      Eigen::Index s = 0;
+      if (!(opposed.minCoeff(&s) < kCancelling) || family.size() == kLargestFold) break;
+      family.push_back(s);
+      opposed = opposed.cwiseMin(congruence.col(s));
+      all[r] = std::min(all[r], overlap(family, family).sum() / family.size());
+    }
+  }
+  return all;
 }
 
 std::vector<double> prices(const PerMode& grams) {

@@ -47,9 +47,10 @@ std::optional<Folded> fold(const PerMode& grams, const Scouts& scouts, double al
 // This is what it would gain beyond the gate's margin.
 double forgone(const PerMode& grams, double rival, double allowance);
 
-// What a pattern must have to take the place of each component, least first. That is its loss, or
-// its share of the energy of some that cancel, since as many patterns could replace them all.
-std::vector<double> prices(const PerMode& grams);
+// What a pattern must have to take the place of each component. That is its loss, or its share of
+// the energy of some that cancel, since as many patterns could replace them all.
+std::vector<double> price_of_each(const PerMode& grams);
+std::vector<double> prices(const PerMode& grams);  // The same, least first.
 
 // The components that cancel for no gain, as when the third pattern has expired, or that hold less
 // than as many patterns like the best `rival` would.

@@ -64,7 +64,7 @@ class Inventory {
         seed_(mix(residual.seed)),
         sample_(seed_sample(layout_, kSampleCells, seed_)),
         sketches_(sketched(residual.explained, 0.5)),
-        worth_(loss_of_each(model.grams)) {
+        worth_(price_of_each(model.grams)) {
     for (Small& sketch : sketches_) sketch.conservativeResize(Eigen::NoChange, rank_);
     if (layout_.team().agree(least_ * kSampleCells < kFewCells * model.energy))
       fibers_ = long_fibers(layout_, sample_, residual.explained, seed_);
