@@ -1,6 +1,6 @@
 # The search, where there is no gap in rank
 
-Its random starts and rebuilds have since given way to [escapes](escapes.md). [The first search](refresh.md) was tuned on streams of a few dozen campaigns that share no cell. This entry is about what broke
+Since 0.8.0, [the search is on a core](search-on-a-core.md). Before that, its random starts and rebuilds gave way to [escapes](escapes.md). [The first search](refresh.md) was tuned on streams of a few dozen campaigns that share no cell. This entry is about what broke
 it, and what replaced it. Figures are from a 32-core AMD EPYC virtual machine that was two times oversubscribed, so costs are rough.
 
 ## The problem

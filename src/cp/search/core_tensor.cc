@@ -158,9 +158,9 @@ void CoreTensor::calibrate(int mode, const Matrix& rows, const PerMode& grams) {
 
 Factors CoreTensor::shrunk(const Factors& model) {
   const Layout& layout = whole_.layout();
-  std::vector<Matrix> own;
+  std::vector<Matrix> own(layout.modes());
   for (int mode = 0; mode < layout.modes(); ++mode)
-    own.push_back(picked(model.rows.own[mode], model.rows.core[mode].get(), own_rows_[mode]));
+    own[mode] = picked(model.rows.own[mode], model.rows.core[mode].get(), own_rows_[mode]);
   const auto by_member = sent_to_root(layout.team(), own);
   if (!layout.team().is_root()) return {};
 

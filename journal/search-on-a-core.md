@@ -1,0 +1,102 @@
+# The search on a core
+
+It replaces [the search of 0.6.0](search.md#the-search-in-060), [its escapes](escapes.md), [rehearsals](rehearsal.md) and [the budgets for refits](decisive-patterns.md).
+All times are processor times on a machine that was about twice oversubscribed, and each is one run.
+
+## The problem
+
+0.7.0 missed the 2% where a beacon crossed two scans (0.84), and among nonnegative ties (0.9765). Its 13 moves ran on all cells, so each was rationed by a budget of its own, and it could afford six random starts where one in nine succeeds.
+A throwaway prototype had shown that a weighted sample of about a million cells ranks models to 1%, and that 32 starts on a sample pass those scenes.
+
+## The design
+
+| Part | File | What it does |
+|---|---|---|
+| Labels | `core_labels` | Keeps a label by a chance that follows its slice's energy |
+| Core | `core_tensor` | Gathers the cells among those on the root, scaled by the roots of the weights. Calibrates the weights, and lifts a model back |
+| Contest | `search` | Join, sweep, narrow, converge, keep if better |
+| Plan | `plan` | Scouts, folds, and then independent tries on all threads. Random starts run on a core of the core, of 50,000 cells |
+| Lift | `improve` | One sweep of the model, a core, a search, and two sweeps if that leads. When much is at stake, another core with a pool |
+
+Three things differ from the prototype.
+
+**The draw is a race.** The prototype compared a label's hash with its slice's energy, which no member knows. Members would have to send every label. Here each gives a label the time Exp(1) over its own part. The least of those has the right distribution however the slice is split, so each member sends only its first few. It also needs no scale, so a count of 1e12 crowds nothing out.
+
+**A lift is a regression.** The prototype lifted from the core's labels alone, which throws away the rows that the model has. Here the found columns are written as combinations of the old ones plus a rest, and only the rest comes from the sample. We did not measure the two against each other.
+
+**The pool is lifted only for a first model, and for a second core.** A steady refresh calibrates on the model's own columns, and so reads all cells for one sweep and two sifting passes.
+
+## The benchmark
+
+61 scenes of `bench/large_fit.py` (seeds 7001 to 7060, and 88020), not enlarged, were replayed: 756 versions of each kind. The reference is the best of ten random starts and the seeded refit of 0.7.0's `verify`.
+Fixes were made on these scenes, so only the search's own seeds were new each time.
+
+| Search | Signed under 0.98 | Worst | Nonnegative under 0.98 | Worst |
+|---|---|---|---|---|
+| 0.7.0, with no free work | 12 | 0.940 | 3 | 0.975 |
+| The first draft | 7 | 0.820 | 3 | 0.976 |
+| A pattern is decisive from 2 cells on, not 20. Dead columns are regrown | 4 | 0.961 | 0 | 0.994 |
+| With free work. Two kinds of start less, the bar on the whole gain, and inventories of small patterns | 1 | 0.965 | | |
+| Folds price components that cancel by their share | 0 | 0.981 | | |
+
+## Each move switched off
+
+Half of the scenes, 389 versions of each kind, at about the third row above. The counts are of versions under 0.98 and under 0.99.
+
+| Off | Signed | Nonnegative | Seconds, both kinds | Verdict |
+|---|---|---|---|---|
+| Nothing | 0, 3 | 0, 0 | 327 | |
+| Random starts | 15, 28 | 2, 8 | 92 | Kept. They are most of the cost, and of the gain |
+| Inventory and folds | 2, 8 | 0, 0 | 330 | Kept |
+| Twins | 1, 5 | 0, 0 | 324 | Kept. On a core of the standard stream, four of six tries gained 0.1 to 0.5 of the allowance |
+| Rides | 0, 2 | 0, 0 | 314 | Kept. On one host's real logs, a ride took the fit from 0.2104 to 0.2151, which is 2.2% |
+| A nonnegative model from nothing | 1, 5 | 0, 0 | 340 | Deleted |
+| The weakest components grown anew | 1, 5 | 0, 0 | 287 | Deleted |
+
+The one miss in three of those rows is the same version. With all moves on it missed for half of the seeds, from a cause that is below. The two deleted moves are in the parent of "Drop two kinds of start that the 2% does not need".
+Directed splits, rehearsals, escapes, the budgets, and the record of what was futile were never carried over, and their scenes pass. Unfolding and faint contests gain no fit. They stay for the scenes about readability and huge counts.
+
+## What failed, and wrong guesses
+
+**Nonnegative random starts were broken, and more moves hid it.** The tie of seed 88020 still missed in 6 of 12 versions with 32 starts. Meeting every start, lending all components and weaker rivals changed nothing. Regrowing the weakest components took a scene test from 13 misses in 20 to 1, so we kept that move.
+Then a trace showed that 26 of 32 starts had lost one to three columns: exact nonnegative least squares zeroes a column early, and no sweep revives it. With scouts filling those, all 16 versions held, and the scene test had no miss in 20 without the move.
+
+**A random start that won made every service a blend.** Services on one port form a matrix, which ALS may split in any way, so all 31 ids were lost for a gain of 0.86 allowances. Now another model first lends only the components that are new in some mode. A model that would begin to cancel must also gain what the gate has booked for that.
+
+**That bar then held back gains that came in steps.** A web of crossing scans stayed at 0.961 for half of the seeds. Longer runs, a finer tolerance, more lending and two changes to folds each did nothing. The bar now applies once, to the whole gain, and the worst of ten seeds had 0.980.
+
+**No group could replace a pair that cancels,** since either is dear while the other stays: 0.965 for three seeds of ten, and in 0.7.0 too. With each priced at its share, all ten had 1.000, and so had the web above.
+
+**Merging labels with equal slices** would be exact. It took one host's logs only from 46,859 cells to 33,726, so it was not built.
+
+**Audits on a core that is kept up** were not built. A label that joins later lacks its old cells, and with a large weight it then looks like a new pattern. Mending that needs the slices of the changes and a second reading of them, which is what the open miniature does. So probes and looks still use miniatures, and `cp/search` is no shorter than it was.
+
+## Large tensors
+
+| Trial | Result |
+|---|---|
+| The two scripts of a beacon that crosses scans, on real clusters | 1.001 of NumPy's refits, once each |
+| 30 drawn scenes of three or four patterns along any modes, 2.3M cells | All over 1.01 of a model that holds 0.97 of the patterns |
+| Seeds 88020 and 7002, nonnegative, enlarged to 1.6M cells and more | 0.994 or more of the small tensors' references, in 24 versions |
+
+Those three ran before the last three fixes.
+
+## The cost
+
+The standard stream, with 30M entries loaded and 15M more in batches of 100,000:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| The first search | 32 s | 28 s |
+| A full refresh in the steady state | 11.4 s | 6.4 s |
+| Full refreshes, an entry | 760 ns | 450 ns |
+| Probes, an entry | 880 ns | 940 ns |
+
+So the aim of 250 ns is missed, and probes are now most of the cost. Three quarters of a probe is its scouts. The inventory is a third of a steady refresh at this size, and does not grow with the tensor.
+A sudden decisive change to 2M cells costs 15 to 30 s, most of it in tries that run side by side.
+
+## Limits
+
+- One scene of many small crossing scans at rank 32 (seed 7026) ends at 0.98 for two seeds of ten. Each fold that is passed up for the sake of readability is within its bound, but they add up.
+- A core has at most 3.6M cells. 0.7.0 searched all cells if the fit was so poor that no miniature would do.
+- The root holds the core, and the other members wait for it.
