@@ -19,7 +19,9 @@ constexpr double kBytesPerPiece = 200;
 
 // A label that several members have counts for each, which errs towards leaving the tensor spread.
 bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
-  if (context.team.size() == 1 || pieces >= std::min(kMostPieces, context.settings.search->core.work)) return false;
+  if (context.team.size() == 1 ||
+      pieces >= std::min(kMostPieces, context.settings.search->core.work))
+    return false;
   const Settings& settings = context.settings;
   double labels = 0;
   for (const tensor::Labels& of_mode : cells.labels()) labels += of_mode.size();

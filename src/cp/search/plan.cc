@@ -196,7 +196,8 @@ class Plan {
       add(Start::kTwins, tries(policy_.twins));
       note("scouts", search_.grow(1));
     }
-    if (readable && als_.cost(*readable) - als_.cost(search_.best()) < booked + kClearWin * search_.allowance())
+    if (readable &&
+        als_.cost(*readable) - als_.cost(search_.best()) < booked + kClearWin * search_.allowance())
       search_.best() = *std::move(readable);
   }
 

@@ -260,8 +260,7 @@ Factors Search::regrown(Shards rows) {
 // A model that holds a ride first gives it up, since no scout leads out of one.
 double Search::try_ride() {
   Search rider(als_, best_, ++seed_);
-  if (holds_a_ride(best_.grams))
-    rider.best_ = regrown(times(best_.rows, untangle(best_.grams)));
+  if (holds_a_ride(best_.grams)) rider.best_ = regrown(times(best_.rows, untangle(best_.grams)));
   if (const std::optional<Ride> ride = ride_on(rider.best_.grams, ++seed_)) {
     Shards rows = rider.best_.rows;
     const size_t label = draw_label(als_.layout(), rows, ride->mode, seed_);
