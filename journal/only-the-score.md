@@ -47,3 +47,28 @@ The cap on one source's nominees, and those on the candidates for moving beacons
 
 ## Measured
 
+All changes were measured together, with one run each of `bench/hunt_accuracy.py` on new seeds, at 200,000 entries an hour. The harmless findings are port scans, host scans, beacons and distributed scans.
+
+| Seeds | Stored | Attacks listed | Harmless in the top tens | Harmless in all, 0.7.0 | Now |
+|---|---|---|---|---|---|
+| 8101 | A day, and a history | 126 of 126 with the next | None | 3, 4, 240, 0 | The same |
+| 8102 | The same | | None | 3, 4, 248, 0 | The same |
+| 8103 | One day, sent slowly | 60 of 62 | 3, 4, 0, 0 | 3, 4, 237, 0 | 3, 5, 236, 0 |
+| 8104 | A day of three | 62 of 62 | 0, 1, 0, 0 | 3, 4, 238, 0 | The same |
+
+The attacks and the top tens are the same before and after. The new host scan is the web proxy's first hour. One of a resolver's beacons is gone, which was not traced. One run of the demo listed 13 findings for 12.
+
+The real logs, each sent in one run, gave the same numbers of each kind, the same flows and the same top ten as 0.7.0: 211 findings for one host's 72 hours, 56 with a window of a day, and 27 for the three hosts.
+
+`survey_bench`, in processor seconds on a busy machine, run alternately:
+
+| | Before | After |
+|---|---|---|
+| A full survey of 8 million entries | 2.08, 2.21, 2.28 | 2.19, 2.26, 2.31 |
+| The next, after 100 entries | 0.28, 0.39, 0.22 | 0.38, 0.36, 0.40 |
+| A full survey of the largest proxy alone | 0.55, 0.52 | 0.65, 0.52 |
+| What that run sent | 0.1 MB | 0.3 MB |
+
+So the votes cost a full survey about 3%. That bench has no held scan. Each scan that 0.7.0 would have ended now costs a read of its sources in each survey, which was not timed.
+
+0.7.0 opened a folder that this code wrote at protocol 7, with a monitor and a scan of two ports, and gave the same list and events.
