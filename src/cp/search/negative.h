@@ -8,7 +8,7 @@
 // entries when it joins a challenger.
 //
 // But some finds gain only by cancelling, and nothing tells those apart until a challenger loses.
-// What such finds then promised in vain is *futile*, and later ones have that much taken off.
+// What such finds still promise after a search is *futile*, and audits take that much off theirs.
 
 #include "cp/search/scouts.h"
 

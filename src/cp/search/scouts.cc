@@ -107,10 +107,6 @@ PerMode Scouts::choice(size_t count) const {
   return picks;
 }
 
-double scout_height(double mean_energy, int modes) {
-  return std::sqrt(std::pow(mean_energy, 1.0 / modes));
-}
-
 Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
                    std::span<const Seed> seeds, int passes, double mean_energy,
                    const Weights& weights, size_t broad) {
@@ -118,22 +114,18 @@ Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& expla
   broad = std::min(broad, seeds.size());
   std::vector<Seed> all(seeds.begin(), seeds.end());
   all.insert(all.end(), seeds.begin(), seeds.begin() + broad);
-  const float height = scout_height(mean_energy, layout.modes());
+  // A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
+  // no product of its rows leaves the range of floats, whatever the scale of the tensor.
+  const double square = std::pow(mean_energy, 1.0 / layout.modes());
+  const float height = std::sqrt(square);
   Shards start;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     start.own.push_back(indicators(layout.keys(mode), all, mode, height));
     if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
   }
-  return send_scouts(kind, layout, explained, std::move(start), passes, mean_energy, weights,
-                     broad);
-}
-
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start,
-                   int passes, double mean_energy, const Weights& weights, size_t broad) {
   const int modes = layout.modes();
   const double unit = unit_energy(mean_energy, 1);
   const size_t count = start.own[0].cols();
-  const double square = std::pow(scout_height(mean_energy, modes), 2);
   Scouts scouts{std::move(start), PerMode(modes, square * Small::Identity(count, count))};
   PerMode& shared = scouts.shared;
   shared.resize(modes);

@@ -36,10 +36,6 @@ inline int quick_passes(int modes) { return modes + modes / 2; }
 // What a find lacks to take the place of a component. Those passes may leave it a tenth too weak.
 inline double gap(double find, double component) { return std::max(component - 1.1 * find, 0.0); }
 
-// A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
-// no product of its rows leaves the range of floats, whatever the scale of the tensor.
-double scout_height(double mean_energy, int modes);
-
 // From one cell, a scout climbs to the block that holds the cell, even if that is one of many that
 // a far stronger pattern spans, as when clients take turns among servers. A *broad* scout keeps
 // only its seed's label in mode 1, and starts at all labels of the later modes.
@@ -57,9 +53,5 @@ struct Party {
 Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
                    std::span<const Seed> seeds, int passes, double mean_energy,
                    const Weights& weights = {}, size_t broad = 0);
-
-// The same from these rows of the owners, whose columns have norms of about scout_height().
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained, Shards start,
-                   int passes, double mean_energy, const Weights& weights, size_t broad = 0);
 
 }  // namespace tidecp::cp

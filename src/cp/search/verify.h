@@ -9,7 +9,7 @@ namespace tidecp::cp {
 struct VerifyEffort {
   int random_starts = 5;  // Each is run with the modes in both orders.
   int most_sweeps = 300;  // ALS stops earlier once the fit moves by under 1e-5 of itself.
-  int contests = 13;      // Of the seeded refit, which runs more if the rank needs them.
+  int contests = 1;       // With 0 there is no seeded refit. Its plan decides how many it holds.
 };
 
 // Exact fits, the same on every member.
@@ -17,7 +17,7 @@ struct Verification {
   double fit = 0;        // Of the model itself.
   double continued = 0;  // Of ALS continued from it.
   double random = 0;     // The best of the random-start refits.
-  double seeded = 0;     // Of a refit from scratch with scouts.
+  double seeded = 0;     // Of the search, from nothing.
   uint64_t nonzeros = 0;
 
   // The model's fit over that of the best refit. The promise is that this is kPromisedRatio or
@@ -29,7 +29,7 @@ inline constexpr double kPromisedRatio = 0.98;
 // The model's fit, from one pass over the cells.
 double exact_fit(Context context, const Model& model, const tensor::Cells& all);
 
-// A step is one refit, or one contest of the seeded one.
+// A step is one refit.
 struct VerifyProgress {
   int steps_done = 0;
   int steps = 0;

@@ -107,7 +107,7 @@ int run(int argc, char** argv) {
   app.add_flag("--measure-rows", setup.measure_rows, "Compare hosts' rows with least squares");
   app.add_option("--random-starts", effort.random_starts);
   app.add_option("--most-sweeps", effort.most_sweeps);
-  app.add_option("--contests", effort.contests, "Of the seeded refit");
+  app.add_option("--contests", effort.contests, "With 0 there is no seeded refit");
   app.add_option("--url", url, "An empty cluster, to be studied in place of the replay");
   app.add_option("--rate", load.entries_a_second, "To the cluster")->check(CLI::PositiveNumber);
   app.add_option("--least-cells", load.least_cells, "Of the cluster's versions that are checked");
