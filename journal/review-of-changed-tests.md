@@ -173,3 +173,4 @@ A model that had written none of b957aaae, 0f2732ca and e47dd8df to 52496823 com
 | The tests that only gained `let_expire` | The same assertions | Yes, with the word. `test_a_month_loads_in_any_order…` so no longer covers the default, under which its load waits. |
 
 None of them had a history that is older than the book of arrivals, real rows that came late, or a change of flags at a gap. Each of these [deleted rows](two-clocks.md#what-a-second-reader-broke).
+That model changed two tests itself, which nobody has reviewed. `ALostPackIsShown…` gained the operator's word, since it shortens a history across a gap. `BelowLevel6RecordsAndSnapshots…` checks level 8 as well as 7.

@@ -52,6 +52,7 @@ A model that had not written this read the code, guessed five failures, and saw 
 | A live feed was upgraded, and then paused for three bins | It kept 22 bins for 15. At 720 hours, any outage in the first month would have stopped expiry for the rest of it | All bins looked new. If rows dated now would continue the traffic at the book's first note, its bins count from their own time |
 | Twelve scattered strays came before a load | There was no window, without which a full cluster can file nothing | The window now ends at the first bin that waits |
 
+Keeping the start first moved the end from which a longer window counts back, which an old test of the ledger caught.
 Noting each bin of every pack as traffic lost on paper. A pack that spans a gap would close it, and logs sent in any order would leave gaps in the book that are none.
 An idle cluster of three that waits at a gap made no version in 20 s, and used 0.57 s of processor time, against 0.60 s with no gap.
 

@@ -1,4 +1,4 @@
-"""Traffic beyond a gap deletes nothing early, and a live feed does not wait for it."""
+"""Traffic beyond a gap deletes nothing early, however the earlier hours came."""
 
 import signal
 from collections.abc import Iterable
@@ -8,18 +8,18 @@ from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR
 from tidecp import Client
-from trial import StartCluster, let_expire, tidecp
+from trial import TAKE_OVER, StartCluster, let_expire, tidecp
 
 
 class Feed:
-    def __init__(self, cluster: Cluster, width: int = 3600, first: int = FIRST_HOUR) -> None:
-        self.cluster, self.width, self.first = cluster, width, first
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
         self.client = Client(cluster.urls)
         self.batches = 0
 
     def send(self, bins: Iterable[int], cells: int = 200) -> None:
         """One batch, which is published when this returns."""
-        times = [self.first + self.width * it for it in bins for _ in range(cells)]
+        times = [FIRST_HOUR + 3600 * it for it in bins for _ in range(cells)]
         hosts = [(10 << 24) + it % cells for it in range(len(times))]
         columns = {"src": hosts, "dst": hosts, "port": [443] * len(times), "ts": times}
         ack = self.client.send("p", self.batches, columns)
@@ -27,14 +27,14 @@ class Feed:
         self.batches += 1
 
     def latest(self) -> Json:
-        return self.client.get("/v1/versions/latest")
+        return dict(self.client.get("/v1/versions/latest"))
 
     def await_start(self, field: str, first: int) -> None:
-        eventually(f"{field} at bin {first}", lambda: self.latest()[field] == self.first + self.width * first)
+        eventually(f"{field} at bin {first}", lambda: bool(self.latest()[field] == FIRST_HOUR + 3600 * first))
 
     def stored(self) -> list[int]:
         rows = self.client.query(from_=0, group_by=["hour"], limit=None).rows
-        return [(it["hour"] - self.first) // self.width for it in rows]
+        return [(it["hour"] - FIRST_HOUR) // 3600 for it in rows]
 
     def restart(self, **flags: float) -> None:
         kill(self.cluster.nodes, signal.SIGTERM)
@@ -74,7 +74,7 @@ def test_scattered_strays_before_a_load_leave_it_a_window(start_cluster: StartCl
     feed = Feed(start_cluster(1, "--retain-hours", 2, rank=2))
     feed.send(range(0, 60, 5), cells=1)
     feed.send(range(100, 110))
-    eventually("a window", lambda: feed.latest()["window_start"])
+    eventually("a window", lambda: bool(feed.latest()["window_start"]))
     assert feed.stored() == [*range(0, 60, 5), *range(100, 110)]
 
 
@@ -89,7 +89,7 @@ def test_a_failover_and_a_restore_keep_the_wait(start_cluster: StartCluster, tmp
     feed.cluster.close()
 
     restored = Feed(start_cluster(1, "--retain-hours", 2, rank=2))
-    tidecp("restore", "--url", restored.cluster.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", restored.cluster.urls[0], tmp_path / "backup")
     restored.batches = feed.batches
     restored.send([3])
     restored.await_start("window_start", 2)

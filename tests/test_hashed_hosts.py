@@ -32,7 +32,7 @@ def test_a_filter_by_any_network_misses_none_of_their_findings(start_cluster: St
     store(cluster, 0, FLOOD)
     version = store(cluster, 1, [f"fd77:1::5,192.0.2.1,{port}" for port in range(1, 400)])
     client.query(limit=1, min_version=version)
-    eventually("the scan", lambda: client.get("/v1/versions/latest/findings?kind=port_scan")["total"])
+    eventually("the scan", lambda: bool(client.get("/v1/versions/latest/findings?kind=port_scan")["total"]))
     for network, total, is_doubtful in (
         ("fd77:1::5", 1, False),
         ("fd77:1::/64", 1, False),

@@ -121,6 +121,18 @@ def test_cells_have_both_counts_and_the_model_has_both_labels(start_cluster: Sta
     assert {top["label"] for it in patterns["components"] for top in it["top"]["port"]} <= {it[2] for it in plain}
 
 
+def test_the_largest_cells_have_both_counts_from_different_nodes(start_cluster: StartCluster) -> None:
+    cluster, dice = start_cluster(3, rank=2), random.Random(1)
+    client = Client(cluster.urls)
+    cells = [("10.0.0.1", f"192.0.2.{host}", port, FIRST_HOUR) for host in range(100, 250) for port in range(200)]
+    plain, unsure = (Counter(dict(zip(cells, dice.sample(range(1, 10**6), len(cells)), strict=True))) for _ in "ab")
+    send(client, 0, plain, unsure)
+    eventually("the source on all nodes", lambda: all(it["nonzeros"] > 5000 for it in cluster.describe()["nodes"]))
+    expected = [(*cell, count, unsure[cell]) for cell, count in plain.most_common(100)]
+    for url in cluster.urls:
+        assert as_cells(Client(url).get("/v1/versions/latest/cells?src=10.0.0.1&top=100")["cells"]) == expected
+
+
 def test_they_make_no_finding_and_add_to_none(start_cluster: StartCluster) -> None:
     def attacks(net: int) -> Counter[Cell]:
         cells = Counter((f"198.51.{net}.1", f"10.{net}.0.1", port, FIRST_HOUR) for port in range(1, 301))

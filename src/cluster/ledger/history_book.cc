@@ -245,6 +245,8 @@ void HistoryBook::note_longer_retention(const Entry& entry) { widen(entry, /*eve
 
 void HistoryBook::keep_start(const State& state, uint64_t start) {
   if (wanted_start(state) <= start) return;
+  // A longer window still counts back from the traffic's true end.
+  if (widened_start) widened_start = std::max(*widened_start, start_of(state.window_seconds()));
   const uint64_t seconds = state.seconds_in(state.retention.stored_bins());
   span->traffic_end = std::min(span->traffic_end, std::max(start, span->start) + seconds);
 }

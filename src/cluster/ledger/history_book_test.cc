@@ -75,6 +75,12 @@ TEST_F(HistoryBookTest, AWindowThatIsShortenedAgainIsNotWidened) {
   EXPECT_EQ(book_.widened_start, std::nullopt);
 }
 
+TEST_F(HistoryBookTest, AShorterHistoryKeepsItsStartAndWidensTheWindowNoFurther) {
+  apply(Retain{4, 5});
+  EXPECT_EQ(book_.wanted_start(state), 92 * kHour);
+  EXPECT_EQ(book_.widened_start, 98 * kHour);
+}
+
 // Release 0.6.0 applies the same log.
 TEST_F(HistoryBookTest, BelowLevel7TheSpanOutlastsTheWindow) {
   state.roster.members.at(0).protocol = kLevel6;

@@ -160,10 +160,9 @@ void State::on(const Entry& /*entry*/, const Unpin& unpin) { release(versions.un
 void State::on(const Entry& entry, const Retain& retain) {
   const uint64_t start = history.wanted_start(*this);
   const bool keeps_what_may_drop = retention.change(*this, retain);
+  if (keeps_what_may_drop) history.note_longer_retention(entry);
   if (roster.protocol() >= kLevel8) history.keep_start(*this, start);
-  if (!keeps_what_may_drop) return;
-  history.note_longer_retention(entry);
-  restart_attempt(entry);
+  if (keeps_what_may_drop) restart_attempt(entry);
 }
 
 // The workers may have staged rows under the number that is now skipped, so they start again.

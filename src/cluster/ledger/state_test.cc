@@ -440,6 +440,8 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
 }
 
 TEST_F(StateTest, BelowLevel6RecordsAndSnapshotsAreOfFormat5) {
+  EXPECT_EQ(encode_snapshot(state_).front(), 8);
+  state_.roster.members.at(2).protocol = 7;
   EXPECT_EQ(encode_snapshot(state_).front(), 7);
   state_.roster.members.at(2).protocol = 6;
   EXPECT_EQ(encode_snapshot(state_).front(), 6);

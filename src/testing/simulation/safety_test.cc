@@ -186,6 +186,7 @@ TEST_F(LateRows, ALostPackIsShownAndHoldsUpRemovalsUntilItExpires) {
   EXPECT_EQ(nodes_up(cluster()), std::set<NodeId>{2});
   EXPECT_EQ(remove(2).value().code(), Code::kConflict);
 
+  let_expire();  // A gap lies between the pack and the window.
   cluster().options().history_seconds = 50 * kHour;
   for (const NodeId node : cluster().members()) cluster().stop(node), cluster().start(node);
   await_all_up();
