@@ -127,7 +127,7 @@ def main() -> None:
         made = [pool.submit(messages, partition, *shape) for partition in range(flags.partitions)]
     with closing(Kafka(flags.partitions, 3, "zstd")) as kafka:
         for partition in reversed(range(flags.partitions)):
-            kafka.produce(made.pop().result(), partition)
+            kafka.produce(made.pop().result(), partition, is_keyed=True)
             assert not (lost := kafka.first_offset(partition)), f"the mock had no room for {lost} messages"
         for run in range(flags.runs):
             with discarder() if flags.discard else local_cluster(3, "--rank", 8, "--threads", flags.threads) as url:

@@ -174,3 +174,17 @@ A model that had written none of b957aaae, 0f2732ca and e47dd8df to 52496823 com
 
 None of them had a history that is older than the book of arrivals, real rows that came late, or a change of flags at a gap. Each of these [deleted rows](two-clocks.md#what-a-second-reader-broke).
 That model changed two tests itself, which nobody has reviewed. `ALostPackIsShown…` gained the operator's word, since it shortens a history across a gap. `BelowLevel6RecordsAndSnapshots…` checks level 8 as well as 7.
+## Pieces, rotation and Kafka, since 0.7.0
+A model that had written none of 1485ebef, e67566eb, 0785686a and 4ed95e2b compared their tests with those that they replaced.
+| Changed test | As strict? |
+|---|---|
+| `held()`, `await()` and the races' totals skip unsure rows | No: a whole log sent again as unsure would have passed. `OnceTest` now ends by demanding none, and a piece's run that passes must add none. That check led to a [lost top](unproven-rows.md#what-a-second-model-then-found). `Site.held()` in Python still overlooks them. |
+| `plant.Kafka.produce` set a key on every message | No: nothing read a keyless topic into a cluster any more. Keys are now set only for `traffic()` and the benchmark. That traffic has both directions between like ports, which [needs a key](bugs/round_robin_topic_counts_twice.md#which-records-need-a-key). |
+| `test_a_topic_that_needed_other_flags…` wants exit 1 | Yes. The old one relied on the quiet failure. |
+| `test_a_partition_is_read_on_from_where_it_forks`, `test_no_unread_message_is_skipped…` | Yes. Counts stay exact, and the unsure rows are bounded and must be named. |
+| Three tests of tiny true copies, and `RotatingLog.…OnlyTinyCopiesFail` | Yes. The rows stay exact, and only named tiny copies may fail. They had the input of `test_a_short_log_is_not_taken_for_a_copy_of_its_neighbour`, which is the safe side. |
+| `test_writes_just_after_the_truncation…`, the touched log, the row after a header | Yes. They have the events of a real loss, still demand every row, and logrotate's own steps must still pass. |
+| The two shared bursts | Stricter on losses and double counts. A log's own rows beside a burst near its top are now unsure, where the long one's used to count. |
+| `AnEditWhereTheTimeGoesBackIsNoGrowth` | Yes. The row that now counts is new, and the list is exact. |
+| `APipeAndItsTailMayBeSentAtOnce` | Stricter: exactly 600, for five tails. |
+The arguments for what cannot be decided hold for the truncation (equal events), the tiny copy (equal bytes, and names that differ alike) and the doubted offsets. That for a piece with no landmark shows only that a cursor of a fixed size cannot know it, and that a poller can write the same bytes. The keyless topic had no such pair of cases, and has two now.

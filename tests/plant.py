@@ -58,11 +58,12 @@ class Kafka:
     def control(self, name: str, *arguments: object) -> None:
         assert call(f"mock_{name}", c_int, self._mock, *arguments) == 0
 
-    def produce(self, messages: Iterable[bytes], partition: int = 0) -> None:
-        """Their key is one that hashes to the partition, as an exporter's would."""
+    def produce(self, messages: Iterable[bytes], partition: int = 0, is_keyed: bool = False) -> None:
+        """A key is one that hashes to the partition, as an exporter's would."""
         copy = 2
-        key = next(it for it in map(varint, itertools.count()) if zlib.crc32(it) % self._partitions == partition)
-        key_size = c_size_t(len(key))
+        keys = (it for it in map(varint, itertools.count()) if zlib.crc32(it) % self._partitions == partition)
+        key = next(keys) if is_keyed else None
+        key_size = c_size_t(len(key or b""))
         for it in messages:
             size = c_size_t(len(it))
             assert RDKAFKA.rd_kafka_produce(self._topic, partition, copy, it, size, key, key_size, None) == 0

@@ -74,7 +74,7 @@ def traffic(kafka: Kafka, partitions: int) -> Iterator[list[Cell]]:
                 if turn >= 10:
                     old = flow(turn - 10, partition)
                     flows += [old.reply(), replace(old, flags=ACK, second=60)]
-                kafka.produce([b"".join(it.protobuf() for it in flows)], partition)
+                kafka.produce([b"".join(it.protobuf() for it in flows)], partition, is_keyed=True)
 
     thread = threading.Thread(target=feed)
     thread.start()

@@ -131,3 +131,12 @@ def test_rows_that_change_their_form_wait_for_other_flags(
     await_cells(cluster, [FLOW.cell])
     with running(tmp_path / "log", *consumer_command(cluster, broker), "--column", "src=caller"):
         await_cells(cluster, [FLOW.cell, *((FLOW.src, FLOW.dst, port) for port in ports)])
+
+
+def test_a_topic_with_no_connections_is_an_error(broker: Broker, tmp_path: Path) -> None:
+    query = {"ts": HOUR, "uid": "C1", "id.orig_h": FLOW.src, "id.orig_p": 40000, "id.resp_h": FLOW.dst, "id.resp_p": 53}
+    broker.logs[0].write([Batch((json.dumps(query | {"query": "a.example", "trans_id": 4}).encode(),) * 3)])
+    assert_fails(broker.brokers, "no row is a connection", "--patience", 5)
+    with running(tmp_path / "log", TIDECP, *dry_run(broker.brokers)) as consumer:
+        await_flow(consumer, broker, 1)
+        assert consumer.stop() == 0

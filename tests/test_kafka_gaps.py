@@ -2,6 +2,7 @@
 
 import json
 import select
+import signal
 import socket
 import socketserver
 import threading
@@ -61,17 +62,20 @@ def test_a_partition_that_never_gave_a_message_has_gaps_too(scene: Scene, is_add
     read_and_stop(scene, broker, [1, 4], "--skip-gaps")
 
 
-def skip_to(scene: Scene, broker: Broker, last: int) -> tuple[list[int], list[int]]:
-    """Runs `--skip-gaps` until the last port is stored. Returns the ports that count, and the unsure ones."""
-    consumer = scene.consume(broker, "--skip-gaps")
-
+def await_port(scene: Scene, last: int) -> list[Json]:
     def rows() -> list[Json] | None:
         query = json.dumps({"from": 0, "limit": 10_000})
         reply = scene.cluster.transport.request("POST", f"{scene.cluster.urls[0]}/v1/query", query)
         found = reply.json()["rows"] if reply.status == 200 else []
         return found if any(it["port"] == last for it in found) else None
 
-    held = eventually("the last message", rows)
+    return eventually("the last message", rows)
+
+
+def skip_to(scene: Scene, broker: Broker, last: int) -> tuple[list[int], list[int]]:
+    """Runs `--skip-gaps` until the last port is stored. Returns the ports that count, and the unsure ones."""
+    consumer = scene.consume(broker, "--skip-gaps")
+    held = await_port(scene, last)
     assert consumer.stop() == 0
     counted, unsure = (sorted(it["port"] for it in held for _ in range(int(it[kind]))) for kind in ("count", "unsure"))
     assert ("stored as unsure" in consumer.log.read_text()) == bool(unsure)
@@ -99,6 +103,39 @@ def test_no_unread_message_is_skipped_behind_a_truncation(scene: Scene) -> None:
     counted, unsure = skip_to(scene, broker, new[-1])
     assert len(unsure) <= 25
     assert sorted(counted + [it for it in unsure if it in new]) == [*old, *new]
+
+
+def test_a_consumer_may_be_killed_among_the_doubted_offsets(scene: Scene, monkeypatch: pytest.MonkeyPatch) -> None:
+    broker, old, new = start_broker(scene), range(1, 601), range(700, 1000)
+    broker.logs[0].write(batch(port, milliseconds=10 * port) for port in old)
+    read_and_stop(scene, broker, old)
+    broker.logs[0].write((batch(port, milliseconds=10 * (port - 299)) for port in new), behind=400)
+    whole, fetch = broker.logs[0].batches, broker.fetch
+
+    def doubted() -> range:
+        cursor = scene.cluster.transport.get(f"{scene.cluster.urls[0]}/v1/cursors").json()["cursors"][0]["cursor"]
+        form, end, last = cursor.split(".")[:3]
+        return range(int(last) + 1, int(end)) if form == "k3" else range(0)
+
+    def fetch_all_but_one(*request: int) -> bytes:
+        broker.logs[0].batches = whole[: left.stop - 1] if (left := doubted()) else whole
+        return fetch(*request)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(broker, "fetch", fetch_all_but_one)
+        consumer = scene.consume(broker, "--skip-gaps")
+        eventually("one doubted offset", lambda: len(doubted()) == 1)
+        consumer.stop(signal.SIGKILL)
+    last = doubted()[0]
+    broker.logs[0].batches = whole
+    scene.consume(broker)
+
+    held = await_port(scene, new[-1])
+    assert sorted(it["port"] for it in held) == [*old, *new]
+    assert all(it["count"] == 1 for it in held if it["port"] in old)
+    unsure = [it["port"] for it in held if it["port"] in new and it["count"] != 1]
+    assert sorted(unsure) == list(new[: last + 1 - 400])
+    assert all(it["unsure"] <= 1 for it in held)
 
 
 def test_a_gap_that_was_skipped_stays_skipped(scene: Scene) -> None:

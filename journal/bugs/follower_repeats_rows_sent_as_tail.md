@@ -14,6 +14,8 @@
 
 **Third fix:** A pipe passed the fence, since a long one cannot be read again. Its batch now keeps its rows' hashes until it is acknowledged, and the tail's cursor has both logs' hashes at the fork. At a fence the pipe finds that cursor, fences it off in turn, and leaves out the rows that its chain proves. Rows that a batch's end parts from their proof are unsure.
 
-**Not covered:** a batch whose first rows were settled early, at a setback or a replay, has no unbroken chain, and passes the fence as before.
+**Fourth fix:** A batch whose first rows were settled early, at a setback or a replay, had no unbroken chain, and passed the fence. It now keeps the settled rows' hashes too. A tail that replays its log's end keeps its first fork. A generic tensor cannot store the unproven rows as unsure, so there the pipe fails and names the line.
+
+**Not covered:** a pipe's batch that is too large for the cluster, and meets the fence only in one of its parts. That was not tested.
 
 **Tests:** `AFollowerLeavesOutWhatItsTailHasSent`, `ALogAndItsTailMayBeSentAtOnce`, `APipeAndItsTailMayBeSentAtOnce` and `ALogMayOvertakeItsTail` in `src/tools/ingest/pieces_test.cc`.

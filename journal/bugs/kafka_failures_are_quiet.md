@@ -15,6 +15,8 @@
 | The brokers or the topic are not there | Waits for `--patience` at its start, and later for ever. If it is stopped meanwhile, it exits with 1 | Machines boot in any order, and pmacct makes its topic with its first message |
 | Every row is broken | Fails once it has caught up and that has lasted 10 s. No cursor ends in a wholly broken message | To fail at the hundredth broken row would let one burst of junk block a partition for good. At the partition's end, the next good row unblocks it |
 
+A topic of readable rows that are no connections, such as Zeek's DNS log, still ran on and exited with 0. It now fails after `--patience`, or when it is stopped. Ten seconds would not do, since Suricata writes a flow minutes after its other events. Empty messages are no rows, and pass as an empty topic does.
+
 `OAUTHBEARER` with no source of tokens raises no error at all, so the settings are checked for it.
 
 A foreign protobuf with a large number under tag 2 passed for a flow of goflow2 with no protocol, and was left out as having no ports. A flow must now have an address of 4 or 16 bytes, if only its exporter's.

@@ -18,6 +18,22 @@
 
 **Limits:** A key other than the exporter, such as the source, passes. So does a partition that a hash leads to by chance, until its consumer has read a message of another. After partitions are added, old messages lie in the wrong place, and the topic is doubted until a restart no longer reads those.
 
-**Cost:** A producer that picks its partition by number and sets no key looks the same, and gets unsure rows too. The tests' own producer was one, and four of them failed until it set keys.
+**Cost:** A producer that picks its partition by number and sets no key looks the same, and gets unsure rows too. The tests' own producer is one, and sets keys only for the traffic that goes between like ports.
+
+## Which records need a key
+
+A model that had not written the fix sent 120 connections of each kind through one partition, and then in turn through four.
+
+| Records | Through four, at first | Now |
+|---|---|---|
+| Zeek, Suricata, plain JSON with no duration or with a SYN, goflow2's requests | Exact | Exact |
+| Plain JSON between like ports | All unsure | Exact, unless the partition has had a row from a service's port |
+| Plain JSON with a row for each reply | The 120 replies counted as connections | They are unsure |
+| goflow2 between like ports, with SYN and ACK | All unsure | The same |
+| Plain JSON that lasts 30 s and has no flags | All unsure | The same, and exact with `--all-records` |
+
+The last two cannot be decided within a partition. `A:3000 > B:8080` with SYN and ACK is a call, or the reply to one from B that another partition has. A row of 30 s with no flags is a whole connection, or the second half of one.
+
+**A limit:** a plain feed that has rows for replies, and none but between like ports, counts both directions if they go to different partitions. Each partition then looks just like one of a feed of whole connections, which must count.
 
 **Test:** `tests/test_kafka_keys.py`.

@@ -1,5 +1,6 @@
 #include "tools/ingest/batch.h"
 
+#include "flows/batch.h"
 #include "flows/schema.h"
 #include "flows/unsure.h"
 
@@ -11,8 +12,19 @@ size_t Batch::leave_out(size_t first, size_t end) {
   for (std::vector<Key>& keys : entries.keys) keys.erase(keys.begin() + from, keys.begin() + to);
   entries.counts.erase(entries.counts.begin() + from, entries.counts.begin() + to);
   if (from < to) std::erase_if(stops, [&](const Stop& it) { return it.entries > from; });
+  for (Row& row : rows) {
+    row.entries -= std::clamp<size_t>(row.entries, from, to) - from;
+    if (settled.size() == flows::kMaxBatchEntries) settled.pop_front();
+    settled.push_back(row);
+  }
   rows.clear();
   return to - from;
+}
+
+void Batch::unsettle(size_t count) {
+  rows.insert(rows.begin(), settled.begin(), settled.end());
+  rows.erase(rows.begin(), rows.end() - std::min(count, rows.size()));
+  settled.clear();
 }
 
 void Batch::make_unsure(size_t row) {

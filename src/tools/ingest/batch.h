@@ -24,8 +24,9 @@ struct Batch {
 
   tensor::Entries entries;
   std::vector<Stop> stops;
-  std::deque<Row> rows;  // Its last records.
-  Cursor cursor;         // Below its last record.
+  std::deque<Row> rows;     // Its last records.
+  std::deque<Row> settled;  // Those above them, which only a rival's cursor can still change.
+  Cursor cursor;            // Below its last record.
 
   // Another log that may have these rows next. Its cursor is stored again first, so that either
   // this batch or that log's next one meets a conflict, and its run looks again.
@@ -33,9 +34,12 @@ struct Batch {
 
   bool has_flow(size_t row) const { return entries_above(row) < entries_above(row + 1); }
 
-  // Drops the flows of the rows from `first` up to `end`, and returns how many. It then has no
-  // rows.
+  // Drops the flows of the rows from `first` up to `end`, and returns how many. All its rows
+  // are then settled.
   size_t leave_out(size_t first, size_t end);
+
+  // Makes its last `count` records its rows, as far as it remembers them.
+  void unsettle(size_t count);
 
   // Not for a generic tensor.
   void make_unsure(size_t row);

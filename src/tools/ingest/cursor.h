@@ -69,9 +69,10 @@ struct Extent {
   static Extent of(const parsers::Reader& reader);
 };
 
-// Where a piece went on from the end of the log that it lay in: the hashes of both places there. A
-// stored format.
+// Where a piece went on from the end of the log that it lay in: its own place there, and the hash
+// of the other's. A stored format.
 struct Fork {
+  uint64_t own_records = 0;
   uint64_t own_hash = 0;
   uint64_t other_hash = 0;
 };
@@ -84,7 +85,8 @@ struct Cursor {
   Scope scope;
   uint32_t reading = 0;  // A hash of the flags and the header under which the rows were read.
 
-  // The first run of records that was not sent, since it equals all of a short log.
+  // The first run of records that was not sent, since it equals all of a short log, or is the
+  // unproven top of a generic piece.
   uint64_t doubted_from = 0;
   uint32_t doubted = 0;
 
@@ -100,7 +102,7 @@ struct Cursor {
   // Release 0.7.0 ignores these last ones in the same way. The log is a piece of others that have
   // these times, so its rows of such a time are unsure unless they are proven.
   std::optional<TimeSpan> doubt;
-  std::optional<Fork> fork;  // At `trail.inherited`.
+  std::optional<Fork> fork;
 
   // The times of the logs amid which it begins. Its opening then marks no join, and a log that has
   // its first rows may have theirs above.

@@ -19,6 +19,15 @@ std::string doubt_about(uint64_t first_line, uint64_t last_line) {
       first_line, last_line);
 }
 
+std::string unproven_rows(uint64_t first_line, uint64_t last_line, std::string_view fate) {
+  return fmt::format(
+      "from line {} to line {} it seems a piece of a log that was sent. The rows that cannot be "
+      "checked against that log {}",
+      first_line, last_line, fate);
+}
+
+constexpr std::string_view kAreLeftOut = "are left out, so send any new ones on their own";
+
 }  // namespace
 
 Log::Log(Identity identity, Cursor start, Catalog::Lease lease, Run& run, Outbox& outbox,
@@ -93,7 +102,8 @@ void Log::note_new(const Record& record) {
     hold_.new_records = 0;
     return;
   }
-  if (!hold_.lead && record.seconds != 0) hold_.lead = run_.atlas.lead_at(record.seconds);
+  const bool can_be_placed = record.seconds != 0 || !run_.plan.options.schema.is_flows();
+  if (!hold_.lead && can_be_placed) hold_.lead = run_.atlas.lead_at(record.seconds);
   if (hold_.lead && std::min(record.seconds, last_seconds_) > hold_.lead->last_seconds)
     hold_.lead->records = 0;
   if (hold_.new_records++ == 0) hold_.since = std::chrono::steady_clock::now();
@@ -122,7 +132,9 @@ void Log::check(const Record& record) {
   const bool is_doubted = index - sent.doubted_from < sent.doubted;
   if (is_doubted && index == sent.doubted_from) doubted_line_ = record.line;
   if (is_doubted && index + 1 == sent.doubted_from + sent.doubted) {
-    listener_.fail(doubt_about(doubted_line_, record.line));
+    const bool is_generic_piece = !run_.plan.options.schema.is_flows() && (sent.fork || sent.doubt);
+    listener_.fail(is_generic_piece ? unproven_rows(doubted_line_, record.line, kAreLeftOut)
+                                    : doubt_about(doubted_line_, record.line));
   }
   const bool is_owed = std::ranges::binary_search(sent.owed, index);
   if (is_owed && record.flow) append(owed_, *record.flow);
@@ -292,9 +304,13 @@ void Log::end_echo() {
   const SentLog& other = echo_->of();
   cursor_.trail.inherited = cursor_.place.records;
   cursor_.doubt = other.cursor.doubt;
+  if (cursor_.fork && cursor_.fork->other_hash == other.cursor.place.hash &&
+      cursor_.fork->own_records < cursor_.place.records) {
+    return;  // It has only replayed that end.
+  }
   cursor_.fork.reset();
   if (!began_as_piece_) return;
-  cursor_.fork = {cursor_.place.hash, other.cursor.place.hash};
+  cursor_.fork = {cursor_.place.records, cursor_.place.hash, other.cursor.place.hash};
   fence_ = {other.slot, cursor_};
   trail_maker_.mark_end(fence_->own.trail);
 }
@@ -316,7 +332,8 @@ void Log::append(tensor::Entries& entries, const parsers::Flow& flow) const {
 }
 
 // For those of the batch's last `count` rows that have such a time. A generic tensor has no unsure
-// cells, so there a piece leaves them out, and any other log counts them.
+// cells, so there a piece leaves them out, which each later run names again, and any other log
+// counts them.
 void Log::make_unsure(size_t count, const TimeSpan& times) {
   const size_t first = batch_.rows.size() - std::min(count, batch_.rows.size());
   const bool is_flows = run_.plan.options.schema.is_flows();
@@ -326,6 +343,10 @@ void Log::make_unsure(size_t count, const TimeSpan& times) {
     if (is_flows) batch_.make_unsure(row);
   }
   if (is_flows) return;
+  if (cursor_.doubt && cursor_.doubted == 0 && unproven_lines_.first != 0) {
+    cursor_.doubted = batch_.rows.size() - first;
+    cursor_.doubted_from = cursor_.place.records - cursor_.doubted;
+  }
   name_unsure();
   if (cursor_.doubt) leave_out(count);
 }
@@ -333,13 +354,10 @@ void Log::make_unsure(size_t count, const TimeSpan& times) {
 void Log::name_unsure() {
   const auto [first, last] = std::exchange(unproven_lines_, {});
   if (first == 0) return;
-  listener_.fail(fmt::format(
-      "from line {} to line {} it seems a piece of a log that was sent. The rows that cannot be "
-      "checked against that log {}",
-      first, last,
-      run_.plan.options.schema.is_flows() ? "are stored as unsure"
-      : cursor_.doubt                     ? "are left out, so send any new ones on their own"
-                                          : "may have counted again"));
+  listener_.fail(unproven_rows(first, last,
+                               run_.plan.options.schema.is_flows() ? "are stored as unsure"
+                               : cursor_.doubt                     ? kAreLeftOut
+                                                                   : "may have counted again"));
 }
 
 // Drops the flows of the batch's last `count` rows. Its other rows can then no longer change.
@@ -450,7 +468,8 @@ void Log::send() {
                     line));
   }
   if (!lane_->time) lane_->time = std::max<uint64_t>(start_.seconds, 1);
-  if (fence_ && has_unsent()) fence_off();
+  // Up to the fork a batch needs no fence, which would store a cursor below rows that it still has.
+  if (fence_ && has_unsent() && cursor_.place.records > fence_->own.place.records) fence_off();
   trail_maker_.mark_end(cursor_.trail);
   run_.atlas.note(producer_, cursor_.trail);
   name_unsure();

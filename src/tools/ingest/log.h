@@ -64,6 +64,9 @@ class Log {
   // unsure. A log that only shares some rows doubts just those next to them.
   bool began_as_piece() const { return began_as_piece_; }
 
+  // The number of its records since its top, or since the time last went far back.
+  uint64_t depth_in_feed() const { return cursor_.place.records - setback_.records; }
+
   // Leaves out `records`, which are the next to be taken, as far as they repeat its own.
   void spot_replay(Records records);
   void spot_setback(Records records);

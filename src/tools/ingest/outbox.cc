@@ -43,6 +43,7 @@ void Outbox::send(const std::shared_ptr<Lane>& lane, Batch batch, Catalog::Lease
     };
     if (lane.slot.siblings) lane.slot = claim(traffic_.destination, lane.slot, lane.time.value());
     if (batch.fence) traffic_.destination.put(*batch.fence, batch.fence->cursor, {}, {}, false);
+    find_sibling(lane, batch);
     check_against_rival(lane, batch);
     put(lane, batch);
   };
@@ -71,7 +72,8 @@ void Outbox::put(Lane& lane, Batch& batch) {
     sent_.outside_history += outside.history;
   } catch (const Error& error) {
     if (error.code() == Code::kConflict && pass_fence(lane)) {
-      lane.rival = find_rival(lane);
+      const Cursor own = Cursor::decode(lane.slot.cursor);
+      lane.rival = find_rival(lane, own.place.hash, own.times());
       check_against_rival(lane, batch);
       return put(lane, batch);
     }
@@ -109,30 +111,45 @@ bool Outbox::pass_fence(Lane& lane) {
   return false;
 }
 
-// The rival is fenced off in turn, since its rows may still be on their way.
-std::optional<Echo> Outbox::find_rival(const Lane& lane) {
+// A piece that is stored up to another log's end need not be the only one to go on from there.
+void Outbox::find_sibling(Lane& lane, const Batch& batch) {
+  if (!batch.cursor.fork || batch.entries.empty() || lane.slot.cursor.empty()) return;
   const Cursor own = Cursor::decode(lane.slot.cursor);
-  const Period period{own.trail.first_seconds, std::max<uint64_t>(own.trail.last_seconds, 1) + 1};
+  if (own.fork && own.fork->own_records == own.place.records) {
+    lane.rival = find_rival(lane, own.fork->other_hash, own.times());
+  }
+}
+
+// Of the pieces that begin in these times and go on from the place with this hash, the longest.
+// Each is fenced off, since its rows may still be on their way.
+std::optional<Echo> Outbox::find_rival(const Lane& lane, uint64_t hash, const TimeSpan& times) {
+  const Period period{times.first, std::max<uint64_t>(times.last, 1) + 1};
+  std::optional<Echo> longest;
   for (SentLog& log : catalog_.sent_in(period)) {
     const std::optional<Fork> fork = log.cursor.fork;
-    if (!fork || fork->other_hash != own.place.hash) continue;
+    if (!fork || fork->other_hash != hash || log.slot.producer == lane.slot.producer) {
+      continue;
+    }
     try {
       traffic_.destination.put(log.slot, log.slot.cursor, {}, {}, false);
     } catch (const Error& error) {
       if (error.code() != Code::kConflict) throw;
-      return find_rival(lane);
+      return find_rival(lane, hash, times);
     }
-    const Place from{log.cursor.trail.inherited, fork->own_hash};
-    if (from.records < log.cursor.place.records) return Echo(std::move(log), from);
+    if (fork->own_records >= log.cursor.place.records) continue;
+    Echo echo(std::move(log), {fork->own_records, fork->own_hash});
+    if (!longest || longest->reach() < echo.reach()) longest = std::move(echo);
   }
-  return {};
+  return longest;
 }
 
-// A batch that lacks some of its rows is of a log that has met the rival by itself.
+// A batch that has forgotten its first rows is of a log that has met the rival by itself.
 void Outbox::check_against_rival(Lane& lane, Batch& batch) {
   using enum Echo::Verdict;
   if (!lane.rival) return;
-  const uint64_t stored = Cursor::decode(lane.slot.cursor).place.records;
+  const uint64_t stored =
+      lane.slot.cursor.empty() ? 0 : Cursor::decode(lane.slot.cursor).place.records;
+  batch.unsettle(batch.cursor.place.records - stored);
   Echo::Verdict verdict = stored + batch.rows.size() == batch.cursor.place.records ? kOpen : kEnded;
   size_t heard = 0;
   size_t proven = 0;
@@ -143,8 +160,13 @@ void Outbox::check_against_rival(Lane& lane, Batch& batch) {
     if (verdict == kEqual || verdict == kEnded) proven = heard;
   }
   if (verdict >= kEnded) lane.rival.reset();
-  for (size_t row = proven; row < heard && traffic_.schema.is_flows(); ++row)
-    batch.make_unsure(row);
+  if (proven < heard && !traffic_.schema.is_flows()) {
+    throw Error(Code::kInvalid,
+                "another run has just sent a piece of it, which may have its rows from line {} on. "
+                "Those are not sent, so run it again on the whole log",
+                batch.rows[proven].line);
+  }
+  for (size_t row = proven; row < heard; ++row) batch.make_unsure(row);
   sent_before_ += batch.leave_out(0, proven);
 }
 

@@ -39,7 +39,7 @@ class Outbox {
     Slot slot;
     std::optional<uint64_t> time;  // That of the log's first record that has one, or else 1.
     std::shared_future<void> flight;
-    std::optional<Echo> rival;  // A log that has fenced this one off, and may have its next rows.
+    std::optional<Echo> rival;  // A piece that goes on from where this one is stored.
 
     bool is_busy() const;
   };
@@ -70,7 +70,8 @@ class Outbox {
   void put(Lane& lane, Batch& batch);
   void put_in_parts(Lane& lane, const Batch& batch);
   bool pass_fence(Lane& lane);
-  std::optional<Echo> find_rival(const Lane& lane);
+  void find_sibling(Lane& lane, const Batch& batch);
+  std::optional<Echo> find_rival(const Lane& lane, uint64_t hash, const TimeSpan& times);
   void check_against_rival(Lane& lane, Batch& batch);
   void await_oldest();
 

@@ -15,4 +15,7 @@ bool find_piece(Records records, bool is_piece, Log& log, const LogFile* file, R
 // The same above the log's cursor, where a log may begin that was sent further, as from its tail.
 void find_sequel(Records records, Log& log, Run& run);
 
+// Whether the records begin below the start of a log that was sent, and run into a landmark of it.
+bool leads_into_log(Records records, const Scope& scope, Run& run);
+
 }  // namespace tidecp::ingest

@@ -25,12 +25,35 @@ std::string rows(int first, int end, int per_second = 1) {
 
 class PieceTest : public OnceTest {
  protected:
-  // Each returns whether the run passed.
-  bool pipe_in(const std::string& text) { return run_piped(kHeader + text).failed_files == 0; }
+  void TearDown() override {}
+
+  // Each returns whether the run passed, and then it must have added no unsure row.
+  bool passes(absl::FunctionRef<Totals()> run) {
+    const size_t before = unsure().size();
+    if (run().failed_files > 0) return false;
+    EXPECT_EQ(unsure().size(), before);
+    return true;
+  }
+  bool pipe_in(const std::string& text) {
+    return passes([&] { return run_piped(kHeader + text); });
+  }
   bool send(const std::string& text) {
     write("log.csv", kHeader + text);
     plan_.paths = {folder_};
-    return run(cluster_).failed_files == 0;
+    return passes([&] { return run(cluster_); });
+  }
+
+  // Whether each of these rows is stored, and none counts twice.
+  testing::AssertionResult has_once(const std::vector<uint64_t>& wanted) {
+    const std::vector<uint64_t> counted = held();
+    if (const auto twice = std::ranges::adjacent_find(counted); twice != counted.end()) {
+      return testing::AssertionFailure() << "row " << *twice << " counts twice\n" << messages_;
+    }
+    std::set<uint64_t> lost(wanted.begin(), wanted.end());
+    for (const uint64_t port : counted) lost.erase(port);
+    for (const uint64_t port : unsure()) lost.erase(port);
+    if (lost.empty()) return testing::AssertionSuccess();
+    return testing::AssertionFailure() << "row " << *lost.begin() << " is lost\n" << messages_;
   }
 
   // While another run is under way.
@@ -229,6 +252,63 @@ TEST_F(PieceTest, LongPiecesOfOneLogMayComeInAnyOrder) {
   }
 }
 
+TEST_F(PieceTest, LongPiecesOfOneLogMayLieInOneFolder) {
+  plan_.batch_entries = 5000;
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    const int per_second = std::array{1, 5, 100}[seed % 3];
+    cluster_.clear();
+    std::filesystem::remove_all(folder_);
+    std::filesystem::create_directory(folder_);
+    write(".whole", kHeader + rows(0, 2000, per_second));
+    run_beside(".whole", cluster_);
+    int known = 2000;
+    std::string pieces;
+    for (const char* const name : {"a.csv", "b.csv", "c.csv"}) {
+      const int first = 10 + random() % 1500;
+      const int end = first + 500 + random() % 1000;
+      known = std::max(known, end);
+      write(name, kHeader + rows(first, end, per_second));
+      pieces += fmt::format(", {} to {}", first, end);
+    }
+    for (int runs = 0; runs < 2; ++runs) {
+      run(cluster_);
+      ASSERT_TRUE(has_once(ports({{0, known}}))) << seed << pieces;
+    }
+  }
+}
+
+// Its files are read side by side, so each round may take them in another order.
+TEST_F(PieceTest, APieceInAFolderMayEndAFewRowsBelowItsLog) {
+  plan_.batch_entries = 5000;
+  write(".whole", kHeader + rows(0, 2000));
+  write("a.csv", kHeader + rows(1137, 2230));
+  write("b.csv", kHeader + rows(1012, 2007));
+  write("c.csv", kHeader + rows(916, 2217));
+  for (int round = 0; round < 30; ++round) {
+    cluster_.clear();
+    run_beside(".whole", cluster_);
+    run(cluster_);
+    ASSERT_TRUE(has_once(ports({{0, 2230}})));
+  }
+}
+
+TEST_F(PieceTest, AGenericPieceFailsEachTimeForTheRowsThatItLeftOut) {
+  const auto send_cells = [&](std::vector<uint64_t> indexes) {
+    std::string text;
+    for (const uint64_t index : indexes) text += fmt::format("1 {} 1 1\n", index);
+    write("log.tns", text);
+    return run(cluster_).failed_files == 0;
+  };
+  plan_.options.schema = flows::Schema::tensor(3);
+  ASSERT_TRUE(send_cells(ports({{100, 1100}})));
+  for (const int end : {1500, 1500, 1600}) {
+    EXPECT_FALSE(send_cells(ports({{1, 6}, {1000, end}}))) << end;
+    EXPECT_THAT(messages_, HasSubstr("from line 1 to line 17 "));
+    EXPECT_EQ(cluster_.all().size(), end - 100);
+  }
+}
+
 TEST_F(PieceTest, APieceThatLacksAFewRowsIsNotSentAgain) {
   send(rows(0, 5000));
   for (const int step : {97, 333, 1500}) {
@@ -322,6 +402,52 @@ TEST_F(PieceTest, ALogMayOvertakeItsTail) {
   EXPECT_EQ(cluster.counted(), 600) << messages_;
 }
 
+// Lets something happen just before any one batch, even an empty one.
+struct Late : FakeCluster {
+  Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+              const tensor::Entries& entries, bool can_split) override {
+    if (--puts_before == 0) rival();
+    return FakeCluster::put(slot, cursor, time, entries, can_split);
+  }
+  std::atomic<int> puts_before = 0;
+  std::function<void()> rival;
+};
+
+TEST_F(PieceTest, APieceKeepsItsShortTopWhereverItsRunDies) {
+  plan_.batch_entries = 5000;
+  write(".whole", kHeader + rows(0, 500));
+  write("tail.csv", kHeader + rows(kFeedRows, kFeedRows + 3) + rows(492, 600));
+  for (int puts = 1; puts <= 4; ++puts) {
+    Late cluster;
+    run_beside(".whole", cluster);
+    cluster.rival = [] { throw Error(Code::kUnavailable, "it is gone"); };
+    cluster.puts_before = puts;
+    run(cluster);
+    run(cluster);
+    EXPECT_EQ(cluster.counted(), 600) << puts;
+    EXPECT_EQ(cluster.all().size(), 603) << puts;
+  }
+}
+
+TEST_F(PieceTest, TwoTailsMayBeSentAtOnce) {
+  plan_.batch_entries = 5000;
+  write(".whole", kHeader + rows(0, 500));
+  write("tail.csv", kHeader + rows(400, 600));
+  for (const int first : {300, 450}) {
+    for (const int end : {505, 550, 700}) {
+      for (int puts = 1; puts <= 4; ++puts) {
+        Late cluster;
+        run_beside(".whole", cluster);
+        write(".rival", kHeader + rows(first, end));
+        cluster.rival = [&] { run_beside(".rival", cluster); };
+        cluster.puts_before = puts;
+        run(cluster);
+        EXPECT_EQ(cluster.counted(), std::max(end, 600)) << first << ' ' << end << ' ' << puts;
+      }
+    }
+  }
+}
+
 TEST_F(PieceTest, APipeAndItsTailMayBeSentAtOnce) {
   EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
   plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
@@ -336,6 +462,49 @@ TEST_F(PieceTest, APipeAndItsTailMayBeSentAtOnce) {
     EXPECT_EQ(run(cluster).failed_files, 0) << end << messages_;
     EXPECT_EQ(cluster.counted(), 600) << end;
   }
+}
+
+TEST_F(PieceTest, APipeMayHaveASetbackOrAReplayWhereItsTailIsSent) {
+  EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+  plan_.batch_entries = 5000;
+  for (const std::string& middle : {rows(kFeedRows, kFeedRows + 50), rows(420, 500)}) {
+    Racing cluster;
+    write(".whole", kHeader + rows(0, 500));
+    run_beside(".whole", cluster);
+    const std::string rest = rows(500, 520) + middle + rows(520, 600);
+    write(".tail", kHeader + rows(400, 500) + rest);
+    size_t by_tail = 0;
+    cluster.rival = [&] {
+      run_beside(".tail", cluster);
+      by_tail = cluster.counted();
+    };
+    plan_.paths = {folder_ / "pipe"};
+    const std::jthread writer([&] { write("pipe", kHeader + rows(0, 500) + rest); });
+    EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
+    EXPECT_GE(by_tail, 600);
+    EXPECT_EQ(cluster.counted(), by_tail);
+  }
+}
+
+TEST_F(PieceTest, AGenericPipeFailsWhereItCannotProveItsTailsRows) {
+  const auto cells = [](int first, int end) {
+    std::string text;
+    for (int index = first; index < end; ++index) text += fmt::format("1 {} 1 1\n", index);
+    return text;
+  };
+  EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+  plan_.options.schema = flows::Schema::tensor(3);
+  Racing cluster;
+  write(".whole", cells(1, 500));
+  run_beside(".whole", cluster);
+  write(".tail", cells(400, 2000));
+  cluster.rival = [&] { run_beside(".tail", cluster); };
+  plan_.paths = {folder_ / "pipe"};
+  const std::jthread writer([&] { write("pipe", cells(1, 505)); });
+  EXPECT_EQ(run(cluster).failed_files, 1);
+  EXPECT_EQ(cluster.all().size(), 1999);
 }
 
 TEST_F(PieceTest, ARunMayEndInsideAReplay) {
@@ -361,6 +530,29 @@ TEST_F(PieceTest, FeedsThatLieOneBelowTheOtherEachLoseTheirTops) {
     ASSERT_EQ(held(),
               ports({{0, end}, {kFeedRows, kFeedRows + end}, {2 * kFeedRows, 2 * kFeedRows + end}}))
         << end << messages_;
+  }
+}
+
+TEST_F(PieceTest, BusyFeedsThatLieOneBelowTheOtherEachLoseTheirTops) {
+  plan_.batch_entries = 5000;
+  for (unsigned seed = 0; seed < 28; ++seed) {
+    std::mt19937 random(seed);
+    const int per_second = std::array{1, 5, 30, 100}[seed % 4];
+    const int feeds = 1 + random() % 3;
+    const size_t kept = 4 + random() % 4;
+    cluster_.clear();
+    for (std::vector<int> ends{0}; ends.size() < 12;) {
+      ends.push_back(ends.back() + 110 + random() % 90);
+      const int first = ends[ends.size() - 1 - std::min(kept, ends.size() - 1)];
+      std::string text;
+      std::vector<uint64_t> wanted;
+      for (int feed = 0; feed < feeds * kFeedRows; feed += kFeedRows) {
+        text += rows(feed + first, feed + ends.back(), per_second);
+        for (int i = 0; i < ends.back(); ++i) wanted.push_back(feed + i);
+      }
+      send(text);
+      ASSERT_TRUE(has_once(wanted)) << seed << ": " << first << " to " << ends.back();
+    }
   }
 }
 

@@ -16,6 +16,8 @@ constexpr int kSeconds = kFiles * kFileSeconds;
 // Each connection has a port of its own.
 class RosterTest : public OnceTest, public testing::WithParamInterface<std::string> {
  protected:
+  void TearDown() override {}
+
   RosterTest() { plan_.batch_entries = 1000; }
 
   static std::string fortigate_row(int port, int start, int time, int id) {

@@ -29,6 +29,7 @@ struct Run {
   Forerunners forerunners;
   Series series;
   Traffic traffic;
+  std::mutex turn_of_pieces;
 };
 
 }  // namespace tidecp::ingest

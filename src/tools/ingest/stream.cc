@@ -1,8 +1,11 @@
 #include "tools/ingest/stream.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "flows/batch.h"
 #include "tools/ingest/pieces.h"
 
 namespace tidecp::ingest {
@@ -59,6 +62,7 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
 }
 
 void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
+  const absl::Cleanup unlock = [&] { turn_ = {}; };
   joins_.forget_answers();
   if (file_ != nullptr) resume_memory();
   const bool is_small = file_ != nullptr && file_->file.text_bytes <= kSmallBytes;
@@ -91,6 +95,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
   if (scanner_.has_ended() && log_) end_log(true);
   if (!scanner_.has_ended()) leave_memory();
   flush();
+  end_turn();
   if (file_ != nullptr) tell_stored_starts();
   store_roster();
 } catch (const Error& error) {
@@ -247,6 +252,16 @@ bool Stream::goes_on_across(Records records) const {
 bool Stream::follow_verdict(Records records, bool is_all, uint64_t position) {
   using Kind = Joins::Verdict::Kind;
   const auto [kind, size] = joins_.judge(records, is_all, *log_);
+  // Another piece may begin inside this one. To cut there could leave a part with no landmark.
+  const Cursor& own = log_->cursor();
+  const bool is_other = kind == Kind::kJoin && records.front().mark() != own.opening.marks.front();
+  if (is_other && own.doubt && own.doubt->spans(records.front().seconds)) return true;
+  if (is_other && log_->is_holding() && log_->has_unsent()) {
+    const uint64_t lead = run_.atlas.lead_at(records.front().seconds).records;
+    const size_t reach = std::min<uint64_t>(lead, flows::kMaxBatchEntries) + Landmark::kRecords;
+    if (leads_into_log(within_log(records, reach), own.scope, run_)) return true;
+    if (records.size() < reach && has_read_ && !is_all) return false;
+  }
   if (kind == Kind::kCopy) {
     throw Error(Code::kInvalid,
                 "from line {} on it repeats itself from line {}, as if it were joined to its copy. "
@@ -302,9 +317,30 @@ void Stream::follow_landmark(Records records, uint64_t position) {
   if (log_->is_inside_sent()) return;
   log_->spot_replay(records);
   log_->spot_setback(records);
-  if (record.may_be_landmark && find_piece(records, !breaks_.empty(), *log_, file_, run_)) {
-    breaks_.clear();
+  if (!record.may_be_landmark) return;
+  await_turn_of_pieces(records);
+  if (find_piece(records, !breaks_.empty(), *log_, file_, run_)) breaks_.clear();
+}
+
+// Pieces of one log may have the same new rows, so a run sends one at a time. It takes no lease
+// until it has ended its turn.
+void Stream::await_turn_of_pieces(Records records) {
+  const auto is_others = [&](const Atlas::Entry& it) { return it.producer != log_->producer(); };
+  if (file_ == nullptr || turn_ || std::ranges::none_of(run_.atlas.beginning(records), is_others)) {
+    return;
   }
+  turn_ = std::unique_lock(run_.turn_of_pieces);
+  run_.atlas.flag(scanner_.window());
+}
+
+// A listing during the flight may have given the atlas an older trail.
+void Stream::end_turn() {
+  if (!turn_) return;
+  outbox_.flush();
+  if (log_ && log_->stored_records() == log_->cursor().place.records) {
+    run_.atlas.note(log_->producer(), log_->cursor().trail);
+  }
+  turn_.unlock();
 }
 
 void Stream::resume(const Atlas::Entry& entry, uint64_t position) {
@@ -315,6 +351,7 @@ void Stream::resume(const Atlas::Entry& entry, uint64_t position) {
     parts_.pop_back();
   }
   outbox_.flush();
+  end_turn();
   const uint64_t key = run_.catalog.key_of(entry.producer);
   Catalog::Lease lease = run_.catalog.lease(key);
   Family family = run_.catalog.family(key);
@@ -404,6 +441,7 @@ void Stream::end_log(bool is_at_header) {
   sent_before_ += log_->sent_before();
   has_refused_ |= is_refused();
   joins_.add(*log_, is_at_header);
+  end_turn();
   log_.reset();
 }
 

@@ -57,6 +57,8 @@ class Stream {
   bool must_await_rows(int& pauses) const;
   void break_off(const Record& next);
   void follow_landmark(Records records, uint64_t position);
+  void await_turn_of_pieces(Records records);
+  void end_turn();
   void resume(const Atlas::Entry& entry, uint64_t position);
   void give_up_break();
   Cursor start_of_log() const;
@@ -85,6 +87,7 @@ class Stream {
   OldLogs old_logs_;
   Joins joins_;
   Outbox outbox_;
+  std::unique_lock<std::mutex> turn_;  // Of the run's pieces, and only during advance().
 
   Extent extent_;  // This and the next are taken before a later file gets the memory.
   std::optional<parsers::Handover> handover_;

@@ -130,6 +130,9 @@ class OnceTest : public IngestTest {
     plan_.growth_entries = 0;
   }
 
+  // A fixture whose logs may have unsure rows overrides this.
+  void TearDown() override { EXPECT_EQ(unsure().size(), 0); }
+
   // The ports of the rows that count, and of those that are unsure.
   std::vector<uint64_t> held(bool are_unsure = false) {
     const tensor::Entries all = cluster_.all();

@@ -45,6 +45,12 @@ class BrokenRuns {
 
   bool has_read_nothing() const { return !had_flows_ && length() > 0; }
 
+  // As in a topic of Zeek's DNS log. A mixed one, such as Suricata's, may begin so for minutes.
+  bool has_only_others() const {
+    return !had_flows_ &&
+           std::ranges::any_of(progress_, [](const auto& it) { return it.second.other_rows > 0; });
+  }
+
   // A topic that has given flows may have a few strays among its messages.
   bool have_lasted() const {
     return (has_read_nothing() || length() > policy_.listed_faults) &&
@@ -72,7 +78,8 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
 
   std::set<int32_t> own;
   BrokenRuns broken(run.policy);
-  Time deadline = now() + source.patience;
+  const Time end_of_patience = now() + source.patience;
+  Time deadline = end_of_patience;
   for (Time last_commit; !stop || !partitions.empty();) {
     if (source.cluster && name != group_name(source)) {
       name = group_name(source);
@@ -98,6 +105,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
       it = partition.has_ended() ? partitions.erase(it) : std::next(it);
     }
     if (has_caught_up && broken.have_lasted()) break;
+    if (has_caught_up && broken.has_only_others() && now() > end_of_patience) break;
     // The others take over from a consumer that cannot reach the cluster. It goes on trying.
     group->set_member(
         std::ranges::none_of(partitions, [](const auto& it) { return it.second.is_cut_off(); }));
@@ -117,6 +125,12 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
                 "cannot read topic {}: its last {} rows are all broken. They are read again by the "
                 "next run",
                 source.topic, broken.length());
+  }
+  if (broken.has_only_others()) {
+    throw Error(Code::kInvalid,
+                "cannot read topic {}: no row is a connection with a port; --all-records and "
+                "--portless send the others",
+                source.topic);
   }
   if (!group->obstacle().empty() || now() > deadline) {
     throw Error(Code::kUnavailable, "cannot read topic {}: {}", source.topic,

@@ -73,6 +73,7 @@ void Partition::carry() {
     if (upload.stored()) next_offset_ = upload.stored()->needed();
     had_flows_ = start.bearings.has_flows || carrier.progress().flow_rows > 0;
     flow_rows_ = carrier.progress().flow_rows;
+    other_rows_ = carrier.progress().other_rows;
     broken_since_ = carrier.progress().broken_since;
     if (trail.is_at_end() && upload.is_empty()) has_caught_up_ = true;
     if (is_cut_off_) ask_cluster();

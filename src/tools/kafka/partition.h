@@ -37,7 +37,7 @@ class Partition {
   bool had_flows() const { return had_flows_; }
   bool has_caught_up() const { return has_caught_up_; }
 
-  Stream::Progress progress() const { return {flow_rows_, broken_since_}; }
+  Stream::Progress progress() const { return {flow_rows_, other_rows_, broken_since_}; }
 
  private:
   void work();
@@ -60,6 +60,7 @@ class Partition {
   std::atomic<bool> had_flows_ = false;
   std::atomic<bool> has_caught_up_ = false;
   std::atomic<uint64_t> flow_rows_ = 0;
+  std::atomic<uint64_t> other_rows_ = 0;
   std::atomic<uint64_t> broken_since_ = 0;
 
   std::optional<Cursor> first_;  // It also serves after a restore to a time with no cursor.

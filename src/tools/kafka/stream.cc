@@ -30,7 +30,9 @@ void Stream::read(const Message& message, const Mark& mark) {
       if (is_new) complain_(message.offset, row.fault);
       continue;
     }
-    if (row.kind == parsers::Row::Kind::kEntry) progress_ = {progress_.flow_rows + 1};
+    const bool is_flow = row.kind == parsers::Row::Kind::kEntry;
+    ++(is_flow ? progress_.flow_rows : progress_.other_rows);
+    if (is_flow) progress_.broken_since = 0;
     reader_.add(row, output_);
     ++rows_;
   }

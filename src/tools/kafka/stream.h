@@ -28,9 +28,10 @@ class Stream {
  public:
   using Complain = std::function<void(int64_t offset, std::string_view fault)>;
 
-  // Whether messages can be read. Rows of other kinds, such as ICMP's, show nothing.
+  // Whether messages can be read.
   struct Progress {
     uint64_t flow_rows = 0;
+    uint64_t other_rows = 0;    // Those that can be read, and are no flows.
     uint64_t broken_since = 0;  // The new rows behind the last of those.
   };
 

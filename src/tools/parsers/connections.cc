@@ -119,6 +119,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     span_.add(record, key);
     if (is_first) begin_log();
     past_->next_row(record, key);
+    if (record.unit != Unit::kUnknown || ends.rise > 0) past_->note_one_way();
     tally_.sampled += record.is_sampled;
     volley = volley_of(record, ends, flow);
     doubt = judge(record, ends, flow);
@@ -591,8 +592,9 @@ void Connections::give_verdict(Waiting& waiting) {
     waiting.flow.standing = Standing::kUnsure;
     if (connection != nullptr) connection->is_unsure = true;
   }
-  const bool is_reply = doubt == Doubt::kReserved || doubt == Doubt::kVolley ||
-                        (doubt == Doubt::kExporter && past_->has_replies());
+  const bool is_reply =
+      doubt == Doubt::kReserved || doubt == Doubt::kVolley ||
+      (doubt == Doubt::kExporter && (past_->has_replies() || past_->is_scattered()));
   if (doubt == Doubt::kExporter) past_->count_unpaired(1);
   if (!is_reply) return;
   if (waiting.volley == 0 ||
@@ -644,7 +646,7 @@ void Connections::release(Urge urge, std::vector<Flow>& out) {
     if (urge == Urge::kNone && waits_on(waiting)) return;
     // Its opposite may have counted in another log.
     if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite &&
-        (past_->has_pairs() || past_->is_scattered())) {
+        (past_->has_pairs() || past_->may_scatter_pairs())) {
       flow.standing = Standing::kUnsure;
     }
     give(flow, out);

@@ -32,6 +32,10 @@ class Past {
   void scatter() { is_scattered_ = true; }
   bool is_scattered() const { return is_scattered_; }
 
+  // An unknown exporter's rows are whole connections, until one comes from a service's port.
+  void note_one_way() { may_be_one_way_ = true; }
+  bool may_scatter_pairs() const { return is_scattered_ && may_be_one_way_; }
+
   // Notes the name of the log whose rows come next, and returns that of the one before, or 0.
   uint32_t begin_log(uint32_t name, const Sighting& first);
   bool has_log() const { return groups_ != 0; }
@@ -134,6 +138,7 @@ class Past {
   bool has_begins_ = false;
   bool has_ends_ = false;
   bool is_scattered_ = false;
+  bool may_be_one_way_ = false;
   bool keeps_ended_ = false;
 };
 
