@@ -64,7 +64,7 @@ A model that had not written the fixes ran about 200 made-up logs through this b
 
 Also mended, and wrong in 0.7.0 too: ipfixcol2's name for reverse packets, pmacct's `stamp_updated` as the arrival, `%% MatrixMarket`, and Azure's blobs that are indented or have sorted keys.
 
-An event with packets, and with neither flags nor a count of replies, may be an ASA's or PAN-OS's. From a service's port it is unsure. [AWS's copies](bugs/aws_copy_stands_for_two_calls.md) and [idle connections in Argus](bugs/idle_argus_connection_counts_again.md) stay open. No real nProbe was at hand, and if it puts `CLIENT_TCP_FLAGS` in a one-way record of a reply, that reply counts.
+An event with packets, and with neither flags nor a count of replies, may be an ASA's or PAN-OS's. From a service's port it is unsure. [AWS's copies](bugs/aws_copy_stands_for_two_calls.md) and [idle connections in Argus](bugs/idle_argus_connection_counts_again.md) were fixed later. No real nProbe was at hand, and if it puts `CLIENT_TCP_FLAGS` in a one-way record of a reply, that reply counts.
 
 ## Logs that 0.7.0 has partly sent
 

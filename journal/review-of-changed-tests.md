@@ -188,3 +188,20 @@ A model that had written none of 1485ebef, e67566eb, 0785686a and 4ed95e2b compa
 | `AnEditWhereTheTimeGoesBackIsNoGrowth` | Yes. The row that now counts is new, and the list is exact. |
 | `APipeAndItsTailMayBeSentAtOnce` | Stricter: exactly 600, for five tails. |
 The arguments for what cannot be decided hold for the truncation (equal events), the tiny copy (equal bytes, and names that differ alike) and the doubted offsets. That for a piece with no landmark shows only that a cursor of a fixed size cannot know it, and that a poller can write the same bytes. The keyless topic had no such pair of cases, and has two now.
+
+## Unsure rows
+A model that had written none of 943aae8c read each test that it changed.
+| Test | As strict? | Now |
+|---|---|---|
+| The cases of `test_exporter_records.py`, `test_exporters.py`, `exporter_rows.py`, `test_syslog.py` and `test_formats.py` | Yes. Each still wants an exact list. A row became unsure only if it was open at the log's start, or had been dropped. | |
+| `series_test.cc`, `reader_test.cc`, `stream_test.cc`, `format_test.cc` | Yes. Where they allow an unsure twin, they give the exact number that count. Rows that were put in front move the subject away from a log's start. Five that were disabled want bounds or an unsure row, which is the new promise. | |
+| `RoutesTest` | No. It folded the ports, so "all is unsure" passed. | Every route wants 90% to count. Those with one log, a pipe or a topic allow only what began in the first 125 s to be unsure. Three routes with logs of a few rows fail that in some seeds, since a pause after so short a log may be a gap. |
+| `test_only_the_new_rows_of_each_exporters_log_are_sent` | No. It folded the ports, and allowed an extra entry. | It compares each kind, and allows no extra entry. A count may lack only where the first run sent that call as unsure, which 0.7.0 never does. |
+| `RosterTest` | Yes for the count, which is exact with a late log or a killed run. With a missing log it wants each connection stored, and none counted twice. It sets no limit on unsure twins. | |
+| `PairingTest` | Nearly. It ignores unsure replies, so it no longer shows that none is stored beside its request. `PromiseTest` limits those. | |
+| `ARunMayEndBetweenAReplyAndItsRequest` | Nearly. All 60 are stored once, but any 12 may be unsure, and not only those of the first seconds. | |
+| `test_events_keep_their_order_through_rejections_and_a_restart` | It wants the opposite of the tests that it replaced, on purpose: no event passes a rejected one. It is exact about order, adds a kill and a 500, and fails if an event is lost. No test now has a finding's end behind its rejected opening at a webhook, but the order implies it. | |
+The reviewer then replaced two expected failures. The AWS case still wants two entries, and now says which is unsure. The Argus case wanted one entry, and now wants three unsure ones and no count, since [the later reports cannot be decided](bugs/idle_argus_connection_counts_again.md). Nobody else has checked those, or the two stricter tests above.
+
+
+

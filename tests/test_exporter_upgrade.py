@@ -25,33 +25,35 @@ def ingest(program: Path, log: Path, lines: list[str], *flags: object) -> subpro
     return subprocess.run([program, "ingest", *map(str, flags), log], capture_output=True, text=True, check=False)
 
 
-def calls(program: Path, log: Path, lines: list[str], least_label: int = 0) -> Counter[str]:
-    """The unsure ones are among them, under their plain ports."""
-    rows = (row.split(",") for row in ingest(program, log, lines, "--dry-run").stdout.splitlines()[1:])
-    return Counter(f"{src},{dst},{int(port) % UNSURE}" for src, dst, port, *_ in rows if int(port) >= least_label)
+def calls(program: Path, log: Path, lines: list[str]) -> Counter[str]:
+    return Counter(row.rsplit(",", 2)[0] for row in ingest(program, log, lines, "--dry-run").stdout.splitlines()[1:])
+
+
+def plain(labels: Counter[str], are_unsure: bool) -> Counter[str]:
+    """The calls of one kind, under their plain ports."""
+    ends = (label.rsplit(",", 1) for label in labels.elements())
+    return Counter(f"{hosts},{int(port) % UNSURE}" for hosts, port in ends if (int(port) >= UNSURE) == are_unsure)
 
 
 def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, rank=2)
 
-    taken_back: Counter[str] = Counter()  # Replies above the cut, whose requests below it take their place.
-
-    def send(number: int, case: Case) -> Counter[str]:
-        """Gives what the cluster must then have. A log that gave no entry has left no trace, and is read anew."""
+    def send(number: int, case: Case) -> tuple[Counter[str], Counter[str]]:
+        """Gives what the first run sent and what is new. A log that gave no entry left no trace, and is read anew."""
         lines = [it.replace(A, f"10.1.{number}.1").replace(B, f"10.1.{number}.2") for it in case.lines]
         top, log = lines[: len(case.header) + (len(case.rows) + 1) // 2], tmp_path / f"{number}.log"
         flags = ["--url", cluster.urls[0], "--sensor", f"s{number}"]
         sent = calls(PREVIOUS, log, top)
-        if len(case.rows) == 2:
-            taken_back.update(calls(TIDECP, log, top, UNSURE))
         assert ingest(PREVIOUS, log, top, *flags).returncode == 0 or not sent
         for _ in range(2):
             done = ingest(TIDECP, log, lines, *flags)
             assert done.returncode == 0, done.stderr
-        return sent + (calls(TIDECP, log, lines) - (calls(TIDECP, log, top) if sent else Counter()))
+        return sent, calls(TIDECP, log, lines) - (calls(TIDECP, log, top) if sent else Counter())
 
     with ThreadPoolExecutor(8) as pool:
-        wanted = sum(pool.map(send, itertools.count(), CASES.values()), Counter[str]())
+        sent, new = (
+            sum(it, Counter[str]()) for it in zip(*pool.map(send, itertools.count(), CASES.values()), strict=True)
+        )
 
     def stored() -> Counter[str] | None:
         latest = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest")
@@ -60,11 +62,18 @@ def test_only_the_new_rows_of_each_exporters_log_are_sent(start_cluster: StartCl
         reply = cluster.transport.request("POST", f"{cluster.urls[0]}/v1/query", json.dumps({"from": 0, "limit": 9999}))
         counts: Counter[str] = Counter()
         for row in reply.json()["rows"]:
-            counts[f"{row['src']},{row['dst']},{row['port']}"] += row["count"] + row["unsure"]
+            counts[f"{row['src']},{row['dst']},{row['port']}"] += int(row["count"])
+            counts[f"{row['src']},{row['dst']},{row['port'] + UNSURE}"] += int(row["unsure"])
         return +counts
 
     found = eventually("a version with every batch", stored)
-    assert (wanted - found, found - wanted - taken_back) == (Counter(), Counter())
+    assert found - (sent + new) == Counter()
+    # A row that was sent as unsure stays so, though the whole log shows that it counts.
+    lacking = sent + new - found
+    assert (plain(lacking, are_unsure=True), plain(lacking, are_unsure=False) - plain(sent, are_unsure=True)) == (
+        Counter(),
+        Counter(),
+    )
 
 
 def test_a_topic_goes_on_behind_what_was_sent(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -71,6 +71,18 @@ def test_logs_that_are_sent_in_turn_are_exact(start_cluster: StartCluster, tmp_p
     assert stored(cluster.transport, cluster.urls[0]) == wanted
 
 
+def test_an_idle_connection_outlasts_its_log_where_flags_hide_ack(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(1, rank=2)
+    for number, flags in enumerate((2, 0, 0, 1)):
+        time = START + 300 * number
+        rows = [f"eni-1 10.0.4.1 10.0.0.1 40000 22 6 9 3000 {time} {time + 1} {flags}"]
+        rows += [f"eni-1 10.0.1.1 10.0.0.1 {40000 + it} 80 6 9 3000 {time + it} {time + it} 3" for it in range(300)]
+        header = "interface-id srcaddr dstaddr srcport dstport protocol packets bytes start end tcp-flags"
+        (tmp_path / "a.log").write_text("\n".join([header, *rows, ""]))
+        assert ingest(TIDECP, cluster.urls[0], tmp_path / "a.log").returncode == 0
+    assert stored(cluster.transport, cluster.urls[0])["10.0.4.1"] == (1, 0)
+
+
 def test_a_parallel_backfill_counts_each_tunnel_once(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, rank=2)
     logs = [log(tmp_path / f"{first}.csv", range(first, first + 5)) for first in range(0, 60, 5)]

@@ -44,11 +44,15 @@ class Traffic {
   }
   const Cells& cells() const { return cells_; }
 
+  // Whether the client's connection may have been open at the feed's start.
+  bool is_early(Key client) const { return early_.contains(client); }
+
  private:
   int pick(int count) { return static_cast<int>(random_() % count); }
   std::string host() const { return fmt::format("10.0.0.{}", client_); }
 
   void expect(int start) {
+    if (start <= 125) early_.insert(flows::read_address(host()).value);
     cells_.insert({flows::read_address(host()).value, flows::read_address("::1").value, Key{0, 443},
                    flows::Schema().bin_of(kStart + start)});
   }
@@ -105,6 +109,7 @@ class Traffic {
   int client_ = 0;
   std::multimap<int, std::string> rows_;
   Cells cells_;
+  std::set<Key> early_;
 };
 
 void add_cells(const tensor::Entries& entries, Cells& cells) {
@@ -176,8 +181,17 @@ class RoutesTest : public ingest::IngestTest, public testing::WithParamInterface
     return cells;
   }
 
-  // Each connection is stored once. Those that were open at the feed's start may be unsure.
+  // Each connection is stored once. Only those that were open at the feed's start may be unsure.
+  void expect_exact(const Cells& stored) const {
+    expect_right(stored);
+    for (const std::array<Key, 4>& cell : stored) {
+      EXPECT_TRUE(!flows::is_unsure(cell[flows::kPort]) || traffic_.is_early(cell[flows::kSrc]));
+    }
+  }
+
+  // A few more may be unsure, since the pause after a log of a few rows can hide another.
   void expect_right(const Cells& stored) const {
+    expect_right_count(stored);
     Cells cells;
     for (std::array<Key, 4> cell : stored) {
       cell[flows::kPort] = flows::plain_port(cell[flows::kPort]);
@@ -210,7 +224,7 @@ class RoutesTest : public ingest::IngestTest, public testing::WithParamInterface
 TEST_P(RoutesTest, OneFile) {
   add_file(parts(SIZE_MAX).front());
   send();
-  expect_right(stored());
+  expect_exact(stored());
 }
 
 TEST_P(RoutesTest, ManyFilesUnderAnyNames) {
@@ -260,17 +274,17 @@ TEST_P(RoutesTest, AFollowedFolder) {
 
 TEST_P(RoutesTest, OnePipe) {
   send_through_pipe(parts(SIZE_MAX).front());
-  expect_right(stored());
+  expect_exact(stored());
 }
 
 TEST_P(RoutesTest, APipeForEachPart) {
   for (const std::string& part : parts(50)) send_through_pipe(part);
-  expect_right(stored());
+  expect_exact(stored());
 }
 
-TEST_P(RoutesTest, ATopic) { expect_right(consume({.stretch_rows = 10}, SIZE_MAX)); }
+TEST_P(RoutesTest, ATopic) { expect_exact(consume({.stretch_rows = 10}, SIZE_MAX)); }
 
-TEST_P(RoutesTest, ATopicWithRestarts) { expect_right(consume({.piece_entries = 2}, 20)); }
+TEST_P(RoutesTest, ATopicWithRestarts) { expect_exact(consume({.piece_entries = 2}, 20)); }
 
 TEST_P(RoutesTest, ABusyTopicWithRestarts) {
   expect_right_count(consume({.stretch_rows = 1 + random_() % 100, .piece_entries = 2}, 20));

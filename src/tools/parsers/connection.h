@@ -30,11 +30,12 @@ struct Connection {
   bool has_only_reports : 1 = false;
   bool was_built : 1 = false;           // An event began it, and gave it an id.
   bool was_reported_again : 1 = false;  // Its last two records have the same start.
-  uint8_t cut_gap = 0;     // The seconds that it may pause, if it was cut and has no flags.
-  uint16_t unended = 0;    // Begun and not ended. With no source port, there may be many.
-  uint32_t age = 0;        // The seconds from the start of its earliest record to `start`.
-  uint64_t row : 48 = 0;   // The number of its last record, or while its flow waits, of its first.
-  uint64_t text : 16 = 0;  // That of its last record.
+  bool is_said_open : 1 = false;        // As its last record is.
+  uint8_t cut_gap : 7 = 0;  // The seconds that it may pause, if it was cut and has no flags.
+  uint16_t unended = 0;     // Begun and not ended. With no source port, there may be many.
+  uint32_t age = 0;         // The seconds from the start of its earliest record to `start`.
+  uint64_t row : 48 = 0;    // The number of its last record, or while its flow waits, of its first.
+  uint64_t text : 16 = 0;   // That of its last record.
 
   int64_t earliest() const { return start - age * kSecond; }
   int64_t end() const { return start + int64_t{milliseconds} * 1000; }

@@ -71,6 +71,13 @@ bool is_reported(const Connection& connection, const Sighting& record) {
   return (connection.has_reports && !connection.is_closed()) || may_answer(connection, record);
 }
 
+// Whether a record that looks like the middle of a connection may be a scanner's probe all the
+// same. It is one in a volley, since a client would call from another port each time.
+bool may_be_forged(const Sighting& record) {
+  return midway_of(record) == Midway::kYes && !record.was_acknowledged && record.bytes > 0 &&
+         record.packets > 0 && record.packets <= kMaxAnswerPackets;
+}
+
 void turn_round(uint16_t& src_port, Flow& flow) {
   std::swap(flow.cell[flows::kSrc], flow.cell[flows::kDst]);
   src_port = std::exchange(flow.cell[flows::kPort].low, src_port);
@@ -123,9 +130,15 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     tally_.sampled += record.is_sampled;
     volley = volley_of(record, ends, flow);
     doubt = judge(record, ends, flow);
-    if (doubt && flow.standing == Standing::kStandIn) {
+    Connection* const unsure =
+        doubt && flow.standing == Standing::kUnsure ? past_->find(key) : nullptr;
+    if (unsure != nullptr && unsure->may_be_probe) {
+      volley = doubt == Doubt::kNone ? past_->volleys().add(record, flow.cell, past_->rows()) : 0;
+      unsure->may_be_probe = volley != 0;
       if (volley != 0) doubt = Doubt::kVolley;
-    } else if (doubt && starts_ && record.names_observer) {
+    }
+    if (doubt && flow.standing == Standing::kStandIn && volley != 0) doubt = Doubt::kVolley;
+    if (doubt && flow.standing != Standing::kStandIn && starts_ && record.names_observer) {
       if (starts_->size() == kMaxStarts) starts_->pop_front();
       starts_->push_back({key, record.start, record.observer, ends.src_is_first, flow.record});
     }
@@ -142,7 +155,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     waiting.may_have_lasted = may_have_lasted;
     if (const std::optional<Sighting>& record = row.sighting) {
       const bool is_bare = record->flags == 0 && doubt != Doubt::kLoneEnd && doubt != Doubt::kProbe;
-      waiting.until = past_->now() + (is_bare ? kMaxSkew : kMaxCutGap);
+      waiting.until = past_->now() + (is_bare || doubt == Doubt::kVolley ? kMaxSkew : kMaxCutGap);
       waiting.volley = volley;
       waiting.id = record->id;
       waiting.src_port = record->src_port;
@@ -236,7 +249,8 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
 
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   const bool goes_on = is_same_way && !known->has_only_replies &&
-                       (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record);
+                       (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
+                       !is_second_copy(known, record, ends);
   if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known))) {
     go_on(*known, record);
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
@@ -299,16 +313,22 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
     past_->note_pair(*known);
     take_back(*known);
   }
+  if (is_same_way && known->was_cut && known->observer == record.observer &&
+      record.end < known->earliest() && earliest_forerunner(record)) {
+    past_->note_disorder(known->end());
+  }
   const bool is_further = may_be_further(record, ends, is_same_way ? known : nullptr);
   const bool may_have_lasted = may_lack_forerunner(record, is_same_way ? known : nullptr);
+  const bool may_be_probe = may_be_forged(record) && (!has_reply || (known->flags & kRst) != 0);
   const bool was_answered = is_same_way && known->was_answered;
   const bool keeps_way = is_same_way && (record.protocol == kTcp ||
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
-  const bool is_copy = is_late_copy(has_reply ? nullptr : known, record, ends) ||
-                       (record.phase == Phase::kBegin &&
-                        past_->has_ended(session_of(ends.key, record.id), record.start));
+  const Copy copy = late_copy(has_reply ? nullptr : known, record, ends);
+  const bool is_copy =
+      copy == Copy::kYes || (record.phase == Phase::kBegin &&
+                             past_->has_ended(session_of(ends.key, record.id), record.start));
   Connection& connection = begin(record, ends);
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
@@ -317,8 +337,9 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
     return {};
   }
   const bool is_lone = is_lone_end(record);
-  if (is_further || (is_lone && past_->has_begins())) {
+  if (is_further || copy == Copy::kPerhaps || (is_lone && past_->has_begins())) {
     connection.is_unsure = true;
+    connection.may_be_probe = may_be_probe;
     flow.standing = Standing::kUnsure;
   }
   connection.may_have_lasted = may_have_lasted && !connection.is_unsure;
@@ -355,10 +376,12 @@ bool Connections::may_be_further(const Sighting& record, const Ends& ends,
   const Midway midway = midway_of(record);
   // A server answers a probe with RST, if at all.
   if (midway == Midway::kYes ||
+      (midway == Midway::kPerhaps && record.was_acknowledged && past_->has_both_ways()) ||
       (midway == Midway::kPerhaps && known != nullptr &&
        (known->has_only_replies ? (known->flags & kRst) == 0 : known->had_syn))) {
     return true;
   }
+  if (known != nullptr && !known->has_only_replies && may_go_on(*known, record)) return true;
   if (past_->is_scattered() && (is_any_packet(record) || midway == Midway::kPerhaps)) return true;
   if (may_lack_forerunner(record, known) && (past_->is_scattered() || !may_be_one_call(record))) {
     return true;
@@ -458,16 +481,31 @@ std::optional<Connections::Doubt> Connections::replace(Waiting& reply, Flow& req
 
 // A second router may report a call only after the first has reported later ones between its ports,
 // or in another reader's log. `known` is about to be replaced, and is not valid afterwards.
-bool Connections::is_late_copy(const Connection* known, const Sighting& record, const Ends& ends) {
-  if (!may_be_copy(record) || setup_.keeps_repeats) return false;
+Copy Connections::late_copy(const Connection* known, const Sighting& record, const Ends& ends) {
+  if (!may_be_copy(record) || setup_.keeps_repeats) return Copy::kNo;
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
-  const bool is_copy =
-      past_->departed().has_copy(start, record.skew()) ||
-      ((known != nullptr || starts_) && past_->has_aside(ends.key, ends.src_is_first, record));
-  if (known != nullptr) {
-    past_->set_aside({ends.key, known->earliest(), known->observer, known->client_is_first});
+  std::optional<Start> last;
+  if (known != nullptr)
+    last = {ends.key, known->earliest(), known->observer, known->client_is_first};
+  Copy copy = past_->departed().has_copy(start, record.skew()) ? Copy::kYes : Copy::kNo;
+  if (copy == Copy::kNo && (last || starts_)) {
+    copy = past_->copy_aside(ends.key, ends.src_is_first, record);
   }
-  return is_copy;
+  if (last) past_->set_aside(*last);
+  return copy;
+}
+
+// For a record that goes on with `known` by their times. It finds `known` anew, or sets it to null.
+bool Connections::is_second_copy(Connection*& known, const Sighting& record, const Ends& ends) {
+  const bool is_whole = record.flags == 0 ? midway_of(record) == Midway::kNo && !known->was_cut
+                                          : (record.flags & kSyn) != 0;
+  if (!record.has_windows || record.observer == known->observer || !is_whole) return false;
+  const Copy copy = past_->take_copy(ends.key, std::min(known->earliest(), record.start), record);
+  known = past_->find(ends.key);
+  if (known == nullptr || copy == Copy::kYes) return known == nullptr;
+  past_->set_aside({ends.key, known->earliest(), known->observer, known->client_is_first});
+  known = past_->find(ends.key);
+  return true;
 }
 
 // If its unsure flow still waits.
@@ -482,7 +520,7 @@ void Connections::note_answer(const Sighting& reply, Connection& request) {
   request.was_answered = true;
   Waiting* const waiting = request.may_be_probe ? waiting_of(request) : nullptr;
   request.may_be_probe = false;
-  if (waiting == nullptr) return;
+  if (waiting == nullptr || (waiting->doubt == Doubt::kVolley && (reply.flags & kRst) != 0)) return;
   waiting->doubt = Doubt::kNone;
   request.is_unsure = (reply.flags & kRst) == 0;
   if (request.is_unsure) waiting->flow.standing = Standing::kUnsure;
@@ -540,7 +578,8 @@ uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const 
   const Connection* const known = past_->find(ends.key);
   if (known != nullptr && known->client_is_first != ends.src_is_first && !known->has_only_replies)
     return 0;
-  if (record.names_observer && past_->has_aside(ends.key, ends.src_is_first, record)) return 0;
+  if (record.names_observer && past_->copy_aside(ends.key, ends.src_is_first, record) == Copy::kYes)
+    return 0;
   const uint64_t volley = past_->volleys().add(record, flow.cell, past_->rows());
   if (volley != 0 && record.names_observer) {
     past_->set_aside({ends.key, record.start, record.observer, ends.src_is_first});
@@ -603,7 +642,7 @@ void Connections::give_verdict(Waiting& waiting) {
   } else if (doubt == Doubt::kVolley) {
     waiting.flow.standing = Standing::kCounts;
     if (connection == nullptr) return;
-    connection->client_is_first = !connection->client_is_first;
+    if (connection->has_only_replies) connection->client_is_first = !connection->client_is_first;
     connection->is_unsure = connection->has_only_replies = connection->was_answered = false;
   }
 }

@@ -144,7 +144,8 @@ class Connections {
   Way way_of(const Sighting& record, const Ends& ends, const Connection* opposite) const;
   bool overturns(Connection& opposite, const Sighting& record, const Ends& ends);
   std::optional<Doubt> replace(Waiting& reply, Flow& request);
-  bool is_late_copy(const Connection* known, const Sighting& record, const Ends& ends);
+  Copy late_copy(const Connection* known, const Sighting& record, const Ends& ends);
+  bool is_second_copy(Connection*& known, const Sighting& record, const Ends& ends);
   bool may_be_further(const Sighting& record, const Ends& ends, const Connection* known) const;
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
   bool shows_beginning(const Sighting& record, const Connection& known) const;

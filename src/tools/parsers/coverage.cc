@@ -70,6 +70,7 @@ void Coverage::note_step(const Sighting& record) {
   has_lasted_ |= std::abs(last_.end - span_.first_record().end) > kWindow;
   if (has_lasted_ && records_ > kSteadyRecords && step > kWindow + 2 * longest_step_) {
     silence_ = {std::max(record.end, silence_.until), silence_.until, true};
+    records_ = 1;  // The log may have become a quiet one.
   } else {
     longest_step_ = std::max(longest_step_, step);
   }

@@ -187,6 +187,18 @@ void read_flags(const Fields& fields, const Exporter& exporter, FlagsForm form, 
   }
   const uint8_t first = fields[kFirstFlags].empty() ? 0 : parse_flags(fields[kFirstFlags]);
   record.flags = first | parse_flags(fields[kFlags], form) | single_flags(fields, exporter);
+  if (form == FlagsForm::kBothSides) {
+    const size_t mark = fields[kFlags].find('_');
+    const std::string_view answer =
+        mark == fields[kFlags].npos ? "" : fields[kFlags].substr(mark + 1);
+    if ((record.flags & kRst) != 0) record.has_both_ways = false;  // It is the client's own.
+    record.shows_both_ways = true;
+    record.was_acknowledged = (parse_flags(answer) & (kAck | kRst)) == kAck;
+  } else {
+    record.shows_both_ways =
+        !fields[kReplyPackets].empty() && fields[kReplyPackets] != fields[kPackets];
+    record.was_acknowledged = !is_unset(fields[kReplyPackets]) && (record.flags & kRst) == 0;
+  }
   const uint8_t handshake = (first != 0 ? first : record.flags) & (kSyn | kAck);
   // Some routers repeat a flow's count as OUT_PKTS. But one packet has no RST beside its SYN.
   const bool is_biflow = exporter.has_biflows && first == 0 && !is_unset(fields[kReplyPackets]) &&
@@ -251,6 +263,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
   if (protocol == kUnnamed && columns.protocol != 0) {
     protocol = fields[kUdpPort].empty() ? columns.protocol : kUdp;
   }
+  const bool is_said_open = protocol == kTcp && is_among(fields[kEndReason], exporter.open_values);
   Sighting record{
       .start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]),
       .packets = whole_number(fields[kPackets]),
@@ -264,13 +277,13 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
       .has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty()),
       .has_duration = exporter.unit == Unit::kSession && !fields[kDuration].empty(),
       .has_both_ways = exporter.unit == Unit::kSession || !is_unset(fields[kReplyPackets]),
+      .is_said_open = is_said_open,
       .has_windows = exporter.has_windows,
       .has_tcp_flags = columns.flags_are_tcp,
       .has_count =
           !options.mapping[kCount].empty() || (columns.index[kCount] && exporter.count.empty()),
       .was_cut = is_among(fields[kEndReason], "2 active active_timeout ActiveTimeout") ||
-                 fields[kEndReason] == "active timeout" ||
-                 (protocol == kTcp && is_among(fields[kEndReason], exporter.open_values)),
+                 fields[kEndReason] == "active timeout" || is_said_open,
       .hides_ack = exporter.ack_marks_reply && !fields[kFlags].empty() && fields[kFlags] != "-",
       .is_undirected = is_among(fields[kEvent], exporter.undirected_values)};
   if (options.one_way == true && !exporter.is_one_way()) record.unit = Unit::kFlow;

@@ -23,9 +23,10 @@ struct StoredConnection {
 
 uint16_t pack_bits(const Connection& it) {
   unsigned bits = 0;
-  for (const bool bit : {it.has_only_reports, it.has_reports, it.was_reported_again, it.was_built,
-                         it.has_only_replies, it.is_unsure, it.is_doubted, it.was_answered,
-                         it.had_flags, it.had_syn, it.is_tcp, it.client_is_first, it.was_cut}) {
+  for (const bool bit :
+       {it.is_said_open, it.has_only_reports, it.has_reports, it.was_reported_again, it.was_built,
+        it.has_only_replies, it.is_unsure, it.is_doubted, it.was_answered, it.had_flags, it.had_syn,
+        it.is_tcp, it.client_is_first, it.was_cut}) {
     bits = bits << 1 | unsigned{bit};
   }
   return bits << 2 | static_cast<unsigned>(it.phase);
@@ -53,6 +54,7 @@ Connection unpack(const StoredConnection& stored, int64_t start) {
           .has_only_reports = bit(12),
           .was_built = bit(9),
           .was_reported_again = bit(10),
+          .is_said_open = bit(13),
           .cut_gap = stored.cut_gap,
           .unended = stored.unended,
           .age = stored.age,

@@ -98,6 +98,7 @@ void Past::next_row(const Sighting& record, uint64_t ends) {
   groups_ |= uint64_t{1} << group_of(record);
   has_begins_ |= record.phase == Phase::kBegin;
   has_ends_ |= record.phase == Phase::kEnd;
+  has_both_ways_ |= record.shows_both_ways;
   coverage_.add(record, ends);
 }
 
@@ -122,15 +123,27 @@ void Past::set_aside(const Start& start) {
       {.start = start.time, .observer = start.observer, .row = ++rows_});
 }
 
-bool Past::has_aside(uint64_t ends, bool client_is_first, const Sighting& record) {
+Copy Past::copy_aside(uint64_t ends, bool client_is_first, const Sighting& record) {
+  Copy copy = Copy::kNo;
   for (int64_t skew = -record.skew(); skew <= record.skew(); skew += kMaxSkew) {
     const Connection* const other = find(aside_key(ends, client_is_first, record.start + skew));
     if (other != nullptr && other->observer != record.observer &&
         std::abs(other->start - record.start) <= record.skew()) {
-      return true;
+      copy = take_copy(ends, other->start, record);
+      if (copy == Copy::kYes) break;
     }
   }
-  return false;
+  return copy;
+}
+
+Copy Past::take_copy(uint64_t ends, int64_t start, const Sighting& record) {
+  if (!record.has_windows) return Copy::kYes;
+  const uint64_t key = hash(Key{~ends, static_cast<uint64_t>(start)}, record.observer);
+  if (const Connection* const taken = find(key)) {
+    return taken->start == record.start ? Copy::kYes : Copy::kPerhaps;
+  }
+  put(key, {.start = record.start, .row = ++rows_});
+  return Copy::kYes;
 }
 
 void Past::absorb(const Past& other) {

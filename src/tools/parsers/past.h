@@ -8,6 +8,9 @@
 
 namespace tidecp::parsers {
 
+// Whether a record is another observer's copy of a known connection.
+enum class Copy : uint8_t { kNo, kPerhaps, kYes };
+
 // The recent connections of a series of logs, and what those logs have shown of their exporter.
 // They take about 50 MB, or up to 200 MB while millions are open. What it forgets follows from the
 // records alone, so two readings of the same bytes agree. One thread at a time.
@@ -60,8 +63,12 @@ class Past {
   // be replaced, or that another reader has stored.
   void set_aside(const Start& start);
 
-  // Whether `record` begins with such a connection of another observer.
-  bool has_aside(uint64_t ends, bool client_is_first, const Sighting& record);
+  // Whether `record` begins with such a connection of another observer, and is its copy.
+  Copy copy_aside(uint64_t ends, bool client_is_first, const Sighting& record);
+
+  // For a record that begins with the connection of another observer that began at `start`. Where
+  // windows blur the times, a connection stands for only one call that each other observer saw.
+  Copy take_copy(uint64_t ends, int64_t start, const Sighting& record);
 
   // Those that it has forgotten since keep_ended(), and whose copies may be yet to come.
   const Departed& departed() const { return departed_; }
@@ -94,6 +101,12 @@ class Past {
   bool has_replies() const { return paired_ > unpaired_; }
   void count_paired() { ++paired_; }
   void count_unpaired(int change) { unpaired_ += change; }
+
+  // Whether the exporter counts a flow's answers in the same record.
+  bool has_both_ways() const { return has_both_ways_; }
+
+  // A record has come after a later one that ended then, so others may be yet to come.
+  void note_disorder(int64_t until) { coverage_.lose_until(until); }
 
   // Whether most records have had an opposite, so that a lone one stands out.
   bool has_pairs() const { return 2 * (2 * pairs_) >= records_; }
@@ -137,6 +150,7 @@ class Past {
   int64_t unpaired_ = 0;
   bool has_begins_ = false;
   bool has_ends_ = false;
+  bool has_both_ways_ = false;
   bool is_scattered_ = false;
   bool may_be_one_way_ = false;
   bool keeps_ended_ = false;

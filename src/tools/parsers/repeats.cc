@@ -101,6 +101,13 @@ int64_t max_packet_gap(const Connection& connection, const Sighting& record) {
   return record.unit == Unit::kPacket || record.is_sampled || is_packet ? kMaxPacketGap : 0;
 }
 
+bool has_payload(const Sighting& record) {
+  return record.packets > 0 && record.bytes > 0
+             ? record.bytes > record.packets * kMaxBareBytes &&
+                   (record.hides_ack || (record.flags & kPush) != 0)
+             : (record.flags & kPush) != 0;
+}
+
 }  // namespace
 
 bool seems_cut(const Sighting& record) {
@@ -165,16 +172,28 @@ Midway midway_of(const Sighting& record) {
     return Midway::kNo;
   }
   if (!record.hides_ack && (record.flags & (kAck | kRst)) == 0) return Midway::kNo;
-  const bool has_payload = record.packets > 0 && record.bytes > 0
-                               ? record.bytes > record.packets * kMaxBareBytes &&
-                                     (record.hides_ack || (record.flags & kPush) != 0)
-                               : (record.flags & kPush) != 0;
   // A probe may have FIN. Only its answer has RST.
-  const bool may_be_probe = record.has_both_ways
-                                ? record.packets == 1 || record.packets == 2
-                                : record.packets == 1 && (record.flags & kRst) == 0;
+  const bool may_have_answer =
+      record.has_both_ways || (record.unit == Unit::kUnknown && record.packets == 2);
+  const bool may_be_probe = may_have_answer ? record.packets == 1 || record.packets == 2
+                                            : record.packets == 1 && (record.flags & kRst) == 0;
   const bool closes = (record.flags & (kFin | kRst)) != 0 && !may_be_probe;
-  return has_payload || closes || seems_cut(record) ? Midway::kYes : Midway::kPerhaps;
+  return has_payload(record) || closes || seems_cut(record) ? Midway::kYes : Midway::kPerhaps;
+}
+
+bool may_go_on(const Connection& connection, const Sighting& record) {
+  if (record.has_count || record.src_port == 0 || record.phase != Phase::kNone) return false;
+  // A second router's record of its beginning may come after the rest.
+  if (connection.age > 0 && record.start < connection.start) {
+    return record.start >= connection.earliest() - record.skew();
+  }
+  // A handshake takes more than two packets, so no call fits into these.
+  const bool may_keep_alive = record.packets > 0 && record.packets <= 2 && !connection.had_flags &&
+                              connection.was_answered &&
+                              (connection.is_unsure || connection.bytes > 2 * kMaxBareBytes);
+  return record.protocol == kTcp && record.flags == 0 && record.start > connection.start &&
+         (connection.is_said_open || may_keep_alive) &&
+         gap_between(connection, record) <= kMaxSilence;
 }
 
 // A firewall's session has an id, which its other records would have too.
@@ -224,6 +243,10 @@ void extend(Connection& connection, const Sighting& record) {
   connection.text = record.text;
   connection.observer = record.observer;
   connection.flags = record.flags | (connection.flags & (kFin | kRst));
+  const bool had_ack = record.hides_ack && record.protocol == kTcp &&
+                       ((record.flags & kSyn) == 0 || has_payload(record));
+  if (had_ack) connection.flags |= kAck;
+  connection.is_said_open = record.is_said_open;
   connection.was_cut = record.was_cut || seems_cut(record);
 }
 

@@ -27,6 +27,9 @@ bool continues(const Connection& connection, const Sighting& record);
 enum class Midway : uint8_t { kNo, kPerhaps, kYes };
 Midway midway_of(const Sighting& record);
 
+// For a record in the client's direction that does not surely go on with the connection.
+bool may_go_on(const Connection& connection, const Sighting& record);
+
 // If only its times could tie the record to an earlier one, the earliest end of that one.
 std::optional<int64_t> earliest_forerunner(const Sighting& record);
 
