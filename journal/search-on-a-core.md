@@ -53,7 +53,7 @@ Half of the scenes, 389 versions of each kind, at about the third row above. The
 | A nonnegative model from nothing | 1, 5 | 0, 0 | 340 | Deleted |
 | The weakest components grown anew | 1, 5 | 0, 0 | 287 | Deleted |
 
-The one miss in three of those rows is the same version. With all moves on it missed for half of the seeds, from a cause that is below. The two deleted moves are in the parent of "Drop two kinds of start that the 2% does not need".
+The one miss in three of those rows is the same version. With all moves on it missed for half of the seeds, from a cause that is below. The two deleted moves are in the parent of db2d6736.
 Directed splits, rehearsals, escapes, the budgets, and the record of what was futile were never carried over, and their scenes pass. Unfolding and faint contests gain no fit. They stay for the scenes about readability and huge counts.
 
 ## What failed, and wrong guesses
@@ -79,20 +79,30 @@ Then a trace showed that 26 of 32 starts had lost one to three columns: exact no
 | 30 drawn scenes of three or four patterns along any modes, 2.3M cells | All over 1.01 of a model that holds 0.97 of the patterns |
 | Seeds 88020 and 7002, nonnegative, enlarged to 1.6M cells and more | 0.994 or more of the small tensors' references, in 24 versions |
 
-Those three ran before the last three fixes.
+Those three ran before the last fixes. After them, `bench/large_fit.py` on real clusters gave these:
+
+| Factors | Seeds | Versions | Worst |
+|---|---|---|---|
+| Nonnegative | 88020 | 12 | 0.9974 |
+| Signed | 91001, 91002, 91003 and 91005, which were new | 48 | 0.9995 |
 
 ## The cost
 
-The standard stream, with 30M entries loaded and 15M more in batches of 100,000:
+The standard stream, in `fit_study`. The first pair has 30M entries loaded and 15M more in batches of 100,000. The second has 160M, or about 115M cells, and 30M more in batches of 300,000. Each run had one full refresh after its load.
 
-| | 0.7.0 | Now |
-|---|---|---|
-| The first search | 32 s | 28 s |
-| A full refresh in the steady state | 11.4 s | 6.4 s |
-| Full refreshes, an entry | 760 ns | 450 ns |
-| Probes, an entry | 880 ns | 940 ns |
+| | 30M, 0.7.0 | Now | 160M, 0.7.0 | Now |
+|---|---|---|---|---|
+| The first search | 32 s | 28 s | 103 s | 72 s |
+| The next full refresh | 11.4 s | 6.4 s | 58 s | 71 s |
+| Full refreshes, an entry | 760 ns | 450 ns | 1,930 ns | 2,370 ns |
+| Probes and looks, an entry | 880 ns | 940 ns | 500 ns | 490 ns |
+| The last version's reported fit | | | 0.31010 | 0.31209 |
 
-So the aim of 250 ns is missed, and probes are now most of the cost. Three quarters of a probe is its scouts. The inventory is a third of a steady refresh at this size, and does not grow with the tensor.
+So the aim of 250 ns is missed. At 30M, probes are most of the cost, and three quarters of a probe is its scouts.
+At 160M the searches on cores took about 7 s, and sweeps of all cells the rest. The first core led by 0.61 of the allowance, and its lift gained 0.03. That called for a pool and a second lift, which gained 0.28: six sweeps where one would have kept the promise.
+The lead was probably the luck of light labels. Miniatures discount that, and cores do not yet. That is the next thing to try, and then a pool that is kept from one refresh to the next.
+
+One host's 72 hours of real logs, 46,859 cells in one batch, took 9.2 s for 11.7, with a fit of 0.2151 for 0.2153. The machine was too busy to time it on threads.
 A sudden decisive change to 2M cells costs 15 to 30 s, most of it in tries that run side by side.
 
 ## Limits
