@@ -16,6 +16,6 @@
 
 **Fourth fix:** A batch whose first rows were settled early, at a setback or a replay, had no unbroken chain, and passed the fence. It now keeps the settled rows' hashes too. A tail that replays its log's end keeps its first fork. A generic tensor cannot store the unproven rows as unsure, so there the pipe fails and names the line.
 
-**Not covered:** a pipe's batch that is too large for the cluster, and meets the fence only in one of its parts. That was not tested.
+The parts of a batch that is too large keep their rows too, since any of them may meet the fence.
 
 **Tests:** `AFollowerLeavesOutWhatItsTailHasSent`, `ALogAndItsTailMayBeSentAtOnce`, `APipeAndItsTailMayBeSentAtOnce` and `ALogMayOvertakeItsTail` in `src/tools/ingest/pieces_test.cc`.

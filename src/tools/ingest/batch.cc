@@ -46,6 +46,15 @@ Batch Batch::part(size_t from, size_t to) const {
     part.stops.push_back({stops[i].entries - begin, stops[i].place});
   }
   if (!is_last) part.cursor.place = stops[to - 1].place;
+  const uint64_t above = from == 0 ? 0 : stops[from - 1].place.records;
+  uint64_t number = cursor.place.records - settled.size() - rows.size();
+  for (const std::deque<Row>* const some : {&settled, &rows}) {
+    for (Row row : *some) {
+      if (++number <= above || number > part.cursor.place.records) continue;
+      row.entries -= begin;
+      part.rows.push_back(row);
+    }
+  }
   return part;
 }
 

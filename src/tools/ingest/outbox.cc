@@ -171,10 +171,12 @@ void Outbox::check_against_rival(Lane& lane, Batch& batch) {
 }
 
 void Outbox::put_in_parts(Lane& lane, const Batch& batch) {
+  const bool may_meet_rival = !lane.rival;  // Otherwise the whole batch has been checked.
   const size_t end = batch.stops.size() + 1;
   const size_t step = (end + kParts - 1) / kParts;
   for (size_t from = 0; from < end; from += step) {
     Batch part = batch.part(from, std::min(from + step, end));
+    if (may_meet_rival) check_against_rival(lane, part);
     put(lane, part);
   }
 }

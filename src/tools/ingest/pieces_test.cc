@@ -473,18 +473,39 @@ TEST_F(PieceTest, APipeMayHaveASetbackOrAReplayWhereItsTailIsSent) {
     write(".whole", kHeader + rows(0, 500));
     run_beside(".whole", cluster);
     const std::string rest = rows(500, 520) + middle + rows(520, 600);
-    write(".tail", kHeader + rows(400, 500) + rest);
+    write(".tail", kHeader + rows(400, 500).append(rest));
     size_t by_tail = 0;
     cluster.rival = [&] {
       run_beside(".tail", cluster);
       by_tail = cluster.counted();
     };
     plan_.paths = {folder_ / "pipe"};
-    const std::jthread writer([&] { write("pipe", kHeader + rows(0, 500) + rest); });
+    const std::jthread writer([&] { write("pipe", kHeader + rows(0, 500).append(rest)); });
     EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
     EXPECT_GE(by_tail, 600);
     EXPECT_EQ(cluster.counted(), by_tail);
   }
+}
+
+TEST_F(PieceTest, APipeMayMeetItsTailInAPartOfItsBatch) {
+  struct Small : Racing {
+    Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+                const tensor::Entries& entries, bool can_split) override {
+      if (rival && entries.size() > 100) throw Error(Code::kTooLarge, "it is too large");
+      return Racing::put(slot, cursor, time, entries, can_split);
+    }
+  } cluster;
+  EXPECT_EQ(mkfifo((folder_ / "pipe").c_str(), 0600), 0);
+  plan_.pipes.disk_bytes = plan_.pipes.memory_bytes = 100;
+  plan_.batch_entries = 5000;
+  write(".whole", kHeader + rows(0, 500));
+  run_beside(".whole", cluster);
+  write(".tail", kHeader + rows(400, 700));
+  cluster.rival = [&] { run_beside(".tail", cluster); };
+  plan_.paths = {folder_ / "pipe"};
+  const std::jthread writer([&] { write("pipe", kHeader + rows(0, 800)); });
+  EXPECT_EQ(run(cluster).failed_files, 0) << messages_;
+  EXPECT_EQ(cluster.counted(), 800);
 }
 
 TEST_F(PieceTest, AGenericPipeFailsWhereItCannotProveItsTailsRows) {
