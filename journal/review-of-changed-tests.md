@@ -205,3 +205,7 @@ The reviewer then replaced two expected failures. The AWS case still wants two e
 
 
 
+
+`test_joined_one_way_logs_of_which_one_answers_the_other` wanted a double count: an NTP call whose two rows lie in two logs counted once in each direction. The roster now pairs them. The test wants exactly one count and no unsure row between those hosts, with the logs in either order. Nobody else has checked that either.
+
+`PromiseTest` was run with four faults put into `Connections::give`. Of its 180 cases, 96 failed when every row was unsure, 72 when doubted rows counted, 135 when unpaired replies and reports were dropped, and 177 when one client's rows were.

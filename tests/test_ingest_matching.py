@@ -102,16 +102,26 @@ def test_a_log_has_the_flows_that_the_next_begins_with(site: Site, repeated: lis
 
 
 @pytest.mark.parametrize("answer_at", [0, 3])
-def test_joined_one_way_logs_of_which_one_answers_the_other(site: Site, answer_at: int) -> None:
+@pytest.mark.parametrize("order", [1, -1])
+def test_joined_one_way_logs_of_which_one_answers_the_other(site: Site, answer_at: int, order: int) -> None:
+    """The two rows of the call have one time, so the one that is sent first stands for both."""
+
     def flow(src: str, sport: int, dst: str, port: int) -> str:
         return json.dumps({"ts": 1767225600, "src": src, "sport": sport, "dst": dst, "port": port}) + "\n"
 
     queries = [flow(site.host, 40000, "198.51.100.7", port) for port in range(1, 11)]
     first, second = [*queries[:5], flow("198.51.100.7", 123, site.host, 123)], queries[5:]
     second.insert(answer_at, flow(site.host, 123, "198.51.100.7", 123))
-    for name, lines in (("a", first), ("b", second), ("all", first + second)):
+    for name, lines in (*[("a", first), ("b", second)][::order], ("all", first + second)):
         site.ingest("--one-way", site.write(f"{name}.json", "".join(lines)))
-    site.await_rows(range(1, 11), [123])
+    site.await_rows(range(1, 11), [123] if order < 0 else [])
+
+    def of_time_server(**ends: list[str]) -> list[tuple[int, int]]:
+        query = json.dumps({"from": 0, "port": [123]} | ends)
+        rows = site.cluster.transport.request("POST", f"{site.cluster.urls[0]}/v1/query", query).json()["rows"]
+        return [(row["count"], row["unsure"]) for row in rows]
+
+    assert of_time_server(src=[site.host]) + of_time_server(dst=[site.host]) == [(1, 0)]
 
 
 def test_a_part_of_a_join_has_its_first_flow_late(site: Site) -> None:
