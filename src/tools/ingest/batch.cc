@@ -50,7 +50,8 @@ Batch Batch::part(size_t from, size_t to) const {
   uint64_t number = cursor.place.records - settled.size() - rows.size();
   for (const std::deque<Row>* const some : {&settled, &rows}) {
     for (Row row : *some) {
-      if (++number <= above || number > part.cursor.place.records) continue;
+      ++number;
+      if (number <= above || number > part.cursor.place.records) continue;
       row.entries -= begin;
       part.rows.push_back(row);
     }
