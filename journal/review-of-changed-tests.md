@@ -193,6 +193,15 @@ The arguments for what cannot be decided hold for the truncation (equal events),
 A model that had written none of 943aae8c read each test that it changed.
 | Test | As strict? | Now |
 |---|---|---|
+| `test_a_copy_does_not_replace_its_originals_backup` | The copy stays a trial | No. Any trial is refused, so it no longer reached the check for a fork. It now also promotes the copy, which has more batches than the folder and lacks one, and demands that refusal. |
+| `test_a_trial_behind_a_balancer…`, an expected failure | The same, with `ingest` | Stricter on rows, but its turns went from trial, original to trial, original, trial. A balancer that alternates by request [stalled most commands](trials.md#what-a-second-reader-broke), and now has its own test. |
+| The other two expected failures of `test_idle_senders.py` | In `test_trials.py` | Stricter: one demands the 421, and the other both orders of the URLs. A patience of 1 s for 10 costs nothing, since the refusal does not depend on time. |
+| `test_a_trial_with_the_same_flows_writes_nothing`, `…that_keeps_less…` | `test_a_trial_writes_only_a_folder_of_its_own` | Yes. The backup is now always refused, so the cases of triage and known-good add nothing, and the folder's bytes are still compared. |
+| `test_a_trial_restore_gets_the_folder_only_if_told`, `ARestoreInPlaceInherits…` | With a promotion | Stricter: refused before it, also with `--take-over`. |
+| `test_a_copy_on_retired_machines_gets_no_rows` | 503 for 421 | Yes. It still demands that nothing is stored or acknowledged. |
+| `test_an_abandoned_attempt_does_not_move_a_python_pin` | It skips the choice of a cluster | Yes. Otherwise another request would be the one that hangs. |
+| Those that only gained a promotion, `--take-over` or the trial's id | The same assertions | Yes. But the released folders now open only as promoted copies. That an upgrade in place stays live rests on the builds that are held at levels 6 and 7, and was checked by hand with 0.7.0. |
+That model then changed two of the new tests, and nobody else has checked this. `test_a_path_may_have_a_colon` takes `./s3:/keys` for `s3:/keys`, which must now be refused. `test_a_restore_into_an_earlier_release…` first demands a refusal while the original runs.
 | The cases of `test_exporter_records.py`, `test_exporters.py`, `exporter_rows.py`, `test_syslog.py` and `test_formats.py` | Yes. Each still wants an exact list. A row became unsure only if it was open at the log's start, or had been dropped. | |
 | `series_test.cc`, `reader_test.cc`, `stream_test.cc`, `format_test.cc` | Yes. Where they allow an unsure twin, they give the exact number that count. Rows that were put in front move the subject away from a log's start. Five that were disabled want bounds or an unsure row, which is the new promise. | |
 | `RoutesTest` | No. It folded the ports, so "all is unsure" passed. | Every route wants 90% to count. Those with one log, a pipe or a topic allow only what began in the first 125 s to be unsure. Three routes with logs of a few rows fail that in some seeds, since a pause after so short a log may be a gap. |
@@ -209,3 +218,6 @@ The reviewer then replaced two expected failures. The AWS case still wants two e
 `test_joined_one_way_logs_of_which_one_answers_the_other` wanted a double count: an NTP call whose two rows lie in two logs counted once in each direction. The roster now pairs them. The test wants exactly one count and no unsure row between those hosts, with the logs in either order. Nobody else has checked that either.
 
 `PromiseTest` was run with four faults put into `Connections::give`. Of its 180 cases, 96 failed when every row was unsure, 72 when doubted rows counted, 135 when unpaired replies and reports were dropped, and 177 when one client's rows were.
+## Trials, since 0.7.0
+A model that had written none of a204cc9a and 3e7e348b read each test that they changed.
+| Old test | New test | As strict? |

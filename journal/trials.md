@@ -21,6 +21,21 @@ A request with no headers takes no lock for this, once the node has caught up. B
 
 `restore --take-over` first promoted after it had ended its transfer. A run that was killed or refused in between could then not be repeated, so the promotion is now the transfer's last step.
 
+## What a second reader broke
+
+A model that had written none of this tried it on real processes, beside 0.7.0.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A follower that was paused through a restore acknowledged two of three unnamed batches on waking, and served the trial's versions | It had caught up once, and so trusted its own ledger, which was still empty | While a cluster is empty, each request confirms with the leader first. Only an empty cluster can be restored into, so one with data still takes no lock |
+| During the upload, `/readyz` and reads answered as a live cluster's. A batch was refused only after it was parsed, by when the upload might be over | The trial begins when the backup is applied | The same check refuses while a backup is being uploaded |
+| Behind a balancer that alternates between original and trial by request, `ingest`, `status`, `backup`, `export` and `members` never started | On meeting a trial they asked again for its refusal. That request used up the original's turn, each time | The client words the refusal itself |
+| `restore --take-over` into a cluster of 0.7.0 succeeded beside the running original | The check was part of the promotion, and that cluster has none | It looks before the upload |
+
+These held: 0.7.0's commands and Python client at a trial, in an outage too; followers of both releases through a restore or a copy, an outage and a promotion, with both clusters' URLs or a balancer, each with all of its 100 rows; a restart of a whole trial; and a live cluster's upgrade, change of ports, reboot, resume with a member absent, and `up` again.
+
+Two things stay. A request is checked once, so a node that stalls between that check and its answer, for all of a restore, still finishes it. And a new Python client with one URL raises 421 if its first read meets a trial, where a command would ask again.
+
 ## What went
 
 The census of URLs, the search behind a proxy, the list of met trials, `Tidecp-Urls`, `Tidecp-In-Place` and the list of former members. So did the backup that succeeded without writing: a trial's is now refused.

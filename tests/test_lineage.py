@@ -88,6 +88,8 @@ def test_a_copy_does_not_replace_its_originals_backup(feed: Feed, start_cluster:
     for name in "older", "newer":
         assert "another cluster" in refused_backup(copy.cluster, tmp_path / name)
         transfer("backup", feed, tmp_path / name)
+    copy.cluster.promote()  # It has more batches than the folder, but lacks one of them.
+    assert "from after the state" in refusal("backup", copy.cluster, tmp_path / "newer")
 
 
 def test_a_resume_keeps_the_backups_that_it_has_all_of(feed: Feed, tmp_path: Path) -> None:

@@ -27,14 +27,22 @@ def run_in(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
 
 @pytest.mark.parametrize("command", COMMANDS)
 def test_a_url_is_no_path(command: str, tmp_path: Path) -> None:
-    for url in "s3://bucket/x", "file:///x":
+    for url in (
+        "s3://bucket/x",
+        "file:///x",
+        "s3:/bucket/x",
+        "jdbc:x_y://z",
+        "nas:/backups",
+        "me@nas:backups",
+        "remote:",
+    ):
         outcome = run_in(tmp_path, *command.split(), url)
         assert outcome.returncode == 1
         assert f"{url} is a URL" in outcome.stderr
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize("path", ["12:00/keys", "./s3://keys", "s3:/keys"])
+@pytest.mark.parametrize("path", ["12:00/keys", "./s3://keys", "./s3:/keys", "keys@04", "keys-2027-01-10T04:00"])
 def test_a_path_may_have_a_colon(path: str, tmp_path: Path) -> None:
     assert run_in(tmp_path, "keys", "--dir", path).returncode == 0
     assert (tmp_path / path / "ca.pem").exists()

@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,7 @@ from browser import start_browser
 from machines import Machines, machines_in, reboot
 from promises.nemesis import Node, eventually, kill, start
 from promises.transport import Transport
-from promises.workload import FIRST_HOUR, HEADER
+from promises.workload import FIRST_HOUR, HEADER, Workload
 from tidecp import Client, Error
 from trial import TIDECP, run, tidecp
 
@@ -140,6 +142,27 @@ def test_a_take_over_leaves_a_trial_while_the_original_hangs(machines: Machines)
     assert machines.publish(target, "late") == {"early", "late"}
 
 
+def test_a_node_that_slept_through_a_restore_serves_nobody_unnamed(machines: Machines) -> None:
+    _, backup = backed_up(machines)
+    nodes = machines.found(3)
+    leader = machines.describe(nodes[0])["leader"]
+    sleeper = next(node for node in nodes if node.url != leader)
+    eventually("an answer", lambda: status(machines, sleeper) == 200)
+    sleeper.signal(signal.SIGSTOP)
+    tidecp("restore", "--url", leader, backup)
+    requests: list[tuple[str, str, str | bytes | None]] = [
+        *(("PUT", f"/v1/batches/stray/{seq}", Workload().batch(seq)) for seq in range(3)),
+        *(("GET", path, None) for path in ("/v1/producers", "/v1/versions/latest", "/readyz")),
+    ]
+    with ExitStack() as stack:
+        waiting = [stack.enter_context(closing(HTTPConnection(sleeper.url.removeprefix("http://")))) for _ in requests]
+        for connection, request in zip(waiting, requests, strict=True):
+            connection.request(*request)
+        sleeper.signal(signal.SIGCONT)
+        assert {it.getresponse().status for it in waiting} <= {421, 429, 503}
+    assert machines.publish(sleeper, "drill", to_trial=True) == {"early", "drill"}
+
+
 def test_clients_follow_the_last_promotion_and_never_go_back(machines: Machines) -> None:
     live, backup = backed_up(machines)
     first, second = (trial_of(machines, live, backup) for _ in range(2))
@@ -201,8 +224,9 @@ def test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_origi
 @pytest.mark.previous
 def test_a_restore_into_an_earlier_release_must_take_over(machines: Machines) -> None:
     live, backup = backed_up(machines, PREVIOUS)
-    kill([live])
     target = found_alone(machines, PREVIOUS)
+    assert live.url in refusal("restore", "--take-over", "--url", target.url, backup)
+    kill([live])
     assert "--take-over" in refusal("restore", "--url", target.url, backup)
     tidecp("restore", "--take-over", "--url", target.url, backup)
     assert machines.publish(target, "late") == {"early", "late"}

@@ -1,5 +1,7 @@
 """A trial or a copy gets none of its original's clients, wherever it runs and whenever they start."""
 
+import http.client
+import http.server
 import itertools
 import select
 import shutil
@@ -8,7 +10,8 @@ import socket
 import socketserver
 import threading
 from collections.abc import Callable, Iterable
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -113,6 +116,34 @@ def balancer(plant: Plant, backend: Callable[[], Node]) -> str:
                     other[end].sendall(data)
 
     proxy = plant.stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy))
+    threading.Thread(target=proxy.serve_forever).start()
+    plant.stack.callback(proxy.shutdown)
+    return f"http://127.0.0.1:{proxy.server_address[1]}"
+
+
+def balancer_of_requests(plant: Plant, backend: Callable[[], Node]) -> str:
+    """Chooses anew for each request, also on a connection that is kept alive."""
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def pass_on(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with closing(http.client.HTTPConnection(backend().url.removeprefix("http://"))) as node:
+                node.request(self.command, self.path, body, dict(self.headers))
+                reply = node.getresponse()
+                content = reply.read()
+            self.send_response_only(reply.status)
+            for name, value in reply.getheaders():
+                if name.lower().startswith("tidecp-"):
+                    self.send_header(name, value)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_PUT = do_POST = do_DELETE = pass_on
+
+    proxy = plant.stack.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy))
     threading.Thread(target=proxy.serve_forever).start()
     plant.stack.callback(proxy.shutdown)
     return f"http://127.0.0.1:{proxy.server_address[1]}"
@@ -334,6 +365,54 @@ def test_a_trial_behind_a_balancer_takes_no_new_clients_batch(machines: Machines
     assert machines.publish(trial, "trial", to_trial=True) == {"early", "trial"}
     assert "late" in machines.publish(live, "live")
     assert len(Client(live.url).query(src=["10.9.9.9"])) == 1
+
+
+def test_commands_reach_the_original_through_a_balancer_that_alternates(machines: Machines, plant: Plant) -> None:
+    (live,), (trial,) = machines.found(1), machines.found(1)
+    machines.publish(live, "early")
+    tidecp("backup", "--url", live.url, backup := plant.folder / "backup")
+    tidecp("restore", "--url", trial.url, backup)
+    log = plant.file("flows.csv", f"{HEADER}10.9.9.9,192.0.2.2,80,{START},1\n")
+
+    def through_balancer(*command: object) -> str:
+        return tidecp(*command, "--url", balancer_of_requests(plant, itertools.cycle([trial, live]).__next__))
+
+    assert live.url in through_balancer("status")
+    assert live.url in through_balancer("members")
+    through_balancer("ingest", log)
+    through_balancer("backup", backup)
+    through_balancer("export", plant.folder / "export")
+    assert "192.0.2.2" in through_balancer("query", "--src", "10.9.9.9")
+    assert machines.publish(trial, "trial", to_trial=True) == {"early", "trial"}
+
+
+def test_a_cluster_that_is_being_restored_serves_nobody(machines: Machines, plant: Plant) -> None:
+    """A request that it took now could be finished by the trial."""
+    (live,), (target,) = machines.found(1), machines.found(1)
+    machines.publish(live, "early")
+    tidecp("backup", "--url", live.url, plant.folder / "backup")
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def held_after_beginning() -> Node:
+        if count_requests(machines, target, "/v1/restore/begin", '"200"'):
+            is_held.set()
+            may_go_on.wait()
+        return target
+
+    with ThreadPoolExecutor() as pool:
+        restored = pool.submit(
+            tidecp, "restore", "--url", balancer(plant, held_after_beginning), plant.folder / "backup"
+        )
+        try:
+            eventually("the restore to begin", is_held.is_set)
+            for path in "/readyz", "/v1/producers", "/v1/cursors", "/v1/events", "/v1/known-good":
+                assert machines.transport.get(target.url + path).status == 503, path
+            batch = f"{HEADER}10.9.9.9,192.0.2.2,80,{START},1\n"
+            assert machines.transport.request("PUT", f"{target.url}/v1/batches/stray/0", batch).status == 429
+        finally:
+            may_go_on.set()
+        restored.result()
+    assert machines.publish(target, "drill", to_trial=True) == {"early", "drill"}
 
 
 @pytest.mark.previous

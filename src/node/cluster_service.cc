@@ -1,6 +1,7 @@
 #include "node/cluster_service.h"
 
 #include "cluster/leader/supervisor.h"
+#include "cluster/ledger/restoration.h"
 #include "cluster/ledger/safety.h"
 
 namespace tidecp::node {
@@ -75,10 +76,19 @@ serve::Identity ClusterService::identity() {
 }
 
 ClusterId ClusterService::trial() {
-  if (has_arrived_ && known_trial() == 0) return 0;
+  if (has_met_data_ && known_trial() == 0) return 0;
   return locked(env_, [this]() LOCKED {
-    if (!has_arrived_) readiness_.await_arrival();
-    has_arrived_ = true;
+    if (!has_met_data_) {
+      readiness_.await_arrival();
+      // An empty cluster may have been restored while this node was paused or cut off.
+      if (is_empty(ledger_.state())) {
+        ledger_.refuse_if_cut_off();
+        readiness_.await_quorum();
+        ledger_.confirm();
+      }
+      readiness_.refuse_if_restoring();
+      has_met_data_ = !is_empty(ledger_.state());
+    }
     try {
       if (ledger_.state().trial.is_trial() && ledger_.consensus().leader()) ledger_.confirm();
     } catch (const Error& error) {

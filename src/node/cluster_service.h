@@ -41,7 +41,7 @@ class ClusterService final : public serve::ClusterService {
   leader::Membership& membership_ GUARDED;
   Reads& reads_ GUARDED;
   Census& census_ GUARDED;
-  std::atomic<bool> has_arrived_ = false;  // At any time since the start.
+  std::atomic<bool> has_met_data_ = false;  // It has caught up, and no restore can follow.
 };
 
 }  // namespace tidecp::node

@@ -35,6 +35,10 @@ void Readiness::await_intake() {
   await_quorum();
   if (const char* cause = hindrance())
     throw Error(Code::kUnavailable, "this node {}: use another", cause);
+  refuse_if_restoring();
+}
+
+void Readiness::refuse_if_restoring() const {
   if (ledger_.state().backups.is_uploading()) throw Error(Code::kBusy, "a restore is under way");
 }
 
@@ -46,7 +50,8 @@ void Readiness::insist_on_upgrade(std::string_view feature, uint32_t level) cons
 
 bool Readiness::is_ready() const {
   return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
-         ledger_.is_in_touch() && ledger_.state().work.attempt != 0;
+         ledger_.is_in_touch() && ledger_.state().work.attempt != 0 &&
+         !ledger_.state().backups.is_uploading();
 }
 
 }  // namespace tidecp::node

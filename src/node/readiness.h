@@ -20,6 +20,8 @@ class Readiness {
   // Throws kUnavailable until the cluster has reached level 6. `feature` is a plural noun.
   void insist_on_upgrade(std::string_view feature, uint32_t level = kLevel6) const;
 
+  void refuse_if_restoring() const;  // Throws kBusy while a backup is being uploaded.
+
   bool is_ready() const;
 
  private:

@@ -22,10 +22,12 @@ void refuse_urls_as_paths(CLI::App& app) {
     if (!means_path(option->get_single_name())) continue;
     // A transform comes before the option's other checks, which would only miss the file.
     option->transform([name = option->get_name()](std::string value) {
-      static const std::regex kScheme("[A-Za-z][A-Za-z0-9+.-]*://");
-      if (std::regex_search(value, kScheme, std::regex_constants::match_continuous)) {
+      // Path libraries fold a URL's two slashes into one. `host:/x` and `me@host:x` are scp's.
+      static const std::regex kRemote("[^/]+:(/|$)|[^/:]+@[^/:]+:");
+      if (std::regex_search(value, kRemote, std::regex_constants::match_continuous)) {
         throw Error(Code::kInvalid,
-                    "{} must be a local file or folder, and {} is a URL: mount that store, or copy "
+                    "{} must be a local file or folder, and {} is a URL or remote path: mount that "
+                    "store, or copy "
                     "the files with its own tool",
                     name, value);
       }

@@ -41,6 +41,17 @@ Settings settings_of(const json::value& document) {
   }
 }
 
+// Made here, since a balancer that alternates would give a second request to the original each
+// time.
+Response as_refusal(const Probe& trial) {
+  const std::string cause = fmt::format(
+      "{0} leads to a trial, which was restored or copied: to try it, give --cluster {1} or set "
+      "TIDECP_CLUSTER={1}; to make it the live one, run `tidecp promote`",
+      trial.url, lineage_text({*trial.trial()}));
+  return {421, trial.response.headers,
+          json::serialize(json::object{{"error", cause}, {"code", "trial"}})};
+}
+
 }  // namespace
 
 Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
@@ -134,9 +145,7 @@ Probe Cluster::identify(Duration patience) {
     asking.wants_lineage = true;
     node = Connection(node.url(), asking, timeout_of_get(patience));
     found = {node.url(), node.get("/v1/cluster")};
-    if (!found.trial() || !named_.empty()) return found.response;
-    if (Response refusal = node.get("/v1/known-good"); refusal.status == 421) return refusal;
-    throw Error(Code::kUnavailable, "{} has led to a trial", node.url());
+    return found.trial() && named_.empty() ? as_refusal(found) : found.response;
   };
   ask_each(describe, timeout_of_get(patience), patience);
   if (must_choose_) found = choose_among_urls(std::move(found));

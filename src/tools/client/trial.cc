@@ -46,6 +46,17 @@ Credentials naming_trial(const std::vector<std::string>& urls, Credentials crede
   return credentials;
 }
 
+std::optional<std::string> sign_of_original(const std::vector<std::string>& urls,
+                                            const Credentials& credentials, const Lineage& heir) {
+  for (const Probe& probe : probe_whoever(urls, credentials)) {
+    if (!may_be_original(probe, heir)) continue;
+    return fmt::format(
+        "{} still answers at {}",
+        probe.lineage().empty() ? "something that may be its original" : "its original", probe.url);
+  }
+  return {};
+}
+
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced) {
   Cluster cluster(urls, naming_trial(urls, credentials));
   const json::value document = cluster.describe();
@@ -54,13 +65,11 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
   if (!is_forced) {
     auto suspects = json::value_to<std::vector<std::string>>(trial->at("originals_urls"));
     suspects.insert(suspects.end(), urls.begin(), urls.end());
-    for (const Probe& probe : probe_whoever(suspects, credentials)) {
-      if (!may_be_original(probe, cluster.lineage())) continue;
+    if (const auto sign = sign_of_original(suspects, credentials, cluster.lineage())) {
       throw Error(Code::kConflict,
-                  "the cluster stays a trial, since {} still answers at {}: stop that and run "
-                  "`tidecp promote`, or add --force to let both run",
-                  probe.lineage().empty() ? "something that may be its original" : "its original",
-                  probe.url);
+                  "the cluster stays a trial, since {}: stop that and run `tidecp promote`, or add "
+                  "--force to let both run",
+                  *sign);
     }
   }
   cluster.ask([](Connection& node) { return node.post("/v1/cluster/promote"); });
