@@ -16,7 +16,7 @@ class Flushes : public JobKind {
   bool before_round(const Step& step) override;
 
  private:
-  void start();
+  void start(bool checks_hosts);
   bool finish();
 
   Workshop& shop_;

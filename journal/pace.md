@@ -1,0 +1,62 @@
+# Checks beside refreshes, and one owner of the pace
+
+## The problem
+
+0.7.0 collapsed under steady feeds. On six busy cores, `bench --preload 10M --rate 600k --seconds 25` on one node had a p99 of 54 s, with 2,607 refusals and 18 refreshes for 24 versions.
+
+- One job did probes, looks and sweeps in turn. Once it had begun a sweep, nothing could make the look that the gate demands after 4 to 12% of growth. So the version waited for the sweep, whatever the audits found.
+- While it waited, `Leeway` admitted 1% of the tensor and `TurnAway` emptied the queues. The next admission was small, so `Backlog` saw no backlog, and that version paid for a whole refresh too.
+
+## What was built
+
+**Two lanes.** `cp::check_model` probes, looks when a look is due or the probe leaves much debt, and corrects the fit. It clears the books at any debt under the allowance, and leaves an `Urgency` in the watch. The other lane only runs full refreshes. One that is merely useful rests twice as long as the last took.
+
+The age rule was kept, as the point from which a probe is not enough. A look meets it, so it no longer waits for a sweep. What rounds lose against a sweep is booked as debt, at the last sweeps' pace. That pace is 0 after a load, which would have let a model go unswept for ever. So it has a floor: a quarter of the allowance for each 17% of change. No look measures that loss, so none counts once a third of the tensor has changed since the last sweep. That last cap is caution, and came after the figures below. A sweep on the core could replace it with evidence.
+
+**One `engine::Pace`** replaces `Backlog`, `StreamPace`, `Leeway`, and the six rules of `RefreshSchedule` for loads. The leader still spaces the versions of a calm stream, and voids offers so that a 429 is certain. It decides nothing else behind a closed gate.
+
+| Situation | Rule |
+|---|---|
+| A full admission will close the gate | Take more, for three times as long as opening it takes |
+| The version has waited 1 s for its first refresh | Admit up to half of the tensor, and let a check cover it |
+| That failed last time | Admit nothing for 3 s, and take a backlog in before the refresh |
+| A second refresh | Admit half of the gate's room, and then nothing |
+| Behind for longer than it had kept up, or eight times the tensor | A load: rounds only store cells |
+| A load's large admissions fill under two thirds of a refresh's time | It is over |
+
+**Flushes** skip the hosts' solve if they fall due more often than it takes. It had held the rounds for 3.7 s. That is only partly cured: after one slow period the next flush tries again, and rounds were still held for 1.5 to 2.2 s.
+
+## What failed on the way
+
+| Attempt | What happened |
+|---|---|
+| A load that needs a full admission to put its refresh off | The old collapse, in a preload: 128 s against 24 s. After `TurnAway` the first admission is always small |
+| A load that ends when the rounds wait more than they work, as in 0.7.0 | A second state. In the simulation a feed of half the load's rate stayed a load, 87 s behind. Its rounds shrank until their fixed costs filled the time |
+| A load that lasts while any large admission has come lately | The same, since a feed comes in bunches |
+| Two minutes before any backlog is a load | A feed that only a load can sustain cycled, 150 s behind |
+| Measuring that time from the backlog's start | One small version ended the backlog, and started the clock again. It is now a credit, which runs down |
+| Treating every decisive pattern as pressing | Sweeps where a look had been enough |
+| A check that could only probe, before a refresh that was certain | A slow node made a version wait 10 s, and lost its tiles |
+
+The simulation found five of these. Its `Feed` tests measure a load, and then send half of that rate from a cold start, after a burst and after an outage. There a round with the model costs several times one without, so such a feed alternates between the two. Its lag stays within 10 s and eight refreshes.
+
+## Figures
+
+**The targets were missed.** These are three runs on 32 quiet cores, of `bench --preload 10M --rate 1M --seconds 25`, before the last changes to `Pace`. They include the search on a core, so they do not say what this change gains alone.
+
+| | p50 | p99 | Refusals | Cores busy | Looks | Full refreshes |
+|---|---|---|---|---|---|---|
+| Target | | 2 s | 0 | | | |
+| One node | 5.9 to 6.6 s | 19 to 23 s | 0, 400, 514 | 5 to 6 | 0.6 to 1.9 s | 3.5 to 12 s |
+| Nine nodes | 3.7 to 4.2 s | 14 to 16 s | 0, 113, 0 | 13 to 14 | 0.6 to 2.2 s | 2.8 to 8.6 s |
+
+We had guessed that this stream gives no real evidence. It does: in every run some look found a debt of 1.2 to 8 allowances, since the tensor more than doubles and new patterns come. That version waits for the refresh under way, and often for a second.
+
+## What is left
+
+1. **A look is 80% inventory**, by the log's times, and at this rate nearly every version needs one. Its parties run one after another. No core is kept up between checks, so a look also sifts all cells once, and takes hundreds of hops on a large team.
+2. **A full refresh keeps few cores busy.** A p99 of 2 s needs one of about a second, or a way to add the look's own find to the live model.
+3. A refresh that is under way when a check fails is too old to help, and cannot be cancelled.
+4. Under two million cells, and with raw counts, there is no look. Such a version waits for a refresh after 4 to 12% of growth.
+5. The hosts' solve should be a job of its own, whose rows are joined later.
+6. `steady_feed_falls_ever_further_behind` still fails on a busy core: 64 s behind after 80 s in its one run. There the fit is 0.14, a probe finds a debt of 5 to 7 after 15% of growth, and a refresh takes 8 to 11 s of the one thread. Most of those gained under 0.3 of the allowance, so the probe's bound is far too high at such a fit. A flush with the hosts' solve also takes 2 to 4 s just before each.
