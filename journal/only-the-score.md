@@ -39,7 +39,28 @@ None of these was built.
 | A nightly audit with 200 other hosts each night | Guests | An attack with each pass | New |
 | A pair that is heavy from its first survey, between a scan's hosts and ports | Ordinary use | An attack in one batch with its probe | Left out |
 
-The first means that a monitor's first round no longer leaves the list, so a check that wants an empty list for it now fails on purpose. `Held.AMonitorsFirstRoundStaysWithALowScore` takes its place. Such an alert is no longer resolved either, until the scan expires or is known good.
+The first means that a monitor's first round no longer leaves the list, so a check that wants an empty list for it now fails on purpose. `Held.AMonitorsFirstRoundStaysWithALowScore` takes its place.
+
+## Alerts, the console and the demo
+
+No event says that a scan has come to look ordinary, and an alert has no score. So its alert kept firing with its first description, where 0.7.0 had resolved it.
+
+| Option | Why not, or why |
+|---|---|
+| Resolve it, as 0.7.0 did | Guessed passwords would resolve their own alert, and a forwarder that starts late would never raise it. That is the first bug again |
+| Renew only the annotations | Routes and silences match only labels |
+| **Resolve it, and raise one with the label `looks_like`** | Chosen. One route makes all of them quiet, and none is lost. With no such route, an operator is notified once more |
+
+The forwarder learns of the change from the list that it reads for each renewal. A webhook or a syslog server hears of it only with the finding's next event.
+
+The console needs a `code` to tell rough victims from a query that is too large. The first try got `too_large`, since `QueryRun` made each error anew and so dropped its name.
+
+The demo's test was unsteady for two reasons:
+
+- It allowed two clients, but the stream has five heavy hosts, and a survey may see the first calls of any. Six orders of the batches, with 14 surveys each, left one or two, and one demo left a third host. The test now takes the attacks and the heavy hosts from the generator's truth.
+- On a shared core, one refresh held the queue for over a minute, and the demo gave up with a 429. It now waits for as long as the answer is `queue_full`. More patience for every failure would have hung it for that long on a full disk or a dead cluster.
+
+The console's test of "12 of 12 findings" was suspected too. It sends its attacks in one batch that has no client, so no survey can add one.
 
 ## Left as limits
 

@@ -155,15 +155,25 @@ def test_takes_no_server_for_a_scanner() -> None:
         assert not any("147.32.82.62" in it["src"] for it in findings_at(url))
 
 
-def test_the_demo_lists_its_twelve_attacks_above_anything_else() -> None:
-    """A survey may see the first calls of a client, which then stay with a low score."""
+def test_the_demo_lists_its_twelve_attacks_above_anything_else(tmp_path: Path) -> None:
+    """A survey may see the first calls of any of the heavy hosts, which then stay with a low score."""
+    stream = "--scenario", "classic", "--entries", 1_000_000, "--batch-entries", 5000
+    tidecp("generate", *stream, "--format", "none", "--truth", tmp_path / "truth.json")
+    planted = json.loads((tmp_path / "truth.json").read_text())["campaigns"]
     with subprocess.Popen([TIDECP, "demo", "--keep-running"], stdout=subprocess.PIPE, text=True) as demo:
         try:
-            line = next(it for it in demo.stdout or () if "Press Ctrl-C" in it)
-            findings = json.loads(tidecp("findings", "--url", re.findall(r"http://[^/]+", line)[0], "--json"))[
-                "findings"
-            ]
+            line = next((it for it in demo.stdout or () if "Press Ctrl-C" in it), None)
+            assert line, "the demo failed"
+            reply = json.loads(tidecp("findings", "--url", re.findall(r"http://[^/]+", line)[0], "--json"))
         finally:
             demo.terminate()
-    assert [it.get("looks_like") for it in findings] == [None] * 12 + ["client"] * (len(findings) - 12)
-    assert len(findings) <= 14
+
+    def names(items: list[Json]) -> list[tuple[str, list[str]]]:
+        return sorted((it["kind"], it["dst" if it["kind"] == "beacon" else "src"]) for it in items)
+
+    attacks, others = reply["findings"][:12], reply["findings"][12:]
+    assert reply["surveyed_batches"] == 200
+    assert names(attacks) == names([it for it in planted if it["kind"] in ("beacon", "host_scan", "port_scan")])
+    assert [it.get("looks_like") for it in attacks + others] == [None] * 12 + ["client"] * len(others)
+    heavy = [("host_scan", it["src"]) for it in planted if it["kind"] == "heavy_host"]
+    assert names(others) == sorted(it for it in heavy if it in names(others))

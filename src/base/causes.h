@@ -4,6 +4,9 @@
 
 namespace tidecp {
 
+// The 429 that ends as soon as the cluster has caught up.
+inline constexpr ErrorKind kQueueIsFull{Code::kBusy, "queue_full"};
+
 // The 429 that waiting may not end. A sender splits its batch.
 inline constexpr ErrorKind kOnlySmallerBatches{Code::kBusy, "only_smaller_batches"};
 

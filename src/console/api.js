@@ -7,9 +7,10 @@ const TIMEOUT_MS = 15000;
 const QUERY_TIMEOUT_MS = 60000;
 
 export class ApiError extends Error {
-  constructor(status, cause) {
+  constructor(status, cause, code) {
     super(cause);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -42,7 +43,7 @@ async function get(path, query = {}, options = {}) {
   noteTrial(response);
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
-  throw new ApiError(response.status, body.error ?? response.statusText);
+  throw new ApiError(response.status, body.error ?? response.statusText, body.code);
 }
 
 // A generic tensor's labels have 64 bits, and a number holds 53. So long ones become strings.

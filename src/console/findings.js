@@ -6,17 +6,22 @@ import { activityStrip, meter, timeAxis } from "./plots.js";
 
 export const PAGE = 100;
 
+// Hidden hosts may leave a distributed scan with no known targets.
+function targets(finding, mode, most) {
+  return finding[mode].length ? labels(mode, finding[mode], most) : el("span", { class: "faint" }, "Unknown");
+}
+
 export function findingsTable(findings, cluster, linked = true) {
   const axis = timeAxis(
     findings.flatMap((it) => it.hours),
     cluster.bin_seconds,
   );
   const row = (it) => [
-    badge(it.kind),
+    [badge(it.kind), it.looks_like && el("span", { class: "faint likeness" }, `Looks like a ${it.looks_like}`)],
     el("span", { class: "score" }, meter(it.score, it.kind), it.score.toFixed(2)),
     labels("src", it.src, 1),
-    labels("dst", it.dst, 1),
-    labels("port", it.port, 2),
+    targets(it, "dst", 1),
+    targets(it, "port", 2),
     el("span", { class: "reason" }, it.reason, it.seen_before && el("span", { class: "faint" }, `Seen before, ${time(it.seen_before)}`)),
     activityStrip(it.hours, axis, it.kind),
     el("span", { class: "time" }, time(it.first_seen)),

@@ -50,7 +50,7 @@ export function notSaved(error) {
 
 // The mode that a scan ranges over, or undefined for a beacon.
 export function scannedMode({ kind, counts }) {
-  return { port_scan: "port", host_scan: "dst", distributed_scan: counts.ports > 1 ? "port" : "dst" }[kind];
+  return { port_scan: "port", host_scan: "dst", distributed_scan: counts.ports === 1 ? "dst" : "port" }[kind];
 }
 
 export function label(mode, value) {

@@ -32,6 +32,7 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
   let firstVersion;
   let hours;
   let shown = 0;
+  let acceptsRough = false;
 
   // A result is kept for a minute. After that, it is made anew and read up to the same place.
   async function readPage(version, after) {
@@ -49,7 +50,7 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
   }
 
   async function read(version, after, cluster) {
-    if (!after) body = await queryAt(version, cluster);
+    if (!after) body = { ...(await queryAt(version, cluster)), ...(acceptsRough && { rough: true }) };
     const reply = await readPage(version, after);
     if (!after) firstVersion = reply.version;
     if (!after && cluster.bin_seconds) {
@@ -61,7 +62,16 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
     return reply;
   }
 
-  return readingCard(title, refresh, read, (reply, cluster) => {
+  function offerRough(error, again) {
+    const onclick = () => {
+      acceptsRough = true;
+      again();
+    };
+    const text = "Some findings are so large that their hosts are known only roughly, so the rows could have strangers. ";
+    return error.code === "rough_findings" && caveat([text, el("button", { onclick }, "Show them anyway")]);
+  }
+
+  function draw(reply, cluster) {
     const { group_by: modes, rows, total, warning } = reply;
     const unsure = unsureColumn(rows);
     const row = (it) => [...modes.map((mode) => label(mode, it[mode])), exact(it.count), count(it.cells), ...unsure.of(it)];
@@ -79,7 +89,9 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
     ];
     const none = empty(`No such cell is stored${spanOf(reply, cluster)}.`);
     return { buttons: link?.(body), body: [warning && caveat(`Note that ${warning}.`), rows.length ? found : none] };
-  });
+  }
+
+  return readingCard(title, refresh, read, draw, offerRough);
 }
 
 // "36h" and "7d" count back from now. The node reads any other time.
@@ -141,6 +153,7 @@ export function queryPage(refresh) {
     ...filterOf(fields, cluster),
     group_by: fields.get("group_by")?.split(",").filter(Boolean),
     order_by: fields.get("order_by") ?? "count",
+    ...(fields.get("rough") === "true" && { rough: true }),
   });
   const link = () => el("a", { href: `#/patterns?${fields}` }, "Find patterns");
   const rows = queryCard("Rows", refresh, queryAt, { link });

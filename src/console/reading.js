@@ -19,7 +19,8 @@ export function goTo(hash) {
 
 // `read(version, after, cluster)` gives a reply with its `age`, and `next` if there is a further page.
 // `draw(reply, cluster, redraw)` gives the card's `body`, and may give `buttons` and what goes `below`.
-export function readingCard(title, refresh, read, draw) {
+// `explain(error, again)` may give what to show for a refusal that the reader can get past.
+export function readingCard(title, refresh, read, draw, explain) {
   const [fault, age, content] = [el("div"), el("div"), el("div")];
   const element = el("div", { class: "reading" }, fault, age, content);
   let wanted = {};
@@ -57,7 +58,7 @@ export function readingCard(title, refresh, read, draw) {
       const isFinal = [400, 404, 410, 413].includes(error.status);
       if (isFinal && wanted === asked) wanted = null;
       const again = button("Try again", isFinal ? undefined : asked.after);
-      show(fault, card(title, again, caveat(`The cells were not read: ${error.message}.`)));
+      show(fault, card(title, again, explain?.(error, want) || caveat(`The cells were not read: ${error.message}.`)));
     } finally {
       isReading = false;
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/causes.h"
 #include "cluster/ledger/messages.h"
 #include "cluster/ledger/refusals.h"
 #include "intake/stripe_format.h"

@@ -10,8 +10,6 @@
 
 namespace tidecp::intake {
 
-inline constexpr ErrorKind kQueueIsFull{Code::kBusy, "queue_full"};
-
 // What a batch is answered with if the queue has no room for it.
 Error full_queue(const ledger::State& state);
 

@@ -62,8 +62,9 @@ QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
           })};
 } catch (const Error& error) {
   end();
+  if (error.code() != Code::kGone) throw;
   // The history of a later version will be there.
-  throw Error(error.code() == Code::kGone ? Code::kUnavailable : error.code(), "{}", error.what());
+  throw Error(Code::kUnavailable, "{}", error.what());
 }
 
 void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {

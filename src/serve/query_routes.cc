@@ -120,6 +120,8 @@ FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key windo
   return all;
 }
 
+constexpr ErrorKind kRoughFindings{Code::kTooLarge, "rough_findings"};
+
 void warn_of_rough_findings(size_t count, json::object& document) {
   warn(document,
        fmt::format("the hosts and ports of {} of these findings are known only roughly", count));
@@ -149,7 +151,7 @@ void post_query(const Services& services, Call& call) {
     rough = own.rough;
     if (rough > 0 && !allows_rough) {
       throw Error(
-          Code::kTooLarge,
+          kRoughFindings,
           "the hosts and ports of {} of these findings are known only roughly, so the answer "
           "could have strangers: send \"rough\": true to accept that",
           rough);

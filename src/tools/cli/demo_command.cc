@@ -52,6 +52,15 @@ void show_versions(client::Cluster& cluster, const bench::Feed& feed,
   }
 }
 
+// `tidecp findings` would give up on a slow survey, and show too few.
+void await_survey(client::Cluster& cluster, uint64_t batches) {
+  const auto surveyed = [&] {
+    const auto list = cluster.get_json("/v1/versions/latest/findings?limit=1", 30s);
+    return list.at("surveyed_batches").to_number<uint64_t>();
+  };
+  while (surveyed() < batches) std::this_thread::sleep_for(100ms);
+}
+
 void show_findings(const std::string& url) {
   const std::string line = fmt::format("findings --url {} --limit 8", url);
   fmt::print("\n$ tidecp {}\n", line);
@@ -70,10 +79,11 @@ void run(const Options& options) {
   const generator::Stream stream({.entries = kRate * options.seconds,
                                   .batch_entries = 5000,
                                   .scenario = generator::Scenario::kClassic});
+  // On few busy cores, one refresh can hold the batches up for minutes.
   const bench::Feed feed{.producer = "demo",
                          .end_batch = stream.batches(),
                          .rate = kRate,
-                         .sender = {.patience = 1min}};
+                         .sender = {.patience = 1min, .outwaits_queue = true}};
   fmt::print(
       "Sending a day of generated traffic, {} flows, over {} s. Scans and beacons start along the "
       "way.\n"
@@ -85,6 +95,7 @@ void run(const Options& options) {
   const std::shared_future<bench::Fed> fed = sending.get_future();
   const std::jthread sender(std::move(sending));
   show_versions(cluster, feed, fed);
+  await_survey(cluster, feed.end_batch);
   show_findings(url);
 
   if (!options.keep_running) {

@@ -57,7 +57,8 @@ std::string first_few(const json::value& labels) {
     shown.push_back(shown.size() < kShownLabels ? plain(label) : "...");
     if (shown.size() > kShownLabels) break;
   }
-  return fmt::to_string(fmt::join(shown, ", "));
+  // Hidden hosts may leave a distributed scan with no known targets.
+  return shown.empty() ? "unknown" : fmt::to_string(fmt::join(shown, ", "));
 }
 
 void print_finding(size_t place, const json::value& finding) {

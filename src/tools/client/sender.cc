@@ -47,7 +47,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
                  BytesView body, std::string_view query) {
   const std::string target = fmt::format("/v1/batches/{}/{}{}{}", percent_encode(producer), seq,
                                          query.empty() ? "" : "?", query);
-  const Time deadline = Clock::now() + options_.patience;
+  Time deadline = Clock::now() + options_.patience;
   const auto is_silent = [this](Duration waited) {
     return cluster_.should_leave(connection_->url(), waited);
   };
@@ -74,7 +74,11 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
       if (!refused) cluster_.report_failure(connection_->url(), response);
       connection_.reset();  // Even a refusal may be this node's alone.
       const Duration pause = refused ? retry_after(response) : backoff;
-      if (Clock::now() + pause > deadline) throw;
+      if (options_.outwaits_queue && error.kind() == kQueueIsFull) {
+        deadline = Clock::now() + options_.patience;
+      } else if (Clock::now() + pause > deadline) {
+        throw;
+      }
       std::this_thread::sleep_for(jittered(pause));
     }
   }

@@ -22,6 +22,9 @@ struct SenderOptions {
 
   // Whether to throw kTooLarge at once if a node has memory only for smaller batches.
   bool can_split = false;
+
+  // Whether the patience starts anew each time that the cluster says its queue is full.
+  bool outwaits_queue = false;
 };
 
 // Sends batches, one at a time, until each is acknowledged. Use one per thread. It borrows the

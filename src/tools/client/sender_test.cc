@@ -88,6 +88,19 @@ TEST(Sender, WaitsOutRefusalsAndUnknownOutcomes) {
   EXPECT_EQ(sender.counters().failures, 2);
 }
 
+TEST(Sender, OutwaitsAFullQueueButNoFullDisk) {
+  const auto send = [](std::string_view code, bool outwaits_queue) {
+    const Reply refusal{429, fmt::format(R"({{"error": "no", "code": "{}"}})", code)};
+    FakeNode node(script({refusal, kAck}));
+    Cluster cluster({node.url()}, {});
+    Sender(cluster, {.patience = 0s, .outwaits_queue = outwaits_queue})
+        .send("p", 0, "text/csv", "body");
+  };
+  EXPECT_NO_THROW(send("queue_full", true));
+  EXPECT_EQ(failure_of([&] { send("queue_full", false); }).code(), Code::kBusy);
+  EXPECT_EQ(failure_of([&] { send("disk_full", true); }).code(), Code::kBusy);
+}
+
 TEST(Sender, LeavesAHungNodeForAnother) {
   FakeNode hung(script({{0}}));
   FakeNode alive(script({kAck}));

@@ -14,13 +14,16 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr std::string_view kLooksLike = "looks_like";
+
 std::string joined(const json::value& labels) {
   std::vector<std::string> texts;
   for (const json::value& label : labels.as_array()) texts.push_back(plain(label));
   return fmt::format("{}", fmt::join(texts, ","));
 }
 
-// Alertmanager knows an alert by its labels, so they hold only what a finding is known by.
+// Alertmanager knows an alert by its labels, so they hold only what a finding is known by, and
+// `looks_like`, since routes and silences can match nothing else. See journal/only-the-score.md.
 json::object labels_of(const Event& event) {
   const json::value& finding = event.at("finding");
   const std::string kind = plain(finding.at("kind"));
@@ -35,6 +38,8 @@ json::object labels_of(const Event& event) {
     add_first("port");
   }
   if (kind == "distributed_scan") add_first(finding.at("counts").at("ports") == 1 ? "port" : "dst");
+  if (const json::value* likeness = finding.as_object().if_contains(kLooksLike))
+    labels[kLooksLike] = *likeness;
   return labels;
 }
 
@@ -115,7 +120,8 @@ class Alertmanager final : public Receiver {
   void agree_with(const Listing& listing) {
     for (auto& [id, alert] : alerts_) alert.has_ended |= alert.version <= listing.version;
     for (const Event& event : listing.events) {
-      Alert& alert = alerts_.try_emplace(finding_id(event), event).first->second;
+      if (!alerts_.contains(finding_id(event))) keep(finding_id(event), Alert(event));
+      Alert& alert = alerts_.at(finding_id(event));
       if (alert.version > listing.version) continue;
       alert.has_ended = false;
       if (alert.document.at("labels") != labels_of(event)) keep(finding_id(event), Alert(event));
@@ -132,6 +138,11 @@ class Alertmanager final : public Receiver {
       if (!is_alike(known->second)) {
         relabelled_.emplace(id, std::move(known->second))->second.has_ended = true;
       }
+    } else if (next.document.at("labels").as_object().contains(kLooksLike)) {
+      // An earlier run may have raised it before it looked ordinary.
+      Alert& former = relabelled_.emplace(id, next)->second;
+      former.document.at("labels").as_object().erase(kLooksLike);
+      former.has_ended = true;
     }
     for (auto [it, end] = relabelled_.equal_range(id); it != end;) {
       it = is_alike(it->second) ? relabelled_.erase(it) : std::next(it);

@@ -15,12 +15,16 @@ namespace json = boost::json;
 // Such as "dst 192.0.2.1, 192.0.2.2 and 7 more", or nothing if the mode has no label.
 std::string some_labels(const json::value& item, std::string_view mode, std::string_view total) {
   constexpr size_t kShown = 3;
-  const json::value& all = item.at("counts").at(total);  // Hidden hosts may leave it unknown.
-  const auto count = all.is_null() ? item.at(mode).as_array().size() : all.to_number<size_t>();
   std::vector<std::string> shown;
   for (const json::value& label : item.at(mode).as_array()) {
     if (shown.size() < kShown) shown.push_back(plain(label));
   }
+  const json::value& all = item.at("counts").at(total);
+  if (all.is_null()) {  // Hidden hosts have left it unknown.
+    if (shown.empty()) return fmt::format(" {} unknown", mode);
+    return fmt::format(" {} {} and an unknown number more", mode, fmt::join(shown, ","));
+  }
+  const auto count = all.to_number<size_t>();
   if (shown.empty()) return count == 0 ? "" : fmt::format(" {} {}", count, total);
   const std::string more = fmt::format(" and {} more", count - shown.size());
   return fmt::format(" {} {}{}", mode, fmt::join(shown, ","), count > shown.size() ? more : "");
