@@ -21,7 +21,7 @@ BlockIndex locate(std::vector<BlockEntry> entries, uint64_t begin) {
 
 }  // namespace
 
-std::pair<Bytes, BlockIndex> make_block(std::span<const Record> records, uint64_t offset) {
+std::pair<Bytes, BlockIndex> make_block(std::vector<Record> records, uint64_t offset) {
   std::vector<BlockEntry> entries;
   entries.reserve(records.size());
   for (const auto& [id, era, fragment] : records) {
@@ -34,7 +34,7 @@ std::pair<Bytes, BlockIndex> make_block(std::span<const Record> records, uint64_
   Bytes block;
   block.reserve(index.end - offset);
   block.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(listing);
-  for (const Record& record : records) block += record.fragment;
+  for (Record& record : records) block += Bytes(std::move(record.fragment));  // Frees it.
   return {std::move(block), std::move(index)};
 }
 

@@ -41,7 +41,7 @@ struct BlockIndex {
 };
 
 // The bytes to write at `offset`, and their index.
-std::pair<Bytes, BlockIndex> make_block(std::span<const Record> records, uint64_t offset);
+std::pair<Bytes, BlockIndex> make_block(std::vector<Record> records, uint64_t offset);
 
 // Nothing if the block at `offset` is torn or damaged. Throws kInvalid for an unknown version.
 std::optional<BlockIndex> read_block_index(File& file, uint64_t offset, uint64_t file_bytes);

@@ -125,7 +125,7 @@ std::shared_ptr<File> Shelf::file_of(const std::shared_ptr<Volume>& volume) {
   return file;
 }
 
-void Shelf::put(const std::vector<Record>& records, Patience patience) {
+void Shelf::put(std::vector<Record> records, Patience patience) {
   if (records.empty()) return;
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += record.fragment.size() + sizeof(BlockEntry);
@@ -137,7 +137,7 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
     throw Error(Code::kFull, "the disk is full");
   }
   try {
-    append(records, open_volumes_.at(static_cast<size_t>(patience)));
+    append(std::move(records), open_volumes_.at(static_cast<size_t>(patience)));
     fails_writes_ = false;
   } catch (const Error& error) {
     if (!std::exchange(fails_writes_, true)) spdlog::warn("cannot store: {}", error.what());
@@ -156,13 +156,13 @@ void Shelf::try_writing() {
   }
 }
 
-void Shelf::append(const std::vector<Record>& records, std::shared_ptr<Volume>& open) {
+void Shelf::append(std::vector<Record> records, std::shared_ptr<Volume>& open) {
   const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
   if (!open || is_complete(*open, era)) open = create_volume(era);
   const std::shared_ptr<Volume> volume = open;
   const std::shared_ptr<File> file = file_of(volume);
   const uint64_t offset = volume->bytes;
-  const auto [block, index] = unlocked(env_, [&] { return make_block(records, offset); });
+  const auto [block, index] = unlocked(env_, [&] { return make_block(std::move(records), offset); });
   volume->bytes += block.size();
   used_bytes_ += block.size();
   try {

@@ -24,7 +24,7 @@ class Shelf {
   void start();
 
   // Returns once the records are synced. One call at a time for each patience. Throws kFull or kIo.
-  void put(const std::vector<Record>& records, Patience patience);
+  void put(std::vector<Record> records, Patience patience);
 
   // Nothing if the fragment is absent, or cannot be read now.
   std::optional<Bytes> get(FragmentId id);
@@ -92,7 +92,7 @@ class Shelf {
   template <class Read>
   std::invoke_result_t<Read, File&> read_twice(const std::shared_ptr<Volume>& volume, Read read);
   void add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex& block);
-  void append(const std::vector<Record>& records, std::shared_ptr<Volume>& open);
+  void append(std::vector<Record> records, std::shared_ptr<Volume>& open);
   void try_writing();
   bool is_complete(const Volume& volume, Era next) const;
   std::shared_ptr<Volume> create_volume(Era era);

@@ -23,7 +23,7 @@ void serve_puts(net::Rpc& rpc, BootId boot, Shelf& shelf) {
           stored.push_back(put.boot == boot);
           if (stored.back()) std::ranges::move(put.records, std::back_inserter(records));
         }
-        shelf.put(records, kPatience);
+        shelf.put(std::move(records), kPatience);
         return stored;
       },
       kPatience == Patience::kQuick ? kStripeOverdue : Duration::max());

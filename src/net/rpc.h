@@ -107,12 +107,14 @@ class Rpc {
   // all. While a request has waited for longer than `overdue`, the queue's bound is small.
   template <class Request, class Handler>
   void serve_together(Handler handler, Duration overdue = Duration::max()) {
-    add_service(Request::kKind, 1, kMaxNodes, [this, handler](std::span<const Incoming> all) {
+    add_service(Request::kKind, 1, kMaxNodes, [this, handler](std::span<Incoming> all) {
       std::vector<Request> requests;
       requests.reserve(all.size());
       env_.unlocked([&] {
-        for (const Incoming& one : all)
-          requests.push_back(wire::decode_message<Request>(one.request.view()));
+        for (Incoming& one : all) {
+          const Payload body = std::move(one.request);  // So that no request is held twice.
+          requests.push_back(wire::decode_message<Request>(body.view()));
+        }
       });
       const std::vector<typename Request::Reply> replies = handler(std::move(requests));
       router_.together([&] {
@@ -172,7 +174,7 @@ class Rpc {
     Duration overdue{};
     std::optional<Time> since;
   };
-  using RawService = std::function<void(std::span<const Incoming>)>;
+  using RawService = std::function<void(std::span<Incoming>)>;
   struct Service;
 
   void add_handler(MessageKind kind, RawHandler handler);
