@@ -79,7 +79,9 @@ def main() -> None:
         try:
             to = ["--url", ",".join(cluster.urls)]
             senders = [subprocess.Popen([*stream, *to, "--rate", options.rate])]
-            eventually("a tenth of the stream", lambda: 10 * stored_totals(cluster, cluster.urls[1]).total() > sent.total())
+            eventually(
+                "a tenth of the stream", lambda: 10 * stored_totals(cluster, cluster.urls[1]).total() > sent.total()
+            )
             senders += [
                 subprocess.Popen([TIDECP, "ingest", *to, "--sensor", f"logs-{i}", log])
                 for i, log in enumerate(options.logs)
