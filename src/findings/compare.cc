@@ -116,6 +116,14 @@ struct Known {
   const Revision* ended = nullptr;  // The newest that has ended.
 };
 
+// A bin of a pass that the scan repeats, and that only the book remembers.
+std::optional<uint64_t> recalled_pass(const Finding& before, const Finding* ended, bool goes_on,
+                                      const Finding& scan, uint64_t retained_seconds) {
+  if (const auto bin = earlier_pass(before, scan, retained_seconds)) return bin;
+  if (goes_on && before.seen_before && keeps_to_targets(before, scan)) return before.seen_before;
+  return ended != nullptr ? earlier_pass(*ended, scan, retained_seconds) : std::nullopt;
+}
+
 void recall_routine(const Known& known, Candidate& candidate, const Circumstances& now) {
   if (!is_of_one_source(candidate.finding.kind) ||
       candidate.finding.summary == known.last->finding.summary) {
@@ -123,15 +131,21 @@ void recall_routine(const Known& known, Candidate& candidate, const Circumstance
   }
   Finding scan = candidate.finding.unpack();
   const Finding before = known.last->finding.unpack();
-  const bool goes_on = candidate.before != nullptr;
-  std::optional<uint64_t> bin = earlier_pass(before, scan, now.retained_seconds);
-  if (!bin && goes_on && before.seen_before && keeps_to_targets(before, scan))
-    bin = before.seen_before;
   const Finding ended = known.ended != nullptr ? known.ended->finding.unpack() : Finding();
-  if (!bin && known.ended != nullptr) bin = earlier_pass(ended, scan, now.retained_seconds);
+  const bool goes_on = candidate.before != nullptr;
+  const std::optional<uint64_t> bin =
+      now.recalls_routines ? recalled_pass(before, known.ended != nullptr ? &ended : nullptr,
+                                           goes_on, scan, now.retained_seconds)
+                           : std::nullopt;
   const bool is_widened = goes_on && is_still_widened(before, scan, now.retained_seconds);
   const bool was_routine = goes_on && before.seen_before;
   if (!bin && !is_widened && !was_routine) return;
+  // The window sees new targets only while it has a pass from before them.
+  if (is_widened && scan.seen_before &&
+      *scan.seen_before + kPolicy.least_routine_seconds > *before.standing.widened_bin) {
+    scan.seen_before.reset();
+    if (scan.looks_like == Likeness::kNone) set_weight(scan, 1);
+  }
   // Without the expired labels, the rest of an ordinary pass would look new.
   const bool has_widened = now.keeps_extras && add_targets(std::array{&before, &ended}, scan);
   if (scan.seen_before) {
@@ -210,7 +224,8 @@ void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
     const Revision* last = known[i].last;
     if (last == nullptr) continue;
     carry_on(*last, candidates[i], surveyed.scope.is_full(), now);
-    if (now.recalls_routines) recall_routine(known[i], candidates[i], now);
+    if (now.recalls_routines || (now.keeps_extras && now.retained_seconds > 0))
+      recall_routine(known[i], candidates[i], now);
     if (candidates[i].before == nullptr && last->is_current())
       update.ended.push_back({last->id(), Cause::kExpired});
   }

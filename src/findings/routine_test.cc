@@ -10,8 +10,9 @@ namespace {
 
 constexpr uint64_t kHour = 3600;
 
-// The list of a cluster that keeps a day of cells and no history, and surveys every hour.
-Finding last_listed(const Traffic& traffic, uint64_t hours) {
+// The list of a cluster that keeps a window of cells and no history, and surveys every hour.
+Finding last_listed(const Traffic& traffic, uint64_t hours, uint64_t window = 24,
+                    bool recalls_routines = true) {
   Book book;
   tensor::CellStore store = Traffic().store();
   const auto& keys = traffic.entries.keys;
@@ -22,13 +23,13 @@ Finding last_listed(const Traffic& traffic, uint64_t hours) {
         arriving.add(keys[0][i], keys[1][i], keys[2][i].low, hour);
     }
     store.apply(arriving.entries);
-    const Key start{0, (std::max<uint64_t>(hour, 23) - 23) * kHour};
+    const Key start{0, (std::max(hour + 1, window) - window) * kHour};
     store.drop_before(start);
     SoloTeam team;
     const Circumstances now{.window_start = start,
                             .oldest_bin = start,
-                            .retained_seconds = 24 * kHour,
-                            .recalls_routines = true};
+                            .retained_seconds = window * kHour,
+                            .recalls_routines = recalls_routines};
     book.apply(compare(book, full_survey(team, store), now), hour + 1);
     EXPECT_TRUE(compare(book, full_survey(team, store), now).put.empty());
   }
@@ -172,6 +173,18 @@ TEST(Routine, TheBookRecallsNoPassForNewHostsInAnAuditsNetwork) {
 
 TEST(Routine, AttacksWithTwoPassesInARowAreNew) {
   EXPECT_FALSE(audit_with_attacks({75, 99}).survey().at(0).seen_before);
+}
+
+TEST(Routine, AnAttackWithTheWindowsOldestPassStaysNew) {
+  for (const uint32_t hour : {51, 54}) {
+    const Traffic traffic = audit_with_attacks({hour});
+    EXPECT_FALSE(last_listed(traffic, 80, 48).seen_before) << hour;
+    const Finding scan = last_listed(traffic, 104, 72);
+    EXPECT_FALSE(scan.seen_before) << hour;
+    EXPECT_GT(scan.score, 0.8) << hour;
+    EXPECT_FALSE(last_listed(traffic, 104, 72, false).seen_before) << "as with a history";
+    EXPECT_TRUE(last_listed(traffic, 110, 48).seen_before) << hour;
+  }
 }
 
 TEST(Routine, NewHostsAddUpOverSurveys) {
