@@ -1,6 +1,5 @@
 #include "findings/deep_survey.h"
 
-#include "findings/held.h"
 #include "findings/sweeps.h"
 
 namespace tidecp::findings {
@@ -44,13 +43,17 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
                                   const std::atomic<bool>* stop) {
   const FibreReader reader(store, terms);
   census_.stop_on(stop);
-  if (census_.update(reader, changes)) {
+  const bool knows_changes = census_.update(reader, changes);
+  if (knows_changes) {
     beacons_.forget(keys_named(*changes, flows::kDst));
   } else {
     beacons_ = {};
   }
   const std::vector stopped = team.gather(census_.is_complete() ? 0U : 1U);
-  if (team.agree(std::ranges::count(stopped, 1U) > 0)) return {.scope = {std::vector<Key>()}};
+  if (team.agree(std::ranges::count(stopped, 1U) > 0)) {
+    recounts_ = {};
+    return {.scope = {std::vector<Key>()}};
+  }
   DeltaTeam for_scans(team, messages_[0]);
   DeltaTeam for_shares(team, messages_[1]);
   DeltaTeam for_beacons(team, messages_[2]);
@@ -59,7 +62,8 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
   scans.add(census_.distributed_scans(for_shares, reader));
   ByHost<Tracks> moving = census_.moving(reader, kPolicy.most_tracks_of_all / team.size());
   moving.add(held_addresses(for_held, reader, census_.busy(), book));
-  hold_scans(for_held, {reader, census_.busy()}, book, {}, scans);
+  recounts_.forget(for_held, knows_changes ? changes : nullptr);
+  hold_scans(for_held, {reader, census_.busy()}, book, {}, scans, recounts_);
   BeaconSurvey::Result judged =
       beacons_.judge(for_beacons, reader, census_.callers(),
                      {census_.callers().suspects(), listed_hosts(book, true), std::move(moving)});

@@ -3,6 +3,7 @@
 #include "findings/beacon_survey.h"
 #include "findings/census.h"
 #include "findings/delta_team.h"
+#include "findings/held.h"
 
 namespace tidecp::findings {
 
@@ -28,6 +29,7 @@ class DeepSurveyor {
  private:
   Census census_;
   BeaconSurvey beacons_;
+  Recounts recounts_;
   std::array<DeltaTeam::Memory, 4> messages_;  // Of each stage of a full survey.
   std::map<Key, uint64_t> undecided_;  // The root's, each with the bin in which it was named.
 };

@@ -414,16 +414,48 @@ std::optional<Standing> standing_of(const Finding& scan, const Hold& hold) {
 
 }  // namespace
 
+void Recounts::forget(Team& team, const tensor::Cells* changes) {
+  std::vector<Key> sources;
+  for (const Subject& it : std::views::keys(by_subject)) sources.push_back(it.host);
+  sources = team.agree(sources);
+  if (sources.empty()) return;
+  if (changes != nullptr) {
+    const Networks named = Networks::of({}, keys_named(*changes, kSrc));
+    std::erase_if(sources, [&](Key it) { return !named.contains(it); });
+  }
+  for (const std::vector<Key>& changed : team.gather(sources)) {
+    for (const Key source : changed) {
+      for (const Kind kind : {Kind::kPortScan, Kind::kHostScan}) by_subject.erase({kind, source});
+    }
+  }
+}
+
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
-                Scans& scans) {
+                Scans& scans, Recounts& recounts) {
+  auto last = std::exchange(recounts.by_subject, {});
   std::vector missing = team.is_root() ? missing_scans(book, scope, scans) : std::vector<Missing>();
   if (team.agree(missing.empty())) return;
   const uint64_t oldest = oldest_bin(team, counter.reader().store);
-  std::erase_if(missing, [&](const Missing& it) {
-    return matched_bin(it.listed.shortened().unpack()) < oldest;
-  });
   Scans recounted;
   absl::flat_hash_set<Subject> subjects;
+  const auto keep = [&](const Packed& scan) {
+    recounted.found.push_back(scan);
+    subjects.insert(scan.subject());
+  };
+  std::erase_if(missing, [&](const Missing& it) {
+    const Subject subject = it.listed.subject();
+    if (auto known = last.extract(subject); known && known.mapped().listed == it.listed &&
+                                            known.mapped().found == it.found &&
+                                            known.mapped().oldest_bin == oldest) {
+      if (known.mapped().result) keep(*known.mapped().result);
+      recounts.by_subject.insert(std::move(known));
+      return true;
+    }
+    if (matched_bin(it.listed.shortened().unpack()) < oldest) return true;
+    if (is_of_one_source(subject.kind))
+      recounts.by_subject[subject] = {it.listed, it.found, oldest};
+    return false;
+  });
   for (size_t left = team.agree(missing.size()); left > 0;) {
     left -= std::min(left, kRecountedAtOnce);
     std::vector<Missing> some;
@@ -436,8 +468,9 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
       const std::optional<Standing> standing = standing_of(scan, holds.at(scan.subject()));
       if (!standing) continue;
       scan.standing = *standing;
-      recounted.found.push_back(Packed::of(scan));
-      subjects.insert(scan.subject());
+      keep(Packed::of(scan));
+      if (is_of_one_source(scan.kind))
+        recounts.by_subject.at(scan.subject()).result = recounted.found.back();
     }
   }
   std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });

@@ -15,10 +15,26 @@
 
 namespace tidecp::findings {
 
+// What the last full survey made of the held scans of one source, on the root. A client's may stay
+// for as long as its cells, so it is not read again until something changes.
+struct Recounts {
+  struct Recount {
+    Packed listed;
+    std::optional<Packed> found;
+    uint64_t oldest_bin = 0;
+    std::optional<Packed> result;
+  };
+
+  // Collective. Forgets those whose sources have changed, or all if any member has no `changes`.
+  void forget(Team& team, const tensor::Cells* changes);
+
+  std::map<Subject, Recount> by_subject;
+};
+
 // Collective. Adds to the root's `scans` those of its book that are in scope, missing, and held.
 // One that was found in part gets its other sources and targets back, and its hold begins anew.
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
-                Scans& scans);
+                Scans& scans, Recounts& recounts);
 
 // Collective. This worker's candidates for the moving beacons in the root's book. Their addresses
 // remain theirs, even once each has become a timer by itself.

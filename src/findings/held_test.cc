@@ -539,6 +539,24 @@ TEST(Held, AClientGainsNoTargetsUntilItMeetsARuleAgain) {
   EXPECT_EQ(watch.first().score, score_of_scan(200));
 }
 
+TEST(Held, AScanThatHasRestedCountsEachLaterFlow) {
+  study::run_team(2, [&](Team& team) {
+    Watch watch(team);
+    add_client(watch);
+    const double flows = watch.first().flows;
+    for (uint32_t target = 0; target < 8; ++target) {
+      for (int rest = 0; rest < 2; ++rest) watch.add({});
+      Traffic call;
+      probe(call, Shape::kScattered, target, 0, 0, 1);
+      watch.add(call);
+      EXPECT_EQ(watch.first().flows, flows + target + 1);
+    }
+    watch.expect_like(Likeness::kClient);
+    watch.expire_before(1);
+    EXPECT_THAT(watch.ends(), ElementsAre(Cause::kExpired));
+  });
+}
+
 TEST(Held, AScanWithALowScoreHidesNoBeacon) {
   SoloTeam team;
   Watch watch(team);

@@ -93,8 +93,11 @@ Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
   last_counted_ = turn.hosts;
   Scope scope{.sources = std::move(turn.hosts)};
-  if (has_counted)
-    hold_scans(team, {FibreReader(store, terms), tripwire_.busy()}, book, scope, counted.scans);
+  if (has_counted) {
+    Recounts none;
+    hold_scans(team, {FibreReader(store, terms), tripwire_.busy()}, book, scope, counted.scans,
+               none);
+  }
   Surveyed quick{std::move(counted.scans.found), std::move(scope),
                  std::move(counted.scans.crowded_out)};
   if (since_deep_) since_deep_->update(quick);

@@ -187,6 +187,15 @@ TEST(Routine, AnAttackWithTheWindowsOldestPassStaysNew) {
   }
 }
 
+// A known issue: see journal/only-the-score.md.
+TEST(Routine, DISABLED_NewHostsOfTheWindowsOldestPassAddUp) {
+  Traffic traffic = audit_with_attacks({});
+  for (uint32_t i = 0; i < 80; ++i)
+    traffic.add(kAttacker, ipv4(0x0a010400 + i), 445, i < 40 ? 51 : 75);
+  EXPECT_FALSE(last_listed(traffic, 80, 72).seen_before);
+  EXPECT_FALSE(last_listed(traffic, 104, 72).seen_before);
+}
+
 TEST(Routine, NewHostsAddUpOverSurveys) {
   Traffic traffic;
   for (uint32_t i = 0; i < 250; ++i) {
