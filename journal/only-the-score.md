@@ -93,3 +93,25 @@ The real logs, each sent in one run, gave the same numbers of each kind, the sam
 So the votes cost a full survey about 3%. That bench has no held scan. Each scan that 0.7.0 would have ended now costs a read of its sources in each survey, which was not timed.
 
 0.7.0 opened a folder that this code wrote at protocol 7, with a monitor and a scan of two ports, and gave the same list and events.
+
+## What a second reader broke
+
+A model that had written none of this tried it on the real programs.
+
+**An attack passed for routine once the passes before it had expired.** The window takes its oldest pass for the audit's own targets. With 72 hours, 200 new hosts in hour 74 fell from a score of 0.81 to 0.17 in hour 120, with a history or without, though their cells had a day left. A window of a day showed it too, since an old pass lingers until the next has come. The book knew better, but gave way to the window. It now does so only if the window has a pass from 20 hours before the new targets. An audit that really grows can so stay new up to 18 hours longer, with a window of one to two days.
+
+That leaves 40 hosts with the oldest pass and 40 with the next (`Routine.DISABLED_NewHostsOfTheWindowsOldestPassAddUp`). The book's counts cannot say which were repeated, so to go by them would keep an audit that gains 30 lasting hosts a day new for good. The survey should tell the book how many targets only one day has, the oldest pass included. Neither was built.
+
+**Held clients were read in every full survey.** Eight batches of one row, beside 1,000 held clients with 230,000 cells, took 2.17 and 2.20 processor seconds. 0.7.0, which lists none of them, took 0.16. The root now keeps each recount until its source changes: 1.18 and 0.97. The rest was not profiled. Held distributed scans are still read each time.
+
+These held:
+
+- Some 200 scans of ten shapes on three nodes, under eight rounds of random traffic, a restart of all nodes and one of a single node, with no window and with 12 hours. Two left as `expired` when their sources' older probes went. None lost a flow, but for 10 on a port that the scan had never counted.
+- Six distributed scans among 24,000 small sources, on a node of 100 MB.
+- The victims of scans of 70 to 60,000 scattered hosts beside heavy calls of other hosts, before and after a restart. Their numbers were exact.
+- `hunt` with seeds 9117 and 9118, at 100,000 entries an hour: 116 of 116 attacks, and as many harmless scans as 0.7.0, in all and in the top tens.
+- The real logs: 211 and 27 findings, as in 0.7.0. One more outside scanner, 79.124.40.70, came into one top ten, which was not traced.
+
+A source with 20,000 other pairs joined a sweep on a quiet port, however many ports it used. It joined none on its busy port, and no scan of a host's ports, with a share of 19 targets. That is the rule on shares and no cap, but it makes the bug's fix narrower than it sounds, so the manual now has it among the limits.
+
+Of the three inputs that the cells cannot decide, the first two are sound. So is the third, but "left out" is not its safe side: an attack that comes with its probe in one batch and one bin is missing from the scan's flows.

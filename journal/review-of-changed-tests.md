@@ -221,3 +221,16 @@ The reviewer then replaced two expected failures. The AWS case still wants two e
 ## Trials, since 0.7.0
 A model that had written none of a204cc9a and 3e7e348b read each test that they changed.
 | Old test | New test | As strict? |
+|---|---|---|
+| `Held.AMonitorsFirstRoundDoesNotStay` | `…StaysWithALowScore` | Yes. It demanded the opposite of `AScanThatGoesOnAtAMonitorsPaceStays` for one input. The new one pins the likeness, the score, the reason and the flows. |
+| `Held.TheFirstCallsOfClients…`, `…OfANightlyJob…` | `…StayWithALowScore` | Yes, on the same inputs. They follow from the rule that no judgement ends a scan. |
+| `Held.AScanOfAnEarlierReleaseIsHeldOnce…` | `…IsProvisionalUntil…` | Yes, for that rule. |
+| Three audits of hosts that come and go | Both sides of 64 | Yes. They were against `AttacksWithTwoPassesInARowAreNew`. Two keep their old input, and now want "new". The third has 21 and 22 guests for 200. So no test keeps an audit with many guests low. |
+| `BookTest.DISABLED_EveryEventKeepsWhatHideNeeds` | `Hiding.NamesEachFigure…`, `test_hide_gives_null_…` | They demand a refusal in place of an answer. The second gets it by one large scan, so no test on the real programs uses up the room of old events. |
+| The demo "has 12 findings" | Twelve first, then up to two clients | Looser: it allows two false alarms, and two is a guess. They must come last and be marked. The demo's own line is no longer checked. |
+| `tests/finding_rules.py` | No exceptions for large sources | Stricter. `with_attacks` adds flows that must be counted. |
+
+## Scores in place of ends, since 0.7.0
+A model that had written none of e3567a82 compared its tests with those that they replaced. It read them, and undid no fix.
+
+
