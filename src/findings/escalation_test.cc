@@ -255,6 +255,15 @@ TEST(Escalation, AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
   }
 }
 
+// A known issue: see journal/only-the-score.md.
+TEST(Escalation, DISABLED_AMovingBeaconOfALargeSourceIsListed) {
+  Traffic traffic;
+  for (uint32_t hour = 0; hour < 24; ++hour)
+    traffic.add(kAttacker, ipv4(mix(hour / 2)), 443, hour, 12);
+  for (uint32_t i = 0; i < 9000; ++i) traffic.add(kAttacker, ipv4(mix(~i)), 25, i % 24, 20);
+  EXPECT_TRUE(lists(traffic, Kind::kBeacon, kAttacker));
+}
+
 TEST(Escalation, ADistributedScanIsListedThoughItsSourcesAreLarge) {
   Traffic traffic;
   divide(traffic, true, 1, 0);
