@@ -37,8 +37,9 @@ The age rule was kept, as the point from which a probe is not enough. A look mee
 | Measuring that time from the backlog's start | One small version ended the backlog, and started the clock again. It is now a credit, which runs down |
 | Treating every decisive pattern as pressing | Sweeps where a look had been enough |
 | A check that could only probe, before a refresh that was certain | A slow node made a version wait 10 s, and lost its tiles |
+| Starting a useful refresh during a load | It held the load up, so four refreshes in a row each published next to nothing |
 
-The simulation found five of these. Its `Feed` tests measure a load, and then send half of that rate from a cold start, after a burst and after an outage. There a round with the model costs several times one without, so such a feed alternates between the two. Its lag stays within 10 s and eight refreshes.
+The simulation found six of these. Its `Feed` tests measure a load, and then send half of that rate from a cold start, after a burst and after an outage. There a round with the model costs several times one without, so such a feed alternates between the two. Its lag stays within 10 s and eight refreshes.
 
 ## Figures
 

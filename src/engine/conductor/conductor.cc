@@ -252,8 +252,10 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   }
   if (rules.lacks_files()) return;
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
+  // A load would outgrow a refresh that no version needs yet, and could not go on beside it.
+  const bool is_due = !rules.is_load() && refreshes_.is_due(model) &&
+                      (!pace_.is_load() || refreshes_.awaits_refresh(model));
   // Expiry takes a full refresh.
-  const bool is_due = !rules.is_load() && refreshes_.is_due(model);
   if (rules.may_check_window(is_due) ||
       (is_due && !cp::is_inherited(model.summary) &&
        rules.may_expire_in_full_refresh(lacks_stripes(now.share)))) {

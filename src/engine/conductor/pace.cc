@@ -65,7 +65,7 @@ void Pace::follow_credit(const Facts& before) {
   const Duration passed = facts_.now - before.now;
   if (is_load()) {
     credit_ = 0s;
-  } else if (has_lasted()) {
+  } else if (has_lasted() || (backlog_ && before.is_held && is_full(before.pending))) {
     credit_ -= passed;
   } else if (before.is_starved || !is_full(before.pending)) {
     credit_ = std::min(credit_ + passed, kPolicy.longest_lag);
@@ -83,7 +83,7 @@ void Pace::follow_backlog() {
   }
   const uint64_t entries = published_ - backlog_->published + facts_.pending;
   backlog_->is_load |= entries >= kPolicy.dwarfing * backlog_->earlier ||
-                       (has_lasted() && credit_ < -facts_.refresh);
+                       ((has_lasted() || turn_.was_refreshed) && credit_ < -facts_.refresh);
 }
 
 bool Pace::has_lasted() const { return backlog_ && published_ > backlog_->published; }
