@@ -1,5 +1,9 @@
 # Checks beside refreshes, and one owner of the pace
 
+**This design is not in the product.** It is in the commits 4bfd4ec6 and 5c64d052, and was taken out again for three reasons. It showed no gain in the cold start's p99. It broke
+`Restarts.ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork`: small batches that are admitted beside a slowed refresh force a second, and the slow node is barred before it sheds tiles. And its looks vouch for older
+models, whose 2% nobody had measured. Its `Feed` simulations are worth having back, though their bound on the lag was widened while they were written.
+
 ## The problem
 
 0.7.0 collapsed under steady feeds. On six busy cores, `bench --preload 10M --rate 600k --seconds 25` on one node had a p99 of 54 s, with 2,607 refusals and 18 refreshes for 24 versions.

@@ -57,9 +57,3 @@ A full refresh starts when a look is due, and the gate closed once that look was
 A look with its inventory took over a second, and no probe runs meanwhile. That is longer than the gate's room lasts, and it takes processor time from the sweep. It might pay in a far larger tensor, where a look costs a small part of a sweep. We did not measure one.
 
 **Test:** `Looks.DISABLED_KeepTheGateOpenBesideASweepUntilItIsFarOverdue`, which fails.
-
-## In 0.8.0
-
-Looks now keep the gate open beside a refresh, and `StreamPace` is gone ([pace](../pace.md)). The test above now passes.
-
-**Open.** A version still waits for the refresh if its check fails. The test is `Stalls.DISABLED_NoVersionWaitsForALongRefresh`.

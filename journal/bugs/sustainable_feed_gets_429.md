@@ -31,9 +31,3 @@ So refreshes are no more frequent, but each does more. Two leads from reading th
 ## The test of a sender's backlog
 
 A second model read `Backlog.OfASender…`. It still checks that a version waits for its sender's batches. But 6c904f93 cut its second batch from 30 entries to 3, because with 30 the third batch got a version to itself. Nobody traced why, so **the reader did not accept that change**.
-
-## In 0.8.0
-
-A version's first refresh now admits the feed beside it, and a check covers what came ([pace](../pace.md)). `Stalls.ALargeBatchIsTakenWhileTheQueueHasRoom` passes.
-
-**Open.** If that check fails, the second refresh must end in a version, so it admits next to nothing. The test is `Stalls.DISABLED_ALargeBatchIsTakenBesideASecondRefresh`.

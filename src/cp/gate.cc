@@ -16,7 +16,7 @@ constexpr double kMargin = 0.7;
 // A refresh starts once this share of the room is used, so that it ends before the gate closes.
 constexpr double kSoon = 0.5;
 
-// Probes miss thin patterns, so they cannot open the gate once a look is this far overdue.
+// Probes miss thin patterns, so an overdue sweep closes the gate.
 constexpr double kOverdue = 2;
 
 // The uncertainty of the reported fit that calls for a sweep.
@@ -107,11 +107,6 @@ bool sweep_due(const Summary& summary) {
   return unswept(summary.accounts) > summary.accounts.sweep_after || is_uncertain(summary);
 }
 
-bool needs_look(const Summary& summary) {
-  return unswept(summary.accounts) > kOverdue * summary.accounts.sweep_after ||
-         uncertainty(summary) > kTooUncertain;
-}
-
 bool sweep_presses(const Summary& summary) {
   return unswept(summary.accounts) > std::midpoint(1.0, kOverdue) * summary.accounts.sweep_after ||
          uncertainty(summary) > std::midpoint(kUncertain, kTooUncertain);
@@ -136,7 +131,7 @@ Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double used = room_used(summary);
   if (!accounts.trusted() || is_inherited(summary) || is_doubtful(summary) || used > 1 ||
-      needs_look(summary)) {
+      unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
   return used > kSoon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;

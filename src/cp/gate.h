@@ -63,9 +63,6 @@ void correct(Summary& summary, Reading reading);
 // a look or for a sweep.
 bool sweep_due(const Summary& summary);
 
-// Whether a probe is not enough to open the gate, and all cells must be sampled.
-bool needs_look(const Summary& summary);
-
 // Whether that is halfway from being due to closing the gate.
 bool sweep_presses(const Summary& summary);
 void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.

@@ -50,13 +50,6 @@ struct Probes {
   double unprobed_lead = 0;  // and for those that are held, but too few to be scouted yet.
 };
 
-// How much the checks since the last full refresh call for another.
-enum class Urgency : uint8_t {
-  kNone,
-  kUseful,    // So much has changed that a sweep would pay.
-  kPressing,  // Without one, a later check is likely to leave the gate closed.
-};
-
 class OpenMiniature;
 
 // What one refresh leaves for the next.
@@ -75,8 +68,6 @@ struct Watch {
   std::vector<Holes> holes;  // Theirs.
   std::optional<OpenBins> open;
 
-  bool can_look = true;  // Unless the last full refresh could make no miniature.
-  Urgency refresh = Urgency::kNone;
   double swept = 0;    // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;     // What sweeps have lately gained for each unit of that.
   double expired = 0;  // The share of the energy that has expired since that sweep.

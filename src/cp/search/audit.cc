@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cp/search/check.h"
 #include "cp/search/open_miniature.h"
+#include "cp/search/tangle.h"
 #include "cp/search_policy.h"
 
 namespace tidecp::cp {
@@ -24,11 +24,10 @@ Audit::Audit(Context context, const Model& model, const tensor::Cells& all,
   watch_ = *model.watch;
 }
 
-double Audit::probe(bool thorough) {
-  if (!watch_ || !team_.agree(census_.can_probe)) return HUGE_VAL;
-  has_seen_all_ = true;
+bool Audit::probe(double most_debt, bool thorough) {
+  if (!watch_ || !team_.agree(census_.can_probe)) return false;
   const tensor::Cells recent = std::exchange(recent_, {});
-  return clear(cp::probe(context_, model_, all_, recent, seed_, *watch_, thorough));
+  return clear(cp::probe(context_, model_, all_, recent, seed_, *watch_, thorough), most_debt);
 }
 
 bool Audit::shrink() {
@@ -51,41 +50,59 @@ bool Audit::shrink() {
   return false;
 }
 
-std::optional<Excess> Audit::measure() {
-  const Excess excess = estimate_excess(miniature_.value(), model_);
-  const double doubt =
-      fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
-  const bool is_sure = team_.agree(doubt < context_.settings.search->audit.nearly_sure);
-  return is_sure ? std::optional(excess) : std::nullopt;
-}
-
-double Audit::look() {
-  if (!watch_ || !miniature_) return HUGE_VAL;
-  has_seen_all_ = true;
+bool Audit::look(double most_debt) {
+  if (!watch_ || !miniature_) return false;
   best_find_ = look_for_rivals(context_, *miniature_, model_, seed_, *watch_);
-  return clear({});
+  return clear({}, most_debt);
 }
 
-double Audit::clear(const Suspects& suspects) {
+bool Audit::clear(const Suspects& suspects, double most_debt) {
   const Watch& watch = watch_.value();
   const SearchPolicy& policy = *context_.settings.search;
-  const Outlook outlook(context_.settings, summary_, watch);
-  const double changed = outlook.changed_since_sweep();
+  const double changed = summary_.accounts.now.changed - watch.swept;
+  // A sweep is due once it would gain this much. The gate's margin is not for what it gains later.
+  const double overdue = watch.pace * changed - policy.audit.worth_sweeping * allowance(summary_);
   // However strong the components are, only a full refresh can clear a decisive pattern.
   const double pattern = best_unsearched(watch);
   const double at_stake = policy.is_decisive(pattern, allowance(summary_), mean_energy(summary_))
                               ? std::min(pattern, kLeadPerTurnover * changed)
                               : 0;
   const double debt =
-      team_.agree(std::max(owed(summary_, watch, suspects) + outlook.overdue_gain(), at_stake));
+      team_.agree(std::max(owed(summary_, watch, suspects) + std::max(overdue, 0.0), at_stake));
   if (team_.is_root()) {
     spdlog::debug("a {} found a debt of {:.2f} of the allowance", miniature_ ? "look" : "probe",
                   debt / allowance(summary_));
   }
-  const double share = team_.agree(allowance(summary_) > 0 ? debt / allowance(summary_) : HUGE_VAL);
-  if (share < 1)
-    accounts_ = team_.agree(cleared(context_.settings, summary_, watch, suspects, debt));
-  return share;
+  if (!team_.agree(debt < most_debt * allowance(summary_))) return false;
+  accounts_ = team_.agree(cleared(context_.settings, summary_, watch, suspects, debt));
+  return true;
+}
+
+Model audit(Context context, const Model& model, const tensor::Cells& all,
+            const tensor::Cells& recent, Depth depth, uint64_t seed) {
+  Audit audit(context, model, all, recent, seed);
+  if (audit.watch() == nullptr) return model;
+  const Summary& summary = model.summary;
+  // No look can vouch for a model that holds a ride.
+  if (!audit.probe(1) && depth == Depth::kLook &&
+      context.team.agree(!holds_a_ride(unflattened(summary.grams, summary.ids.size()))) &&
+      audit.shrink()) {
+    audit.look(1);
+  }
+  return with_audit(model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()));
+}
+
+// A probe that has run beside a look has the later verdict, which stands if it leaves more room.
+Model with_audit(Model live, const Accounts& audited, std::shared_ptr<const Watch> watch) {
+  Accounts& accounts = live.summary.accounts;
+  if (audited.owed + lead_between(audited.checked, accounts.checked) <= accounts.owed ||
+      audited.checked.changed >= accounts.checked.changed) {
+    accounts.checked = audited.checked;
+    accounts.owed = audited.owed;
+  }
+  live.watch = std::move(watch);
+  if (need(live.summary) != Need::kRefreshNow) live.shown.reset();
+  return live;
 }
 
 }  // namespace tidecp::cp

@@ -10,6 +10,8 @@
 
 namespace tidecp::cp {
 
+enum class Depth : uint8_t { kProbe, kLook };
+
 // One audit of a model. `all` are this member's cells as of that model, and `recent` the changes
 // that its watch lacks. It borrows all three. Methods are collective, unless they are const.
 class Audit {
@@ -22,23 +24,20 @@ class Audit {
   // Null on every member if some member has no watch that it can go on with.
   const Watch* watch() const { return watch_ ? &*watch_ : nullptr; }
 
-  // These two return the debt in allowances, and clear the books if that is under 1. It is infinite
-  // if they could not tell.
-  double probe(bool thorough = false);
-  double look();
-  bool has_seen_all() const { return has_seen_all_; }  // Whether the watch has `recent` by now.
+  // These two clear the books, and return true, if the debt is under `most_debt` of the allowance.
+  bool probe(double most_debt, bool thorough = false);
+  bool look(double most_debt);
 
   // Makes the miniature of all cells, if they have one, and tells whether a look may rely on it.
   bool shrink();
   std::optional<Miniature>& miniature() { return miniature_; }
-  std::optional<Excess> measure();  // The model on that miniature, if that is sure enough.
   double fineness() const { return fineness_; }  // Of that miniature.
 
   double best_find() const { return best_find_; }         // Of the look.
   const Accounts& accounts() const { return accounts_; }  // The model's, as the audit left them.
 
  private:
-  double clear(const Suspects& suspects);
+  bool clear(const Suspects& suspects, double most_debt);
 
   const Context context_;
   Team& team_;
@@ -53,7 +52,15 @@ class Audit {
   std::optional<Miniature> miniature_;
   double fineness_ = kUsualFineness;
   double best_find_ = 0;
-  bool has_seen_all_ = false;
 };
+
+// The audit for when no refresh can help soon: one is under way, or the cells' files are missing.
+// It opens the gate for any debt that leaves room. Whether or not it does, the new watch has
+// `recent`. Collective.
+Model audit(Context context, const Model& model, const tensor::Cells& all,
+            const tensor::Cells& recent, Depth depth, uint64_t seed);
+
+// The live model with what an audit of an earlier state of it has left. Local.
+Model with_audit(Model live, const Accounts& audited, std::shared_ptr<const Watch> watch);
 
 }  // namespace tidecp::cp

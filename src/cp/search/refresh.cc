@@ -8,13 +8,13 @@
 #include "cp/gate.h"
 #include "cp/outsize.h"
 #include "cp/search/audit.h"
-#include "cp/search/check.h"
 #include "cp/search/expiry.h"
 #include "cp/search/gather.h"
 #include "cp/search/improve.h"
 #include "cp/search/open_miniature.h"
 #include "cp/search/prune.h"
 #include "cp/search/succession.h"
+#include "cp/search/tangle.h"
 #include "cp/search_policy.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
@@ -39,6 +39,14 @@ double bins_worth(const Summary& summary) {
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
 
+// Whether no component's share of the energy has risen or fallen by more than this factor.
+bool has_kept_shape(const Summary& before, const Summary& now, double factor) {
+  const auto shares = [](const Summary& summary) -> Eigen::ArrayXd {
+    return hadamard(unflattened(summary.grams, summary.ids.size())).diagonal() / summary.energy;
+  };
+  return (shares(now) <= factor * shares(before) && shares(before) <= factor * shares(now)).all();
+}
+
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
 // Cells that came and rows that were lost both show as less explained than its summary says. After
 // a restart that is little, and the search need not begin again.
@@ -56,7 +64,7 @@ struct Swept {
   Improved found;
 };
 
-// One full refresh. Methods are collective.
+// One refresh, from its cheapest kind to its dearest. Methods are collective.
 class Refresher {
  public:
   Refresher(Context context, const Model& frozen, const tensor::Cells& all,
@@ -71,11 +79,29 @@ class Refresher {
         effort_(effort_for(context.settings, summary_, audit_.pieces())) {}
   Refresher(const Refresher&) = delete;
 
-  Refreshed run(bool expired) {
+  Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
+    const auto [is_due, had_decisive] = team_.agree(
+        std::pair(sweep_due(summary_), omits_decisive_pattern(summary_, audit_.watch())));
+    if (!is_due) {
+      if (audit_.probe(bearable(policy_.most_suspected))) return audited();
+    } else if (had_decisive) {
+      audit_.probe(/*most_debt=*/0);  // It only tells the search what is sudden.
+    } else if (probe_for_a_look()) {
+      return looked();
+    }
+    note_sudden();
+    shrink();
+    if (excess_) report(reading(*excess_));
+    if (look()) return looked();
+    if (!had_decisive) note_sudden();
+    before_sweep();
+    return sweep(report);
+  }
+
+  Refreshed run_in_full(bool expired) {
     expired_ = expired;
-    if (!expired) note_sudden();
-    if (!team_.agree(effort_.small)) shrink();
-    return sweep();
+    shrink();
+    return sweep([](Reading) {});
   }
 
   // Absent unless little has changed since the last sweep, with the cells that expire. If next to
@@ -87,7 +113,7 @@ class Refresher {
     team_.sum({&kept, 1});
     const double gone = 1 - kept / summary_.energy;
     const double come = changed_since_sweep(*watch) / summary_.energy;
-    if (!team_.agree(watch->slices && outlook(*watch).is_plain() && gone <= policy_.most_expiring &&
+    if (!team_.agree(watch->slices && is_plain(*watch) && gone <= policy_.most_expiring &&
                      come >= policy_.least_come * (gone + watch->expired) &&
                      std::max(come, watch->expired) + gone <= policy_.most_unswept)) {
       return std::nullopt;
@@ -102,44 +128,131 @@ class Refresher {
     next.probed = changes_in([&](Key bin) { return bin >= expired.first_kept; }, next.probed);
     model->watch = std::make_shared<const Watch>(std::move(next));
     Audit audit(context_, *model, all_, expired.recent, seed_);
-    const auto [after_probe, after_look] = team_.agree(
-        std::pair(outlook(*watch).most_after_probe(), outlook(*watch).most_after_look()));
-    if (audit.probe() >= after_probe && !(audit.shrink() && audit.look() < after_look)) {
+    if (!audit.probe(bearable(policy_.most_suspected)) &&
+        !(audit.shrink() && audit.look(bearable(policy_.most_owed)))) {
       return std::nullopt;
     }
     if (team_.is_root()) spdlog::debug("{:.3f} of the energy expired with no sweep", gone);
     model->summary.accounts = audit.accounts();
-    return Refreshed{*model, std::make_shared<const Watch>(*audit.watch()),
+    return Refreshed{model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()),
                      /*is_swept=*/false};
   }
 
  private:
-  Outlook outlook(const Watch& watch) const { return {context_.settings, summary_, watch}; }
   double changed_since_sweep(const Watch& watch) const {
-    return outlook(watch).changed_since_sweep();
+    return summary_.accounts.now.changed - watch.swept;
   }
 
-  // Tells the search what audits have found, once they have seen all changes.
+  double weakest() const {
+    return losses(unflattened(summary_.grams, summary_.ids.size())).front();
+  }
+
+  bool omits_decisive_pattern(const Summary& summary, const Watch* watch) const {
+    return watch != nullptr && !watch->rivals.empty() &&
+           context_.settings.search->is_decisive(watch->rivals[0], allowance(summary),
+                                                 mean_energy(summary));
+  }
+
   void note_sudden() {
     const Watch* watch = audit_.watch();
     if (watch == nullptr) return;
-    if (team_.agree(checked_through(*watch).changed < summary_.accounts.now.changed))
-      audit_.probe();
     effort_.sudden = best_unsearched(*watch);
+  }
+
+  bool is_calm(const Summary& summary, double pace) const {
+    return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
+  }
+
+  double bearable(double debt) const {
+    const Watch* watch = audit_.watch();
+    return watch != nullptr && watch->slices && is_calm(summary_, watch->pace)
+               ? debt + policy_.more_if_calm
+               : debt;
+  }
+
+  // Whether the model is of a kind that changes slowly, and whose fit is easy to carry forward.
+  bool is_plain(const Watch& watch) const {
+    return fit(summary_) >= context_.settings.search->very_poor_fit &&
+           fit(summary_) <= policy_.highest_plain_fit && !has_ride() && !sweep_pays(watch) &&
+           is_calm(summary_, watch.pace);
+  }
+
+  bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
+
+  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
+  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
+  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
+  bool sweep_pays(const Watch& watch) const {
+    const double worth =
+        has_ride() ? context_.settings.search->effort.still : policy_.worth_sweeping;
+    const double changed = changed_since_sweep(watch);
+    return changed + summary_.accounts.sweep_after / 2 > policy_.most_unswept * summary_.energy ||
+           watch.pace * changed > worth * allowance(summary_);
+  }
+
+  // Ends the refresh with the model as it is.
+  Refreshed audited() const {
+    return {std::nullopt, audit_.accounts(), std::make_shared<const Watch>(*audit_.watch())};
+  }
+
+  Refreshed looked() const {
+    Refreshed result = audited();
+    result.accounts.swept.changed = summary_.accounts.now.changed;
+    return result;
+  }
+
+  // Where the model has kept its shape, a look would find in the closed time bins what the last one
+  // did. So a thorough probe can take its place, unless the open bins may hold a campaign. Returns
+  // whether one has.
+  bool probe_for_a_look() {
+    const Watch* watch = audit_.watch();
+    if (watch == nullptr || !watch->open_miniature) return false;
+    if (!team_.agree(is_plain(*watch) && !is_uncertain(summary_) &&
+                     has_kept_shape(watch->base.summary, summary_, policy_.most_reshaped))) {
+      return false;
+    }
+    return audit_.probe(bearable(policy_.most_suspected), /*thorough=*/true) &&
+           watch->open_miniature &&
+           team_.agree(watch->open && watch->open->rival < policy_.campaign * weakest());
   }
 
   // Makes the miniature, and measures the model on it.
   void shrink() {
+    if (team_.agree(effort_.small)) return;
     const bool is_reliable = audit_.shrink();
     if (!miniature_) return;
     slices_ = miniature_->slices();
     open_ = std::make_shared<const OpenMiniature>(*miniature_);
-    if (is_reliable) excess_ = audit_.measure();
+    if (!is_reliable) return;
+    const Excess excess = estimate_excess(*miniature_, frozen_);
+    const double doubt =
+        fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
+    if (team_.agree(doubt < policy_.nearly_sure)) excess_ = excess;
   }
 
-  Refreshed sweep();
-  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all);
-  void appraise(const Als& als, Factors& incumbent);
+  Reading reading(Excess excess) const {
+    const double inner =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() + excess.value;
+    return {inner - summary_.inner, summary_.accounts.now.drift - excess.doubt};
+  }
+
+  // Returns whether a look shows that no sweep is needed.
+  bool look() {
+    const Watch* watch = audit_.watch();
+    if (!excess_ || watch == nullptr || team_.agree(sweep_pays(*watch))) return false;
+    if (!audit_.look(bearable(policy_.most_owed))) return false;
+    const double weakest = this->weakest();
+    const double bar =
+        std::max(kClearLead * weakest, weakest + policy_.least_lead * summary_.energy);
+    if (team_.is_root())
+      spdlog::debug("its best find has {:.2f} of the weakest component",
+                    audit_.best_find() / weakest);
+    return team_.agree(audit_.best_find() <= (has_ride() ? weakest : bar));
+  }
+
+  Refreshed sweep(Report report);
+  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
+  void appraise(const Als& als, Factors& incumbent, Report report);
   void settle(Summary& summary, const Watch& watch) const;
 
   const Context context_;
@@ -159,18 +272,26 @@ class Refresher {
 };
 
 // Measures the incumbent, in the pass over the cells that solves its time mode.
-void Refresher::appraise(const Als& als, Factors& incumbent) {
+void Refresher::appraise(const Als& als, Factors& incumbent, Report report) {
   const bool measured = als.measure_if_close(incumbent, fit(summary_));
   const double measured_residual = als.residual_energy(incumbent);
+  const double model_energy = hadamard(incumbent.grams).sum();
   const double gain = als.solve_time(incumbent);
   const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
   if (!summary_.accounts.trusted()) {
     if (!is_inherited(summary_))
       effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
+  } else if (!expired_) {
+    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
+    // energy.
+    const double faint =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
+    report({(residual_energy(summary_) - (residual - faint)) / 2, summary_.accounts.now.drift});
   }
 }
 
-Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all) {
+Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
+                            Report report) {
   Als als(context, all);
   const auto pack = [&](const Factors& factors) {
     std::vector<PackedRows> rows(context.settings.modes);
@@ -186,7 +307,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!miniature_) {
     als.solve_time(incumbent);
   } else if (!excess_) {
-    appraise(als, incumbent);
+    appraise(als, incumbent, report);
   }
   if (expired_ && als.energy() > 0)
     effort_.growth = std::min(effort_.growth + std::abs(summary_.energy / als.energy() - 1), 1.0);
@@ -208,7 +329,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
   const double leeway = std::min(2 * misfit, 1.0) * std::clamp(4 * misfit, 0.125, 1.0);
   const double growth = policy_.least_growth + policy_.growth_per_bin * bins * bins;
   accounts.sweep_after = leeway * std::min(growth, policy_.most_growth) * summary.energy;
-  const bool calm = miniature_ && Outlook(context_.settings, summary, watch).is_calm();
+  const bool calm = miniature_ && is_calm(summary, watch.pace);
   if (calm)
     accounts.sweep_after =
         std::min(accounts.sweep_after, policy_.most_growth_for_looks * summary.energy);
@@ -217,7 +338,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
   accounts = cleared(context_.settings, summary, watch, {}, 0);
 }
 
-Refreshed Refresher::sweep() {
+Refreshed Refresher::sweep(Report report) {
   const Watch* last = audit_.watch();
   std::optional<double> found_since;
   if (last != nullptr) {
@@ -234,12 +355,12 @@ Refreshed Refresher::sweep() {
     on_root(
         context_, frozen, all_,
         [&](Context solo, const Model& model, const auto& cells) {
-          swept = search_all(solo, model, cells);
+          swept = search_all(solo, model, cells, report);
         },
         /*with_shown=*/frozen.shown != nullptr);
     swept.model.rows = factors::redeal(team_, swept.model.rows, context_.placement);
   } else {
-    swept = search_all(context_, frozen, all_);
+    swept = search_all(context_, frozen, all_, report);
   }
 
   Summary& summary = swept.model.summary;
@@ -251,7 +372,6 @@ Refreshed Refresher::sweep() {
               .unlisted = found_since};
   if (const std::optional<bool> is_barren = swept.found.is_barren)
     watch.unlisted = *is_barren ? std::optional(0.0) : std::nullopt;
-  watch.can_look = miniature_.has_value();
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
@@ -266,14 +386,14 @@ Refreshed Refresher::sweep() {
   watch.swept = summary.accounts.now.changed;
   // Probes of whole bins would take an old decisive pattern for a new one.
   if (team_.agree(fineness_for(summary) > policy_.much_finer * audit_.fineness() ||
-                  Outlook(context_.settings, summary, watch).omits_decisive_pattern()))
+                  omits_decisive_pattern(summary, &watch)))
     watch.open_miniature = nullptr;
   std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
   watch.pace = team_.agree(watch.pace);
   swept.model = ready_for_rounds(context_, swept.model, frozen_, all_);
-  if (effort_.small) return {swept.model};
+  if (effort_.small) return {swept.model, summary.accounts};
   watch.base = {summary, swept.model.rows};
-  return {swept.model, std::make_shared<Watch>(std::move(watch))};
+  return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }
 
 // Runs a refresh at a scale at which the kernels see every value as it is.
@@ -283,9 +403,10 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
   double energy = all.energy();
   context.team.sum({&energy, 1});
   if (is_outsize(energy)) {
-    const Model model = magnified(
-        Refresher(context, shrunk(frozen), shrunk(all), {}, seed).run(/*expired=*/false).model);
-    return {model};
+    const Model model = magnified(*Refresher(context, shrunk(frozen), shrunk(all), {}, seed)
+                                       .run_in_full(/*expired=*/false)
+                                       .model);
+    return {model, model.summary.accounts};
   }
   // Once the outsize cells are gone, the rows are still a start, at any scale.
   const Model start = is_magnified(frozen.summary) ? shrunk(frozen) : frozen;
@@ -295,10 +416,17 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
 
 }  // namespace
 
-Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                       uint64_t seed, const tensor::Cells& recent) {
+Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                  const tensor::Cells& recent, uint64_t seed, Report report,
+                  absl::FunctionRef<void()> before_sweep) {
   return at_scale(context, frozen, all, recent, seed,
-                  [](Refresher& it) { return it.run(/*expired=*/false); });
+                  [&](Refresher& it) { return it.run(report, before_sweep); });
+}
+
+Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                       uint64_t seed) {
+  return at_scale(context, frozen, all, {}, seed,
+                  [](Refresher& it) { return it.run_in_full(/*expired=*/false); });
 }
 
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
@@ -306,12 +434,17 @@ Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cell
   if (auto done = Refresher(context, frozen, kept, {}, seed).expire_in_place(expired)) return *done;
   frozen.rows = frozen.rows.without_before(context.settings.modes - 1, expired.first_kept);
   return at_scale(context, frozen, kept, {}, seed,
-                  [](Refresher& it) { return it.run(/*expired=*/true); });
+                  [](Refresher& it) { return it.run_in_full(/*expired=*/true); });
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
                const tensor::Cells& changes_since_frozen) {
-  Model model = refreshed.model;
+  if (!refreshed.model) {
+    Model model = live;
+    model.summary.accounts.swept.changed = refreshed.accounts.swept.changed;
+    return with_audit(std::move(model), refreshed.accounts, refreshed.watch);
+  }
+  Model model = *refreshed.model;
   model.rows = factors::redeal(context.team, model.rows, context.placement);
   model.patience = live.patience;
   model = absorb(context, model, changes_since_frozen);

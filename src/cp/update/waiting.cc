@@ -246,7 +246,7 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   return swept;
 }
 
-Flushed flush(Context context, const Model& frozen, const Cells* all, bool checks_hosts) {
+Flushed flush(Context context, const Model& frozen, const Cells* all) {
   const UpdatePolicy& policy = *context.settings.update;
   if (!frozen.waiting) return {frozen, frozen, context.placement};
   const Waiting& waiting = *frozen.waiting;
@@ -275,7 +275,7 @@ Flushed flush(Context context, const Model& frozen, const Cells* all, bool check
   // A flush that a pause has brought on must cost no more than its few changes do.
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
     after.upkeep.unchecked = 0;
-    if (all != nullptr && checks_hosts && may_check_hosts(context, after))
+    if (all != nullptr && may_check_hosts(context, after))
       after = check_hosts(context, after, *all);
   }
   return {frozen, std::move(after), context.placement,

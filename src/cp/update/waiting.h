@@ -34,10 +34,8 @@ struct Flushed {
   double most_patience = HUGE_VAL;  // With which the next flush fits in memory.
 };
 
-// Solves the rows for all changes since the last flush. `all` is as for absorb(). Unless it
-// `checks_hosts`, hosts whose rows lag (hosts.h) are left to a later flush or a full refresh.
-Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr,
-              bool checks_hosts = true);
+// Solves the rows for all changes since the last flush. `all` is as for absorb().
+Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr);
 
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.

@@ -19,6 +19,7 @@ constexpr Duration kLongestLull = 10s;
 constexpr Duration kIdle = 1s;
 constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
+constexpr double kNearlyFull = 0.75;          // Of an admission.
 constexpr double kFlushBesideRefresh = 1.75;  // Of cp::flush_urgency().
 
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
@@ -72,9 +73,9 @@ Precedence precedence_in(const Situation& now, bool refreshes_are_put_off) {
           now.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
 }
 
-// Whether the gate is closed, and no check is about to open it.
+// Whether the gate is closed, and no audit is about to open it.
 bool is_stalled(const Situation& now, const Step& step) {
-  return now.gate_closed() && !now.checking && !step.start_check;
+  return now.gate_closed() && !now.auditing && !step.start_audit;
 }
 
 uint64_t entries_that_close_gate(const cp::Summary& summary) {
@@ -85,9 +86,10 @@ uint64_t entries_that_close_gate(const cp::Summary& summary) {
 bool does_work(const Step& step, const Share& share) {
   return step.finish_copy || step.start_copy || step.start_swap || step.finish_swap ||
          step.start_checkpoint || step.start_verify || step.start_survey.any() || step.republish ||
-         step.start_flush || step.finish_flush || step.replay_refresh || step.finish_refresh ||
-         step.window_check || step.start_refresh || step.through > share.through ||
-         step.finish_rebalance || step.start_rebalance || step.finish_check || step.start_check;
+         step.start_flush || step.finish_flush || step.reading || step.replay_refresh ||
+         step.finish_refresh || step.window_check || step.start_refresh ||
+         step.through > share.through || step.finish_rebalance || step.start_rebalance ||
+         step.finish_audit || step.start_audit;
 }
 
 }  // namespace
@@ -95,7 +97,10 @@ bool does_work(const Step& step, const Share& share) {
 std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  Step step{.version = state.next_version(), .through = now.share.through};
+  Step step{.version = state.next_version(),
+            .reading = now.reading,
+            .through = now.share.through,
+            .stream_pace = refreshes_.stream_pace()};
   if (!state.must_open_window()) {
     last_under_window_.reset();
   } else if (!last_under_window_) {
@@ -104,16 +109,18 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.open_window = should_open_window(now);
   if (step.open_window) return step;
 
+  refreshes_.note_admissions(wants_the_rest_, told_of_hold_at_.has_value());
   note_load(now.share);
-  observe(now);
-  Precedence rules = precedence_in(now, !now.refreshing && pace_.puts_off_model());
-  plan_check(now, rules, step);
+  Precedence rules = precedence_in(now, refreshes_.yields_to_backlog(now.share.model.summary));
+  plan_audit(now, step);
   rules.lacks_files() ? plan_copy(now, step) : plan_background(now, rules, step);
   if (step.start_checkpoint) rules.start_save();
   if (rules.is_saving() && is_log_too_long()) rules.note_long_log();
+  refreshes_.note_starved(!now.refreshing && !rules.is_held() && !lacks_stripes(now.share));
   plan_flush(now, step);
   plan_refresh(now, rules, step);
-  tell_leader(step, plan_round(now, rules, step));
+  plan_round(now, rules, step);
+  tell_of_hold(now, step);
   if (!rules.lacks_files()) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
@@ -129,41 +136,12 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 // wait for it, so like a repair it is not put off while nodes are down.
 bool Conductor::should_open_window(const Situation& now) const {
   return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
-         !now.share.lacks_files && !now.expiring && attempt_.env().now() >= next_opening_;
+         !now.share.lacks_files && !now.expiring && !now.reading &&
+         attempt_.env().now() >= next_opening_;
 }
 
 bool Conductor::lacks_stripes(const Share& share) const {
   return share.through < attempt_.state().catalog.last();
-}
-
-bool Conductor::will_close_gate(const Situation& now) const {
-  const ledger::Catalog& catalog = attempt_.state().catalog;
-  return now.gate_closed() || catalog.entries(now.share.through, catalog.last()) >
-                                  entries_that_close_gate(now.share.model.summary);
-}
-
-void Conductor::observe(const Situation& now) {
-  const ledger::State& state = attempt_.state();
-  const cp::Model& model = now.share.model;
-  refreshes_.observe(model, pace_.is_backlogged());
-  const bool awaits_refresh = refreshes_.awaits_refresh(model);
-  const bool is_held =
-      now.gate_closed() && (now.checking || now.copying || (now.refreshing && awaits_refresh));
-  const bool awaits_save = now.checkpointing && is_log_too_long();
-  pace_.observe(
-      {.now = attempt_.env().now(),
-       .version = state.next_version(),
-       .pending = state.backlog.pending_entries,
-       .unstored = state.catalog.entries(now.share.through, state.catalog.last()),
-       .nonzeros = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0,
-       .full_admission = attempt_.version_entries(),
-       .gate_entries = entries_that_close_gate(model.summary),
-       .opening = cp::can_check(model) ? refreshes_.check_time() : refreshes_.refresh_time(),
-       .refresh = refreshes_.refresh_time(),
-       .is_held = is_held,
-       .awaits_refresh = awaits_refresh || now.copying,
-       .is_starved = !is_held && !awaits_save && !lacks_stripes(now.share),
-       .outgrew_window = outgrew_window_});
 }
 
 bool Conductor::is_log_too_long() const {
@@ -178,8 +156,8 @@ bool Conductor::is_log_too_long() const {
 void Conductor::plan_copy(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
   step.finish_copy = now.copy_done;
-  const bool awaits_probe =
-      now.share.model.watch && lacks_stripes(now.share) && !pace_.puts_off_model();
+  const bool awaits_probe = now.share.model.watch && lacks_stripes(now.share) &&
+                            !refreshes_.yields_to_backlog(now.share.model.summary);
   step.start_copy = !now.copying && (has_published || (is_stalled(now, step) && !awaits_probe));
 }
 
@@ -214,74 +192,75 @@ void Conductor::plan_background(const Situation& now, const Precedence& rules, S
 void Conductor::plan_flush(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
   // The model of a refresh is about to replace this one, or is needed to open the gate.
-  const bool pointless = now.refresh_done || (now.refreshing && refreshes_.awaits_refresh(model));
+  const bool pointless = now.refresh_has_model || (now.gate_closed() && now.refreshing);
   const double urgency = pointless ? 0 : cp::flush_urgency(model);
-  // A refresh would make the flush obsolete.
+  // Any refresh may turn out to be a full one, which would make the flush obsolete.
   if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
     // Early hosts are solved from all of their cells.
     const bool awaited = now.share.lacks_files ? cp::is_waiting(model) : cp::awaits_flush(model);
     step.start_flush =
         flushes_.take(attempt_.env().now(), {awaited, urgency >= 1, !lacks_stripes(now.share)});
-    step.flush_checks_hosts = flushes_.has_time_for_hosts(refreshes_.refresh_time());
   }
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
-  if (step.finish_flush) refreshes_.note_flush();
 }
 
-void Conductor::plan_check(const Situation& now, const Precedence& rules, Step& step) {
-  step.finish_check = now.check_done;
-  if (step.finish_check) refreshes_.note_check_end(now.gate_closed());
-  if (now.checking || now.refresh_done || rules.is_load()) return;
+// An audit is cheaper than the refresh that versions then need not wait for, unless that may be
+// only a probe itself. A probe also needs no files.
+void Conductor::plan_audit(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  step.finish_audit = now.audit_done;
+  if (step.finish_audit) refreshes_.note_probe(now.gate_closed());
+  const bool is_ending = now.refresh_done && !now.refresh_has_model;
+  const bool is_looking = now.refreshing && !is_ending && cp::sweep_due(model.summary);
+  if (now.auditing || !model.watch || !(now.sweeping || is_looking || now.share.lacks_files))
+    return;
   // One that has to open the gate starts from all that is admitted.
-  if (lacks_stripes(now.share) && will_close_gate(now)) return;
-  const cp::Depth depth = rules.lacks_files() ? cp::Depth::kProbe : cp::Depth::kLook;
-  if (refreshes_.take_check(now.share.model, depth)) step.start_check = depth;
+  if (now.gate_closed() && lacks_stripes(now.share)) return;
+  const cp::Depth depth = now.sweeping ? cp::Depth::kLook : cp::Depth::kProbe;
+  if (refreshes_.take_audit(model.summary, depth)) step.start_audit = depth;
 }
 
 void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
-  const cp::Model& model = now.share.model;
-  // The new model would need a check of its own, so a version that is about to pass one goes first.
-  if (now.refresh_done && !(now.checking && now.gate_closed())) {
-    step.replay_refresh = !now.gate_closed() && refreshes_.take_replay();
-    step.finish_refresh = !step.replay_refresh;
-  }
-  if (step.finish_refresh) {
-    rules.finish_refresh();
-    idle_saves_.call_for();
-    refreshes_.note_finish(now.refresh_has_swept);
-  }
+  const cp::Summary& summary = now.share.model.summary;
+  step.replay_refresh = now.refresh_has_model && !is_stalled(now, step) && refreshes_.take_replay();
+  step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (step.finish_refresh) rules.finish_refresh();
+  if (step.finish_refresh && now.refresh_has_model) idle_saves_.call_for();
   if (rules.lacks_files()) return;
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_swept, is_stalled(now, step));
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
-  // A load would outgrow a refresh that no version needs yet, and could not go on beside it.
-  const bool is_due = !rules.is_load() && refreshes_.is_due(model) &&
-                      (!pace_.is_load() || refreshes_.awaits_refresh(model));
   // Expiry takes a full refresh.
+  const bool is_due = refreshes_.is_due(summary);
+  const bool will_be_full =
+      is_due && !cp::is_inherited(summary) &&
+      (cp::sweep_due(summary) || !summary.accounts.trusted() || refreshes_.is_owed(summary));
   if (rules.may_check_window(is_due) ||
-      (is_due && !cp::is_inherited(model.summary) &&
-       rules.may_expire_in_full_refresh(lacks_stripes(now.share)))) {
-    step.window_check = window_.take_check(refreshes_.awaits_refresh(model));
+      (will_be_full && rules.may_expire_in_full_refresh(lacks_stripes(now.share)))) {
+    step.window_check = window_.take_check(rules.is_closed());
   }
   if (step.window_check) rules.start_refresh();  // The check may start one.
-  if (is_due && rules.may_refresh(lacks_stripes(now.share))) {
-    step.start_refresh = attempt_.env().random();
-    rules.start_refresh();
-  }
+  step.in_full = refreshes_.is_owed(summary);
+  if (rules.may_refresh(lacks_stripes(now.share)))
+    step.start_refresh = refreshes_.take_start(summary);
+  if (step.start_refresh) rules.start_refresh();
 }
 
-std::optional<Pace::Invitation> Conductor::plan_round(const Situation& now, const Precedence& rules,
-                                                      Step& step) {
-  if (!rules.may_round()) return std::nullopt;
+void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {
+  if (!rules.may_round()) return;
+  const cp::Summary& summary = now.share.model.summary;
+  const bool loading = refreshes_.is_loading();
   step.through = take_round(now.share.through);
-  step.cells_only = rules.is_between_refreshes() && pace_.puts_off_model();
-  if (step.through > now.share.through) {
-    spdlog::debug("version {} takes {} entries{}{}", step.version,
-                  attempt_.state().catalog.entries(now.share.through, step.through),
-                  pace_.is_load()         ? " of a load"
-                  : pace_.is_backlogged() ? " of a backlog"
-                                          : "",
-                  step.cells_only ? ", with no model" : "");
+  const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
+  const bool full = entries >= kNearlyFull * attempt_.version_entries();
+  if (rules.may_run_ahead(loading && full && refreshes_.yields_to_backlog(summary))) {
+    ask_for_more({attempt_.number, step.through, {to_seconds(refreshes_.pause_before_the_rest())}});
+    step.cells_only = loading || cp::sweep_due(summary);
+    refreshes_.note_load();
+  } else if (wants_the_rest_ || (full && rules.is_between_refreshes() &&
+                                 refreshes_.wants_more_first(summary, entries))) {
+    // It no longer asks for a small admission, or a trickle would make a refresh's version stale.
+    ask_for_more({attempt_.number, step.through});
   }
-  return step.cells_only || will_close_gate(now) ? pace_.invitation() : std::nullopt;
 }
 
 ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
@@ -298,48 +277,50 @@ ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   return through;
 }
 
-// An invitation is repeated as long as it holds. One that is taken back would make the version's
-// check stale. A hold is told so that no batch waits for it: the leader admits it, or turns it
-// away.
-void Conductor::tell_leader(const Step& step, std::optional<Pace::Invitation> invitation) {
-  const std::optional<NodeId> leader = attempt_.site.ledger.consensus().leader();
-  if (!leader) return;
-  net::Rpc& rpc = attempt_.site.rpc;
-  if (invitation) {
-    const auto& silence = invitation->silence;
-    rpc.send(*leader,
-             ledger::PleaseAdmitMore{attempt_.number,
-                                     step.through,
-                                     {silence ? std::optional(to_seconds(*silence)) : std::nullopt},
-                                     {invitation->least_entries}});
-  } else if (has_invited_) {
-    rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number});
+// If the request is lost, the backlog seems to end, and the refresh starts.
+void Conductor::ask_for_more(ledger::PleaseAdmitMore request) {
+  wants_the_rest_ = request.pause_seconds.value.has_value();
+  if (const auto leader = attempt_.site.ledger.consensus().leader()) {
+    attempt_.site.rpc.send(*leader, request);
   }
-  has_invited_ = invitation.has_value();
+}
 
+// So that no batch waits for a refresh: the leader admits it meanwhile, or turns it away.
+void Conductor::tell_of_hold(const Situation& now, const Step& step) {
+  const ledger::State& state = attempt_.state();
+  const std::optional<NodeId> leader = attempt_.site.ledger.consensus().leader();
+  if (!leader || state.roster.protocol() < kLevel7) return;
+  const cp::Summary& summary = now.share.model.summary;
   const Time time = attempt_.env().now();
-  const std::optional<uint64_t> most_pending =
-      step.finish_refresh ? std::nullopt : pace_.most_pending();
+  const std::optional<uint64_t> most_pending = leeway_.most_pending(
+      {.now = time,
+       .is_held = now.gate_closed() && (now.copying || (now.refreshing && !step.finish_refresh)),
+       .version = step.version,
+       .pending_entries = state.backlog.pending_entries,
+       .nonzeros = static_cast<uint64_t>(summary.nonzeros),
+       .version_entries = attempt_.version_entries(),
+       .gate_entries = entries_that_close_gate(summary)});
   const bool is_known =
       most_pending ? told_of_hold_at_ > time - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
-  if (is_known || attempt_.state().roster.protocol() < kLevel7) return;
+  if (is_known) return;
   told_of_hold_at_ = most_pending ? std::optional(time) : std::nullopt;
-  rpc.send(*leader, ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
+  attempt_.site.rpc.send(*leader,
+                         ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
 }
 
 // The root's own time bins stand for those of all workers.
 void Conductor::note_load(const Share& share) {
   const uint64_t retained = attempt_.state().retention.bins;
   std::map<Key, int64_t> bins;
-  if (saves_as_in_load() && pace_.is_backlogged()) {
+  if (saves_as_in_load() && refreshes_.is_backlogged()) {
     load_ends_at_ = attempt_.env().now() + kLongestLull;
   }
-  if (retained > 0 && (pace_.is_backlogged() || saves_as_in_load())) {
+  if (retained > 0 && (refreshes_.is_backlogged() || saves_as_in_load())) {
     // It may read a file on other threads, which take the lock if the disk lacks a page.
     bins = unlocked(attempt_.env(), [&] { return share.store.nonzeros_by_time(); });
     attempt_.insist_on_current();
   }
-  outgrew_window_ = pace_.is_backlogged() && bins.size() > retained;
+  refreshes_.note_outgrew_window(refreshes_.is_backlogged() && bins.size() > retained);
   load_growth_ = foreseen_growth(bins, retained);
 }
 
@@ -357,7 +338,9 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
        .nonzeros = figures.nonzeros,
        .workers = attempt_.workers->size(),
        .quiet = state.backlog.pending_entries == 0 ? now - last_round_at_ : 0s,
-       .loading = state.latest() == nullptr || pace_.is_load(),
+       .loading =
+           state.latest() == nullptr || refreshes_.is_loading() ||
+           (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
        .stamp =
            hash(figures.window_start.value_or(Key()),
                 latest.batches + state.findings.known_good_stamp(attempt_.env().wall_seconds())) ^

@@ -4,7 +4,7 @@
 #include "cp/search/verify.h"
 #include "engine/attempt/job.h"
 #include "engine/balance/rebalance_schedule.h"
-#include "engine/conductor/pace.h"
+#include "engine/conductor/leeway.h"
 #include "engine/conductor/precedence.h"
 #include "engine/conductor/step.h"
 #include "engine/model/flush_schedule.h"
@@ -19,10 +19,13 @@ struct Situation {
   bool unpublished = false;  // The share differs from the latest version.
   bool refreshing = false;
   bool expiring = false;  // That refresh will move the window.
+  bool sweeping = false;  // It is a full one.
   bool refresh_done = false;
+  bool refresh_has_model = false;
   bool refresh_has_swept = false;
-  bool checking = false;
-  bool check_done = false;
+  std::optional<cp::Reading> reading;  // It comes only once.
+  bool auditing = false;
+  bool audit_done = false;
   bool flushing = false;
   bool flush_done = false;
   bool rebalance_done = false;
@@ -54,8 +57,8 @@ class Conductor {
   }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_flush(Duration took) { flushes_.note_flush(took); }
-  void note_hosts_solved(Duration took) { flushes_.note_hosts_solved(took); }
   void note_checkpoint(SaveOutcome outcome, Duration took);
+  void recall_stream_pace(double pace) { refreshes_.recall_stream_pace(pace); }
   void call_for_window_check() { window_.call_for_check(); }
   void note_unfinished_survey() { surveys_.note_change(); }
 
@@ -73,18 +76,16 @@ class Conductor {
   void plan_copy(const Situation& now, Step& step) const;
   void plan_background(const Situation& now, const Precedence& rules, Step& step);
   void plan_flush(const Situation& now, Step& step);
-  void plan_check(const Situation& now, const Precedence& rules, Step& step);
+  void plan_audit(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, Precedence& rules, Step& step);
-  std::optional<Pace::Invitation> plan_round(const Situation& now, const Precedence& rules,
-                                             Step& step);
+  void plan_round(const Situation& now, const Precedence& rules, Step& step);
 
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
-  void observe(const Situation& now);
-  void tell_leader(const Step& step, std::optional<Pace::Invitation> invitation);
+  void ask_for_more(ledger::PleaseAdmitMore request);
+  void tell_of_hold(const Situation& now, const Step& step);
   void note_load(const Share& share);
-  bool lacks_stripes(const Share& share) const;      // That are admitted.
-  bool will_close_gate(const Situation& now) const;  // By the end of their round.
+  bool lacks_stripes(const Share& share) const;  // That are admitted.
   bool saves_as_in_load() const { return attempt_.env().now() < load_ends_at_; }
   bool is_log_too_long() const;
   bool is_quiet() const;
@@ -101,9 +102,8 @@ class Conductor {
   FlushSchedule flushes_{last_round_at_};
   double load_growth_ = 1;
   Time load_ends_at_;
-  bool outgrew_window_ = false;  // In a backlog, more time bins are stored than retention keeps.
-  Pace pace_{attempt_.site.options.refresh_rest};
-  bool has_invited_ = false;  // The leader may think that the root wants another admission.
+  bool wants_the_rest_ = false;  // The leader was last asked for even a small admission.
+  Leeway leeway_;
   std::optional<Time> told_of_hold_at_;  // Unset once the leader is told of its end.
   Time next_checkpoint_;
   Time next_opening_;

@@ -63,7 +63,7 @@ class Precedence {
     return cells_ == Cells::kWhole && (gate_ == Gate::kPublished || is_load());
   }
 
-  // Expiry takes a refresh of its own, unless one is due anyway.
+  // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.
   bool may_check_window(bool refresh_is_due) const {
     return !lacks_files() && !is_closed() &&
            (refresh_ == Refresh::kFinishing || (is_between_refreshes() && !refresh_is_due));
@@ -81,8 +81,14 @@ class Precedence {
            !is_held();
   }
 
-  // Surveys see only what rounds have stored, so no round waits for a refresh.
+  // Surveys see only what rounds have stored, so no round waits for a refresh. Behind a closed gate
+  // there are few, since the root asks for more batches only between refreshes.
   bool may_round() const { return !is_held(); }
+
+  // A backlog outlives a few pauses, so a calm stream may follow it. That must not close the gate.
+  bool may_run_ahead(bool load_presses) const {
+    return is_between_refreshes() && (is_load() || load_presses);
+  }
 
   bool may_publish() const { return gate_ == Gate::kOpen && !is_held(); }
 

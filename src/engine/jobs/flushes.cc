@@ -12,18 +12,18 @@ void Flushes::describe(Situation& now) {
 }
 
 bool Flushes::before_round(const Step& step) {
-  if (step.start_flush) start(step.flush_checks_hosts);
+  if (step.start_flush) start();
   return step.finish_flush && finish();
 }
 
-void Flushes::start(bool checks_hosts) {
+void Flushes::start() {
   shop_.share.model = cp::ready_for_flush(shop_.context().settings, shop_.share.model);
   // A flush may read old cells, but not while some are only on other nodes.
   auto flush = [model = shop_.share.model, cells = shop_.share.store.cells(),
-                whole = !shop_.share.lacks_files, checks_hosts,
+                whole = !shop_.share.lacks_files,
                 placement = shop_.share.placement](const Attempt& attempt, Team& team) {
     cp::Flushed flushed =
-        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr, checks_hosts);
+        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
     send_ahead(attempt, team, flushed.after.rows);
     return flushed;
   };
@@ -36,8 +36,6 @@ bool Flushes::finish() {
   if (shop_.team.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
   if (cp::awaits_flush(flushed.before))
     shop_.env().locked([this, took = took]() LOCKED { shop_.conductor.note_flush(took); });
-  if (flushed.after.upkeep.unsolved == 0 && flushed.before.upkeep.unsolved > 0)
-    shop_.env().locked([this, took = took]() LOCKED { shop_.conductor.note_hosts_solved(took); });
   auto joined = cp::join(shop_.context(), std::move(flushed), shop_.share.model);
   if (!joined) return false;
   shop_.share.model = *std::move(joined);

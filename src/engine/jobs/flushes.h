@@ -16,7 +16,7 @@ class Flushes : public JobKind {
   bool before_round(const Step& step) override;
 
  private:
-  void start(bool checks_hosts);
+  void start();
   bool finish();
 
   Workshop& shop_;

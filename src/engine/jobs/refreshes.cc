@@ -1,7 +1,5 @@
 #include "engine/jobs/refreshes.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/parallel.h"
 #include "base/spare_time.h"
 #include "cp/gate.h"
@@ -29,15 +27,19 @@ cp::Refreshed refresh_after(Expiry& expiry, cp::Context context, Share& frozen,
 void Refreshes::describe(Situation& now) {
   now.refreshing = job_.has_value();
   now.expiring = expiry_ != nullptr;
+  now.sweeping = job_ && *sweeping_;
   now.refresh_done = job_ && job_->done();
+  now.refresh_has_model = job_ && job_->result() && job_->result()->model;
   now.refresh_has_swept = job_ && job_->result() && job_->result()->is_swept;
+  now.reading = std::exchange(*reading_, {});
 }
 
 bool Refreshes::before_round(const Step& step) {
+  if (step.reading) cp::correct(shop_.share.model.summary, *step.reading);
   if (step.replay_refresh) replay(mix(step.through));
   if (step.finish_refresh) finish();
-  if (step.start_refresh) start(*step.start_refresh);
-  return step.finish_refresh;
+  if (step.start_refresh) start(*step.start_refresh, step.in_full);
+  return step.reading || step.finish_refresh;
 }
 
 void Refreshes::note_changes(const tensor::Cells& changes) {
@@ -49,20 +51,34 @@ void Refreshes::note_changes(const tensor::Cells& changes) {
 
 void Refreshes::expire(Key first_kept, uint64_t seed) {
   expiry_ = std::make_shared<Expiry>(first_kept);
-  start(seed);
+  start(seed, /*in_full=*/true);
 }
 
-void Refreshes::start(uint64_t seed) {
+void Refreshes::start(uint64_t seed, bool in_full) {
   if (cp::is_inherited(shop_.share.model.summary)) shed_dead_labels(shop_.share.store);
   frozen_through_ = shop_.share.through;
-  auto refresh = [frozen = shop_.share, expiry = expiry_, seed](const Attempt& attempt,
-                                                                Team& team) mutable {
+  sweeping_ = std::make_shared<bool>(in_full);
+  auto refresh = [frozen = shop_.share, expiry = expiry_, reading = reading_, sweeping = sweeping_,
+                  seed, in_full](const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
+    const auto report = [&](cp::Reading measured) {
+      attempt.env().locked([&]() LOCKED {
+        *reading = measured;
+        attempt.wake();
+      });
+    };
+    const auto before_sweep = [&] {
+      attempt.env().locked([&]() LOCKED {
+        *sweeping = true;
+        attempt.wake();
+      });
+    };
     const cp::Refreshed refreshed =
-        expiry ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
-               : cp::full_refresh(context, frozen.model, frozen.store.cells(), seed,
-                                  frozen.unchecked.sum(attempt.settings));
-    send_ahead(attempt, team, refreshed.model.rows);
+        expiry    ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
+        : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
+                  : cp::refresh(context, frozen.model, frozen.store.cells(),
+                                frozen.unchecked.sum(attempt.settings), seed, report, before_sweep);
+    if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
     return refreshed;
   };
   shop_.start(job_, std::move(refresh));
@@ -79,7 +95,7 @@ void Refreshes::set_priority(uint64_t round_entries, bool survey_is_late) const 
                    shop_.gate_closed() || survey_is_late);
 }
 
-// It checks the new model too, or all that it missed would close the gate once it takes over.
+// It audits the new model too, or all that it missed would close the gate once it takes over.
 void Refreshes::replay(uint64_t seed) {
   frozen_through_ = shop_.share.through;
   auto replay = [refreshed = take(), live = shop_.share, expiry = expiry_, seed,
@@ -93,10 +109,9 @@ void Refreshes::replay(uint64_t seed) {
     cp::Refreshed replayed = refreshed;
     replayed.model = cp::catch_up(context, refreshed, live.model, changes);
     replayed.model =
-        cp::with_check(replayed.model, cp::check_model(context, replayed.model, live.store.cells(),
-                                                       changes, cp::Depth::kLook, seed));
-    replayed.watch = replayed.model.watch;
-    send_ahead(attempt, team, replayed.model.rows);
+        cp::audit(context, *replayed.model, live.store.cells(), changes, cp::Depth::kLook, seed);
+    replayed.watch = replayed.model->watch;
+    send_ahead(attempt, team, replayed.model->rows);
     return replayed;
   };
   shop_.start(job_, std::move(replay));
@@ -118,8 +133,6 @@ void Refreshes::finish() {
 
 cp::Refreshed Refreshes::take() {
   std::pair<cp::Refreshed, Duration> ended = shop_.finish(job_);
-  if (shop_.team.is_root())
-    spdlog::debug("a refresh or its replay took {:.3f} s", to_seconds(ended.second));
   shop_.env().locked([&]() LOCKED { shop_.progress.refresh_time += ended.second; });
   return std::move(ended.first);
 }

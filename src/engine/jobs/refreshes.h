@@ -25,7 +25,7 @@ class Refreshes : public JobKind {
   void set_priority(uint64_t round_entries, bool survey_is_late) const;
 
  private:
-  void start(uint64_t seed);
+  void start(uint64_t seed, bool in_full);
   void replay(uint64_t seed);
   void finish();
   cp::Refreshed take();
@@ -34,7 +34,11 @@ class Refreshes : public JobKind {
   std::optional<Job<cp::Refreshed>> job_;
   ChangeList missed_;                        // Since the job was started.
   ledger::StripeNumber frozen_through_ = 0;  // The last stripe that the job has.
+  std::shared_ptr<bool> sweeping_;           // Whether the job has become a full refresh.
   std::shared_ptr<Expiry> expiry_;           // Set if the job leaves out expired cells.
+  // What the job has measured, until a step takes it.
+  std::shared_ptr<std::optional<cp::Reading>> reading_ =
+      std::make_shared<std::optional<cp::Reading>>();
 };
 
 }  // namespace tidecp::engine

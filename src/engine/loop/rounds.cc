@@ -43,6 +43,10 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
 void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
+  const std::vector<double> paces =
+      team_.gather(locked(env_, [&]() LOCKED { return progress_.stream_pace; }));
+  if (team_.is_root())
+    env_.locked([&]() LOCKED { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
     take(
         team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step()),
@@ -97,6 +101,7 @@ void Rounds::take(const Step& step, bool is_first) {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
+    progress_.stream_pace = step.stream_pace;
     if (!refreshes_.is_running() || step.finish_refresh) progress_.refreshing_since.reset();
     if (refreshes_.is_running() && !progress_.refreshing_since)
       progress_.refreshing_since = started_at;

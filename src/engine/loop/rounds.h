@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/jobs/checks.h"
+#include "engine/jobs/audits.h"
 #include "engine/jobs/file_copies.h"
 #include "engine/jobs/flushes.h"
 #include "engine/jobs/survey_jobs.h"
@@ -54,14 +54,14 @@ class Rounds {
   Verifications verifications_{shop_};
   FileCopies copies_{shop_};
   Flushes flushes_{shop_};
-  Checks checks_{shop_};
+  Audits audits_{shop_};
   Refreshes refreshes_{shop_};
   Rebalances rebalances_{shop_};
   WindowMoves window_{shop_, saves_, refreshes_, rebalances_};
 
   // The first three start from the share as the last step left it.
   const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
-                                       &copies_,    &flushes_, &checks_,
+                                       &copies_,    &flushes_, &audits_,
                                        &refreshes_, &window_,  &rebalances_};
 };
 

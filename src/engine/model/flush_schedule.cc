@@ -24,13 +24,7 @@ bool FlushSchedule::take(Time now, Facts facts) {
       (facts.caught_up && now > last_round_at_ + pause) || now > waiting_since_ + wait;
   const bool flush = facts.due || (facts.waiting && late);
   if (flush || !facts.waiting) waiting_since_ = now;
-  if (flush) period_ = facts.due ? std::optional(now - started_at_) : std::nullopt;
-  if (flush) started_at_ = now;
   return flush;
-}
-
-bool FlushSchedule::has_time_for_hosts(Duration refresh) const {
-  return !period_ || *period_ >= solving_took_.value_or(refresh / 2);
 }
 
 void FlushSchedule::note_round(Time started_at) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/types.h"
 
 namespace tidecp::engine {
@@ -21,22 +19,14 @@ class FlushSchedule {
   // If it returns true, the flush must be done.
   bool take(Time now, Facts facts);
 
-  // Whether the flush that was just taken could solve the hosts from all cells before the rounds
-  // must wait for it. A stream that is too fast for that brings a full refresh about as soon.
-  bool has_time_for_hosts(Duration refresh) const;
-
   void note_round(Time started_at);
   void note_flush(Duration took) { took_ = took; }
-  void note_hosts_solved(Duration took) { solving_took_ = took; }
 
  private:
   Time waiting_since_;
   Time last_round_at_;
-  Duration between_rounds_{};             // The last two.
-  std::optional<Duration> solving_took_;  // The last flush that solved the hosts.
-  Time started_at_ = waiting_since_;      // The last flush.
-  std::optional<Duration> period_;        // Since the one before, if its energy made it due.
-  Duration took_{};                       // The last flush.
+  Duration between_rounds_{};  // The last two.
+  Duration took_{};            // The last flush.
 };
 
 }  // namespace tidecp::engine

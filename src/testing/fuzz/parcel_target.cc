@@ -59,14 +59,14 @@ void prepare(Team& team, Tape& tape) {
   store.recut(std::vector<Range>{{0, ~Position{0}}});
   const tensor::Cells first = store.apply(std::vector{sample_flows(12, team.seat())});
   const cp::Model model = cp::round(context, cp::empty_model(context.settings), first);
-  tape.model = cp::full_refresh(context, model, store.cells(), 1).model;
+  tape.model = cp::refresh(context, model, store.cells(), first, 1).model.value();
   tape.changes = store.apply(std::vector{sample_flows(8, 10 + team.seat())});
   tape.cells = store.cells();
 }
 
 void compute(Team& team, const Tape& tape) {
   const cp::Model model = cp::round(context_of(team), tape.model, *tape.changes);
-  cp::full_refresh(context_of(team), model, *tape.cells, 2, *tape.changes);
+  cp::refresh(context_of(team), model, *tape.cells, *tape.changes, 2);
 }
 
 std::array<Tape, kSceneNodes> record() {

@@ -61,7 +61,7 @@ void Replay::ingest(const tensor::Entries& batch) {
   if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
     finish_refresh();
   }
-  if (members_[0].refreshed && cp::need(summary()) == cp::Need::kRefreshNow) check();
+  if (members_[0].refreshed.model && cp::need(summary()) == cp::Need::kRefreshNow) check();
   costs_.waits += cp::need(summary()) == cp::Need::kRefreshNow;
   while (cp::need(summary()) == cp::Need::kRefreshNow) {
     if (!refreshing_) start_refresh();
@@ -130,6 +130,7 @@ void Replay::start_refresh() {
   std::optional<HeapWatch> heap;
   if (spdlog::should_log(spdlog::level::debug)) heap.emplace();
   const Cost cost = run([&](cp::Context context, Member& member) {
+    std::optional<cp::Reading> reading;
     const uint64_t seed = mix(setup_.seed) + costs_.rounds.calls;
     if (expiring) {
       tensor::CellStore kept = member.store;
@@ -141,29 +142,20 @@ void Replay::start_refresh() {
       };
       member.refreshed = cp::refresh_after_expiry(context, member.model, kept.cells(),
                                                   {window_start_, expired, recent(member)}, seed);
-      member.settling = recent(member);
     } else {
-      const tensor::Cells cells = member.store.cells();
-      member.pending =
-          cp::check_model(context, member.model, cells, recent(member), cp::Depth::kLook, seed);
-      const std::optional<cp::Reading> reading = std::exchange(member.pending.reading, {});
-      if (reading) cp::correct(member.model.summary, *reading);
-      if (context.team.is_root()) measured = reading.has_value();
-      const cp::Model checked = cp::with_check(member.model, member.pending);
-      if (context.team.agree(!member.pending.watch ||
-                             checked.watch->refresh != cp::Urgency::kNone ||
-                             cp::need(checked.summary) == cp::Need::kRefreshNow)) {
-        member.model = checked;
-        member.refreshed = cp::full_refresh(context, checked, cells, seed);
-      }
-      member.settling = {setup_.settings.modes, setup_.values};
+      member.refreshed = cp::refresh(context, member.model, member.store.cells(), recent(member),
+                                     seed, [&](cp::Reading it) { reading = it; });
     }
+    reading = context.team.agree(reading);
+    if (reading) cp::correct(member.model.summary, *reading);
+    if (context.team.is_root()) measured = reading.has_value();
+    member.settling = recent(member);
     member.checked = 0;
     member.recent.clear();
   });
-  const std::optional<cp::Refreshed>& result = members_[0].refreshed;
-  Cost& with_model = result && result->is_swept ? costs_.sweeps : costs_.expiries;
-  (result ? with_model : measured ? costs_.looks : costs_.probes) += cost;
+  const cp::Refreshed& result = members_[0].refreshed;
+  Cost& with_model = result.is_swept ? costs_.sweeps : costs_.expiries;
+  (result.model ? with_model : measured ? costs_.looks : costs_.probes) += cost;
   if (heap) {
     spdlog::debug(
         "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "
@@ -180,20 +172,16 @@ void Replay::check() {
     tensor::Cells changes = std::exchange(member.settling, {setup_.settings.modes, setup_.values});
     for (; member.checked < member.recent.size(); ++member.checked)
       changes.append(member.recent[member.checked]);
-    member.model = cp::with_check(
-        member.model, cp::check_model(context, member.model, member.store.cells(), changes,
-                                      cp::Depth::kLook, mix(setup_.seed) + costs_.rounds.calls));
+    member.model = cp::audit(context, member.model, member.store.cells(), changes, cp::Depth::kLook,
+                             mix(setup_.seed) + costs_.rounds.calls);
   });
 }
 
 void Replay::finish_refresh() {
   costs_.catch_ups += run([&](cp::Context context, Member& member) {
     if (setup_.retained_bins > 0) member.store.drop_before(window_start_);
-    member.model = member.refreshed
-                       ? cp::catch_up(context, *member.refreshed, member.model, recent(member))
-                       : cp::with_check(member.model, member.pending);
-    member.refreshed.reset();
-    member.pending = {};
+    member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
+    member.refreshed = {};
   });
   refreshing_ = false;
 }

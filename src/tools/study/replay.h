@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "cp/search/audit.h"
-#include "cp/search/check.h"
 #include "cp/search/refresh.h"
 #include "cp/search/verify.h"
 #include "cp/update/waiting.h"
@@ -52,9 +51,7 @@ class Replay {
     std::vector<tensor::Cells> recent;  // Changes since the last frozen version.
     size_t checked = 0;                 // Of those, how many a check has seen,
     tensor::Cells settling;             // and the changes before, unless it has seen them.
-    // What start_refresh() came to: a new model, or else only a check.
-    std::optional<cp::Refreshed> refreshed;
-    cp::Checked pending;
+    cp::Refreshed refreshed;
     std::optional<cp::Flushed> flushed;
   };
 
@@ -68,7 +65,7 @@ class Replay {
   void load(const tensor::Entries& batch);  // The same, but it leaves the model to a refresh.
   void start_flush();
   void finish_flush();
-  void start_refresh();  // A check, and a full refresh if that calls for one.
+  void start_refresh();
   void check();
   void finish_refresh();
 

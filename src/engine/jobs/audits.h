@@ -5,12 +5,13 @@
 
 namespace tidecp::engine {
 
-// The checks of the live model that keep the gate open (cp/search/check.h).
-class Checks : public JobKind {
+// The audit of the live model that keeps the gate open while a refresh is busy with all cells, or
+// cannot start.
+class Audits : public JobKind {
  public:
-  explicit Checks(Workshop& shop) : shop_(shop) {}
+  explicit Audits(Workshop& shop) : shop_(shop) {}
 
-  std::string_view name() const override { return "a check"; }
+  std::string_view name() const override { return "an audit"; }
   void describe(Situation& now) override;
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
@@ -20,7 +21,7 @@ class Checks : public JobKind {
   bool finish();
 
   Workshop& shop_;
-  std::optional<Job<cp::Checked>> job_;
+  std::optional<Job<cp::Model>> job_;
   std::shared_ptr<const cp::Watch> frozen_watch_;  // The watch that the job began with.
   ledger::StripeNumber frozen_through_ = 0;        // The last stripe that the job has.
   ChangeList missed_;                              // The changes since that stripe.
