@@ -162,7 +162,8 @@ void Shelf::append(std::vector<Record> records, std::shared_ptr<Volume>& open) {
   const std::shared_ptr<Volume> volume = open;
   const std::shared_ptr<File> file = file_of(volume);
   const uint64_t offset = volume->bytes;
-  const auto [block, index] = unlocked(env_, [&] { return make_block(std::move(records), offset); });
+  const auto [block, index] =
+      unlocked(env_, [&] { return make_block(std::move(records), offset); });
   volume->bytes += block.size();
   used_bytes_ += block.size();
   try {
