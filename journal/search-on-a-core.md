@@ -110,3 +110,10 @@ A sudden decisive change to 2M cells costs 15 to 30 s, most of it in tries that 
 - One scene of many small crossing scans at rank 32 (seed 7026) ends at 0.98 for two seeds of ten. Each fold that is passed up for the sake of readability is within its bound, but they add up.
 - A core has at most 3.6M cells. 0.7.0 searched all cells if the fit was so poor that no miniature would do.
 - The root holds the core, and the other members wait for it.
+
+## A core of noise
+
+The tests of memory fill a cluster with 200,000 hosts that each make one flow. The fit is 0.03, so every small batch needs a refresh. Each took 15 to 19 s of one thread, against about 1 s in 0.7.0, and those tests began to time out.
+
+A core of such a tensor has lone cells with large weights. Scouts "gained" 15 allowances by fitting them, which upset the model and bought every random start. The lift then gained nothing, and the false lead drew a second core.
+Below `very_poor_fit`, a gain on a sampled core now counts only once its lift confirms it, and the next core then gets the full effort. Those refreshes take 0.9 to 1.7 s. The first one still takes 10 s, against 3.4.

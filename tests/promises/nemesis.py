@@ -213,7 +213,8 @@ class Cluster:
 
     def promote(self) -> None:
         """Ends the trial of a copy, without calling its original."""
-        naming = self.transport.with_headers({"Tidecp-Cluster": self.describe()["trial"]["id"]})
+        trial = eventually("a trial", lambda: self.describe().get("trial"))
+        naming = self.transport.with_headers({"Tidecp-Cluster": trial["id"]})
         eventually("a promotion", lambda: naming.request("POST", f"{self.urls[0]}/v1/cluster/promote").status == 200)
 
     def down(self, number: signal.Signals = signal.SIGTERM) -> int:

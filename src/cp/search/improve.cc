@@ -101,6 +101,9 @@ class Improver {
       CoreTensor core(als_, size, ++seed_);
       const bool is_new = team_.agree(is_zero(model_));
       if (team_.agree((round > 0 || is_new) && core.grain() > 0 && has_room())) weigh_rivals(core);
+      // Where a model fits next to nothing, the core's heaviest lone cells outweigh its components.
+      effort.doubts_gains = team_.agree(!is_new && core.grain() > 0 &&
+                                        als_.fit(model_) < search_policy_.very_poor_fit);
       const Factors base = on_core(core);
       Factors found;
       if (team_.is_root()) verdict = search_core(core, base, effort, found);
@@ -114,13 +117,17 @@ class Improver {
       }
       const std::vector<double>& rivals = verdict.left_out.rivals;
       const double sudden = std::min(effort.sudden - allowance(), rivals.empty() ? 0 : rivals[0]);
-      const double at_stake = is_new      ? std::abs(verdict.lead - gain)
-                              : round > 0 ? gain
-                                          : std::max({gain, verdict.lead, sudden});
+      const double at_stake =
+          is_new      ? std::abs(verdict.lead - gain)
+          : round > 0 ? gain
+                      : std::max({gain, effort.doubts_gains ? 0 : verdict.lead, sudden});
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
                            (is_new && core_size().mode_labels > size.mode_labels);
       if (!team_.agree(core.grain() > 0 && goes_on)) break;
-      effort = {.growth = policy_.growth_of_another,
+      const bool is_confirmed =
+          effort.doubts_gains && gain > search_policy_.effort.large_gain * allowance();
+      effort = {.growth = is_confirmed ? search_policy_.effort.growth_of_a_load
+                                       : policy_.growth_of_another,
                 .is_barren = is_barren.value_or(effort.is_barren)};
     }
     follow_up(gained);
@@ -212,7 +219,8 @@ class Improver {
 
   Als& als_;
   Team& team_ = als_.layout().team();
-  const CorePolicy& policy_ = als_.settings().search->core;
+  const SearchPolicy& search_policy_ = *als_.settings().search;
+  const CorePolicy& policy_ = search_policy_.core;
   Factors& model_;
   uint64_t seed_;
 };

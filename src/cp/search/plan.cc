@@ -103,7 +103,7 @@ class Plan {
   // Whether the changes may have brought patterns that no earlier search has met.
   bool is_upset() const {
     return effort_.growth >= policy_.growth_of_a_load || is_decisive(effort_.sudden) ||
-           gained_ > policy_.large_gain * search_.allowance();
+           (!effort_.doubts_gains && gained_ > policy_.large_gain * search_.allowance());
   }
 
   // Whether another optimum could be 2% better by holding one pattern more, or in another way.

@@ -15,6 +15,8 @@ struct Effort {
   // amount, so for a large tensor it is a small part of one sweep.
   double sweeps = 0;
   bool small = false;  // A full refresh costs so little that there is no call for audits.
+  bool doubts_gains =
+      false;  // They may be the chance of a sample, so only a lift can confirm them.
 };
 
 // `pieces` are those of the whole team's cells.
