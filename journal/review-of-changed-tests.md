@@ -222,6 +222,17 @@ The reviewer then replaced two expected failures. The AWS case still wants two e
 A model that had written none of a204cc9a and 3e7e348b read each test that they changed.
 | Old test | New test | As strict? |
 |---|---|---|
+| `Effort.TheWidestMoves…` | No. `FitsFloodsWithNextToNoMemory` would pass if the limit were ignored. | `SearchesACoreThatFitsTheMemory` checks each core's size at three limits. Nothing checks that a pool, momentum or parallel tries are left out. |
+| `Effort.RefitsThatGainNothingBackOff` | No, it had no successor. | `ASteadyStreamGetsOnlyTheTriesThatItsGrowthEarns` has its scene and allows no unearned try. It fails if tries are granted with no upset. |
+| The two tests of a barren inventory | Nearly. The successor checks the same three verdicts of `unlisted`, but not that a plan obeys them. | |
+| `AChallengerWhoseLeadIsInDoubt…` | No. Its estimate is gone, but a core can mislead as well, and nothing showed that all cells decide. | `ALeadOnACoreIsJudgedOnAllCells`, which fails if every lift is kept. |
+| `ARandomStartFindsThemOnAMiniature…` | Yes for users: the same scene and bar. It no longer shows which move finds the patterns. | |
+| `FewerChangesWaitWhereMemoryIsShort` gained a steady pattern | No. The old workload fails on three members for a [real fault](bugs/noise_hastens_flushes.md), which costs time. | That workload is an expected failure, with its assertion. The new one stays, for the rule on memory. |
+| `LastsLongerWhileFlushesGainLittle…` gained the same | Yes, the old test was wrong. Its second flush gained 0.19 of the allowance in 1.46 waits, which is 0.09 for one wait, under the aim of 0.15. So patience rightly rose. | It asserts that the flush gains much, which is now 0.56. |
+| `ALostPackIsShown…` gained the operator's word | Yes. The word comes after every check of the loss, and the manual says that a shorter history waits at a gap. `test_gaps.py` covers that wait. | |
+| `arrived()` in `traffic_test.cc` | Yes. Its two lines bypass only the branches that the same commit added, so the older tests get the same book as before. Those branches have tests of their own. | |
+| `test_events_keep_their_order…` | Yes for the promise of order. It lets a RELP server take event 3 once before event 2, which the manual did not say. | The manual says so. |
+Nobody else has checked the new tests.
 | `Held.AMonitorsFirstRoundDoesNotStay` | `…StaysWithALowScore` | Yes. It demanded the opposite of `AScanThatGoesOnAtAMonitorsPaceStays` for one input. The new one pins the likeness, the score, the reason and the flows. |
 | `Held.TheFirstCallsOfClients…`, `…OfANightlyJob…` | `…StayWithALowScore` | Yes, on the same inputs. They follow from the rule that no judgement ends a scan. |
 | `Held.AScanOfAnEarlierReleaseIsHeldOnce…` | `…IsProvisionalUntil…` | Yes, for that rule. |
@@ -234,3 +245,6 @@ A model that had written none of a204cc9a and 3e7e348b read each test that they 
 A model that had written none of e3567a82 compared its tests with those that they replaced. It read them, and undid no fix.
 
 
+## The search on a core, and three later changes
+A model that had written none of 59e84416, 72fd332e, 402c8686 and 5393de69 compared their tests with those that they replaced.
+| Changed test | As strict? | Now |

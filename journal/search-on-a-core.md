@@ -86,6 +86,29 @@ Those three ran before the last fixes. After them, `bench/large_fit.py` on real 
 | Nonnegative | 88020 | 12 | 0.9974 |
 | Signed | 91001, 91002, 91003 and 91005, which were new | 48 | 0.9995 |
 
+## What a second model broke
+
+All runs were on real clusters, and all seeds but 7026 were new. The last two rows ran after the fix below.
+
+| Scenes | Versions | Reference | Worst |
+|---|---|---|---|
+| The two scripts of a beacon, twice each | 8 | NumPy | 1.001 |
+| Three or four crossing patterns, 60,000 or 1.3M cells, both kinds | 33 | NumPy, and 0.7.0 for the last version of a small one | 0.9999 |
+| `sudden_fit.py`, both kinds | 96 | NumPy | 0.9981 |
+| Many small crossing scans at rank 32 | 16 | NumPy and 0.7.0's `verify` | 0.9991 |
+| Four of those side by side at rank 128, both kinds | 4 | 0.7.0's first version, since its `verify` timed out | 1.0000 |
+| Seed 7026, not enlarged | 2 | NumPy and 0.7.0's `verify` | **0.9791** |
+| 18 more tied scenes at ranks 16 and 32, signed | 162 | The same | 0.9894 |
+| `large_fit.py`, one seed of each kind | 24 | NumPy | 1.0000 |
+
+The miss had been put down to folds that are passed up and add up. But two such folds lead by 1.3 allowances, and are then made. A trace of a miss showed an empty inventory instead.
+We guessed that its first party had been unlucky, and let it go on until two in a row were empty: 3 misses in 40 runs, against 1 in 24 before.
+The cause was its bar. It lists only patterns with a third of the weakest component's energy, which is right for those that must share a component. Here six scans held six components, and the best pattern that was left out had just under a third of one. So nothing could fill the columns that a fold would free, and no fold led.
+Now the first party's weaker finds fill those columns, and 80 runs had no miss. They do not lengthen the list, so no more parties are sent.
+By itself that folded a campaign into two services for a lead of 0.43 allowances, since a weak find in the group passed for one that needs the fold. So such finds count only where the fold leads by a whole allowance, or is harmless. The 80 runs and the table's last two rows came before this second change, and 34 runs after it had no miss.
+
+With fde87cb8, which doubts a core's gains below a fit of 0.25, both scripts gave 1.001 again. Two enlarged scenes gave 21 versions, 7 of them below that fit, and none was behind NumPy. But NumPy is 7% to 25% behind there. Against the small scenes' own fits, scaled for the strays, two of the 7 had 0.995 and 0.999.
+
 ## The cost
 
 The standard stream, in `fit_study`. The first pair has 30M entries loaded and 15M more in batches of 100,000. The second has 160M, or about 115M cells, and 30M more in batches of 300,000. Each run had one full refresh after its load.
@@ -107,7 +130,7 @@ A sudden decisive change to 2M cells costs 15 to 30 s, most of it in tries that 
 
 ## Limits
 
-- One scene of many small crossing scans at rank 32 (seed 7026) ends at 0.98 for two seeds of ten. Each fold that is passed up for the sake of readability is within its bound, but they add up.
+- A fold that leads by under one allowance is passed up for the sake of readability. So seed 7026 has versions at 0.99 of a refit.
 - A core has at most 3.6M cells. 0.7.0 searched all cells if the fit was so poor that no miniature would do.
 - The root holds the core, and the other members wait for it.
 

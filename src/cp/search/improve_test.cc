@@ -1,20 +1,133 @@
 #include "cp/search/improve.h"
 
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "cp/fixtures_test.h"
 #include "cp/search/probe.h"
+#include "cp/search_policy.h"
 
 namespace tidecp::cp {
 namespace {
 
-// Every cell has a source of its own, so the core is a small sample of them.
-TEST(Improve, FitsFloodsWithNextToNoMemory) {
-  tensor::Entries floods(4);
+// What follows `start` in each line that is logged during the call. Only the log shows what work a
+// search has left out.
+std::vector<std::string> logged(std::string_view start, absl::FunctionRef<void()> call) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10'000);
+  const auto usual = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink));
+  spdlog::default_logger()->set_level(spdlog::level::debug);
+  call();
+  spdlog::set_default_logger(usual);
+  std::vector<std::string> rests;
+  for (const auto& line : sink->last_raw()) {
+    const std::string_view text(line.payload.data(), line.payload.size());
+    if (text.starts_with(start)) rests.emplace_back(text.substr(start.size()));
+  }
+  return rests;
+}
+
+class Alone {
+ public:
+  Alone(const tensor::Entries& flows, tensor::Values values, Settings settings)
+      : cells_(tensor::Cells::of(flows, values)), als({team_, placement_, settings}, cells_) {}
+
+ private:
+  SoloTeam team_;
+  const partition::Placement placement_;
+  const tensor::Cells cells_;
+
+ public:
+  Als als;
+  Factors model = als.zeros(als.settings().rank);
+};
+
+// Every cell has a source of its own, so a core is a small sample of them.
+tensor::Entries floods(uint64_t victims) {
+  tensor::Entries flows(4);
   for (uint64_t i = 0; i < 30'000; ++i)
-    floods.append({key(i), key(i % 4), key(i % 4), key(0)}, 1 + i % 5);
+    flows.append({key(i), key(i % victims), key(i % victims), key(0)}, 1 + i % 5);
+  return flows;
+}
+
+TEST(Improve, FitsFloodsWithNextToNoMemory) {
   for (const size_t members : {1, 3}) {
     Replay replay({.settings = {.rank = 4, .search_bytes = 1e3}, .members = members});
-    replay.ingest(floods);
+    replay.ingest(floods(4));
     EXPECT_GT(replay.exact_fit(), 0.999);
+  }
+}
+
+TEST(Improve, SearchesACoreThatFitsTheMemory) {
+  const CorePolicy& policy = kSearchPolicy.core;
+  for (const double work : {1.0, 50'000.0, 150'000.0}) {
+    Alone it(floods(4), tensor::Values::kLog1p, {.rank = 4, .search_bytes = work * policy.bytes});
+    const auto cores = logged("a core of ", [&] { improve(it.als, it.model, {.growth = 1}, 1); });
+    ASSERT_FALSE(cores.empty()) << work;
+    for (const std::string& core : cores) {
+      const double cells = std::stod(core);
+      EXPECT_NEAR(policy.work_of(cells, cells, 4) / std::max(work, policy.least_work), 1, 0.15);
+    }
+  }
+}
+
+// A small core takes another of these near ties for the best each time.
+TEST(Improve, ALeadOnACoreIsJudgedOnAllCells) {
+  tensor::Entries flows(4);
+  for (uint64_t victim = 0; victim < 12; ++victim) {
+    for (uint64_t i = 0; i < (victim < 2 ? 3000 : 2850); ++i)
+      flows.append({key(10'000 * victim + i), key(victim), key(victim), key(0)}, 1);
+  }
+  Alone it(flows, tensor::Values::kBinary, {.rank = 2, .search_bytes = 1e3});
+  double held = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const double gain = improve(it.als, it.model, {.growth = 1}, seed).gain;
+    it.als.measure(it.model);
+    const double before = std::exchange(held, it.als.energy() - it.als.residual_energy(it.model));
+    EXPECT_NEAR(gain, held - before, 1) << seed;
+    EXPECT_GT(gain, -1) << seed;
+  }
+  EXPECT_NEAR(held, 6000, 1);
+}
+
+// Twelve like services at rank 8 leave out decisive patterns for good.
+TEST(Improve, ASteadyStreamGetsOnlyTheTriesThatItsGrowthEarns) {
+  tensor::Entries flows(4);
+  for (uint64_t hour = 0; hour < 8; ++hour) {
+    for (uint64_t service = 0; service < 12; ++service) flows.append(block(service, hour));
+  }
+  SearchPolicy policy;
+  policy.effort.starts.for_growth = policy.effort.twins.for_growth = 0;
+  Alone it(flows, tensor::Values::kBinary, {.rank = 8, .search = &policy});
+  uint64_t seed = 0;
+  const auto rounds_of_tries = [&](Effort effort) {
+    return logged("other starts", [&] { improve(it.als, it.model, effort, ++seed); }).size();
+  };
+  EXPECT_GT(rounds_of_tries({.growth = 1}), 0);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(rounds_of_tries({.growth = 0.02}), 0) << i;
+  EXPECT_GT(rounds_of_tries({.growth = 0.02, .sudden = 300}), 0);
+}
+
+// Two groups of three crossing scans hold all six components, and could do with four.
+TEST(Improve, ColumnsThatAFoldFreesGoToPatternsTooWeakForAnInventory) {
+  constexpr uint64_t kScan = 1000;
+  constexpr uint64_t kService = 288;
+  tensor::Entries flows(4);
+  for (uint64_t i = 0; i < 6 * kScan; ++i) {
+    const Key crossing = key(50'000 + i % 2);
+    std::array cell{crossing, crossing, crossing, key(0)};
+    cell[i % 3] = key(100'000 + i);
+    flows.append(cell, 1);
+  }
+  for (uint64_t hour = 0; hour < 8; ++hour) {
+    for (uint64_t service = 0; service < 12; ++service) flows.append(block(service, hour));
+  }
+  Alone it(flows, tensor::Values::kBinary, {.rank = 6});
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Search search(it.als, it.model, seed);
+    search.grow(3);
+    ASSERT_NEAR(it.als.energy() - it.als.residual_energy(search.best()), 6 * kScan, 10) << seed;
+    EXPECT_GT(search.try_folds(), 1.5 * kService) << seed;
   }
 }
 

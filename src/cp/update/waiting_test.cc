@@ -594,8 +594,7 @@ TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
   EXPECT_LT(replay.summary().energy - before, 0.03 * before);
 }
 
-// It takes the second component, which would else fit the gaps in the last hour. What that one
-// finds there is chance, and would time the flushes.
+// It takes the second component, which would else fit the gaps in the last hour.
 tensor::Entries steady_pattern() {
   tensor::Entries entries(4);
   for (uint64_t hour = 0; hour < kHours; ++hour) entries.append(block(51, hour));
@@ -620,21 +619,32 @@ TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
       replay.round(batch);
     }
   }
+  const double residual = residual_energy(replay.summary());
   flush_now(replay);
+  ASSERT_GT(residual - residual_energy(replay.summary()),
+            3 * kUpdatePolicy.usual_gain * allowance(replay.summary()));
   EXPECT_LT(root_model(replay).patience, patience);
 }
 
+uint64_t parts_between_flushes(Replay replay) {
+  uint64_t part = 0;
+  while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
+  flush_now(replay);
+  const uint64_t first = part;
+  while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
+  return part - first;
+}
+
 TEST_P(WaitingTest, FewerChangesWaitWhereMemoryIsShort) {
-  const auto parts_between_flushes = [&](double flush_bytes) {
-    Replay replay = grown(GetParam(), {.flush_bytes = flush_bytes}, steady_pattern());
-    uint64_t part = 0;
-    while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
-    flush_now(replay);
-    const uint64_t first = part;
-    while (!is_due(replay)) replay.round(service(kHours, 2 * part++ + 1));
-    return part - first;
-  };
-  EXPECT_LT(2 * parts_between_flushes(2e4), parts_between_flushes(1e9));
+  EXPECT_LT(2 * parts_between_flushes(grown(GetParam(), {.flush_bytes = 2e4}, steady_pattern())),
+            parts_between_flushes(grown(GetParam(), {.flush_bytes = 1e9}, steady_pattern())));
+}
+
+// The second component fits the gaps, with 0.06 of the allowance. Its loud labels leap as the gaps
+// fill, and that calls for flushes which no row needs.
+TEST(Waiting, DISABLED_AComponentThatFitsNoiseHastensNoFlush) {
+  EXPECT_LT(2 * parts_between_flushes(grown(3, {.flush_bytes = 2e4})),
+            parts_between_flushes(grown(3, {.flush_bytes = 1e9})));
 }
 
 TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
