@@ -248,3 +248,7 @@ A model that had written none of e3567a82 compared its tests with those that the
 ## The search on a core, and three later changes
 A model that had written none of 59e84416, 72fd332e, 402c8686 and 5393de69 compared their tests with those that they replaced.
 | Changed test | As strict? | Now |
+
+## Not yet reviewed
+`queries_answer_or_fail_cleanly` now allows the documented 404 for a query that began before any client had seen a version. A slow first version had failed `test_the_network_fails` by it. `Cluster.promote` waits for the node to show its trial.
+

@@ -46,3 +46,7 @@ The census of URLs, the search behind a proxy, the list of met trials, `Tidecp-U
 - The original does not learn of a promotion. Take an original that is cut off from the operator, and one that has burnt: `promote` sees the same, and must succeed for the second.
 - A command of 0.6.0 sends no machines, so it names a restored trial by accident.
 - Two promotions in one second, or a clock that was set back between them, leave the first one's running clients with 503 until they restart.
+
+## Stale reads
+
+Making every request wait until the node knows whether it is a trial also stopped `allow_stale` on a cluster that awaits a node, which `test_stale_reads_go_on_while_the_cluster_waits` showed. Such a read now makes do with what the node's own ledger says.

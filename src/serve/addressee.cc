@@ -51,13 +51,22 @@ bool is_behind(const Identity& cluster, const Addressee& meant) {
          !std::ranges::includes(cluster.machines, meant.machines);
 }
 
+ClusterId find_trial(ClusterService& cluster, bool may_be_stale) try {
+  return cluster.trial();
+} catch (const Error& error) {
+  if (!may_be_stale || error.code() != Code::kUnavailable) throw;
+  return cluster.known_trial();
+}
+
 }  // namespace
 
-void insist_on_addressee(ClusterService& cluster, Exchange& exchange, bool is_open_in_trial) {
+void insist_on_addressee(ClusterService& cluster, Exchange& exchange, bool is_open_in_trial,
+                         bool may_be_stale) {
   const Addressee meant(exchange);
   const bool wants_name = !meant.lineage.empty() || !exchange.header(kWantLineageHeader).empty();
   // A copy learns that it is a trial only with its resume, which a request must not slip past.
-  const ClusterId trial = is_open_in_trial ? cluster.known_trial() : cluster.trial();
+  const ClusterId trial =
+      is_open_in_trial ? cluster.known_trial() : find_trial(cluster, may_be_stale);
   if (trial != 0) {
     exchange.set_header(kTrialHeader, cluster_name(trial));
     const Identity own = cluster.identity();

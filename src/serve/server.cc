@@ -93,7 +93,7 @@ class Server::Impl {
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
     if (route.check_memory) {
       plan.check_memory = [this, &route, call](BytesView held, size_t total) mutable {
-        insist_on_cluster(call.exchange(), route);
+        insist_on_cluster(call, route);
         route.check_memory(call, held, total);
       };
     }
@@ -101,7 +101,7 @@ class Server::Impl {
       if (route.audience != Audience::kAnyone) {
         // The token may have been revoked while the body came, or the request waited for a thread.
         identify(call.exchange(), route);
-        insist_on_cluster(call.exchange(), route);
+        insist_on_cluster(call, route);
       }
       if (takes_modes) call.accept(with_modes_named(route.arguments));
       audited(services_.access, route, call, [&] {
@@ -127,8 +127,9 @@ class Server::Impl {
   }
 
   // Only a batch is told that a restore keeps the cluster busy. Others should try another URL.
-  void insist_on_cluster(Exchange& exchange, const Route& route) const try {
-    insist_on_addressee(services_.cluster, exchange, route.is_open_in_trial);
+  void insist_on_cluster(Call& call, const Route& route) const try {
+    insist_on_addressee(services_.cluster, call.exchange(), route.is_open_in_trial,
+                        call.takes("allow_stale") && call.flag("allow_stale"));
   } catch (const Error& error) {
     if (error.code() != Code::kBusy || route.check_memory) throw;
     throw Error(Code::kUnavailable, "{}", error.what());

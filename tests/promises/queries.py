@@ -151,7 +151,9 @@ def queries_answer_or_fail_cleanly(history: History) -> Verdicts:
                 or not record.faults
                 or any(fault.start < it.end and fault.end > since - PAGE_SECONDS for fault in record.faults)
             )
+            is_early = it.status == 404 and it.start < min(history.first_seen.values(), default=0)
             is_clean = it.status in (200, 413, 429, 503, NO_ANSWER) or (it.status == 410 and may_be_gone)
+            is_clean |= is_early and "no version" in it.reply["error"]  # As the manual says of a new cluster.
             yield unless(is_clean, "a sound query got", it.status, it.reply, it)
 
 
