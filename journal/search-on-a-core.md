@@ -140,3 +140,6 @@ The tests of memory fill a cluster with 200,000 hosts that each make one flow. T
 
 A core of such a tensor has lone cells with large weights. Scouts "gained" 15 allowances by fitting them, which upset the model and bought every random start. The lift then gained nothing, and the false lead drew a second core.
 Below `very_poor_fit`, a gain on a sampled core now counts only once its lift confirms it, and the next core then gets the full effort. Those refreshes take 0.9 to 1.7 s. The first one still takes 10 s, against 3.4.
+
+At rank 64, the first refresh of 660,000 random cells took 38 s on the root's one thread, against 23 s for 0.7.0 on three nodes, and a test of memory timed out. The 32 random starts took 28 s of that, and gained 0.11 of the allowance.
+Above rank 32 their number now falls with the square of the rank, to eight. The misses that called for 32 were at ranks 4 to 8. No scenes above rank 32 were judged after this change.

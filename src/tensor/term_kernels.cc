@@ -61,12 +61,19 @@ void append_terms(const Block& block, const Operands& factors, Terms& terms) {
   append<5>(block, factors.stride, terms);
 }
 
+// A mode with no rows has a null pointer, which may not be moved.
+template <class Float>
+Float* from_column(Float* rows, size_t column) {
+  return rows == nullptr ? nullptr : rows + column;
+}
+
 // Columns of every mode's rows, some vectors wide. Those of `kMode` are the output.
 template <int kVectors, int kModes, int kMode>
 class Panel {
  public:
-  Panel(const Operands& factors, float* out, size_t column) : out_(out + column) {
-    for (int k = 0; k < kModes; ++k) rows_[k] = k == kMode ? out_ : factors.rows[k] + column;
+  Panel(const Operands& factors, float* out, size_t column) : out_(from_column(out, column)) {
+    for (int k = 0; k < kModes; ++k)
+      rows_[k] = k == kMode ? out_ : from_column(factors.rows[k], column);
   }
 
   // The end of a group is hard to predict, so only long groups pay. A row that is not fetched ahead

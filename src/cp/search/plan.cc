@@ -122,6 +122,13 @@ class Plan {
     return std::clamp<double>(terms.least + earned + free + luck, granted, terms.if_rugged);
   }
 
+  // A start's cost grows with the square of the rank. The few that remain are still more than a
+  // refit of five random starts has.
+  int affordable_starts() const {
+    const double cheapness = 32.0 / als_.settings().rank;
+    return std::max(2.0, policy_.starts.if_rugged * cheapness * cheapness);
+  }
+
   void note(std::string_view name, double gain) {
     gained_ += gain;
     spdlog::debug("{} gained {:.2f} of the allowance, for a fit of {:.5f}", name,
@@ -179,7 +186,7 @@ class Plan {
     std::vector<Start> starts;
     const auto add = [&](Start start, int count) { starts.insert(starts.end(), count, start); };
     add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
-    add(Start::kRandom, tries(policy_.starts));
+    add(Start::kRandom, std::min(tries(policy_.starts), affordable_starts()));
     add(Start::kTwins, tries(policy_.twins));
     if (starts.empty()) return;
     // The gate books what a model forgoes by not letting its components cancel. Only the whole gain
