@@ -73,7 +73,8 @@ Small nearest_gram(const Small& gram) {
 // that crosses may share some, and any other term needs one.
 class Folder {
  public:
-  // With `only_weak`, no term is folded for the sake of one that could have a column of its own.
+  // With `only_weak`, no term is folded for the sake of one that could have a column of its own, or
+  // that is too weak for its share of one.
   Folder(const PerMode& grams, const Scouts& scouts, Widths widths, bool only_weak)
       : rank_(grams[0].cols()),
         widths_(widths),
@@ -85,7 +86,9 @@ class Folder {
     const double weakest = std::ranges::min(worth_);
     std::iota(single_.begin(), single_.end(), 0);
     for (const Scouts::Find& find : scouts.finds) {
-      if (!only_weak || find.energy <= weakest) single_.push_back(std::ssize(worth_));
+      const bool is_worth_sharing = find.energy * (grams.size() - 1) > weakest;
+      if (!only_weak || (find.energy <= weakest && is_worth_sharing))
+        single_.push_back(std::ssize(worth_));
       worth_.push_back(find.energy);
     }
   }

@@ -109,7 +109,7 @@ TEST(Improve, ASteadyStreamGetsOnlyTheTriesThatItsGrowthEarns) {
 }
 
 // Two groups of three crossing scans hold all six components, and could do with four.
-TEST(Improve, DISABLED_ColumnsThatAFoldFreesGoToPatternsTooWeakForAnInventory) {
+TEST(Improve, ColumnsThatAFoldFreesGoToPatternsTooWeakForAnInventory) {
   constexpr uint64_t kScan = 1000;
   constexpr uint64_t kService = 288;
   tensor::Entries flows(4);

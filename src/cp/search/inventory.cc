@@ -82,7 +82,11 @@ class Inventory {
     const size_t before = seeds_.size();
     const PerMode sketches = sketched(scouts.rows, -0.5);
     for (const Scouts::Find& find : scouts.finds) {
-      if (find.energy > least_) add(sketches, find, seeds[find.column]);
+      if (find.energy > least_) {
+        add(sketches, find, seeds[find.column]);
+      } else if (before == 0) {
+        weak_.push_back(seeds[find.column]);
+      }
     }
     if (!layout_.team().agree(seeds_.size() > before)) return false;
     sample_ = uncovered(layout_, sample_, scouts.rows);
@@ -168,6 +172,7 @@ class Inventory {
     std::ranges::stable_sort(all, std::greater(), [&](auto term) { return worth_[term]; });
     const size_t most = std::min(chosen.size() + freed, kMostChosen);
     for (size_t i = 0; i < all.size() && chosen.size() < most; ++i) choose(all[i]);
+    for (size_t i = 0; i < weak_.size() && chosen.size() < most; ++i) chosen.push_back(weak_[i]);
     spdlog::debug("an inventory has {} patterns, and {} may join", seeds_.size(), chosen.size());
     return chosen;
   }
@@ -183,6 +188,7 @@ class Inventory {
   PerMode sketches_;                     // A column for each term. Those of finds have unit norms.
   std::vector<double> worth_;            // Of each term.
   std::vector<Seed> seeds_;              // Of each find.
+  std::vector<Seed> weak_;               // Unlisted finds, best first. A freed column takes any.
   bool has_groups_ = false;              // However weak. Only the root knows.
 };
 
