@@ -1,6 +1,6 @@
 # Checks beside refreshes, and one owner of the pace
 
-**This design is not in the product.** It is in the commits 4bfd4ec6 and 5c64d052, and was taken out again for three reasons. It showed no gain in the cold start's p99. It broke
+**This design is not in the product.** It is in the commits 4bfd4ec6 and 5c64d052, and was taken out again for three reasons. It showed no gain over 0.7.0 in the cold start's p99. It broke
 `Restarts.ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork`: small batches that are admitted beside a slowed refresh force a second, and the slow node is barred before it sheds tiles. And its looks vouch for older
 models, whose 2% nobody had measured. Its `Feed` simulations are worth having back, though their bound on the lag was widened while they were written.
 
@@ -65,3 +65,14 @@ We had guessed that this stream gives no real evidence. It does: in every run so
 4. Under two million cells, and with raw counts, there is no look. Such a version waits for a refresh after 4 to 12% of growth.
 5. The hosts' solve should be a job of its own, whose rows are joined later.
 6. `steady_feed_falls_ever_further_behind` still fails on a busy core: 64 s behind after 80 s in its one run. There the fit is 0.14, a probe finds a debt of 5 to 7 after 15% of growth, and a refresh takes 8 to 11 s of the one thread. Most of those gained under 0.3 of the allowance, so the probe's bound is far too high at such a fit. A flush with the hosts' solve also takes 2 to 4 s just before each.
+
+## Without it
+
+`bench --nodes 1 --seed 570113 --preload 10M --rate 1M --seconds 25` on 32 quiet cores, alternately, and then `ingest` of the 72 hours of one host into one node, until published. 7bf2efc6 has the search on a core and the old pacing.
+
+| | p50 | p99 | Refusals | Entries/s a core | 72 hours |
+|---|---|---|---|---|---|
+| 0.7.0 | 8.7, 10.4, 6.1 s | 18.6, 20.6, 17.8 s | 1,302, 937, 411 | 114, 98, 134 thousand | 8.6, 11.4, 9.6 s |
+| 7bf2efc6 | 14.3, 18.0, 16.7 s | 21.7, 35.0, 37.5 s | 1,073, 2,389, 2,304 | 125, 92, 87 thousand | 4.1, 4.3, 5.0 s |
+
+So the new search alone makes this cold start worse. The two lanes above had a p50 of 6 s and a p99 of 19 to 23 s with it, on another seed. They did gain against the same search, which we did not know when we took them out.

@@ -250,5 +250,5 @@ A model that had written none of 59e84416, 72fd332e, 402c8686 and 5393de69 compa
 | Changed test | As strict? | Now |
 
 ## Not yet reviewed
-`queries_answer_or_fail_cleanly` now allows the documented 404 for a query that began before any client had seen a version. A slow first version had failed `test_the_network_fails` by it. `Cluster.promote` waits for the node to show its trial.
+`queries_answer_or_fail_cleanly` now allows the documented 404 for a query that began before any client had seen a version. A slow first version had failed `test_the_network_fails` by it. `Cluster.promote` waits for the node to show its trial. `Senders.are_refused_by` also takes a new follower's own report as proof that it has tried, since such a follower no longer sends a trial anything that it could refuse.
 

@@ -74,9 +74,14 @@ class Senders:
         def refusals() -> int:
             return count_requests(self.machines, trial, f'"{status}"')
 
+        def has_tried() -> bool:
+            """A new follower sees the trial in its description, and says so once its patience is over."""
+            is_new = self.rows == 1 and "leads to a trial" in self.logs.with_name("ingest.txt").read_text()
+            return is_new or refusals() > enough
+
         before, enough = self.stored(trial), refusals() + 8
         self.write()
-        eventually("the follower's tries", lambda: refusals() > enough or self.stored(trial) > before)
+        eventually("the follower's tries", lambda: has_tried() or self.stored(trial) > before)
         return self.stored(trial) == before and not any(self.is_acknowledged() for _ in range(8))
 
 

@@ -213,7 +213,7 @@ class Cluster:
 
     def promote(self) -> None:
         """Ends the trial of a copy, without calling its original."""
-        trial = eventually("a trial", lambda: self.describe().get("trial"))
+        trial: Json = eventually("a trial", lambda: self.describe().get("trial"))
         naming = self.transport.with_headers({"Tidecp-Cluster": trial["id"]})
         eventually("a promotion", lambda: naming.request("POST", f"{self.urls[0]}/v1/cluster/promote").status == 200)
 

@@ -365,7 +365,7 @@ std::optional<ledger::Record> Supervisor::next_refusal() const {
   const auto reported = [this](NodeId worker) { return reports_.contains(worker); };
   const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
   if (!all_reported && !choice_.lacks_memory) return std::nullopt;
-  const ledger::RefuseFor next = choice_.lacks_memory ? too_few_nodes() : refusal(state_, reports_);
+  ledger::RefuseFor next = choice_.lacks_memory ? too_few_nodes() : refusal(state_, reports_);
   if (next.text == state_.backlog.refusing) return std::nullopt;
   next.text.empty() ? spdlog::info("taking batches again")
                     : spdlog::warn("refusing batches: {}", next.text);
