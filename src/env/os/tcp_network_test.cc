@@ -202,8 +202,12 @@ TEST_F(TcpNetworkTest, AReplacedMachineThatCalledLastDoesNotKeepTheAddress) {
   ASSERT_EQ(old.await(1).size(), 1);
 
   receiver.env.network().expect(0, successor.env.address(), 2, 2);
-  successor.flush(1, "again");
-  receiver.await(++calls);
+  // The other's call has closed its connection, so a message is lost until it has noticed that.
+  for (const Time end = std::chrono::steady_clock::now() + kPatience;
+       receiver.await(calls + 1, Lane::kControl, 100ms).size() == calls;
+       successor.flush(1, "again")) {
+    ASSERT_LT(std::chrono::steady_clock::now(), end);
+  }
   for (const Time end = std::chrono::steady_clock::now() + kPatience;
        successor.await(1, Lane::kControl, 100ms).empty(); receiver.flush(0, "reply")) {
     ASSERT_LT(std::chrono::steady_clock::now(), end);
