@@ -110,6 +110,7 @@ class Broker(socketserver.ThreadingTCPServer):
         self.password = b"right"  # For SASL's PLAIN.
         self.errors: dict[int, int] = {}  # What it answers to each request of a kind.
         self.hang_ups: Counter[int] = Counter()  # At so many requests of a kind.
+        self.late: dict[int, float] = {}  # Until then, by the monotonic clock, a partition's fetches are empty.
         self.connections: list[socket.socket] = []
         broker = self
 
@@ -140,7 +141,7 @@ class Broker(socketserver.ThreadingTCPServer):
         for log in [replace(it) for it in self.logs[partition : partition + 1]]:
             if not log.begin <= offset <= log.end:
                 return put("ihqqii", partition, OUT_OF_RANGE, log.end, log.end, 0, 0)
-            batches = [it for it in log.batches if it.end > offset]
+            batches = [it for it in log.batches if it.end > offset and time.monotonic() > self.late.get(partition, 0)]
             aborted = array([put("qq", PRODUCER, it.offset) for it in batches if it.is_aborted])
             content = b"".join(it.encoded for it in batches)
             return put("ihqq", partition, 0, log.end, log.end) + aborted + sized(content, "i")

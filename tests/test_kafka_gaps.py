@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from broker import Batch, Broker, transaction
+from broker import Batch, Broker, Log, transaction
 from plant import HOUR, Program, await_cells, consumer_command, running
 from promises.nemesis import eventually
 from promises.record import Json
@@ -110,7 +110,7 @@ def test_a_consumer_may_be_killed_among_the_doubted_offsets(scene: Scene, monkey
     broker.logs[0].write(batch(port, milliseconds=10 * port) for port in old)
     read_and_stop(scene, broker, old)
     broker.logs[0].write((batch(port, milliseconds=10 * (port - 299)) for port in new), behind=400)
-    whole, fetch = broker.logs[0].batches, broker.fetch
+    log, whole, fetch = broker.logs[0], broker.logs[0].batches, broker.fetch
 
     def doubted() -> range:
         cursor = scene.cluster.transport.get(f"{scene.cluster.urls[0]}/v1/cursors").json()["cursors"][0]["cursor"]
@@ -118,7 +118,7 @@ def test_a_consumer_may_be_killed_among_the_doubted_offsets(scene: Scene, monkey
         return range(int(last) + 1, int(end)) if form == "k3" else range(0)
 
     def fetch_all_but_one(*request: int) -> bytes:
-        broker.logs[0].batches = whole[: left.stop - 1] if (left := doubted()) else whole
+        log.batches = whole[: left.stop - 1] if (left := doubted()) else whole
         return fetch(*request)
 
     with monkeypatch.context() as patch:
@@ -127,7 +127,7 @@ def test_a_consumer_may_be_killed_among_the_doubted_offsets(scene: Scene, monkey
         eventually("one doubted offset", lambda: len(doubted()) == 1)
         consumer.stop(signal.SIGKILL)
     last = doubted()[0]
-    broker.logs[0].batches = whole
+    broker.logs[0] = Log(whole)  # A fetch of the dead consumer may still cut the other.
     scene.consume(broker)
 
     held = await_port(scene, new[-1])

@@ -1,6 +1,7 @@
 """A topic that spreads an exporter over its partitions counts no connection twice, and a keyed one is exact."""
 
 import json
+import time
 import zlib
 from contextlib import closing
 from pathlib import Path
@@ -13,14 +14,21 @@ from promises.nemesis import eventually
 from trial import TIDECP
 
 PARTITIONS, KEY, UNSURE = 8, b"192.0.2.1", 65_536
+NO_HASH_LEADS_TO = (1, 2, 4, 5, 6)
 
 
 def record(flow: Flow, **more: int) -> bytes:
     return json.dumps(json.loads(flow.json()) | more).encode()
 
 
-@pytest.mark.parametrize(("key", "is_hashed"), [(b"", False), (KEY, False), (KEY, True)])
-def test_each_connection_counts_at_most_once(tmp_path: Path, key: bytes, is_hashed: bool) -> None:
+@pytest.mark.parametrize(
+    ("key", "is_hashed", "late"),
+    [(b"", False, ()), (KEY, False, ()), (KEY, True, ()), (KEY, False, NO_HASH_LEADS_TO)],
+    ids=["no key", "in turn", "hashed", "in turn, and the partitions that show it come late"],
+)
+def test_each_connection_counts_at_most_once(
+    tmp_path: Path, key: bytes, is_hashed: bool, late: tuple[int, ...]
+) -> None:
     calls = [Flow("10.0.0.1", "192.0.2.9", 443, 40000 + it, SYN | ACK, 600) for it in range(50)]
     messages = [record(Flow("10.0.0.9", "192.0.2.9", 22))] * PARTITIONS
     messages += [record(way, sampling_rate=1000) for it in calls for way in (it, it.reply())]
@@ -32,6 +40,7 @@ def test_each_connection_counts_at_most_once(tmp_path: Path, key: bytes, is_hash
     with closing(Broker(PARTITIONS)) as broker:
         for number, message in enumerate(messages):
             broker.logs[(zlib.crc32(key) if is_hashed else number) % PARTITIONS].write([Batch((message,), key=key)])
+        broker.late = dict.fromkeys(late, time.monotonic() + 2)
         command = "ingest", "--dry-run", "--kafka", broker.brokers, "--topic", broker.topic
         with running(tmp_path / "log", TIDECP, *command) as consumer:
             eventually("the last messages", lambda: consumer.log.read_text().count(",23,") == PARTITIONS)

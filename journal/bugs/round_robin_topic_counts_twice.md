@@ -16,7 +16,18 @@
 | A message has no key | It misses a producer that sets keys and does not hash them |
 | **It has no key, or none of CRC32, Murmur2 and FNV-1a leads from its key to its partition** | Chosen. One message decides for all of a consumer's partitions |
 
-**Limits:** A key other than the exporter, such as the source, passes. So does a partition that a hash leads to by chance, until its consumer has read a message of another. After partitions are added, old messages lie in the wrong place, and the topic is doubted until a restart no longer reads those.
+**A race, found by a failure in CI.** Dealt in turn, one key also lands in the up to three partitions that a hash leads to. Those were trusted until another partition's thread had read a message, so one tunnel counted in two of them. A consumer that has only such partitions never learnt better. The test now holds the other five partitions back for two seconds, and failed each time.
+
+| Option | Why, or why not |
+|---|---|
+| Wait until each of the consumer's partitions has been read | Another consumer may have those that show it |
+| Require one hash for all messages | One partition is still trusted, and it counts each eighth record of a tunnel. And two collectors may share a topic |
+| A flag in the cursors | It comes after the rows that it should have stopped |
+| **Sample all partitions between a fetch and its reading** | Chosen. It reads 64 messages from each end of what the cursors lack, and also notices one key in two partitions. A partition with fewer is asked again after each fetch, until the reader has had 20,000 messages, which is more than a producer's turn |
+
+While it samples, a partition waits for the brokers of the others.
+
+**Limits:** A key other than the exporter, such as the source, passes. If a producer stops hashing while a consumer runs, a partition that a hash leads to by chance passes until that consumer has read a message of another. After partitions are added, old messages lie in the wrong place, and the topic is doubted until a restart no longer reads those.
 
 **Cost:** A producer that picks its partition by number and sets no key looks the same, and gets unsure rows too. The tests' own producer is one, and sets keys only for the traffic that goes between like ports.
 

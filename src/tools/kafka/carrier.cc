@@ -8,13 +8,13 @@ Time now() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 Carrier::Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
-                 Stream::Complain complain, IsScattered is_scattered)
+                 Stream::Complain complain, KeyCheck keys)
     : run_(run),
       trail_(trail),
       upload_(upload),
       stream_(run.options, run.policy,
               start.bearings.has_flows ? std::optional(start) : std::nullopt, std::move(complain)),
-      is_scattered_(std::move(is_scattered)),
+      keys_(keys),
       cursor_(start),
       last_settled_(now()) {
   if (!upload.stored()) upload.add({.cursor = start});
@@ -30,11 +30,12 @@ void Carrier::read() {
     return;
   }
   silence_ += Fetcher::kWait;
-  trail_.follow([&](const Message& message, const Mark& mark) {
-    if (is_scattered_(message)) stream_.scatter();
+  const auto take = [&](const Message& message, const Mark& mark) {
+    if (keys_.is_scattered(message)) stream_.scatter();
     stream_.read(message, mark);
     silence_ = 0s;
-  });
+  };
+  trail_.follow([&](const Message& first) { keys_.begin_fetch(first); }, take);
   if (trail_.is_at_end()) stream_.pause();
   if (!stream_.is_waiting() || !trail_.is_at_end()) {
     last_settled_ = now();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tools/kafka/placement.h"
 #include "tools/kafka/trail.h"
 #include "tools/kafka/upload.h"
 
@@ -9,12 +10,9 @@ namespace tidecp::kafka {
 // bearings in the cursors. Borrows what it is given. One thread at a time.
 class Carrier {
  public:
-  // Tells whether the topic spreads an exporter's rows over its partitions, given a message.
-  using IsScattered = std::function<bool(const Message&)>;
-
   // All three go on from `start`, which it stores if the cluster has no cursor.
   Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
-          Stream::Complain complain, IsScattered is_scattered);
+          Stream::Complain complain, KeyCheck keys);
 
   // Waits a moment for messages. Throws what the trail does.
   void read();
@@ -34,7 +32,7 @@ class Carrier {
   Trail& trail_;
   Upload& upload_;
   Stream stream_;
-  const IsScattered is_scattered_;
+  KeyCheck keys_;
   Cursor cursor_;          // The last that the upload got.
   Duration silence_ = 0s;  // Only the time in which the broker was asked counts.
   Time last_settled_;

@@ -57,6 +57,21 @@ class BrokenRuns {
            now() > since_ + policy_.fault_interval;
   }
 
+  void throw_if_unreadable(std::string_view topic) const {
+    if (has_read_nothing() || have_lasted()) {
+      throw Error(Code::kInvalid,
+                  "cannot read topic {}: its last {} rows are all  They are read again by the "
+                  "next run",
+                  topic, length());
+    }
+    if (has_only_others()) {
+      throw Error(Code::kInvalid,
+                  "cannot read topic {}: no row is a connection with a port; --all-records and "
+                  "--portless send the others",
+                  topic);
+    }
+  }
+
  private:
   const Policy& policy_;
   std::map<int32_t, Stream::Progress> progress_;
@@ -70,6 +85,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
   using enum Partition::Order;
   std::string name = group_name(source);
   std::optional<Group> group(std::in_place, source, name);
+  Placement placement(source, run);
   std::map<size_t, Client> clients;
   std::map<int32_t, Partition> partitions;
   const absl::Cleanup end_together = [&] {
@@ -112,7 +128,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
     for (const int32_t number : own) {
       if (stop) break;
       Client& client = clients.try_emplace(number % run.policy.clients, source).first->second;
-      partitions.try_emplace(number, source, run, client, number);
+      partitions.try_emplace(number, source, run, placement, client, number);
     }
     if (now() > last_commit + run.policy.commit_interval) {
       group->commit(offsets);
@@ -120,18 +136,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
     }
   }
 
-  if (broken.has_read_nothing() || broken.have_lasted()) {
-    throw Error(Code::kInvalid,
-                "cannot read topic {}: its last {} rows are all broken. They are read again by the "
-                "next run",
-                source.topic, broken.length());
-  }
-  if (broken.has_only_others()) {
-    throw Error(Code::kInvalid,
-                "cannot read topic {}: no row is a connection with a port; --all-records and "
-                "--portless send the others",
-                source.topic);
-  }
+  broken.throw_if_unreadable(source.topic);
   if (!group->obstacle().empty() || now() > deadline) {
     throw Error(Code::kUnavailable, "cannot read topic {}: {}", source.topic,
                 group->obstacle().empty() ? "the brokers do not answer" : group->obstacle());

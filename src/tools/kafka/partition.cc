@@ -13,9 +13,11 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Partition::Partition(const Source& source, const Run& run, Client& client, int32_t number)
+Partition::Partition(const Source& source, const Run& run, Placement& placement, Client& client,
+                     int32_t number)
     : source_(source),
       run_(run),
+      placement_(placement),
       client_(client),
       number_(number),
       thread_(std::async(std::launch::async, &Partition::work, this)) {}
@@ -52,7 +54,7 @@ void Partition::carry() {
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),
               std::bind_front(&Partition::say, this));
   Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this),
-                  std::bind_front(&Partition::is_scattered, this, client_.partitions()));
+                  KeyCheck(placement_, run_.policy, number_, client_.partitions()));
   std::exception_ptr gap;
   const auto read = [&] {
     try {
@@ -79,22 +81,6 @@ void Partition::carry() {
     if (is_cut_off_) ask_cluster();
   }
   if (gap) std::rethrow_exception(gap);
-}
-
-// A producer may set keys and still deal its messages out in turn, as goflow2 1.x does.
-bool Partition::is_scattered(int32_t partitions, const Message& message) const {
-  if (run_.is_scattered || partitions <= 1) return run_.is_scattered;
-  if (!message.key.empty() &&
-      std::ranges::count(usual_partitions(message.key, partitions), number_) > 0) {
-    return false;
-  }
-  if (!run_.is_scattered.exchange(true)) {
-    say(fmt::format(
-        "offset {} was not placed by a key, so a connection's records may be in any partition. "
-        "Those that do not show its beginning are stored as unsure. Key the messages by exporter",
-        message.offset));
-  }
-  return true;
 }
 
 // A partition that is gone is dealt to nobody, so the one that every topic has looks out for it.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "tools/kafka/placement.h"
 #include "tools/kafka/stream.h"
 #include "tools/kafka/topic.h"
 
@@ -18,7 +19,8 @@ class Partition {
     kDrop,    // End as soon as no request is under way.
   };
 
-  Partition(const Source& source, const Run& run, Client& client, int32_t number);
+  Partition(const Source& source, const Run& run, Placement& placement, Client& client,
+            int32_t number);
   Partition(const Partition&) = delete;
   ~Partition();
 
@@ -42,7 +44,6 @@ class Partition {
  private:
   void work();
   void carry();
-  bool is_scattered(int32_t partitions, const Message& message) const;
   void watch_topic();
   void ask_cluster();
   void outlast(absl::FunctionRef<void()> step);
@@ -52,6 +53,7 @@ class Partition {
 
   const Source& source_;
   const Run& run_;
+  Placement& placement_;
   Client& client_;
   const int32_t number_;
   std::atomic<Order> order_ = Order::kCarry;

@@ -26,6 +26,11 @@ struct Policy {
   // A batch that cannot be read in this many fetches is damaged on the broker, and not on its way.
   int damaged_fetches = 3;
 
+  // So many of each partition's messages show whether a topic is keyed. One that has fewer is asked
+  // again, until another has had more than a producer would send it in one turn.
+  int64_t sample_messages = 64;
+  int64_t longest_turn = 20'000;
+
   // So many of a partition's broken rows are each reported, and then one in each interval.
   uint64_t listed_faults = 100;
   Duration fault_interval = 10s;

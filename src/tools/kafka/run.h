@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "tools/ingest/destination.h"
 #include "tools/ingest/report.h"
 #include "tools/kafka/policy.h"
@@ -15,9 +13,6 @@ struct Run {
   ingest::Destination& destination;
   ingest::Report& report;
   const Policy& policy;
-
-  // A message has shown that an exporter's rows may be in any partition.
-  mutable std::atomic<bool> is_scattered = false;
 };
 
 }  // namespace tidecp::kafka

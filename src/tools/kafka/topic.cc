@@ -25,12 +25,19 @@ std::string feed_name(const Source& source) {
                                  : fmt::format("{:.{}}{:016x}", name, kLongest, checksum(name));
 }
 
+std::map<int32_t, Cursor> stored_cursors(const Source& source, const Run& run) {
+  std::map<int32_t, Cursor> cursors;
+  for (const auto& [number, slot] : slots_of(source, run))
+    cursors[number] = Cursor::decode(slot.cursor);
+  return cursors;
+}
+
 Cursor first_cursor(const Source& source, const Run& run, Client& client, int32_t partition) {
   Bearings bearings{.first_partitions = std::max(client.partitions(), partition + 1),
                     .has_flows = false};
-  for (const auto& [number, slot] : slots_of(source, run)) {
+  for (const auto& [number, cursor] : stored_cursors(source, run)) {
     bearings.first_partitions =
-        std::min(bearings.first_partitions, Cursor::decode(slot.cursor).bearings.first_partitions);
+        std::min(bearings.first_partitions, cursor.bearings.first_partitions);
   }
   if (partition < bearings.first_partitions)
     bearings.needed = Fetcher(client, partition).range().begin;

@@ -11,6 +11,8 @@ namespace tidecp::kafka {
 // The name that the producers of a topic's partitions begin with.
 std::string feed_name(const Source& source);
 
+std::map<int32_t, Cursor> stored_cursors(const Source& source, const Run& run);
+
 // For a partition that has no cursor. It must be whole if it was added to a topic that was being
 // read. Otherwise what the brokers have deleted so far is no gap.
 Cursor first_cursor(const Source& source, const Run& run, Client& client, int32_t partition);

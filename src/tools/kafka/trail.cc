@@ -20,11 +20,14 @@ Trail::Trail(Client& client, int32_t partition, const Policy& policy, const Curs
       needed_(stored.needed()),
       landmarks_(stored.bearings.landmarks) {}
 
-void Trail::follow(Take take) {
+void Trail::follow(absl::FunctionRef<void(const Message&)> begin, Take take) {
   if (fetcher_.is_lost()) find_place();
   if (has_forked_) return;
   bool is_damaged = false;
+  bool has_begun = false;
   fetcher_.fetch([&](const Item& item) {
+    if (item.kind == kMessage && item.message.offset >= next_ && !std::exchange(has_begun, true))
+      begin(item.message);
     if (!meet(item, take)) return false;
     is_damaged = item.kind == kDamage;
     if (is_damaged && item.message.offset >= needed_ && item.message.offset != damage_.offset) {

@@ -29,8 +29,9 @@ class Trail {
   Trail(Client& client, int32_t partition, const Policy& policy, const Cursor& stored, OnGap on_gap,
         Say say);
 
-  // Waits a moment for messages, and hands them to `take`. Not to be called once it has forked.
-  void follow(Take take);
+  // Waits a moment for messages, and hands them to `take`. Before that it shows the first to
+  // `begin`, and gives that one again if `begin` throws. Not to be called once it has forked.
+  void follow(absl::FunctionRef<void(const Message&)> begin, Take take);
 
   bool is_at_end() const { return is_at_end_; }
 
