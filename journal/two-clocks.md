@@ -63,4 +63,4 @@ If they are hour 11 again from a sensor whose clock runs fast, nothing should go
 
 The second reader agrees. With the same batches at the same moments, no rule can give both answers. Waiting for the clocks there too would be safe, but would end retention for every load.
 
-A gap among bins that only got late rows shows only if no pack spans it. A late row that goes straight to the history is noted only if its bin is the first of its stripe or pack. Another such bin is as safe as the bins before it.
+A gap inside one pack or batch of late rows was first left unseen too. [It can be decided](bugs/gap_among_late_rows_goes_unseen.md), from the packs' contents.

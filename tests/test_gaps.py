@@ -98,13 +98,15 @@ def test_a_failover_and_a_restore_keep_the_wait(start_cluster: StartCluster, tmp
     assert restored.stored() == [2, 3, *range(1000, 1030)]
 
 
-@pytest.mark.xfail(reason="a known issue")
-def test_a_gap_inside_one_batch_of_late_rows_is_seen(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("late", [[0, 1, 2, 88], [-500, 0, 1, 2, 88]])
+def test_a_gap_inside_one_batch_of_late_rows_is_seen(start_cluster: StartCluster, late: list[int]) -> None:
     """gap_among_late_rows_goes_unseen"""
     feed = Feed(start_cluster(1, "--retain-hours", 2, "--history-hours", 100, rank=2))
     feed.send([90])
     feed.await_start("window_start", 89)
-    feed.send([0, 1, 2, 88])
+    feed.send(late)
     feed.send(range(91, 130))
     feed.await_start("window_start", 128)
     assert feed.stored()[:3] == [0, 1, 2]
+    let_expire(feed.cluster.urls)
+    feed.await_start("history_start", 30)

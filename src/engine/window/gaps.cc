@@ -27,17 +27,47 @@ struct Run {
   uint64_t end = 0;
 };
 
-// Calls `visit(time, cells)` for each bin that a part of the history spans, with the part's cells.
-void for_each_filed_bin(const Traffic& traffic, uint64_t end, auto visit) {
+std::optional<uint64_t> first_bin_without_traffic(const Traffic& traffic, tensor::Times times,
+                                                  const ledger::ArrivalBook& arrivals) {
   const uint64_t width = traffic.bin_seconds;
-  const auto visit_part = [&](tensor::Times times, int64_t cells) {
-    for (uint64_t time = times.first.low / width * width; time <= times.last.low && time < end;
-         time += width) {
-      visit(time, cells);
+  for (uint64_t time = times.first.low / width * width; time <= times.last.low; time += width) {
+    if (!arrivals.knows(time, /*has_traffic=*/true)) return time;
+  }
+  return std::nullopt;
+}
+
+bool is_of_one_bin(const Traffic& traffic, const ledger::Pack& pack) {
+  return pack.times.first.low / traffic.bin_seconds == pack.times.last.low / traffic.bin_seconds;
+}
+
+history::CellsByTime packed_cells(const Traffic& traffic) {
+  history::CellsByTime cells;
+  for (const ledger::Pack& pack : traffic.filed.packs) {
+    if (is_of_one_bin(traffic, pack)) {
+      cells[{0, pack.times.first.low / traffic.bin_seconds * traffic.bin_seconds}] += pack.cells;
+    } else if (const auto read = traffic.contents.find(pack.serial);
+               read != traffic.contents.end()) {
+      for (const auto& [time, count] : read->second) {
+        if (count > 0 && pack.times.contains(time)) cells[time] += count;
+      }
     }
+  }
+  return cells;
+}
+
+// The first bin that may have new traffic in a late stripe, or in a pack that could not be read.
+std::optional<uint64_t> first_uncounted_bin(const Traffic& traffic,
+                                            const ledger::ArrivalBook& arrivals) {
+  std::optional<uint64_t> first;
+  const auto take = [&](tensor::Times times, int64_t cells) {
+    const auto bin = first_bin_without_traffic(traffic, times, arrivals);
+    if (bin && cells >= kLeastCells) first = std::min(*bin, first.value_or(*bin));
   };
-  for (const ledger::Pack& pack : traffic.filed.packs) visit_part(pack.times, pack.cells);
-  for (const auto& late : traffic.filed.late) visit_part(late.times, late.stripe.entries);
+  for (const ledger::LateStripe& late : traffic.filed.late) take(late.times, late.stripe.entries);
+  for (const ledger::Pack& pack : packs_to_read(traffic, arrivals)) {
+    if (!traffic.contents.contains(pack.serial)) take(pack.times, pack.cells);
+  }
+  return first;
 }
 
 // Refused cells count too, since a full cluster is shown no other traffic.
@@ -45,10 +75,6 @@ std::vector<Run> find_runs(const Traffic& traffic, const ledger::ArrivalBook& ar
                            int64_t clock) {
   std::map<uint64_t, bool> bins = find_traffic(seen_cells(traffic, clock));
   for (const auto& [time, bin] : arrivals.bins) bins[time] |= bin.has_traffic;
-  // Bins from before the book, or that got only late rows, are judged by the history's parts.
-  const auto first = std::ranges::find_if(bins, [](const auto& bin) { return bin.second; });
-  for_each_filed_bin(traffic, first == bins.end() ? UINT64_MAX : first->first,
-                     [&](uint64_t time, int64_t cells) { bins[time] |= cells >= kLeastCells; });
   std::vector<Run> runs;
   for (const auto& [time, has_traffic] : bins) {
     if (!has_traffic) continue;
@@ -104,6 +130,16 @@ class Ages {
 
 }  // namespace
 
+std::vector<ledger::Pack> packs_to_read(const Traffic& traffic,
+                                        const ledger::ArrivalBook& arrivals) {
+  std::vector<ledger::Pack> packs = traffic.filed.packs;
+  std::erase_if(packs, [&](const ledger::Pack& pack) {
+    return is_of_one_bin(traffic, pack) ||
+           !first_bin_without_traffic(traffic, pack.times, arrivals);
+  });
+  return packs;
+}
+
 ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
                                int64_t clock) {
   ledger::NoteBins note{clock, find_traffic(begun_cells(traffic, traffic.modelled, clock))};
@@ -111,34 +147,30 @@ ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook
     // The bins are older than the book. They count as new, unless their feed is dated now.
     const uint64_t gap_start = traffic.stored_end + (kMostIdleBins + 1) * traffic.bin_seconds;
     note.were_live = std::cmp_less(clock, gap_start);
-    for_each_filed_bin(traffic, UINT64_MAX, [&](uint64_t time, int64_t /*cells*/) {
-      note.has_traffic.try_emplace(time, false);
-    });
   }
-  // Late rows go straight to the history, of whose parts the ledger knows only the times. One that
-  // begins at the history's start may have been cut there.
-  const auto add_first_bin = [&](const auto& part) {
-    const uint64_t time = part.times.first.low / traffic.bin_seconds * traffic.bin_seconds;
-    if (time > start_of(traffic, traffic.stored_end, traffic.stored_bins)) {
-      note.has_traffic.try_emplace(time, false);
-    }
-  };
-  std::ranges::for_each(traffic.filed.packs, add_first_bin);
-  std::ranges::for_each(traffic.filed.late, add_first_bin);
+  for (const auto& [time, has_traffic] : find_traffic(packed_cells(traffic))) {
+    note.has_traffic[time] |= has_traffic;
+  }
   std::erase_if(note.has_traffic,
                 [&](const auto& bin) { return arrivals.knows(bin.first, bin.second); });
   return note;
 }
 
-SpanEnd choose_end(const Traffic& traffic, Span span, const ledger::ArrivalBook& arrivals,
-                   int64_t clock) {
+SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arrivals, int64_t clock) {
   const bool is_window = span == Span::kWindow;
   const uint64_t bins = is_window ? traffic.window_bins : traffic.stored_bins;
   const uint64_t width = traffic.bin_seconds;
   const uint64_t wanted = follow(traffic, span, clock);
   const uint64_t wanted_start = start_of(traffic, wanted, bins);
+  std::vector<Run> runs = find_runs(traffic, arrivals, clock);
+  // Until cells are counted, they are taken to be new, and to close no gap.
+  if (const auto bin = first_uncounted_bin(traffic, arrivals); bin && !is_window) {
+    arrivals.bins[*bin].arrived_at = clock;
+    if (!runs.empty() && runs.front().first > *bin + (1 + kMostIdleBins) * width) {
+      runs.insert(runs.begin(), {*bin, *bin + width});
+    }
+  }
   const Ages ages(arrivals, bins * width, clock);
-  const std::vector<Run> runs = find_runs(traffic, arrivals, clock);
 
   uint64_t end = is_window ? traffic.window_end : traffic.stored_end;
   const auto start = [&] { return start_of(traffic, end, bins); };

@@ -8,6 +8,10 @@
 
 namespace tidecp::engine {
 
+// The packs whose contents may show traffic that the book lacks. A steady feed has none.
+std::vector<ledger::Pack> packs_to_read(const Traffic& traffic,
+                                        const ledger::ArrivalBook& arrivals);
+
 // The bins that have begun, and of which the book lacks something.
 ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
                                int64_t clock);
@@ -20,7 +24,6 @@ struct SpanEnd {
   bool is_held() const { return allowed < wanted; }
 };
 
-SpanEnd choose_end(const Traffic& traffic, Span span, const ledger::ArrivalBook& arrivals,
-                   int64_t clock);
+SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arrivals, int64_t clock);
 
 }  // namespace tidecp::engine

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "cluster/ledger/refusals.h"
+#include "cluster/ledger/safety.h"
 #include "cp/gate.h"
 #include "engine/window/filing.h"
 #include "engine/window/gaps.h"
@@ -83,6 +84,27 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
           .filed = std::move(filed),
           .window_end = end,
           .stored_end = state.history.span ? state.history.span->traffic_end : end};
+}
+
+// The ledger has only a pack's first and last time, which hide a gap between them.
+void read_contents(const Attempt& attempt, Traffic& traffic) {
+  const std::vector<ledger::Pack> packs = locked(attempt.env(), [&]() LOCKED {
+    const ledger::State& state = attempt.state();
+    const ledger::Safety safety(state);
+    std::vector<ledger::Pack> wanted = packs_to_read(traffic, state.arrivals);
+    std::erase_if(wanted, [&](const ledger::Pack& pack) {
+      const auto receipt = state.objects.receipts.find(pack.extent.object);
+      return receipt == state.objects.receipts.end() || !safety.is_readable(receipt->second);
+    });
+    return wanted;
+  });
+  try {
+    for (const ledger::Pack& pack : packs) {
+      traffic.contents.emplace(pack.serial, attempt.site.archive.contents(pack)->cells);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("could not read which bins a part of the history has: {}", error.what());
+  }
 }
 
 // Returns the ledger's book with the bins that are new. If it cannot take them yet, they count as
@@ -196,7 +218,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
-  const auto [traffic, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
+  auto [traffic, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
     const ledger::State& state = attempt.state();
     const Pressure if_full =
         check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
@@ -205,6 +227,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
         state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
         check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
   });
+  read_contents(attempt, traffic);
   const ledger::ArrivalBook arrivals =
       locked(attempt.env(), [&]() LOCKED { return note_arrivals(attempt, traffic, clock); });
   WindowMove move =

@@ -25,6 +25,8 @@ struct Traffic {
   // The first times after the window and after the history's traffic, or 0 before there are any.
   uint64_t window_end = 0;
   uint64_t stored_end = 0;
+
+  std::map<ledger::Serial, history::CellsByTime> contents;  // Of some packs. See packs_to_read().
 };
 
 // The first time of a window that ends with the bin of `time`.

@@ -224,6 +224,20 @@ TEST(Gap, ItGuardsAHistoryThatIsOlderThanTheBook) {
   EXPECT_EQ(last_hour(traffic, book, 10'040), 900);
 }
 
+TEST(Gap, OneInsideAPackIsSeen) {
+  const auto last_with = [](const std::optional<Hours>& contents) {
+    Traffic traffic = history_with(with_run({}, 51, 70, 1000));
+    traffic.filed.packs = {{.times = {{0, 11 * kHour}, {0, 47 * kHour}}, .cells = 5000}};
+    if (contents) traffic.contents[0] = by_time(*contents);
+    ledger::ArrivalBook book;
+    book.add(find_new_bins(traffic, book, 10'000 * kHour));
+    return last_hour(traffic, book, 10'000);
+  };
+  EXPECT_EQ(last_with(with_run({}, 11, 48, 100)), 69);
+  EXPECT_EQ(last_with(Hours{{11, 100}, {12, 100}, {47, 100}}), 50);
+  EXPECT_EQ(last_with(std::nullopt), 50);
+}
+
 TEST(Gap, ALiveFeedThatIsOlderThanTheBookPaysNothingForAnOutage) {
   const auto last_after_outage = [](int64_t upgraded_at) {
     ledger::ArrivalBook book;
