@@ -1,1 +1,1 @@
-tidecp_folder(decompose USES query cp_search findings TEST_USES sim)
+tidecp_folder(decompose USES query cp_search findings_rules TEST_USES sim)

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "decompose/members.h"
-#include "findings/counts.h"
 #include "findings/packed.h"
+#include "findings/rules/counts.h"
 #include "query/policy.h"
 #include "query/query.h"
 

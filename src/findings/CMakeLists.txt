@@ -1,3 +1,1 @@
-tidecp_folder(findings USES sealed absl::strings TEST_USES study)
-pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-target_link_libraries(survey_bench PRIVATE generator study PkgConfig::jemalloc)
+tidecp_folder(findings USES sealed absl::strings)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "findings/triage.h"
+#include "findings/book/triage.h"
 #include "serve/call.h"
 
 namespace tidecp::serve {

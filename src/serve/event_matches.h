@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "findings/events.h"
+#include "findings/book/events.h"
 #include "serve/finding_filter.h"
 
 namespace tidecp::serve {

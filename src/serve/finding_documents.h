@@ -2,10 +2,10 @@
 
 // Findings and events as replies show them.
 
-#include "findings/beacons.h"
-#include "findings/book.h"
-#include "findings/growth.h"
-#include "findings/triage.h"
+#include "findings/book/book.h"
+#include "findings/book/triage.h"
+#include "findings/revise/growth.h"
+#include "findings/rules/beacons.h"
 #include "serve/documents.h"
 
 namespace tidecp::serve {

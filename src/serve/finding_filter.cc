@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "findings/beacons.h"
+#include "findings/rules/beacons.h"
 
 namespace tidecp::serve {
 namespace {

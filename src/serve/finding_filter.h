@@ -1,8 +1,8 @@
 #pragma once
 
-#include "findings/book.h"
-#include "findings/growth.h"
-#include "findings/triage.h"
+#include "findings/book/book.h"
+#include "findings/book/triage.h"
+#include "findings/revise/growth.h"
 #include "serve/call.h"
 #include "serve/finding_documents.h"
 

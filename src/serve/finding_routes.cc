@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "findings/format5.h"
+#include "findings/book/format5.h"
 #include "findings/policy.h"
 #include "serve/decisions.h"
 #include "serve/event_matches.h"

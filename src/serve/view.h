@@ -15,7 +15,7 @@
 #include "base/types.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/version.h"
-#include "findings/book.h"
+#include "findings/book/book.h"
 #include "flows/notation.h"
 
 namespace tidecp::serve {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "cluster/ledger/book.h"
-#include "findings/format5.h"
-#include "findings/known_good_list.h"
+#include "findings/book/format5.h"
+#include "findings/book/known_good_list.h"
 
 namespace tidecp::ledger {
 

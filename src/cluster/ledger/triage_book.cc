@@ -5,7 +5,7 @@
 #include "cluster/ledger/state.h"
 #include "findings/policy.h"
 #include "findings/reach.h"
-#include "findings/routine.h"
+#include "findings/rules/routine.h"
 
 namespace tidecp::ledger {
 namespace {

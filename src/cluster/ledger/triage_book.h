@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/ledger/book.h"
-#include "findings/book.h"
-#include "findings/triage.h"
+#include "findings/book/book.h"
+#include "findings/book/triage.h"
 
 namespace tidecp::ledger {
 

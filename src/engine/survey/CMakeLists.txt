@@ -1,1 +1,1 @@
-tidecp_folder(engine_survey USES engine_attempt)
+tidecp_folder(engine_survey USES engine_attempt findings_quick)

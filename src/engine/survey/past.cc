@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "findings/report.h"
+#include "findings/rules/report.h"
 
 namespace tidecp::engine {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "engine/attempt/site.h"
-#include "findings/compare.h"
-#include "findings/precedent.h"
+#include "findings/revise/compare.h"
+#include "findings/rules/precedent.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {

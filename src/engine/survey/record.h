@@ -1,8 +1,8 @@
 #pragma once
 
 #include "engine/attempt/site.h"
-#include "findings/compare.h"
-#include "findings/components.h"
+#include "findings/revise/compare.h"
+#include "findings/revise/components.h"
 
 namespace tidecp::engine {
 

@@ -5,8 +5,8 @@
 #include "engine/survey/past.h"
 #include "engine/survey/record.h"
 #include "engine/survey/survey_schedule.h"
-#include "findings/deep_survey.h"
-#include "findings/quick_survey.h"
+#include "findings/quick/quick_survey.h"
+#include "findings/survey/deep_survey.h"
 
 namespace tidecp::engine {
 

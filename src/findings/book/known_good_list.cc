@@ -1,0 +1,45 @@
+#include "findings/book/known_good_list.h"
+
+#include <ranges>
+
+namespace tidecp::findings {
+
+KnownGoodEntry::Scope KnownGoodEntry::scope() const {
+  return {flows::parse_network(host),
+          peer.empty() ? std::nullopt : std::optional(flows::parse_network(peer)), ports};
+}
+
+std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodChange& change,
+                                     size_t most) {
+  std::map<KnownGoodEntry::Scope, KnownGoodEntry> next;
+  for (const KnownGoodEntry& entry : list) next[entry.scope()] = entry;
+  for (const KnownGoodEntry& entry : change.remove) next.erase(entry.scope());
+  for (KnownGoodEntry entry : change.add) {
+    KnownGoodEntry& listed = next[entry.scope()];
+    if (entry.reason.empty()) entry.reason = listed.reason;
+    listed = std::move(entry);
+  }
+  std::multimap<uint64_t, KnownGoodEntry::Scope> ended;
+  for (const auto& [scope, entry] : next) {
+    if (entry.has_ended(change.now)) ended.emplace(*entry.until, scope);
+  }
+  for (auto it = ended.begin(); it != ended.end() && next.size() > most; ++it)
+    next.erase(it->second);
+  if (next.size() > most) return std::nullopt;
+  const auto entries = std::views::values(next);
+  return KnownGoodList(entries.begin(), entries.end());
+}
+
+std::vector<KnownGood::Rule> rules_of(const KnownGoodList& list, uint64_t now) {
+  std::vector<KnownGood::Rule> rules;
+  for (const KnownGoodEntry& entry : list) {
+    if (entry.has_ended(now)) continue;
+    const auto [host, peer, ports] = entry.scope();
+    const KeyRange port_keys =
+        ports == PortRange() ? KnownGood::kAny : KeyRange{{0, ports.first}, {0, ports.last}};
+    rules.push_back({host, peer, port_keys});
+  }
+  return rules;
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,1 @@
+tidecp_folder(findings_quick USES findings_survey)

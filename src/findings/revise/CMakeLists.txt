@@ -1,0 +1,1 @@
+tidecp_folder(findings_revise USES findings_rules)

@@ -1,0 +1,57 @@
+#pragma once
+
+// Turns what a survey found into the changes of the book.
+
+#include <optional>
+
+#include "findings/book/book.h"
+#include "findings/known_good.h"
+#include "findings/policy.h"
+
+namespace tidecp::findings {
+
+// What a survey counted. It says nothing of any other finding.
+struct Scope {
+  std::optional<std::vector<Key>> sources;  // The scans of these, ascending, or else of all.
+  std::vector<Key> destinations;  // In the first case also the beacons of these, ascending.
+
+  bool is_full() const { return !sources; }
+  bool contains(const Subject& subject) const;
+};
+
+// The result of a survey. Only the root's means anything.
+struct Surveyed {
+  std::vector<Packed> findings;
+  Scope scope;
+  std::vector<Subject> crowded_out;  // Further findings, which the workers had no room to report.
+
+  // A later survey of scans has the last word on the sources that it counted.
+  void update(const Surveyed& later);
+};
+
+// The state of the cluster that a survey's result is judged in.
+struct Circumstances {
+  uint64_t batches = 0;  // Those that the survey counted, if it is a full one.
+  Key window_start;
+
+  // A finding keeps an earlier `first_seen` only if that bin has expired, so lies before this one,
+  // and if it has lost no source to the known-good hosts.
+  Key oldest_bin{~uint64_t{0}, 0};
+  KnownGood known_good;
+
+  uint64_t retained_seconds = 0;  // Or all.
+  bool recalls_routines = false;  // From the book, since nothing else remembers what has expired.
+
+  // A finding's `parts` and `expired`. A node of 0.6.0 does not read them, and would answer
+  // otherwise.
+  bool keeps_extras = true;
+  bool keeps_likeness = true;  // The same for `looks_like` and 0.7.0. The reason still says it.
+
+  size_t most_current = kPolicy.most_current;
+  bool may_drop = true;  // Whether a listed finding may lose its place to another.
+};
+
+// What to change so that the book lists what a survey found. Small changes wait for a full one.
+Update compare(const Book& book, Surveyed surveyed, const Circumstances& now = {});
+
+}  // namespace tidecp::findings

@@ -1,0 +1,248 @@
+#include "findings/rules/distributed.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "findings/rules/likeness.h"
+#include "findings/rules/probes.h"
+#include "findings/rules/report.h"
+#include "findings/rules/scans.h"
+#include "findings/sites.h"
+
+namespace tidecp::findings {
+namespace {
+
+using Group = std::vector<const Track*>;
+
+// Nothing if the probes are too few, or are a client's or a monitor's.
+std::optional<Share> share_among(Key source, const Group& probes, double least,
+                                 Key Track::* label) {
+  if (probes.size() < least) return std::nullopt;
+  Passes passes;
+  double flows = 0;
+  for (const Track* track : probes) {
+    passes.add_target(track->beats);
+    flows += track->flows();
+  }
+  const std::optional<Share::Habit> habit = habit_of(passes, flows);
+  if (!habit) return std::nullopt;
+  Share share = Share::of(source, probes, label);
+  share.habit = *habit;
+  return share;
+}
+
+// The tracks by key_of(track). It may leave out the keys that have fewer than `least`, and as a
+// rule those are nearly all. It finds them by counts under hashes, where a collision only costs
+// time.
+template <class KeyOf>
+std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_of) {
+  std::map<Key, Group> groups;
+  if (tracks.size() < least) return groups;
+  std::vector<uint32_t> sizes(std::bit_ceil(2 * tracks.size()));
+  const auto size_of = [&](Key key) -> uint32_t& { return sizes[hash(key) & (sizes.size() - 1)]; };
+  for (const Track* track : tracks) ++size_of(std::invoke(key_of, track));
+  for (const Track* track : tracks) {
+    if (const Key key = std::invoke(key_of, track); size_of(key) >= least)
+      groups[key].push_back(track);
+  }
+  return groups;
+}
+
+Group probes_among(Group tracks, bool are_of_network, const Terms& terms) {
+  std::erase_if(tracks,
+                [&](const Track* it) { return !may_be_of_share(*it, are_of_network, terms); });
+  return tracks;
+}
+
+// The probes are those among a source's `fibres` on one port. The narrowest networks go first.
+void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares) {
+  for (const Policy::Region& region : kPolicy.regions) {
+    const double least = std::max<double>(region.least_hosts, region.least_share * fibres);
+    const auto by_network = large_groups(probes, least, [&](const Track* it) {
+      return network_of(it->destination, region.host_bits);
+    });
+    const size_t before = shares.size();
+    for (const auto& [network, own] : by_network) {
+      if (std::optional<Share> share = share_among(source, own, least, &Track::destination))
+        shares[{Kind::kDistributedScan, network, {region.host_bits, own.front()->port.low}}] =
+            *std::move(share);
+    }
+    if (shares.size() > before) return;
+  }
+}
+
+void add_site(Key source, const Group& tracks, const Terms& terms, Shares& shares) {
+  const double of_victim = kPolicy.victim_share * tracks.size();
+  const double least = std::max<double>(kPolicy.ports_of_share, of_victim);
+  for (const auto& [host, all] : large_groups(tracks, least, &Track::destination)) {
+    const Group own = probes_among(all, false, terms);
+    if (std::optional<Share> share = share_among(source, own, least, &Track::port))
+      shares[{Kind::kDistributedScan, host}] = *std::move(share);
+  }
+  const uint64_t hosts =
+      std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
+  for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
+    add_networks(source, probes_among(all, true, terms), all.size(), shares);
+}
+
+// The first clients of a pool also seem to divide it, though some of them already meet.
+bool may_be_clients(const Subject& target, const Probes& probes) {
+  return probes.fibres > kPolicy.overlap_of_plain_scan * probes.labels.size() &&
+         (kPolicy.is_everyday(target.port) ||
+          probes.flows > kPolicy.flows_of_trickle * probes.fibres);
+}
+
+Finding describe(const Subject& target, const Probes& probes) {
+  const std::vector<Key> fixed{target.is_network() ? Key{0, target.port.low} : target.host};
+  const std::vector<Key>& hosts = target.is_network() ? probes.labels : fixed;
+  const std::vector<Key>& ports = target.is_network() ? fixed : probes.labels;
+  Finding finding{.kind = Kind::kDistributedScan,
+                  .score = score_of_scan(probes.labels.size()),
+                  .src = first_of(probes.sources, kPolicy.listed_sources),
+                  .dst = first_of(hosts, kPolicy.listed_hosts),
+                  .port = first_of(ports, kPolicy.listed_ports),
+                  .sources = probes.sources.size(),
+                  .destinations = hosts.size(),
+                  .ports = ports.size(),
+                  .flows = probes.flows,
+                  .detail = {.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)},
+                  .target = target,
+                  .scanners = KeySet::of(probes.sources)};
+  finding.standing.is_provisional = may_be_clients(target, probes);
+  if (!probes.shares.empty()) finding.parts = wire::encode(probes.shares);
+  const auto bins = std::views::keys(probes.fibres_by_bin);
+  set_hours(finding, {bins.begin(), bins.end()});
+  const std::string targets = grouped(probes.labels.size());
+  finding.reason =
+      fmt::format("Between them, the sources tried {}. None tried more than {}.",
+                  target.is_network() ? fmt::format("one port of {} hosts in one network", targets)
+                                      : fmt::format("{} ports of one host", targets),
+                  grouped(probes.most_of_one));
+  return finding;
+}
+
+}  // namespace
+
+Share Share::of(Key source, std::span<const Track* const> probes, Key Track::* label) {
+  Share share{source, probes.size()};
+  std::map<uint64_t, std::vector<Key>> fresh;
+  for (const Track* track : probes) {
+    share.flows += track->flows();
+    for (const Beat& beat : track->beats) fresh.try_emplace(beat.bin);
+    fresh[track->beats.front().bin].push_back(track->*label);
+  }
+  for (auto& [bin, labels] : fresh) {
+    std::ranges::sort(labels);
+    share.bins.emplace_back(bin, KeySet::of(labels));
+  }
+  return share;
+}
+
+void Share::add(const Share& other) {
+  source = other.source;
+  fibres += other.fibres;
+  flows += other.flows;
+  std::map<uint64_t, KeySet> both(bins.begin(), bins.end());
+  for (const auto& [bin, labels] : other.bins) {
+    std::vector<KeyRange> ranges = both[bin].ranges();
+    std::ranges::copy(labels.ranges(), std::back_inserter(ranges));
+    both[bin] = KeySet::of(Networks::of(std::move(ranges)).ranges(), SIZE_MAX);
+  }
+  bins.assign(both.begin(), both.end());
+}
+
+// Monitors share out the hosts of a network, but not the ports of a host.
+bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms) {
+  return is_probe(track.beats, track.port, terms.retained_bins) &&
+         !(is_of_network &&
+           is_polled(track.beats, track.port, terms.retained_bins, terms.bin_seconds));
+}
+
+std::optional<Share::Habit> habit_of(const Passes& passes, double flows) {
+  if (passes.is_single(kPolicy.scattered_fresh_share)) return Share::Habit::kSingle;
+  if (flows >= kPolicy.polls_in_bin * passes.total().tried) return std::nullopt;
+  if (passes.is_scanlike(kPolicy.scattered_fresh_share)) return Share::Habit::kRepeated;
+  return passes.is_even() ? std::optional(Share::Habit::kIrregular) : std::nullopt;
+}
+
+Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms) {
+  std::map<uint64_t, Group> by_site;
+  for (const Track& track : tracks) by_site[site_of(source, track.destination)].push_back(&track);
+  Shares shares;
+  for (const Group& own : std::views::values(by_site)) add_site(source, own, terms, shares);
+  return shares;
+}
+
+// The crews are summed in as many groups as it takes for each to fit the root. The smallest scans
+// get room first.
+std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize>& mine,
+                                    std::vector<Subject>& crowded_out) {
+  const std::vector sizes = team.gather(mine.size());
+  const uint64_t groups =
+      team.agree(std::reduce(sizes.begin(), sizes.end()) / kPolicy.most_crews_of_all + 1);
+  std::multimap<uint64_t, Subject> by_keys;
+  for (uint64_t group = 0; group < groups; ++group) {
+    Sums<Subject, CrewSize> some;
+    for (const auto& it : mine) {
+      if (hash(it.first.host, it.first.port.low) % groups == group)
+        some.values.insert(some.values.end(), it);
+    }
+    for (const auto& [target, crew] : sum(team, some).values) {
+      const uint64_t labels = uint64_t{1} << (target.is_network() ? target.port.high : 16);
+      if (crew.sources >= kPolicy.distributed_sources)
+        by_keys.emplace(crew.sources + std::min(crew.fibres, labels), target);
+    }
+  }
+  std::vector<Subject> chosen;
+  for (uint64_t all = 0; const auto& [keys, target] : by_keys) {
+    all += keys;
+    (all <= kPolicy.most_probes_of_all ? chosen : crowded_out).push_back(target);
+  }
+  std::ranges::sort(chosen);
+  return team.agree(chosen);
+}
+
+std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
+                                      std::span<const Shares* const> shares) {
+  std::map<Subject, std::vector<const Share*>> by_target;
+  for (const Shares* of_source : shares) {
+    for (const auto& [target, share] : *of_source) {
+      if (std::ranges::binary_search(targets, target)) by_target[target].push_back(&share);
+    }
+  }
+  Sums<Subject, Squads> mine;
+  for (const auto& [target, own] : by_target) mine.values[target] = Squads::of(target, own);
+  std::vector<Packed> scans;
+  for (const auto& [target, squads] : sum(team, mine).values) {
+    if (const std::optional<Probes> scan = squads.scan_of(target))
+      scans.push_back(Packed::of(describe(target, *scan)));
+  }
+  return scans;
+}
+
+std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares) {
+  const Probes probes = Probes::of(shares);
+  if (probes.sources.size() < kPolicy.distributed_sources || !is_wide(target, probes))
+    return std::nullopt;
+  return describe(target, probes);
+}
+
+std::optional<Finding> scan_without(const Finding& scan, const Networks& sources) {
+  const auto shares = wire::decode<std::vector<Share>>(scan.parts);
+  std::vector<const Share*> others;
+  for (const Share& it : shares) {
+    if (!sources.contains(it.source)) others.push_back(&it);
+  }
+  if (scan.standing.matched_bin) {
+    std::optional<Finding> rest = scan_if_wide(scan.target, others);
+    if (!rest) return rest;
+    rest->standing = scan.standing;
+    mark_as_like(*rest, scan.looks_like);
+    return rest;
+  }
+  const std::optional<Probes> rest = Squads::of(scan.target, others).scan_of(scan.target);
+  return rest ? std::optional(describe(scan.target, *rest)) : std::nullopt;
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,63 @@
+#pragma once
+
+// A distributed scan is divided among sources, each of which may do too little to be a scanner.
+
+#include <map>
+
+#include "findings/rules/passes.h"
+#include "findings/rules/report.h"
+#include "findings/rules/track.h"
+
+namespace tidecp::findings {
+
+// The probes that one source has sent to one target: a host, or one port of a network. Their labels
+// are the ports of the host, or the hosts of the network. Findings store it.
+struct Share {
+  // How it returned to its targets. Irregular shares count only if the sources swap them.
+  enum class Habit : uint8_t { kSingle, kRepeated, kIrregular };
+
+  Key source;
+  uint64_t fibres = 0;
+  double flows = 0;
+  Habit habit = Habit::kSingle;
+  std::vector<std::pair<uint64_t, KeySet>> bins;  // Each with the labels that it was the first of.
+
+  static Share of(Key source, std::span<const Track* const> probes, Key Track::* label);
+  void add(const Share& other);  // Of other fibres of the same source.
+};
+
+using Shares = std::map<Subject, Share>;
+
+// Whether a fibre may be part of a share of a network, or else of a host's ports.
+bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms);
+
+// That of some probes with so many flows, or nothing if they are a client's or a monitor's.
+std::optional<Share::Habit> habit_of(const Passes& passes, double flows);
+
+// The shares of a source. These are all of its tracks.
+Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms);
+
+// The sources that may have a share in a target, and the most fibres that they have there.
+struct CrewSize {
+  uint64_t sources = 0;
+  uint64_t fibres = 0;
+
+  void add(const CrewSize& other) { *this = {sources + other.sources, fibres + other.fibres}; }
+};
+
+// Collective. The targets that have sources enough for a scan, ascending. The root adds to
+// `crowded_out` those whose probes it has no room for.
+std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize>& mine,
+                                    std::vector<Subject>& crowded_out);
+
+// Collective. The scans that all members' shares in those targets make up, on the root.
+std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
+                                      std::span<const Shares* const> shares);
+
+// The scan of these shares, if they have sources and targets enough, however they divide those.
+std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares);
+
+// What the other sources of a scan make up, if that is still one. The scan must have its `parts`.
+std::optional<Finding> scan_without(const Finding& scan, const Networks& sources);
+
+}  // namespace tidecp::findings

@@ -1,0 +1,64 @@
+#pragma once
+
+// What the counts of one fibre say of it.
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "findings/finding.h"
+#include "findings/policy.h"
+#include "findings/rules/fibres.h"
+
+namespace tidecp::findings {
+
+// The flows of one bin, which starts at so many epoch seconds.
+struct Beat {
+  uint64_t bin = 0;
+  double flows = 0;
+};
+
+// Beats ascend by bin, and none is without flows.
+using Beats = absl::InlinedVector<Beat, 32>;
+Beats beats_of(const Fibre& fibre, const tensor::Labels& bins);
+
+inline double flows_of(std::span<const Beat> beats) {
+  double sum = 0;
+  for (const Beat& beat : beats) sum += beat.flows;
+  return sum;
+}
+
+// Calls that keep a pace.
+struct Timer {
+  Caller caller;
+  double bits = 0;  // The evidence that a timer makes them, and not ordinary use.
+};
+
+// Nothing if the calls are not steady. It leaves the caller's `source`, `bins` and `is_probe`
+// unset.
+std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds);
+std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins, uint64_t bin_seconds);
+
+// The evidence in each bin of counts that have this level and variance. It is negative if they vary
+// more than ordinary use does.
+double bits_of_counts(double level, double variance);
+
+// For Caller::bins.
+KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds);
+
+inline bool is_light(const Fibre& fibre) {
+  return fibre.flows() <= kPolicy.most_flows_per_cell * fibre.cells.size();
+}
+
+// Whether it could be part of a scan: it is light, and is not a monitor's.
+bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins);
+bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins);
+
+// Whether the calls go on from bin to bin as a monitor's do: for a few bins on a monitoring port,
+// and elsewhere for many, with several flows in each.
+bool is_polled(std::span<const Beat> beats, Key port, uint64_t retained_bins, uint64_t bin_seconds);
+
+// Whether the calls come as a nightly job's do: several at a time from the start, day after day.
+bool is_job(std::span<const Beat> beats);
+
+}  // namespace tidecp::findings

@@ -1,0 +1,80 @@
+#pragma once
+
+// A survey counts scans and beacons in the cells of one version, where they are stored.
+// This is how the workers' counts reach the root.
+
+#include <optional>
+#include <set>
+
+#include "base/team.h"
+#include "findings/book/book.h"
+#include "findings/known_good.h"
+
+namespace tidecp::findings {
+
+// What a survey goes by. All workers have the first three alike.
+struct Terms {
+  KnownGood known_good;
+  uint64_t retained_bins = 0;  // Or all.
+  uint64_t bin_seconds = 3600;
+
+  // These are the worker's own.
+  uint64_t memory_bytes = UINT64_MAX;
+  uint64_t piece_cells = 1 << 21;  // See FibreReader::for_each_piece().
+
+  // A source with so many fibres on a worker is not read whole again for a few changes.
+  uint64_t least_amended_fibres = 100'000;
+
+  // For any one of the tables that may be smaller than they would like.
+  size_t bytes_of_one_use() const { return memory_bytes / 8; }
+};
+
+// The scans that some tiles show. Those of disjoint sources add up.
+struct Scans {
+  std::vector<Packed> found;
+  std::vector<Subject> crowded_out;  // Further ones, which would get no place in the book.
+
+  void add(Scans other);
+};
+
+// Something that adds up, for each of some names.
+template <class Name, class T>
+struct Sums {
+  std::map<Name, T> values;
+
+  void add(const Sums& other) {
+    for (const auto& [name, value] : other.values) values[name].add(value);
+  }
+};
+
+template <class T>
+using ByHost = Sums<Key, T>;
+
+// Collective. The sum of every member's value, on the root. The root keeps it decoded, or it would
+// read and write all of it again for each member that it adds.
+template <class T>
+T sum(Team& team, const T& mine) {
+  std::optional<T> total;
+  const Bytes own = team.reduce(wire::encode(mine), [&](BytesView earlier, BytesView later) {
+    if (!total) total = wire::decode<T>(earlier);
+    total->add(wire::decode<T>(later));
+    return team.is_root() ? Bytes() : wire::encode(*total);
+  });
+  if (!team.is_root()) return T();
+  return total ? *std::move(total) : wire::decode<T>(own);
+}
+
+// The hosts that all members count next.
+struct Turn {
+  std::vector<Key> hosts;  // Ascending.
+  bool is_last = true;     // No member has any left waiting.
+};
+
+// Collective. Takes about `most` hosts from the fronts of all members' `waiting`, and adds the
+// root's `listed`.
+Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key> listed);
+
+// The sources of the scans that the book lists, or the destinations of its beacons.
+std::set<Key> listed_hosts(const Book& book, bool beacons);
+
+}  // namespace tidecp::findings

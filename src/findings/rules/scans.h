@@ -1,0 +1,34 @@
+#pragma once
+
+#include "findings/packed.h"
+#include "findings/rules/counts.h"
+
+namespace tidecp::findings {
+
+// Those of a source's fans that meet the rule of a scan.
+Targets judge(Key source, const Tally& tally);
+
+// Those of a scan's targets that are still as wide as a rule demands. The tally is of all of them.
+Targets still_wide(const Targets& listed, const Tally& tally);
+
+// Gives each victim the limit on flows that its ports now call for.
+void limit_flows(Targets& targets, const Tally& tally);
+
+// What a held scan's probes on one port look like.
+Likeness likeness_of(Key port, const Fan& fan, bool is_provisional);
+
+// The port scan and the host scan, if any. The tally is of the targets that judge() chose.
+std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tally& tally);
+
+// 20 targets score 0.38, a thousand 0.8, and 65,535 score 0.88.
+float score_of_scan(uint64_t targets);
+
+std::vector<Key> first_of(std::span<const Key> keys, size_t most);
+
+// A number with commas between its thousands, for a reason.
+std::string grouped(double number);
+
+// Sets `hours` and `first_seen` from these bins, which ascend.
+void set_hours(Finding& finding, std::vector<Key> bins);
+
+}  // namespace tidecp::findings

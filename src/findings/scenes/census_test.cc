@@ -1,0 +1,281 @@
+// Full surveys that read and send only what a change calls for.
+
+#include <gtest/gtest.h>
+
+#include "findings/scenes/traffic_test.h"
+#include "sealed/test_files.h"
+#include "tools/study/thread_team.h"
+
+namespace tidecp::findings {
+namespace {
+
+using tensor::CellStore;
+
+constexpr uint64_t kHours = 16;
+
+tensor::Times hour_of(uint64_t hour) { return {{0, 3600 * hour}, {0, 3600 * hour}}; }
+
+std::vector<Finding> sorted(const Surveyed& surveyed) {
+  std::vector<Finding> found = findings_of(surveyed);
+  std::ranges::sort(found, {}, &Finding::subject);
+  return found;
+}
+
+// Every member has a part of the attacker's slice.
+std::vector<Range> tiles_of(const Team& team) {
+  std::set<Position> cuts;
+  for (uint64_t i = 0; i < 8; ++i) cuts.insert({i << 61, slice_of(kAttacker).first + (i << 29)});
+  std::vector<Range> tiles;
+  size_t number = 0;
+  for (auto cut = cuts.begin(); cut != cuts.end(); ++cut) {
+    const Position end = std::next(cut) == cuts.end() ? 0 : *std::next(cut);
+    if (number++ % team.size() == team.seat()) tiles.push_back({*cut, end - 1});
+  }
+  return tiles;
+}
+
+tensor::Cells apply_own(const Traffic& traffic, const Team& team, CellStore& store) {
+  CellStore all = traffic.store();
+  all.recut(tiles_of(team));
+  return store.apply(all.cells().entries());
+}
+
+// A little more of each of many activities, which so cross the rules' bars in either direction.
+Traffic step_of(uint32_t step) {
+  std::mt19937_64 random(step);
+  Traffic traffic;
+  const uint64_t hour = step % kHours;
+  for (uint32_t i = 0; i < 8 && step < kHours; ++i) {
+    traffic.add(ipv4(100 + i), ipv4(mix(200 + i / 2)), 443, hour, 12);
+    traffic.add(ipv4(90), ipv4(mix(300 + random() % 4)), 443, hour, 2);
+  }
+  for (uint32_t i = 0; i < 3; ++i)
+    traffic.add(ipv4(random()), ipv4(mix(201 + random() % 2)), 80, 0);
+  if (step % 7 == 6) traffic.add(ipv4(100 + step / 7), ipv4(mix(200 + step / 14)), 443, 3, 50);
+  if (step > 24) traffic.add(ipv4(random()), ipv4(static_cast<uint32_t>(mix(300))), 443, hour);
+  for (uint32_t i = 0; i < 8; ++i) {
+    traffic.add(kAttacker, kVictim, 8 * step + i, hour);
+    traffic.add(ipv4(500 + step), ipv4(7), 8 * step + i, hour);
+    traffic.add(ipv4(91), ipv4(0x0a070000 + 8 * step + i), 22, hour);
+  }
+  // A scattered scan, whose hosts then become busy.
+  for (uint32_t i = 0; i < 70 && (step == 2 || step >= 20); ++i)
+    traffic.add(ipv4(600 + step), ipv4(mix(7000 + i)), 23, 1, step == 2 ? 1 : 9);
+  return traffic;
+}
+
+TEST(Census, GivesAfterEachChangeWhatAFreshSurveyGives) {
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = Traffic().store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      std::set<Kind> kinds;
+      for (uint32_t step = 0; step < 40; ++step) {
+        const tensor::Cells changes = apply_own(step_of(step), team, store);
+        if (step == 36) store.drop_before(hour_of(4).first);
+        const std::vector<Finding> found =
+            sorted(surveyor.survey_all(team, store, {}, {}, &changes));
+        EXPECT_EQ(found, sorted(full_survey(team, store))) << step;
+        for (const Finding& it : found) kinds.insert(it.kind);
+      }
+      EXPECT_EQ(kinds.size(), team.is_root() ? kKindNames.size() : 0);
+    });
+  }
+}
+
+// A proxy reaches two dozen ports of each of many hosts, and scans one.
+Traffic busy_day(uint32_t hosts) {
+  Traffic traffic;
+  traffic.add_noise(1, 50'000, kHours);
+  for (uint32_t step = 0; step < 24; ++step) traffic.entries.append(step_of(step).entries);
+  for (uint32_t i = 0; i < 24 * hosts; ++i)
+    traffic.add(kAttacker, ipv4(mix(~(i / 24))), i % 24, mix(i) % kHours);
+  return traffic;
+}
+
+TEST(Census, ReadsOnlyAFewPagesOfSealedHoursForASmallChange) {
+  Traffic traffic = busy_day(4000);
+  const Key harmless_proxy = ipv4(55);
+  for (uint32_t i = 0; i < 400'000; ++i)
+    traffic.add(harmless_proxy, ipv4(mix(~(i / 100))), i % 13, i % kHours, 1 + mix(i) % 999);
+  CellStore store = traffic.store();
+  std::vector<std::shared_ptr<sealed::MemoryFile>> files;
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    const auto& file = files.emplace_back(std::make_shared<sealed::MemoryFile>());
+    const sealed::Identity identity = write_file(*file, store, hour_of(hour), {128});
+    store.seal(std::make_shared<sealed::Reader>(file, identity), 0);
+  }
+  const auto take_read_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const auto& file : files) bytes += file->read_bytes.exchange(0);
+    return bytes;
+  };
+  SoloTeam team;
+  DeepSurveyor surveyor;
+  take_read_bytes();
+  const Surveyed in_pieces = surveyor.survey_all(team, store, {}, {.piece_cells = 5000});
+  const uint64_t all = take_read_bytes();
+  Traffic late;
+  late.add(ipv4(static_cast<uint32_t>(mix(1))), ipv4(static_cast<uint32_t>(mix(1001))), 443, 2);
+  const tensor::Cells changes = store.apply(late.entries, 1);
+  take_read_bytes();
+  EXPECT_EQ(sorted(surveyor.survey_all(team, store, {}, {}, &changes)), sorted(in_pieces));
+  EXPECT_LT(take_read_bytes(), all / 50);
+  EXPECT_EQ(sorted(in_pieces), sorted(full_survey(team, traffic.store())));
+
+  auto bytes_for_proxy = [&, stamp = 1](uint64_t least_amended_fibres) mutable {
+    Traffic one;
+    one.add(harmless_proxy, ipv4(77), 443, 2);
+    const tensor::Cells more = store.apply(one.entries, ++stamp);
+    take_read_bytes();
+    surveyor.survey_all(team, store, {},
+                        {.piece_cells = 5000, .least_amended_fibres = least_amended_fibres}, &more);
+    return take_read_bytes();
+  };
+  EXPECT_LT(2 * bytes_for_proxy(0), bytes_for_proxy(UINT64_MAX));
+}
+
+// Each activity of the proxy crosses its rule's bar at some step.
+Traffic proxy_step(uint32_t step) {
+  Traffic traffic;
+  const uint64_t hour = step % kHours;
+  traffic.add(kAttacker, ipv4(77), 443, hour, 12);
+  traffic.add(kAttacker, ipv4(static_cast<uint32_t>(mix(1001))), 8443, hour, 12);
+  traffic.add(kAttacker, ipv4(mix(9000 + step % 3)), 4443, hour, 12);
+  for (uint32_t i = 0; i < 4; ++i) {
+    traffic.add(kAttacker, ipv4(mix(~(step % 2))), 1000 + 4 * step + i, hour);
+    traffic.add(kAttacker, ipv4(88), 4 * step + i, 5);
+    traffic.add(kAttacker, ipv4(0x0a090000 + 4 * step + i), 22, hour);
+  }
+  return traffic;
+}
+
+TEST(Census, AmendsALargeSourceToWhatAFreshSurveyGives) {
+  const Terms terms{.least_amended_fibres = 0};
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&, traffic = busy_day(1000)](Team& team) {
+      CellStore store = traffic.store();
+      store.recut(tiles_of(team));
+      for (uint64_t hour = 0; hour < kHours / 2; ++hour)
+        store.seal(sealed::written(store, hour_of(hour)), 0);
+      DeepSurveyor surveyor;
+      for (uint32_t step = 0; step < 24; ++step) {
+        const tensor::Cells changes = apply_own(proxy_step(step), team, store);
+        const Surveyed amended = surveyor.survey_all(team, store, {}, terms, &changes);
+        EXPECT_EQ(sorted(amended), sorted(full_survey(team, store))) << step;
+      }
+    });
+  }
+}
+
+TEST(Census, SeesALargeSourceTurnIntoAScatteredScan) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 24'000; ++i)
+    traffic.add(kAttacker, ipv4(mix(i)), i % 3 == 0 ? 25 : 23, 0, i % 3 == 0 ? 9 : 1);
+  SoloTeam team;
+  CellStore store = traffic.store();
+  store.recut(tiles_of(team));
+  DeepSurveyor surveyor;
+  for (uint32_t hosts = 24'000; hosts < 33'000;) {
+    Traffic more;
+    for (int i = 0; i < 100; ++i) more.add(kAttacker, ipv4(mix(hosts++)), 23, 0);
+    const tensor::Cells changes = store.apply(more.entries);
+    const Surveyed surveyed =
+        surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes);
+    EXPECT_EQ(surveyed.findings.size(), hosts >= 32'000) << hosts;
+  }
+}
+
+TEST(Census, SendsAsLittleForASmallChangeWhateverTheTensor) {
+  for (const uint32_t hosts : {1000, 10'000}) {
+    const auto bytes_of = [traffic = busy_day(hosts)](uint32_t changes) {
+      const auto member = [&](Team& team) {
+        CellStore store = traffic.store();
+        store.recut(tiles_of(team));
+        DeepSurveyor surveyor;
+        surveyor.survey_all(team, store, {});
+        for (uint32_t step = 0; step < changes; ++step) {
+          const tensor::Cells changed = apply_own(step_of(24 + step), team, store);
+          surveyor.survey_all(team, store, {}, {}, &changed);
+        }
+      };
+      return study::run_team(4, member).bytes;
+    };
+    EXPECT_LT(bytes_of(1) - bytes_of(0), 5000) << hosts;
+  }
+}
+
+TEST(Census, AllGiveUpIfOneIsStoppedAndTheNextSurveyIsWhole) {
+  const Traffic traffic = busy_day(100);
+  study::run_team(3, [&](Team& team) {
+    CellStore store = traffic.store();
+    store.recut(tiles_of(team));
+    DeepSurveyor surveyor;
+    const std::atomic<bool> stop = team.seat() == 1;
+    const Surveyed stopped = surveyor.survey_all(team, store, {}, {}, nullptr, &stop);
+    const tensor::Cells changes = apply_own(step_of(30), team, store);
+    const Surveyed whole = surveyor.survey_all(team, store, {}, {}, &changes);
+    EXPECT_EQ(sorted(whole), sorted(full_survey(team, store)));
+    EXPECT_FALSE(stopped.scope.is_full());
+    EXPECT_TRUE(compare(book_of(whole), stopped).ended.empty());
+  });
+}
+
+TEST(Census, ReadsAgainTheCluesThatItHasNoMemoryFor) {
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = Traffic().store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      std::vector<Finding> found;
+      for (uint32_t step = 0; step < 20; ++step) {
+        const tensor::Cells changes = apply_own(step_of(step), team, store);
+        found = sorted(surveyor.survey_all(team, store, {}, {.memory_bytes = 2000}, &changes));
+        EXPECT_EQ(found, sorted(full_survey(team, store))) << step;
+      }
+      if (!team.is_root()) return;
+      EXPECT_EQ(std::ranges::count(found, Kind::kDistributedScan, &Finding::kind), 1);
+      EXPECT_TRUE(std::ranges::any_of(found, [](const Finding& it) {
+        return it.kind == Kind::kBeacon && it.destinations > 1;
+      }));
+    });
+  }
+}
+
+// The proxy's share of 20 hosts must be a quarter of its fibres on that port.
+TEST(Census, AmendsTheShareOfALargeSource) {
+  Traffic traffic = busy_day(1000);
+  for (uint32_t i = 0; i < 200; ++i)
+    traffic.add(i < 20 ? kAttacker : ipv4(9000 + i / 20), ipv4(0x0a200000 + 9 * i), 3389, 0);
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = traffic.store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      for (uint32_t others = 50; others < 64; ++others) {
+        Traffic more;
+        for (uint32_t i = 0; i < others; ++i) more.add(kAttacker, ipv4(mix(i + 77)), 3389, 1, 20);
+        const tensor::Cells changes = apply_own(more, team, store);
+        const auto found =
+            sorted(surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes));
+        if (team.is_root()) EXPECT_EQ(found.back().sources, others <= 60 ? 10 : 9) << others;
+      }
+    });
+  }
+}
+
+TEST(Census, FindsTheSureCallersThatItHasNoMemoryFor) {
+  Traffic traffic;
+  traffic.add_noise(1, 80'000, kHours);
+  for (uint32_t i = 0; i < 10 * kHours; ++i)
+    traffic.add(ipv4(i / kHours), ipv4(mix(1000 + i / kHours)), 443, i % kHours, 12);
+  SoloTeam team;
+  const auto found =
+      sorted(DeepSurveyor().survey_all(team, traffic.store(), {}, {.memory_bytes = 2000}));
+  EXPECT_EQ(found.size(), 10);
+  EXPECT_EQ(found, sorted(full_survey(team, traffic.store())));
+}
+
+}  // namespace
+}  // namespace tidecp::findings

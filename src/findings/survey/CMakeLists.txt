@@ -1,0 +1,1 @@
+tidecp_folder(findings_survey USES findings_revise)

@@ -1,0 +1,273 @@
+#include "findings/survey/beacon_survey.h"
+
+#include <ranges>
+
+#include "base/parallel.h"
+#include "findings/rules/moving.h"
+#include "findings/rules/sweeps.h"
+
+namespace tidecp::findings {
+namespace {
+
+using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
+using tensor::Index;
+
+// About what it takes to remember a destination.
+constexpr size_t kBytesOfKnown = 1024;
+
+using Lonely = std::set<std::pair<Key, uint64_t>>;  // Destinations, each with a circle.
+
+// Puts each moving timer in the place of those of its fibres.
+void add_moving(ByHost<Tracks> candidates, const Lonely& lonely, const Terms& terms,
+                std::vector<Beacon>& beacons) {
+  std::map<std::pair<Key, Key>, size_t> places;
+  for (const Beacon& it : beacons)
+    places.emplace(std::pair(it.destination, it.port), places.size());
+  for (auto& [source, tracks] : candidates.values) {
+    // The tracks of a listed one may have come twice.
+    const auto endpoint = [](const Track& it) { return Endpoint{it.destination, it.port}; };
+    std::ranges::sort(tracks.all, {},
+                      [&](const Track& it) { return std::pair(endpoint(it), !it.is_listed); });
+    tracks.all.erase(std::ranges::unique(tracks.all, {}, endpoint).begin(), tracks.all.end());
+    std::erase_if(tracks.all, [&](const Track& it) {
+      return !lonely.contains({it.destination, circle_of(source, it.destination)}) ||
+             terms.known_good.excuses_call(source, it.destination, it.port);
+    });
+    for (auto& [addresses, port, timer] : moving_timers(source, tracks.all, terms.bin_seconds)) {
+      std::vector<Key> destinations(addresses.size());
+      std::ranges::transform(addresses, destinations.begin(), &Beacon::Address::host);
+      for (const Key destination : destinations) {
+        if (!places.contains({destination, port})) continue;
+        std::erase_if(beacons[places.at({destination, port})].members,
+                      [&](const Beacon::Member& it) { return it.caller.source == source; });
+      }
+      beacons.push_back({destinations.front(),
+                         port,
+                         true,
+                         {Beacon::Member::of(std::move(timer), 0)},
+                         {destinations.begin() + 1, destinations.end()},
+                         std::move(addresses)});
+    }
+  }
+}
+
+// Calls visit(key, index) for those of the destinations that the worker's labels have.
+template <class Visit>
+void for_each_known(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
+  const std::vector<Index> indexes = reader.store.indexes_of(kDst, destinations);
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    if (indexes[i] < reader.labels[kDst].size()) visit(destinations[i], indexes[i]);
+  }
+}
+
+// Calls visit(fibre, sum) for the fibres to those destinations.
+template <class Sum, class Visit>
+ByHost<Sum> read(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
+  std::vector<ByHost<Sum>> by_slot(thread_count());
+  reader.read_destinations(destinations, std::nullopt, [&](int slot, const Fibre& it) {
+    visit(it, by_slot[slot].values[reader.labels[kDst][it.dst]]);
+  });
+  ByHost<Sum> all;
+  for (ByHost<Sum>& part : by_slot) all.add(std::exchange(part, {}));
+  return all;
+}
+
+struct Reading {
+  TargetCounts counts;
+  uint64_t steady = 0;
+  uint64_t hopeless = 0;
+
+  void add(const Reading& other) {
+    counts.add(other.counts);
+    steady += other.steady;
+    hopeless += other.hopeless;
+  }
+};
+
+// The most callers that can meet a verdict.
+uint64_t most_callers(const TargetCounts& counts, const Verdict& verdict) {
+  uint64_t callers = 0;
+  for (const uint64_t circle : std::views::keys(verdict.bars)) {
+    const Calls& calls = counts.by_circle.at(circle);
+    callers += calls.is_crowded() ? calls.sure : calls.steady;
+  }
+  return callers;
+}
+
+}  // namespace
+
+// One call of judge().
+struct BeaconSurvey::Run {
+  Team& team;
+  const FibreReader& reader;
+  CallerCounter& callers;
+  bool are_estimates_current;
+  Result result;
+  Lonely lonely;
+  uint64_t room = kPolicy.most_callers_of_all;
+
+  // The smallest flocks get room first.
+  std::map<Key, Verdict> verdicts_of(const ByHost<TargetCounts>& all) {
+    std::multimap<uint64_t, std::pair<Key, Verdict>> by_size;
+    for (const auto& [destination, counts] : all.values) {
+      if (const Verdict verdict = counts.judge(); !verdict.bars.empty())
+        by_size.emplace(most_callers(counts, verdict), std::pair(destination, verdict));
+      for (const auto& [circle, calls] : counts.by_circle) {
+        if (calls.steady + calls.strangers <= kPolicy.most_fibres_of_address)
+          lonely.emplace(destination, circle);
+      }
+    }
+    std::map<Key, Verdict> verdicts;
+    for (const auto& [size, it] : by_size) {
+      if (size > room) {
+        result.crowded_out.push_back({Kind::kBeacon, it.first});
+      } else {
+        room -= size;
+        verdicts.insert(it);
+      }
+    }
+    return verdicts;
+  }
+};
+
+void BeaconSurvey::forget(std::span<const Key> destinations) {
+  for (const Key destination : destinations) known_.erase(destination);
+}
+
+ByHost<TargetCounts> BeaconSurvey::count(const FibreReader& reader, CallerCounter& callers,
+                                         std::span<const Key> destinations) {
+  const std::vector<tensor::Labels>& labels = reader.labels;
+  if (known_.size() > reader.terms.bytes_of_one_use() / kBytesOfKnown) known_.clear();
+  std::vector<Key> unknown;
+  for_each_known(reader, destinations, [&](Key it, Index) {
+    if (!known_.contains(it)) unknown.push_back(it);
+  });
+  auto readings = read<Reading>(reader, unknown, [&](const Fibre& it, Reading& sum) {
+    const std::optional<Timer> timer = timer_of(it, labels[kHour], reader.terms.bin_seconds);
+    sum.counts.by_circle[circle_of(labels[kSrc][it.src], labels[kDst][it.dst])].add(
+        Calls::of(timer));
+    timer ? ++sum.steady : sum.hopeless += callers.is_hopeless(it, labels[kHour]);
+  });
+  for_each_known(reader, unknown, [&](Key it, Index index) {
+    Reading& reading = readings.values[it];
+    callers.correct(index, reading.steady, reading.hopeless);
+    known_[it] = {std::move(reading.counts)};
+  });
+  ByHost<TargetCounts> mine;
+  for_each_known(reader, destinations,
+                 [&](Key it, Index) { mine.values[it] = known_.at(it).counts; });
+  return mine;
+}
+
+// A destination that was not read is crowded, or has no fibre here.
+ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCounter& callers,
+                                    const std::map<Key, Verdict>& verdicts) {
+  const std::vector<tensor::Labels>& labels = reader.labels;
+  std::vector<Key> stale;
+  for (const auto& [destination, verdict] : verdicts) {
+    const auto known = known_.find(destination);
+    if (known == known_.end() || std::exchange(known->second.verdict, verdict) == verdict) continue;
+    const auto has_steady = [](const Calls& it) { return it.steady > 0; };
+    if (std::ranges::any_of(std::views::values(known->second.counts.by_circle), has_steady))
+      stale.push_back(destination);
+  }
+  auto fresh = read<Flocks>(reader, stale, [&](const Fibre& fibre, Flocks& flocks) {
+    const Key destination = labels[kDst][fibre.dst];
+    const double bar =
+        verdicts.at(destination).bar_of(circle_of(labels[kSrc][fibre.src], destination));
+    if (std::optional<Timer> timer = caller_of(reader, fibre, bar))
+      flocks.by_port[labels[kPort][fibre.port]].push_back(*std::move(timer));
+  });
+  for (const Key destination : stale)
+    known_.at(destination).flocks = std::move(fresh.values[destination]);
+  ByHost<Flocks> mine;
+  for (const Key destination : std::views::keys(verdicts)) {
+    if (known_.contains(destination)) {
+      mine.values[destination] = known_.at(destination).flocks;
+    } else if (callers.sure().values.contains(destination)) {
+      mine.values[destination] = callers.sure().values.at(destination);
+    }
+  }
+  // Threads find them in any order, and a message should differ little from the last survey's.
+  for (Flocks& flocks : std::views::values(mine.values)) {
+    for (std::vector<Timer>& timers : std::views::values(flocks.by_port))
+      std::ranges::sort(timers, {}, [](const Timer& it) { return it.caller.source; });
+  }
+  return mine;
+}
+
+void BeaconSurvey::judge_turn(Run& run, std::span<const Key> destinations) {
+  ByHost<CallerCounter::Estimate> estimates;
+  for_each_known(run.reader, destinations,
+                 [&](Key it, Index index) { estimates.values[it] = run.callers.estimate(index); });
+  ByHost<TargetCounts> counts;
+  std::vector<Key> open;
+  for (const auto& [destination, it] : sum(run.team, estimates).values) {
+    if (it.needs_reading || !it.calls.is_crowded()) {
+      open.push_back(destination);
+    } else if (run.are_estimates_current) {
+      counts.values[destination] = {{{0, it.calls}}};
+    }
+  }
+  std::ranges::copy(open, std::back_inserter(run.result.read));
+  counts.add(sum(run.team, count(run.reader, run.callers, run.team.agree(open))));
+  const std::map<Key, Verdict> verdicts = run.team.agree(run.verdicts_of(counts));
+  for (auto& [destination, flocks] :
+       sum(run.team, gather(run.reader, run.callers, verdicts)).values) {
+    const Verdict& verdict = verdicts.at(destination);
+    for (auto& [port, timers] : flocks.by_port) {
+      Beacon& beacon = run.result.beacons.emplace_back(Beacon{destination, port, verdict.is_rare});
+      for (Timer& timer : timers) {
+        const double bar = verdict.bar_of(circle_of(timer.caller.source, destination));
+        beacon.members.push_back(Beacon::Member::of(std::move(timer), bar));
+      }
+    }
+  }
+}
+
+// The suspects go to the root in turns, so that no message is large.
+BeaconSurvey::Result BeaconSurvey::judge(Team& team, const FibreReader& reader,
+                                         CallerCounter& callers, Suspects suspects) {
+  Run run{team, reader, callers, suspects.are_estimates_current};
+  std::vector<Key>& waiting = suspects.own;
+  for (const Tracks& tracks : std::views::values(suspects.moving.values)) {
+    for (const Track& track : tracks.all) waiting.push_back(track.destination);
+  }
+  make_distinct(waiting);
+  ByHost<Tracks> moving = sum(team, suspects.moving);
+  for (bool is_last = false; !is_last;) {
+    const Turn turn =
+        take_turn(team, waiting, kPolicy.most_targets, std::exchange(suspects.listed, {}));
+    is_last = turn.is_last;
+    std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
+    if (!turn.hosts.empty()) judge_turn(run, turn.hosts);
+  }
+  add_moving(std::move(moving), run.lonely, reader.terms, run.result.beacons);
+  std::ranges::sort(run.result.read);
+  return std::move(run.result);
+}
+
+std::set<Key> put_off_doubtful(Team& team, const FibreReader& reader,
+                               std::vector<Beacon>& beacons) {
+  const std::set<Ray> rays = team.agree(rays_across_hosts(beacons));
+  if (rays.empty()) return {};
+  std::vector<Key> sources;
+  std::ranges::transform(rays, std::back_inserter(sources), &Ray::source);
+  const tensor::LabelSet wanted = reader.set_of(kSrc, sources);
+  const std::vector<tensor::Labels>& labels = reader.labels;
+  std::vector<RayWidths> by_slot(thread_count());
+  parallel_for(reader.store.tiles().size(), [&](size_t i, int slot) {
+    reader.read(reader.store.tiles()[i], {kSrc, &wanted}, [&](const Fibre& fibre) {
+      if (!timer_of(fibre, labels[kHour], reader.terms.bin_seconds)) return;
+      for (const Ray& ray :
+           rays_of(labels[kSrc][fibre.src], labels[kDst][fibre.dst], labels[kPort][fibre.port])) {
+        if (rays.contains(ray)) ++by_slot[slot].widths[ray];
+      }
+    });
+  });
+  RayWidths mine;
+  for (const RayWidths& part : by_slot) mine.add(part);
+  return drop_doubtful(sum(team, mine), beacons);
+}
+
+}  // namespace tidecp::findings

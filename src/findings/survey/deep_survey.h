@@ -1,0 +1,38 @@
+#pragma once
+
+#include "findings/revise/compare.h"
+#include "findings/survey/beacon_survey.h"
+#include "findings/survey/census.h"
+#include "findings/survey/delta_team.h"
+#include "findings/survey/held.h"
+
+namespace tidecp::findings {
+
+// One worker's part in the deep surveys, which may take long. Both kinds are collective, and read
+// only the root's `book`. Once one has failed, no member may use its surveyor again.
+class DeepSurveyor {
+ public:
+  // Finds everything, with exact counts. Given the `changes` since the last full survey, its work
+  // and its traffic follow those. If any member's `stop` is set in time, it gives up, and its scope
+  // is empty.
+  Surveyed survey_all(Team& team, const tensor::CellStore& store, const Book& book,
+                      const Terms& terms = {}, const tensor::Cells* changes = nullptr,
+                      const std::atomic<bool>* stop = nullptr);
+
+  // Finds the beacons of some destinations, unless those are crowded. It judges them again in each
+  // such survey, until they have a beacon or a few bins have passed.
+  Surveyed survey_beacons(Team& team, const tensor::CellStore& store, const Book& book,
+                          std::vector<Key> destinations, const Terms& terms = {});
+
+  // Saves the next full survey a pass over all cells.
+  void adopt(BusyHosts busy) { census_.adopt(std::move(busy)); }
+
+ private:
+  Census census_;
+  BeaconSurvey beacons_;
+  Recounts recounts_;
+  std::array<DeltaTeam::Memory, 4> messages_;  // Of each stage of a full survey.
+  std::map<Key, uint64_t> undecided_;  // The root's, each with the bin in which it was named.
+};
+
+}  // namespace tidecp::findings
