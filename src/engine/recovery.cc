@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/ranges.h"
-#include "engine/jobs/workshop.h"
+#include "engine/jobs/worker_state.h"
 #include "engine/lost_rows.h"
 #include "engine/replay.h"
 #include "engine/save/deferral.h"

@@ -1,1 +1,1 @@
-tidecp_folder(engine_jobs USES engine_conductor)
+tidecp_folder(engine_jobs USES engine_balance engine_save engine_scheduler engine_survey engine_window)

@@ -4,48 +4,63 @@
 
 namespace tidecp::engine {
 
-void FileCopies::describe(Situation& now) {
-  now.copying = job_ || restoring_;
-  now.copy_done = (job_ && job_->done()) || (restoring_ && restoring_->done());
+void FileCopies::describe(const Plan& /*plan*/, Activity& jobs) {
+  jobs.copying = job_ || restoring_;
 }
 
-bool FileCopies::before_round(const Step& step) {
-  if (step.start_copy && shop_.share.old_periods.has_cold()) {
-    shop_.start(restoring_,
-                [regions = shop_.share.old_periods.deferred(), blank = shop_.share.store.blank()](
-                    const Attempt& attempt, Team& team) {
-                  DeferredCells cells(attempt, regions, blank);
-                  team.gather(true);  // So that the root is the last to be done.
-                  return cells;
-                });
-  } else if (step.start_copy) {
-    shop_.start(job_, [tiles = shop_.share.store.tiles()](const Attempt& attempt, Team& team) {
+// The first version comes first, unless it needs a refresh, and so all the cells. A probe gets its
+// chance to open the gate once the rounds have caught up.
+void FileCopies::plan(Plan& plan) {
+  if (!plan.share.lacks_files) return;
+  const cp::Model& model = plan.share.model;
+  const bool has_published = plan.state().latest()->attempt == plan.attempt.number;
+  const bool awaits_probe =
+      model.watch && plan.lacks_stripes() && !plan.refreshes.yields_to_backlog(model.summary);
+  if ((job_ && job_->done()) || (restoring_ && restoring_->done())) {
+    command_ = Action::kFinish;
+  } else if (!plan.jobs.copying && (has_published || (plan.is_stalled() && !awaits_probe))) {
+    command_ = Action::kStart;
+  }
+}
+
+bool FileCopies::before_round(const Step& /*step*/) {
+  if (command_ == Action::kStart && worker_.share.old_periods.has_cold()) {
+    worker_.start(restoring_,
+                  [regions = worker_.share.old_periods.deferred(),
+                   blank = worker_.share.store.blank()](const Attempt& attempt, Team& team) {
+                    DeferredCells cells(attempt, regions, blank);
+                    team.gather(true);  // So that the root is the last to be done.
+                    return cells;
+                  });
+  } else if (command_ == Action::kStart) {
+    worker_.start(job_, [tiles = worker_.share.store.tiles()](const Attempt& attempt, Team& team) {
       attempt.site.files.copy(tiles, [&]() LOCKED { attempt.insist_on_current(); });
       team.gather(true);  // So that the root is the last to be done.
       return true;
     });
   }
-  if (!step.finish_copy) return false;
+  if (command_ != Action::kFinish) return false;
   if (restoring_) {
     join_deferred();
     return true;
   }
-  const Duration took = shop_.finish(job_).second;
-  shop_.share.lacks_files = false;
-  if (shop_.team.is_root()) {
+  const Duration took = worker_.finish(job_).second;
+  worker_.share.lacks_files = false;
+  if (worker_.team.is_root()) {
     spdlog::info("copied the files of the lost tiles in {:.1f} s", to_seconds(took));
   }
   return true;
 }
 
 void FileCopies::join_deferred() {
-  Share& share = shop_.share;
-  const auto [cells, took] = shop_.finish(restoring_);
+  Share& share = worker_.share;
+  const auto [cells, took] = worker_.finish(restoring_);
   cells.give_to(share);
   const CellTotals published = CellTotals::of(share.store) + share.old_periods.deferred_totals();
-  check_cells(shop_.attempt, shop_.team, CellTotals::of_team(shop_.team, published), share.store);
+  check_cells(worker_.attempt, worker_.team, CellTotals::of_team(worker_.team, published),
+              share.store);
   share.old_periods.end_deferral();
-  if (shop_.team.is_root())
+  if (worker_.team.is_root())
     spdlog::info("restored the old periods of the lost tiles in {:.1f} s", to_seconds(took));
 }
 

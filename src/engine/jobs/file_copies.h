@@ -1,25 +1,26 @@
 #pragma once
 
-#include "engine/jobs/job_kind.h"
-#include "engine/jobs/workshop.h"
+#include "engine/jobs/worker_state.h"
 #include "engine/save/deferral.h"
+#include "engine/scheduler/job_kind.h"
 
 namespace tidecp::engine {
 
 // After a recovery, one job restores the periods that were deferred. The next copies the sealed
 // files of adopted tiles to their new owners' disks.
-class FileCopies : public JobKind {
+class FileCopies : public CommandedJob<Action> {
  public:
-  explicit FileCopies(Workshop& shop) : shop_(shop) {}
+  explicit FileCopies(WorkerState& worker) : worker_(worker) {}
 
   std::string_view name() const override { return "copying files"; }
-  void describe(Situation& now) override;
+  void describe(const Plan& plan, Activity& jobs) override LOCKED;
+  void plan(Plan& plan) override LOCKED;
   bool before_round(const Step& step) override;
 
  private:
   void join_deferred();
 
-  Workshop& shop_;
+  WorkerState& worker_;
   std::optional<Job<DeferredCells>> restoring_;
   std::optional<Job<bool>> job_;
 };

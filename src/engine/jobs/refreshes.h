@@ -1,23 +1,37 @@
 #pragma once
 
 #include "cp/search/refresh.h"
-#include "engine/jobs/job_kind.h"
-#include "engine/jobs/workshop.h"
+#include "engine/jobs/worker_state.h"
+#include "engine/scheduler/job_kind.h"
+#include "engine/window/retention.h"
 
 namespace tidecp::engine {
 
+struct RefreshCommand {
+  std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.
+  bool replay = false;                 // Bring its model up to date, still in the background.
+  bool finish = false;
+  std::optional<uint64_t> start;  // With this seed.
+  bool in_full = false;
+};
+
 // The refresh that runs beside the rounds, from its start until its model is taken over.
-class Refreshes : public JobKind {
+class Refreshes : public CommandedJob<RefreshCommand> {
  public:
-  explicit Refreshes(Workshop& shop) : shop_(shop) {}
+  explicit Refreshes(WorkerState& worker) : worker_(worker) {}
 
   std::string_view name() const override { return "a refresh"; }
-  void describe(Situation& now) override;
+  void describe(const Plan& plan, Activity& jobs) override LOCKED;
+  void plan(Plan& plan) override LOCKED;
+  void plan_with_round(Plan& plan) override LOCKED;
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
 
   bool is_expiring() const { return expiry_ != nullptr; }
   bool is_running() const { return job_.has_value(); }
+  std::optional<Time> running_since() const {
+    return job_ ? std::optional(started_at_) : std::nullopt;
+  }
 
   // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.
   void expire(Key first_kept, uint64_t seed);
@@ -30,8 +44,9 @@ class Refreshes : public JobKind {
   void finish();
   cp::Refreshed take();
 
-  Workshop& shop_;
+  WorkerState& worker_;
   std::optional<Job<cp::Refreshed>> job_;
+  Time started_at_;
   ChangeList missed_;                        // Since the job was started.
   ledger::StripeNumber frozen_through_ = 0;  // The last stripe that the job has.
   std::shared_ptr<bool> sweeping_;           // Whether the job has become a full refresh.

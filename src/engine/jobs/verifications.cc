@@ -26,34 +26,35 @@ bool have_room(const Attempt& attempt, Team& team, const Share& share) {
 
 void Verifications::collect() {
   if (!job_ || !job_->done()) return;
-  const std::optional result = std::exchange(job_, {})->take(shop_.attempt);
-  if (shop_.team.is_root() && shop_.progress.verifying) {
-    shop_.progress.verifying->result = result;
-    shop_.progress.verifying->lacks_room = !result;
+  const std::optional result = std::exchange(job_, {})->take(worker_.attempt);
+  if (worker_.team.is_root() && worker_.progress.verifying) {
+    worker_.progress.verifying->result = result;
+    worker_.progress.verifying->lacks_room = !result;
   }
-  shop_.attempt.wake();
+  worker_.attempt.wake();
 }
 
-void Verifications::describe(Situation& now) {
-  const std::shared_ptr<Verifying>& request = shop_.progress.verifying;
-  if (request && request->version == 0 && !job_) now.verify_seed = request->seed;
+void Verifications::plan(Plan& plan) {
+  if (plan.unpublished || plan.rules.lacks_files()) return;
+  const std::shared_ptr<Verifying>& request = worker_.progress.verifying;
+  if (request && request->version == 0 && !job_) command_ = request->seed;
 }
 
 bool Verifications::before_round(const Step& step) {
-  if (!step.start_verify) return false;
-  const bool has_room = have_room(shop_.attempt, shop_.team, shop_.share);
+  if (!command_) return false;
+  const bool has_room = have_room(worker_.attempt, worker_.team, worker_.share);
   std::shared_ptr<Verifying> request;
-  shop_.env().locked([&]() LOCKED {
-    if (!shop_.team.is_root() || !shop_.progress.verifying) return;
-    request = shop_.progress.verifying;
+  worker_.env().locked([&]() LOCKED {
+    if (!worker_.team.is_root() || !worker_.progress.verifying) return;
+    request = worker_.progress.verifying;
     request->version = step.version - 1;
-    request->reported_fit = cp::fit(shop_.share.model.summary);
+    request->reported_fit = cp::fit(worker_.share.model.summary);
     request->lacks_room = !has_room;
-    shop_.attempt.wake();
+    worker_.attempt.wake();
   });
   if (!has_room) return false;
-  auto verify = [share = shop_.share, seed = *step.start_verify, request](const Attempt& attempt,
-                                                                          Team& team) {
+  auto verify = [share = worker_.share, seed = *command_, request](const Attempt& attempt,
+                                                                   Team& team) {
     const auto note = [&](cp::VerifyProgress progress) {
       if (request) attempt.env().locked([&]() LOCKED { request->progress = progress; });
     };
@@ -64,7 +65,7 @@ bool Verifications::before_round(const Step& step) {
     });
     return is_done ? std::optional(result) : std::nullopt;
   };
-  shop_.start(job_, std::move(verify));
+  worker_.start(job_, std::move(verify));
   return false;
 }
 

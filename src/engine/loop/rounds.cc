@@ -5,6 +5,7 @@
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
 #include "engine/attempt/delivery.h"
+#include "engine/loop/publishing.h"
 #include "engine/save/deferral.h"
 
 namespace tidecp::engine {
@@ -38,7 +39,7 @@ void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness
 }  // namespace
 
 Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share)
-    : shop_{attempt, team, progress, std::move(share)} {}
+    : worker_{attempt, team, progress, std::move(share)} {}
 
 void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
@@ -46,7 +47,7 @@ void Rounds::run() {
   const std::vector<double> paces =
       team_.gather(locked(env_, [&]() LOCKED { return progress_.stream_pace; }));
   if (team_.is_root())
-    env_.locked([&]() LOCKED { shop_.conductor.recall_stream_pace(std::ranges::max(paces)); });
+    env_.locked([&]() LOCKED { scheduler_.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
     take(
         team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step()),
@@ -58,9 +59,7 @@ Step Rounds::await_step() {
   for (;;) {
     for (JobKind* kind : kinds_) kind->collect();
     attempt_.insist_on_current();  // A newer attempt may have dropped the stripes after the share.
-    Situation now{.share = share_, .unpublished = unpublished_};
-    for (JobKind* kind : kinds_) kind->describe(now);
-    const std::optional<Step> step = shop_.conductor.decide(now);
+    const std::optional<Step> step = scheduler_.decide(share_, unpublished_);
     team_.note_idle();
     if (step) return *step;
     attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
@@ -77,6 +76,9 @@ void Rounds::take(const Step& step, bool is_first) {
     return team_.waited();
   });
 
+  if (step.commands.size() != kinds_.size())
+    throw Error(Code::kCorrupt, "the root has other kinds of jobs");
+  for (size_t i = 0; i < kinds_.size(); ++i) kinds_[i]->set_command(step.commands[i]);
   const bool has_round = step.through > share_.through;
   bool changed = is_first || has_round;
   Tally tally;
@@ -85,31 +87,33 @@ void Rounds::take(const Step& step, bool is_first) {
   const bool changed_later = ask_kinds(&JobKind::after_round, step);
   changed |= changed_later;
 
-  if (shop_.gate_closed() || pieces > 0) refreshes_.set_priority(tally.arrived, surveys_.is_late());
+  if (worker_.gate_closed() || pieces > 0)
+    refreshes_.set_priority(tally.arrived, surveys_.is_late());
   std::optional<Early> early = std::exchange(early_, {});
   if (changed_later || (early && early->calls != team_.calls())) early.reset();
   if (early) {
     check(share_.model.rows.records_beyond(early->rows) == 0,
           "a round stores the rows that it announced");
     staging_.confirm_early(step.version);
-  } else if (changed && !shop_.gate_closed()) {
+  } else if (changed && !worker_.gate_closed()) {
     staging_.stage(step.version);
   }
   note_share();
-  std::vector<Tally> tallies = early ? std::move(early->tallies) : gather(tally);
+  std::vector<Tally> tallies;
+  if (changed) tallies = early ? std::move(early->tallies) : gather(tally);
   env_.locked([&]() LOCKED {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
     progress_.stream_pace = step.stream_pace;
-    if (!refreshes_.is_running() || step.finish_refresh) progress_.refreshing_since.reset();
-    if (refreshes_.is_running() && !progress_.refreshing_since)
-      progress_.refreshing_since = started_at;
+    progress_.refreshing_since = refreshes_.running_since();
     if (!team_.is_root()) return;
-    note_evenness(tallies, progress_.evenness);
-    shop_.conductor.note(step, std::move(tallies));
+    if (changed) {
+      note_evenness(tallies, progress_.evenness);
+      scheduler_.note_tallies(std::move(tallies));
+    }
     if (changed || unpublished_)
-      unpublished_ = !shop_.conductor.publish(share_, staging_.was_early());
+      unpublished_ = !publish(attempt_, share_, scheduler_.tallies(), staging_.was_early());
   });
 
   if (share_.store.compact(kCompactionRatio * pieces) > 0) staging_.keep(step.version);
@@ -149,7 +153,7 @@ void Rounds::note_share() {
       share_.store.bytes() - share_.store.cached_bytes() + share_.model.rows.bytes();
   const size_t dead_labels = dead_labels_.count(share_);
   env_.locked([&]() LOCKED {
-    progress_.gate_closed = shop_.gate_closed();
+    progress_.gate_closed = worker_.gate_closed();
     progress_.refresh_presses = refreshes_.is_expiring() || cp::sweep_presses(share_.model.summary);
     progress_.awaits_search = cp::is_inherited(share_.model.summary);
     progress_.stored_through = share_.through;
@@ -170,7 +174,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   // No recovery in a load is quick, and a load needs the disk.
   std::vector<tensor::Entries> entries =
       deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
-                    share_.window_start, /*is_logged=*/!step.cells_only);
+                    share_.window_start, /*is_logged=*/step.round != RoundKind::kCellsOnly);
 
   for (const tensor::Entries& part : entries) {
     tally.arrived += part.size();
@@ -179,7 +183,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
-  if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
+  if (step.round == RoundKind::kCellsOnly) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
   for (JobKind* kind : kinds_) kind->note_changes(changes);
   imprint_.note(changes);
@@ -198,13 +202,14 @@ void Rounds::update_model(const Step& step, const tensor::Cells& changes, const 
     staging_.stage_early(step.version, rows);
     early_ = {rows, gather(tally), team_.calls() + kCallsInASum};
   };
-  cp::Context context = shop_.context();
-  if (team_.size() > 1 && step.may_stage_early) context.before_last_sum = &stage_early;
+  cp::Context context = worker_.context();
+  if (team_.size() > 1 && step.round == RoundKind::kStagedEarly)
+    context.before_last_sum = &stage_early;
   // A large tensor leaves it to the flushes to read old cells.
   std::optional<tensor::Cells> all;
   if (!share_.lacks_files && !cp::may_lag(context, share_.model)) all = share_.store.cells();
   const cp::Accounts before = share_.model.summary.accounts;
-  share_.model = step.cells_only || !before.trusted()
+  share_.model = step.round == RoundKind::kCellsOnly || !before.trusted()
                      ? cp::distrust(share_.model)
                      : cp::absorb(context, share_.model, changes, all ? &*all : nullptr);
   // The model of a running refresh will take these changes in, and a new doubt would void it.

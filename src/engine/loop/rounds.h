@@ -8,6 +8,7 @@
 #include "engine/jobs/window_moves.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
+#include "engine/scheduler/scheduler.h"
 #include "tensor/imprint.h"
 
 namespace tidecp::engine {
@@ -37,32 +38,33 @@ class Rounds {
   void update_model(const Step& step, const tensor::Cells& changes, const Tally& tally);
   std::vector<Tally> gather(Tally tally);
 
-  Workshop shop_;
-  const Attempt& attempt_ = shop_.attempt;
-  Env& env_ = shop_.env();
-  net::PeerTeam& team_ = shop_.team;
-  Progress& progress_ GUARDED = shop_.progress;
-  Share& share_ = shop_.share;
+  WorkerState worker_;
+  const Attempt& attempt_ = worker_.attempt;
+  Env& env_ = worker_.env();
+  net::PeerTeam& team_ = worker_.team;
+  Progress& progress_ GUARDED = worker_.progress;
+  Share& share_ = worker_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
   DeadLabels dead_labels_;
   tensor::ImprintKeeper imprint_;
-  Staging staging_{shop_};
+  Staging staging_{worker_};
   std::optional<Early> early_;
 
-  Saves saves_{shop_};
-  SurveyJobs surveys_{shop_};
-  Verifications verifications_{shop_};
-  FileCopies copies_{shop_};
-  Flushes flushes_{shop_};
-  Audits audits_{shop_};
-  Refreshes refreshes_{shop_};
-  Rebalances rebalances_{shop_};
-  WindowMoves window_{shop_, saves_, refreshes_, rebalances_};
+  Saves saves_{worker_};
+  SurveyJobs surveys_{worker_};
+  Verifications verifications_{worker_};
+  FileCopies copies_{worker_};
+  Flushes flushes_{worker_};
+  Audits audits_{worker_};
+  Refreshes refreshes_{worker_};
+  Rebalances rebalances_{worker_};
+  WindowMoves window_{worker_, saves_, refreshes_, rebalances_};
 
   // The first three start from the share as the last step left it.
   const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
-                                       &copies_,    &flushes_, &audits_,
+                                       &flushes_,   &audits_,  &copies_,
                                        &refreshes_, &window_,  &rebalances_};
+  Scheduler scheduler_ GUARDED{attempt_, kinds_};  // Only the root's decides.
 };
 
 }  // namespace tidecp::engine

@@ -10,7 +10,7 @@ constexpr Duration kLogPatience = 2s;
 }  // namespace
 
 void Staging::stage(Version version) {
-  const cp::Model& model = shop_.share.model;
+  const cp::Model& model = worker_.share.model;
   was_early_ = false;
   keep(version);
   log(version, cp::describe(model.summary).fit, model.rows);
@@ -21,11 +21,11 @@ void Staging::stage(Version version) {
 // The root may publish before the sum has come back to the others. Only its log has the summary.
 void Staging::stage_early(Version version, const factors::Rows& rows) {
   was_early_ = true;
-  Share share = shop_.share;
+  Share share = worker_.share;
   share.model.rows = rows;
   share.has_old_summary = true;
   keep(version, std::move(share));
-  if (shop_.team.is_root()) return send(version, rows);
+  if (worker_.team.is_root()) return send(version, rows);
   log(version, ModelLog::kFitOfEarlyRows, rows);
   send(version, rows);
   await_log();
@@ -33,35 +33,36 @@ void Staging::stage_early(Version version, const factors::Rows& rows) {
 
 void Staging::confirm_early(Version version) {
   keep(version);
-  if (!shop_.team.is_root()) return;
-  log(version, ModelLog::kFitOfEarlyRows, shop_.share.model.rows);
+  if (!worker_.team.is_root()) return;
+  log(version, ModelLog::kFitOfEarlyRows, worker_.share.model.rows);
   await_log();
 }
 
 void Staging::keep(Version version, Share share) {
   auto snapshot = std::make_shared<const Share>(std::move(share));
-  shop_.env().locked(
-      [&]() LOCKED { shop_.progress.staged[{version, attempt_.number}].swap(snapshot); });
+  worker_.env().locked(
+      [&]() LOCKED { worker_.progress.staged[{version, attempt_.number}].swap(snapshot); });
 }
 
 void Staging::send(Version version, const factors::Rows& rows) {
   versions::Holder& holder = attempt_.site.holder;
   const auto send_part = [&](size_t part) {
-    if (part > 0) return holder.coded().stage(shop_.team, attempt_.row_code, version, rows);
-    shop_.env().locked([&]() LOCKED {
+    if (part > 0) return holder.coded().stage(worker_.team, attempt_.row_code, version, rows);
+    worker_.env().locked([&]() LOCKED {
       holder.stage(version, attempt_.number, rows, attempt_.backup(),
-                   [&]() LOCKED { return attempt_.abandoned() || shop_.team.abandoned(); });
+                   [&]() LOCKED { return attempt_.abandoned() || worker_.team.abandoned(); });
     });
   };
   attempt_.row_code.k == 0 ? send_part(0)
-                           : run_together(shop_.env(), 2, send_part, Priority::kNormal);
+                           : run_together(worker_.env(), 2, send_part, Priority::kNormal);
 }
 
 void Staging::log(Version version, double fit, const factors::Rows& rows) {
-  ModelLog::Entry entry{.name = {version, attempt_.number, shop_.share.through, fit}, .rows = rows};
-  if (shop_.team.is_root()) entry.rest = shop_.share.remembered();
-  shop_.env().locked([&]() LOCKED {
-    log_keeps_pace_ = attempt_.site.model_log.await_written(shop_.env().now());
+  ModelLog::Entry entry{.name = {version, attempt_.number, worker_.share.through, fit},
+                        .rows = rows};
+  if (worker_.team.is_root()) entry.rest = worker_.share.remembered();
+  worker_.env().locked([&]() LOCKED {
+    log_keeps_pace_ = attempt_.site.model_log.await_written(worker_.env().now());
     attempt_.site.model_log.add(std::move(entry));
   });
 }
@@ -69,7 +70,7 @@ void Staging::log(Version version, double fit, const factors::Rows& rows) {
 // Only the log brings the rows and their components' ids through a crash of all that hold them. One
 // disk that hangs must not stop a whole team, though.
 void Staging::await_log() {
-  Env& env = shop_.env();
+  Env& env = worker_.env();
   ModelLog& log = attempt_.site.model_log;
   env.locked([&]() LOCKED {
     if (attempt_.backup() || attempt_.is_spared()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/jobs/workshop.h"
+#include "engine/jobs/worker_state.h"
 
 namespace tidecp::engine {
 
@@ -9,7 +9,7 @@ namespace tidecp::engine {
 // lock. The two that stage are collective.
 class Staging {
  public:
-  explicit Staging(Workshop& shop) : shop_(shop) {}
+  explicit Staging(WorkerState& worker) : worker_(worker) {}
 
   void stage(Version version);
 
@@ -21,7 +21,7 @@ class Staging {
   bool was_early() const { return was_early_; }  // The last staging.
 
   // Keeps the share in place of the staged one, which has the same cells and rows.
-  void keep(Version version) { keep(version, shop_.share); }
+  void keep(Version version) { keep(version, worker_.share); }
 
  private:
   void keep(Version version, Share share);
@@ -29,8 +29,8 @@ class Staging {
   void log(Version version, double fit, const factors::Rows& rows);
   void await_log();
 
-  Workshop& shop_;
-  const Attempt& attempt_ = shop_.attempt;
+  WorkerState& worker_;
+  const Attempt& attempt_ = worker_.attempt;
   bool was_early_ = false;
   bool log_keeps_pace_ = true;
 };

@@ -1,4 +1,4 @@
-#include "engine/conductor/precedence.h"
+#include "engine/scheduler/precedence.h"
 
 #include <gtest/gtest.h>
 

@@ -26,6 +26,7 @@ class Precedence {
   //   kFinishing -> kStarting  start_refresh(), for a check of the window.
   enum class Refresh : uint8_t { kNone, kStarting, kRunning, kFinishing };
 
+  Precedence() = default;
   Precedence(Gate gate, Cells cells, Refresh refresh)
       : gate_(gate), cells_(cells), refresh_(refresh) {}
 
@@ -51,6 +52,7 @@ class Precedence {
   bool is_load() const { return gate_ == Gate::kLoading; }
   bool lacks_files() const { return cells_ == Cells::kRemote; }
   bool is_saving() const { return cells_ == Cells::kSaving; }
+  bool is_refresh_running() const { return refresh_ == Refresh::kRunning; }
   bool is_between_refreshes() const { return refresh_ == Refresh::kNone; }
 
   // A log that is too long holds everything up until its checkpoint has freed it, apart from a
@@ -93,9 +95,9 @@ class Precedence {
   bool may_publish() const { return gate_ == Gate::kOpen && !is_held(); }
 
  private:
-  Gate gate_;
-  Cells cells_;
-  Refresh refresh_;
+  Gate gate_ = Gate::kPublished;
+  Cells cells_ = Cells::kWhole;
+  Refresh refresh_ = Refresh::kNone;
 };
 
 }  // namespace tidecp::engine

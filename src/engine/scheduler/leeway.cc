@@ -1,4 +1,4 @@
-#include "engine/conductor/leeway.h"
+#include "engine/scheduler/leeway.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "engine/jobs/workshop.h"
+#include "engine/jobs/worker_state.h"
 
 namespace tidecp::engine {
 

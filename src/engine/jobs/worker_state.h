@@ -1,18 +1,17 @@
 #pragma once
 
+#include "cp/gate.h"
 #include "engine/attempt/job.h"
 #include "engine/attempt/progress.h"
-#include "engine/conductor/conductor.h"
 
 namespace tidecp::engine {
 
 // What the rounds and the jobs of one worker share during an attempt. It borrows the first three.
-struct Workshop {
+struct WorkerState {
   const Attempt& attempt;
   net::PeerTeam& team;
   Progress& progress GUARDED;
   Share share;
-  Conductor conductor GUARDED{attempt};  // Only the root's decides.
   uint32_t jobs_started = 0;
 
   Env& env() const { return attempt.env(); }

@@ -1,1 +1,0 @@
-tidecp_folder(engine_conductor USES engine_balance engine_model engine_save engine_survey engine_window)

@@ -1,0 +1,1 @@
+tidecp_folder(engine_scheduler USES engine_model)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cluster/ledger/version.h"
+
+namespace tidecp::engine {
+
+// How a round treats the model.
+enum class RoundKind : uint8_t {
+  kUsual,
+  kStagedEarly,  // It may stage its rows before its last sum.
+  kCellsOnly,    // It leaves the model to the next refresh.
+};
+
+// What all workers do next. The root decides, and broadcasts it.
+struct Step {
+  Version version = 0;               // The one being computed.
+  ledger::StripeNumber through = 0;  // Run a round on the stripes up to this one.
+  RoundKind round = RoundKind::kUsual;
+  std::vector<Bytes> commands;  // One for each kind of job, and empty if it has nothing to do.
+  double stream_pace = 0;       // For whichever worker is the root of the next attempt.
+};
+
+}  // namespace tidecp::engine
