@@ -116,10 +116,14 @@ void check_log_is_included(const std::string& producer, const Log& log, const Do
 }
 
 // A batch that its client has yet to send again may have been admitted by a node that then crashed.
+// Of rival contents, that can only be the one which is still unanswered.
 const Put* admitted_put(const Batch& batch) {
   if (const Put* put = batch.acknowledged()) return put;
-  const bool is_unanswered = !batch.puts.empty() && batch.puts.back().error == Code::kUnavailable;
-  return is_unanswered && batch.contents.size() == 1 ? &batch.puts.back() : nullptr;
+  std::map<size_t, const Put*> last_by_content;
+  for (const Put& put : batch.puts) last_by_content[put.content] = &put;
+  std::erase_if(last_by_content,
+                [](const auto& last) { return last.second->error != Code::kUnavailable; });
+  return last_by_content.size() == 1 ? last_by_content.begin()->second : nullptr;
 }
 
 CellCounts cells_from(std::optional<Key> start, const History& history, const Document& version) {
