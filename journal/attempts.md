@@ -316,7 +316,7 @@ processor quota, which should wake on time when idle. We did not measure that ca
 ## A recovery in 0.6.0
 
 The leader names the live nodes, which must be a majority, as the workers of an *attempt*. They run one loop in step. The
-lowest id is the *root*, which chooses each step (`engine/conductor/`). Saves, surveys, refreshes and the other *jobs* run beside the rounds, behind one interface (`engine/jobs/`).
+lowest id is the *root*, which chooses each step (`engine/scheduler/`). Saves, surveys, refreshes and the other *jobs* run beside the rounds, behind one interface (`engine/jobs/`).
 
 Each keeps a snapshot of its cells and rows at the latest version. When a worker fails, the leader starts a new attempt:
 
