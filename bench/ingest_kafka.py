@@ -61,13 +61,16 @@ class Discarder(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         if self.path.startswith("/v1/cursors"):
-            prefix = unquote(self.path.split("=")[1])
+            prefix = dict(parse_qsl(urlsplit(self.path).query))["prefix"]
             cursors = [it for name, it in list(self.cursors.items()) if name.startswith(prefix)]
             self.reply(cursors=cursors, serial=0, epoch="1")
+        elif self.path.startswith("/v1/producers?"):
+            self.reply(producers=[])
         elif self.path.startswith("/v1/producers"):
             self.reply(receipts=[{"entries": it} for it in self.sizes[unquote(self.path.split("/")[3])]])
         else:
-            self.reply(rank=8, values="log1p", modes=["src", "dst", "port", "hour"], bin_seconds=3600, nodes=[])
+            modes = ["src", "dst", "port", "hour"]
+            self.reply(rank=8, values="log1p", modes=modes, bin_seconds=3600, nodes=[], protocol=8)
 
 
 @contextmanager

@@ -33,4 +33,4 @@ No route lost a connection, and after 0.7.0's logs no count was too high that 0.
 | A second silence soon after a first | The log has become quiet | Two missing logs around a tiny one | No gap |
 | A slow UDP scan with retries, or one between like ports, at the feed's very start | A scan | Tunnels that were open, or replies | Unsure |
 
-Three bugs stay open: [copies in separate runs](bugs/copies_in_separate_runs_count_twice.md), [a backfill across the upgrade](bugs/backfill_across_the_upgrade_counts_twice.md) and [forged segments](bugs/forged_segments_hide_a_scan.md).
+Three more were fixed afterwards: [copies in separate runs](bugs/copies_in_separate_runs_count_twice.md), [a backfill across the upgrade](bugs/backfill_across_the_upgrade_counts_twice.md) and [forged segments](bugs/forged_segments_hide_a_scan.md).

@@ -24,7 +24,7 @@ The three stores became one: the past's own open connections, packed into cursor
 
 Neither of the last two was built.
 
-0.7.0's shelf and roster are not read. So after the upgrade each open connection is unsure once, and a backfill that 0.7.0 began at its newest log counts the connections of one seam twice. The changelog says so.
+0.7.0's roster is not read, so after the upgrade each open connection is unsure once. Its shelf is read only [for a backfill](bugs/backfill_across_the_upgrade_counts_twice.md).
 
 ## Waiting
 
@@ -77,4 +77,4 @@ Each has two inputs that are equal, and need different answers.
 | A pause of a few steps between two logs | Silence | A tiny missing log | No gap, or no feed would be exact |
 | A lone flow between like ports, when the wait ends | A request | A reply whose request is late | It counts, and the late request is unsure |
 | A log of only ends | A firewall that logs no beginnings | The tail of one that does | They count. The roster tells an earlier log that is sent later |
-| One flow in two routers' logs, sent by separate runs | Two copies | Two calls in two networks with the same addresses | Both count, since neither run sees the other's rows |
+| One flow in two routers' logs, sent by runs [that cannot see each other](bugs/copies_in_separate_runs_count_twice.md) | Two copies | Two calls in two networks with the same addresses | Both count |

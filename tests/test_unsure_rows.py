@@ -80,6 +80,46 @@ def test_a_volley_of_segments_is_a_scan_unless_it_is_acknowledged(
     assert stored(tmp_path, rows[::order]) == ((0, len(PORTS)) if answer == "...A...." else (len(PORTS), 0))
 
 
+@pytest.mark.parametrize("name", [*PROBES, "with no counts"])
+@pytest.mark.parametrize("answer", [None, ".....R..", "...A...."])
+def test_a_scan_of_one_host_counts_from_any_ports_and_in_any_sizes(
+    tmp_path: Path, name: str, answer: str | None
+) -> None:
+    rows = []
+    for port in PORTS:
+        probe = PROBES.get(name, {"tcp_flags": "...AP...", "in_packets": 0, "in_bytes": 0})
+        if name == "with a payload":
+            probe = probe | {"in_bytes": 100 + port % 97}
+        rows.append(nfdump((A, 40000 + port, B, port), T, **probe))
+        rows += [nfdump((B, port, A, 40000 + port), tcp_flags=answer)] * bool(answer)
+    assert stored(tmp_path, rows) == ((0, len(PORTS)) if answer == "...A...." else (len(PORTS), 0))
+
+
+@pytest.mark.parametrize(
+    ("flags", "packets", "is_busy", "counts"),
+    [
+        ("...AP...", 1, False, True),
+        ("...AP...", 1, True, False),
+        ("...AP...", 2, False, False),
+        ("...A.R..", 1, False, False),
+    ],
+    ids=["a sweep", "a gateway that also has large flows", "polls, which acknowledge", "a browser that closes"],
+)
+def test_segments_to_many_hosts_count_only_if_no_client_would_send_them(
+    tmp_path: Path, flags: str, packets: int, is_busy: bool, counts: bool
+) -> None:
+    rows = []
+    for host in range(1, 61):
+        size = packets * (100 + host)
+        rows.append(
+            nfdump((A, 40000 + host, f"10.7.7.{host}", 443), tcp_flags=flags, in_packets=packets, in_bytes=size)
+        )
+        if is_busy and host % 5 == 0:
+            rows.append(nfdump((A, 50000 + host, B, 443), tcp_flags="...AP...", in_packets=99, in_bytes=50_000))
+    (tmp_path / "a.log").write_text("".join(f"{row}\n" for row in rows))
+    assert run("ingest", "--dry-run", tmp_path / "a.log").stdout.count(",443,") == (60 if counts else 0)
+
+
 def test_a_beacon_counts_in_a_log_that_has_become_quiet(tmp_path: Path) -> None:
     """The first silence may be a gap."""
     beacon = [udp((A, 40000 + it, B, 443), T + 600 + 300 * it, 20) for it in range(50)]

@@ -1,9 +1,21 @@
 # copies_in_separate_runs_count_twice
 
-**Open, as in 0.7.0.**
+**How it showed:** one run that is given two routers' logs counts a flow that both saw once. Two runs counted it twice, which breaks `count <= connections`. The roster handed on only the open connections and the last 256 that ended.
 
-One run that is given two routers' logs counts a flow that both saw once. Two runs count it twice, which breaks `count <= connections`. The roster hands on the open connections and the last 256 that ended, so only those are known to the second run. The same happens to a few flows at each seam of a feed that has both routers' rows, if its logs are sent side by side: 31 of about 2,700 generated connections, in twelve logs.
+**Fix:** the roster also lists the first 4,096 starts of its run, and the times of those that it had no room for. The next run leaves out the copies that the list names. An observer, which is a router with a pair of interfaces, that has had such a copy shares a path with the other log. So its rows of the unlisted time are unsure. Every other observer stays exact.
 
-**Not built:** the roster knows that another router's log covered the same time, so the second run could store its rows as unsure. But routers of different networks cover the same time too, and all but the first would vanish from the findings. To keep each start in the cluster takes 8 bytes a connection.
+| Option | Why not |
+|---|---|
+| Any row is unsure if another router's log covered its time | Routers of different networks cover the same time too, and all but the first would vanish from the findings |
+| Keep each start in the cluster | At 8 bytes each, a log of a million flows needs 10,000 cursors |
+| A sample by hash, over the whole run | At one in 250, so many copies count before the first shows |
+| Ask whether the cell is stored | It needs a token that may read, and a version that has the other run's batches |
 
-**Test:** `tests/known_issues/test_unsure_bounds.py`.
+**The price:** a flow that only the second router saw is unsure too, if it took the same interfaces as a copy, or if the rows name none. Findings skip it. One run for both logs is exact.
+
+**Limits:** both count where the second run cannot see the first.
+
+- Runs at the same time. When either sends its first batch, the cluster may hold nothing of the other. Its input then equals that of a network with one router, which must be exact. Only the cluster could decide, by keeping every start. This also holds for the seams of one feed of two routers whose logs are sent side by side.
+- A log that shares none of the other run's first 4,096 flows, or whose header differs, or that comes once the other's roster is overwritten. Its input equals that of a router in another network.
+
+**Test:** `tests/test_separate_runs.py`.

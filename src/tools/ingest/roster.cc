@@ -21,8 +21,9 @@ struct Roster::Head {
   int64_t last_end = 0;
   uint64_t groups = 0;
   uint32_t mark = 0;
-  bool has_ended = false;  // The handover lists ended sessions.
-  uint64_t checksum = 0;   // Of the handover's bytes.
+  bool has_ended = false;   // The handover lists ended sessions.
+  int64_t first_start = 0;  // That of the first flow that it lists, or 0.
+  uint64_t checksum = 0;    // Of the handover's bytes.
   uint64_t pages = 0;
   Bytes text;  // The first of those bytes.
 };
@@ -133,10 +134,17 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
     const bool follows = is_before(head);
     const bool may_end_own = head.has_ended && head.name != start.name() &&
                              std::abs(head.first - first) <= 2 * parsers::kMaxSilence;
+    const bool may_share_flows = head.first_start != 0 && head.name != start.name() &&
+                                 head.first_start <= first + parsers::kMaxSilence &&
+                                 first <= head.last_end + parsers::kMaxReportGap &&
+                                 may_follow(head.mark);
     std::optional<Handover> handover =
-        follows || may_end_own ? read(head, place, header) : std::nullopt;
+        follows || may_end_own || may_share_flows ? read(head, place, header) : std::nullopt;
     if (!handover) continue;
-    if (!follows) *handover = {.ended = std::move(handover->ended)};
+    if (!may_share_flows) handover->starts = {};
+    if (!follows) {
+      *handover = {.starts = std::move(handover->starts), .ended = std::move(handover->ended)};
+    }
     if (was_followed(head) && !start.first_record().names_observer) {
       handover->stretches.clear();
       handover->last_log = 0;
@@ -172,6 +180,7 @@ void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
             log.prelude.groups,
             mark,
             !handover.ended.empty(),
+            handover.starts.first.empty() ? 0 : handover.starts.first.front().time,
             checksum(bytes),
             0,
             bytes.substr(0, kHeadBytes)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/ingest/atlas.h"
+#include "tools/ingest/old_shelf.h"
 #include "tools/ingest/outbox.h"
 #include "tools/ingest/report.h"
 #include "tools/ingest/series.h"
@@ -16,6 +17,7 @@ struct Run {
         atlas(catalog),
         neighbours(plan.options),
         roster(destination, plan),
+        old_shelf(destination, plan),
         forerunners(catalog, neighbours, roster, plan),
         series(plan, neighbours, forerunners),
         traffic(destination, plan.options.schema, plan.jobs) {}
@@ -26,6 +28,7 @@ struct Run {
   Atlas atlas;
   Neighbours neighbours;
   Roster roster;
+  OldShelf old_shelf;
   Forerunners forerunners;
   Series series;
   Traffic traffic;

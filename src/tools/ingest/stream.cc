@@ -38,6 +38,7 @@ Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory) {
   setup.reader.past = memory.past;
   setup.reader.recall = std::bind_front(&Forerunners::recall, &run.forerunners);
   setup.reader.has_begins = std::bind_front(&Forerunners::has_begins, &run.forerunners);
+  setup.reader.counted_late = std::bind_front(&OldShelf::look_up, &run.old_shelf);
   setup.reader.most_waiting = kMostWaitingRows;
   setup.keeps_rows = !run.catalog.old_producers().empty();
   return setup;

@@ -72,10 +72,10 @@ bool is_reported(const Connection& connection, const Sighting& record) {
 }
 
 // Whether a record that looks like the middle of a connection may be a scanner's probe all the
-// same. It is one in a volley, since a client would call from another port each time.
+// same. It is one in a volley.
 bool may_be_forged(const Sighting& record) {
-  return midway_of(record) == Midway::kYes && !record.was_acknowledged && record.bytes > 0 &&
-         record.packets > 0 && record.packets <= kMaxAnswerPackets;
+  return midway_of(record) == Midway::kYes && !record.was_acknowledged &&
+         (record.packets > 0 ? record.packets <= kMaxAnswerPackets : !seems_cut(record));
 }
 
 void turn_round(uint16_t& src_port, Flow& flow) {
@@ -133,14 +133,17 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     Connection* const unsure =
         doubt && flow.standing == Standing::kUnsure ? past_->find(key) : nullptr;
     if (unsure != nullptr && unsure->may_be_probe) {
-      volley = doubt == Doubt::kNone ? past_->volleys().add(record, flow.cell, past_->rows()) : 0;
+      volley = doubt == Doubt::kNone
+                   ? past_->volleys().add_segment(record, flow.cell, past_->rows())
+                   : 0;
       unsure->may_be_probe = volley != 0;
       if (volley != 0) doubt = Doubt::kVolley;
+    } else if (unsure != nullptr && unsure->is_tcp) {
+      past_->volleys().note_client(flow.cell[flows::kSrc]);
     }
     if (doubt && flow.standing == Standing::kStandIn && volley != 0) doubt = Doubt::kVolley;
-    if (doubt && flow.standing != Standing::kStandIn && starts_ && record.names_observer) {
-      if (starts_->size() == kMaxStarts) starts_->pop_front();
-      starts_->push_back({key, record.start, record.observer, ends.src_is_first, flow.record});
+    if (doubt && flow.standing != Standing::kStandIn && record.names_observer) {
+      note_start({key, record.start, record.observer, ends.src_is_first, flow.record}, record);
     }
   }
   const bool may_have_lasted = doubt && row.sighting && may_lack_forerunner(*row.sighting, nullptr);
@@ -165,6 +168,13 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     }
   }
   release(Urge::kNone, out);
+}
+
+void Connections::note_start(const Start& start, const Sighting& record) {
+  past_->other_runs().note_own(start, record.end);
+  if (!starts_) return;
+  if (starts_->size() == kMaxStarts) starts_->pop_front();
+  starts_->push_back(start);
 }
 
 void Connections::pause(bool is_quiet, std::vector<Flow>& out) {
@@ -251,7 +261,8 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   const bool goes_on = is_same_way && !known->has_only_replies &&
                        (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
                        !is_second_copy(known, record, ends);
-  if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known))) {
+  if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known) &&
+                   counted_late(record, ends) == Copy::kNo)) {
     go_on(*known, record);
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
     return {};
@@ -325,7 +336,8 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                          gap_between(*known, record) <=
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
-  const Copy copy = late_copy(has_reply ? nullptr : known, record, ends);
+  const Copy copy =
+      std::max(late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends));
   const bool is_copy =
       copy == Copy::kYes || (record.phase == Phase::kBegin &&
                              past_->has_ended(session_of(ends.key, record.id), record.start));
@@ -492,7 +504,17 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
     copy = past_->copy_aside(ends.key, ends.src_is_first, record);
   }
   if (last) past_->set_aside(*last);
-  return copy;
+  return copy == Copy::kYes ? copy : std::max(copy, past_->other_runs().copy_of(start, record));
+}
+
+// For the beginning of a connection that stays open.
+Copy Connections::counted_late(const Sighting& record, const Ends& ends) {
+  const bool stays_open = (record.flags & (kSyn | kAck | kFin | kRst)) == (kSyn | kAck) &&
+                          record.phase == Phase::kNone && !record.has_count;
+  if (setup_.keeps_repeats || (record.phase != Phase::kBegin && !stays_open)) return Copy::kNo;
+  const auto [day, is_new] = counted_late_.try_emplace(record.start / CountedLate::kDay);
+  if (is_new) day->second = setup_.counted_late(day->first);
+  return day->second ? day->second->find(session_of(ends.key, record.id), record.start) : Copy::kNo;
 }
 
 // For a record that goes on with `known` by their times. It finds `known` anew, or sets it to null.
@@ -523,7 +545,9 @@ void Connections::note_answer(const Sighting& reply, Connection& request) {
   if (waiting == nullptr || (waiting->doubt == Doubt::kVolley && (reply.flags & kRst) != 0)) return;
   waiting->doubt = Doubt::kNone;
   request.is_unsure = (reply.flags & kRst) == 0;
-  if (request.is_unsure) waiting->flow.standing = Standing::kUnsure;
+  if (!request.is_unsure) return;
+  waiting->flow.standing = Standing::kUnsure;
+  past_->volleys().note_client(waiting->flow.cell[flows::kSrc]);
 }
 
 void Connections::go_on(Connection& connection, const Sighting& record) {

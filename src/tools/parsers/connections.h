@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "tools/parsers/counted_late.h"
 #include "tools/parsers/format.h"
 #include "tools/parsers/past.h"
 #include "tools/parsers/span.h"
@@ -46,6 +47,9 @@ class Connections {
 
     // Whether other logs show that the firewall of this end logs beginnings.
     std::function<bool(const Sighting& end)> has_begins;
+
+    // Those that may have begun on a day, or null.
+    std::function<std::shared_ptr<const CountedLate>(int64_t day)> counted_late;
 
     uint64_t most_waiting = kLongWait;  // In rows, for a flow whose direction is open.
     bool keeps_repeats = false;
@@ -134,6 +138,7 @@ class Connections {
   struct Ends;
 
   void begin_log();
+  void note_start(const Start& start, const Sighting& record);
   std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow);
   std::optional<Doubt> judge_reply(const Sighting& record, Ends ends, Flow& flow,
                                    Connection* known);
@@ -145,6 +150,7 @@ class Connections {
   bool overturns(Connection& opposite, const Sighting& record, const Ends& ends);
   std::optional<Doubt> replace(Waiting& reply, Flow& request);
   Copy late_copy(const Connection* known, const Sighting& record, const Ends& ends);
+  Copy counted_late(const Sighting& record, const Ends& ends);
   bool is_second_copy(Connection*& known, const Sighting& record, const Ends& ends);
   bool may_be_further(const Sighting& record, const Ends& ends, const Connection* known) const;
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
@@ -172,6 +178,7 @@ class Connections {
   std::deque<Waiting> queue_;
   size_t judged_ = 0;  // So many of the first have their verdict.
   std::optional<std::deque<Start>> starts_;
+  std::map<int64_t, std::shared_ptr<const CountedLate>> counted_late_;  // By day.
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;

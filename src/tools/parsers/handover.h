@@ -26,6 +26,27 @@ struct Handover {
     int64_t until = 0;
   };
 
+  // The flows that the run has stored, if their rows name an observer.
+  struct Starts {
+    static constexpr size_t kMaxSize = 1 << 12;
+
+    struct Entry {
+      uint64_t ends = 0;
+      int64_t time = 0;
+      uint16_t observer = 0;
+      bool client_is_first = false;
+    };
+
+    struct Period {
+      int64_t from = 0;
+      int64_t until = 0;
+    };
+
+    std::vector<Entry> first;
+    std::optional<Period> unlisted;  // When the first records of the others ended.
+  };
+
+  Starts starts;  // It comes first, so its pages stay as they are while a log grows.
   bool has_begins = false;
   uint32_t last_log = 0;                     // As Span::name() gives it.
   std::vector<Coverage::Stretch> stretches;  // None if `open` lacks some that need them.

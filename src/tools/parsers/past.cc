@@ -38,6 +38,7 @@ void Past::take_over(const Handover& handover) {
   for (const Coverage::Stretch& stretch : handover.stretches) coverage_.take_over(stretch);
   for (const auto& [ends, connection] : handover.open.all) merge(ends, connection);
   for (const Handover::Ended& ended : handover.ended) note_ended(ended);
+  other_runs_.take_over(handover.starts);
 }
 
 // A record that is far shorter than the longest has ended by itself. A filter that logs no ends
@@ -64,7 +65,7 @@ Handover Past::hand_over() const {
     const Need need = need_of(connection);
     if (need != Need::kNone) lists[static_cast<size_t>(need)].emplace_back(ends, connection);
   }
-  Handover handover{.has_begins = has_begins_, .last_log = last_log_};
+  Handover handover{.starts = other_runs_.own(), .has_begins = has_begins_, .last_log = last_log_};
   if (lists.front().size() <= Handover::kMaxSize &&
       (has_ends_ || !has_begins_ || records_ <= kTellingRows)) {
     handover.stretches = coverage_.stretches();

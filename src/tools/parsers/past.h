@@ -2,14 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "tools/parsers/departed.h"
-#include "tools/parsers/handover.h"
+#include "tools/parsers/other_runs.h"
 #include "tools/parsers/volleys.h"
 
 namespace tidecp::parsers {
-
-// Whether a record is another observer's copy of a known connection.
-enum class Copy : uint8_t { kNo, kPerhaps, kYes };
 
 // The recent connections of a series of logs, and what those logs have shown of their exporter.
 // They take about 50 MB, or up to 200 MB while millions are open. What it forgets follows from the
@@ -119,6 +115,7 @@ class Past {
   bool has_close_pairs() const { return has_pairs() && 8 * far_pairs_ <= pairs_; }
 
   Volleys& volleys() { return volleys_; }
+  OtherRuns& other_runs() { return other_runs_; }
 
  private:
   // Why a later log needs a connection, the weightiest reason first. If one of the first kind is
@@ -136,6 +133,7 @@ class Past {
   Coverage coverage_;
   Volleys volleys_;
   Departed departed_;
+  OtherRuns other_runs_;
 
   uint64_t rows_ = 0;  // Besides the records, it counts the connections that came without one.
   uint64_t records_ = 0;

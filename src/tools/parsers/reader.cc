@@ -30,6 +30,8 @@ Reader::Reader(const Options& options, Setup setup)
                         },
                     .has_begins = [this, ask = std::move(setup.has_begins)](
                                       const Sighting& end) { return ask && ask(end, header_); },
+                    .counted_late = [this, ask = std::move(setup.counted_late)](
+                                        int64_t day) { return ask ? ask(day, header_) : nullptr; },
                     .most_waiting = setup.most_waiting,
                     .keeps_repeats = options.all_records},
                    tally_),

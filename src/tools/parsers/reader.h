@@ -37,6 +37,8 @@ class Reader {
     // As for Connections, with the log's header. They may be empty.
     std::function<std::vector<Handover>(const Span& start, std::string_view header)> recall;
     std::function<bool(const Sighting& end, std::string_view header)> has_begins;
+    std::function<std::shared_ptr<const CountedLate>(int64_t day, std::string_view header)>
+        counted_late;
 
     // As for Connections.
     uint64_t most_waiting = kLongWait;

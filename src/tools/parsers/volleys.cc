@@ -17,8 +17,15 @@ constexpr int kMaxScore = 4 * kScan;
 
 constexpr size_t kMaxSources = 1 << 16;
 
+uint64_t source_of(Key src, uint16_t port) { return hash(src, port) | 1; }
+
+// It is 0 if the log does not tell.
+uint64_t packet_size(const Sighting& record) {
+  return record.packets == 0 ? 0 : record.bytes / record.packets;
+}
+
 bool is_time_packet(const Sighting& record, Key src) {
-  return record.src_port == 123 && record.bytes / record.packets == (flows::is_ipv4(src) ? 76 : 96);
+  return record.src_port == 123 && packet_size(record) == (flows::is_ipv4(src) ? 76 : 96);
 }
 
 }  // namespace
@@ -30,26 +37,63 @@ bool Volleys::may_take(const Sighting& record, std::span<const Key> cell) {
          !is_time_packet(record, cell[flows::kSrc]);
 }
 
-uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell, uint64_t row) {
-  const uint64_t port = cell[flows::kPort].low;
+Volleys::Volley& Volleys::volley_of(uint64_t source, const Sighting& record,
+                                    std::span<const Key> cell, uint64_t row) {
   if (volleys_.size() == kMaxSources) volleys_.clear();
-  const uint64_t source = hash(cell[flows::kSrc], record.src_port) | 1;
   Volley& volley = volleys_[source];
-  const uint64_t size = record.bytes / record.packets;
   if (std::abs(record.start - std::exchange(volley.time, record.start)) > kMaxCutGap) {
-    volley = {record.start, port, size, volley.score >= kScan ? row : volley.scan_row};
+    volley = {.time = record.start,
+              .port = cell[flows::kPort].low,
+              .size = packet_size(record),
+              .scan_row = volley.score >= kScan ? row : volley.scan_row,
+              .src_port = record.src_port,
+              .dst = hash(cell[flows::kDst])};
   }
-  const bool is_alike = std::exchange(volley.size, size) == size;
-  const bool keeps_port = std::exchange(volley.port, port) == port;
-  volley.has_hit_service = is_alike && (volley.has_hit_service || port < 512);
-  const bool fits = is_alike && (port < 32768 || keeps_port || volley.has_hit_service);
+  return volley;
+}
 
-  // A few clients with fixed ports may ask again and again.
-  auto was_hit = volley.targets[hash(cell[flows::kDst], port) % volley.targets.size()];
-  volley.score = std::clamp(volley.score + (fits ? int{!was_hit} : -kPenalty), 0, kMaxScore);
+bool Volleys::Volley::keeps_size(const Sighting& record, uint64_t to) {
+  const bool is_alike = std::exchange(size, packet_size(record)) == packet_size(record);
+  const bool keeps_port = std::exchange(port, to) == to;
+  has_hit_service = is_alike && (has_hit_service || to < 512);
+  return is_alike && (to < 32768 || keeps_port || has_hit_service);
+}
+
+// A few clients with fixed ports may ask again and again.
+void Volleys::Volley::score_target(Key to, bool fits) {
+  auto was_hit = targets[hash(to, port) % targets.size()];
+  score = std::clamp(score + (fits ? int{!was_hit} : -kPenalty), 0, kMaxScore);
   was_hit = true;
-  if (volley.score == 0 || volley.score == kMaxScore) volley.targets.reset();
+  if (score == 0 || score == kMaxScore) targets.reset();
+}
+
+uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell, uint64_t row) {
+  const uint64_t source = source_of(cell[flows::kSrc], record.src_port);
+  Volley& volley = volley_of(source, record, cell, row);
+  const bool fits = volley.keeps_size(record, cell[flows::kPort].low);
+  volley.score_target(cell[flows::kDst], fits);
   return fits || volley.score >= kScan ? source : 0;
+}
+
+// A client calls from a new port each time, uses few services of one host, and acknowledges the
+// answer to its data. So a scanner must give up all three habits to pass for one.
+uint64_t Volleys::add_segment(const Sighting& record, std::span<const Key> cell, uint64_t row) {
+  const uint64_t source = source_of(cell[flows::kSrc], 0);
+  Volley& volley = volley_of(source, record, cell, row);
+  const uint64_t port = cell[flows::kPort].low;
+  const uint64_t dst = hash(cell[flows::kDst]);
+  const bool keeps_host = std::exchange(volley.dst, dst) == dst && port < 32768;
+  const bool keeps_port = std::exchange(volley.src_port, record.src_port) == record.src_port;
+  const bool is_alike = volley.keeps_size(record, port) && keeps_port && volley.size > 0;
+  const bool is_lone_data = record.packets == 1 && (record.flags & (kFin | kRst)) == 0;
+  const bool fits = is_alike || keeps_host || is_lone_data;
+  volley.score_target(cell[flows::kDst], fits);
+  return fits || volley.score >= kScan ? source : 0;
+}
+
+void Volleys::note_client(Key src) {
+  const auto volley = volleys_.find(source_of(src, 0));
+  if (volley != volleys_.end()) volley->second.score = std::max(volley->second.score - kPenalty, 0);
 }
 
 bool Volleys::settle(uint64_t source, uint64_t row, bool has_opposite) {
