@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/spill.h"
+#include "base/timeline.h"
 #include "env/os/durable.h"
 #include "env/os/seal.h"
 
@@ -57,6 +58,7 @@ class Folder::PosixFile final : public File {
       Bytes bytes(std::min(size, end - std::min(end, offset)), '\0');
       for (size_t done = 0; done < bytes.size();) {
         const Waits::Wait wait(folder_.reads_);
+        const timeline::Wait timed(timeline::Cause::kDisk);
         const ssize_t got = pread(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
         if (got == 0) bytes.resize(done);
         done += checked(got, "read", name_);
@@ -72,6 +74,7 @@ class Folder::PosixFile final : public File {
     env_.unlocked([&] {
       folder_.charge_at_least(*charge_, offset + bytes.size());
       for (size_t done = 0; done < bytes.size();) {
+        const timeline::Wait timed(timeline::Cause::kDisk);
         const ssize_t put = pwrite(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
         done += checked(put, "write", name_);
       }
@@ -97,6 +100,7 @@ class Folder::PosixFile final : public File {
   // Synced bytes are seldom read again, so they leave the page cache. The tail stays, for appends.
   void sync() override {
     env_.unlocked([&] {
+      const timeline::Wait timed(timeline::Cause::kDisk);
       folder_.die_unless_synced(fdatasync(fd_.get()), name_);
       drop_cache(size());
     });

@@ -4,6 +4,7 @@
 #include <semaphore.h>
 
 #include "base/error.h"
+#include "base/timeline.h"
 
 namespace tidecp::os {
 namespace {
@@ -28,6 +29,7 @@ struct NodeLock::Sleeper {
   void sleep(Duration duration) {
     const Duration end = read_clock(CLOCK_MONOTONIC).time_since_epoch() + duration;
     const timespec time{end / 1s, (end % 1s).count()};
+    const timeline::Wait wait(timeline::Cause::kOthers);
     sem_clockwait(&semaphore, CLOCK_MONOTONIC, &time);
   }
 
@@ -123,7 +125,10 @@ void NodeLock::stop() {
 }
 
 void NodeLock::lock() {
-  mutex_.lock();
+  if (!mutex_.try_lock()) {
+    const timeline::Wait wait(timeline::Cause::kLock);
+    mutex_.lock();
+  }
   owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
 }
 
@@ -140,7 +145,10 @@ void NodeLock::unlock() {
   owner_.store({}, std::memory_order_relaxed);
   mutex_.unlock();
   for (const auto& sleeper : sleepers) sem_post(&sleeper->semaphore);
-  for (const auto& work : deferred) work();
+  for (const auto& work : deferred) {
+    const timeline::Wait wait(timeline::Cause::kSending);
+    work();
+  }
 }
 
 }  // namespace tidecp::os
