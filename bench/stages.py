@@ -1,6 +1,7 @@
 """Profiles the nodes of `tidecp bench` during its timed load, and prints the nanoseconds an entry of each stage.
 
     python3 bench/stages.py record FOLDER build/tidecp --window 300M --nodes 1 --threads 8
+    python3 bench/stages.py attach FOLDER PID --seconds 60 --entries ITS_SHARE_OF_THOSE_SECONDS
     python3 bench/stages.py show FOLDER [--stage probes] [--callers]
 
 It needs `perf`. A thread that helps with a parallel loop has no stack above the loop, so its samples get the stack
@@ -18,6 +19,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 HERTZ = 499
+RECORD = ("perf", "record", "-qg", "-ecpu-clock", f"-F{HERTZ}")
 Stack = tuple[str, ...]  # The outermost frame comes first.
 
 # A sample belongs to the first stage that any of its frames matches.
@@ -41,7 +43,7 @@ STAGES = {
 }
 
 
-def samples(data: Path, bench: int) -> Iterator[tuple[float, Stack]]:
+def samples(data: Path, bench: int = 0) -> Iterator[tuple[float, Stack]]:
     """The time and stack of each sample of the processes other than `bench`."""
     command = ["perf", "script", "-i", str(data), "-F", "pid,time,ip,sym", "--no-inline"]
     for sample in subprocess.run(command, capture_output=True, text=True, check=True).stdout.split("\n\n"):
@@ -75,7 +77,7 @@ def record(folder: Path, program: str, flags: list[str]) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     data = folder / "perf.data"
     listening, control = os.pipe()
-    command = ["perf", "record", "-qg", "-ecpu-clock", f"-F{HERTZ}", "-D-1", f"--control=fd:{listening}", f"-o{data}"]
+    command = [*RECORD, "-D-1", f"--control=fd:{listening}", f"-o{data}"]
     entries, bench = 0, 0
     with subprocess.Popen(
         [*command, program, "bench", *flags], stderr=subprocess.PIPE, text=True, pass_fds=[listening]
@@ -91,9 +93,20 @@ def record(folder: Path, program: str, flags: list[str]) -> None:
                 os.write(control, b"disable\n")
     if entries == 0:
         sys.exit("the benchmark sent no timed load of a known size")
+    keep_stacks(data, entries, bench)
+
+
+def attach(folder: Path, pid: int, seconds: int, entries: int) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    data = folder / "perf.data"
+    subprocess.run([*RECORD, f"-o{data}", f"-p{pid}", "sleep", str(seconds)], check=True)
+    keep_stacks(data, entries)
+
+
+def keep_stacks(data: Path, entries: int, bench: int = 0) -> None:
     each = 1e9 / HERTZ / entries
     lines = (f"{';'.join(stack)} {count * each:.4f}\n" for stack, count in whole_stacks(samples(data, bench)).items())
-    (folder / "stacks.txt").write_text("".join(lines))
+    data.with_name("stacks.txt").write_text("".join(lines))
     data.unlink()
 
 
@@ -117,6 +130,11 @@ def main() -> None:
     recording.add_argument("folder", type=Path)
     recording.add_argument("program")
     recording.add_argument("flags", nargs=argparse.REMAINDER, help="those of tidecp bench")
+    attaching = commands.add_parser("attach")
+    attaching.add_argument("folder", type=Path)
+    attaching.add_argument("pid", type=int)
+    attaching.add_argument("--seconds", type=int, required=True)
+    attaching.add_argument("--entries", type=int, required=True, help="that this node takes meanwhile")
     showing = commands.add_parser("show")
     showing.add_argument("folder", type=Path)
     showing.add_argument("--stage", choices=STAGES, help="list the functions of this stage")
@@ -125,6 +143,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.command == "record":
         record(options.folder, options.program, options.flags)
+    elif options.command == "attach":
+        attach(options.folder, options.pid, options.seconds, options.entries)
     show(options.folder, options.stage, options.callers)
 
 

@@ -18,6 +18,8 @@ constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kMetricsDelay = 1500ms;  // Nodes report their counters about once a second.
 constexpr Duration kProgressPeriod = 5s;
 constexpr Duration kGaugePeriod = 500ms;
+constexpr double kIdleCores = 0.02;  // Of background work on a node.
+constexpr int kIdlePatiences = 5;
 constexpr double kOpeningShare = 0.03;  // A bin with less of its entries need not expire another.
 
 class Benchmark {
@@ -141,6 +143,9 @@ class Benchmark {
       record_.note_fault(fmt::format("{} batches were due and never seen covered", uncovered));
     complete_ = uncovered == 0;
 
+    std::vector<double> acknowledgements;
+    for (const Delivery& it : deliveries)
+      acknowledgements.push_back(to_seconds(it.acknowledged - it.due));
     const double seconds = std::max(fed.seconds, to_seconds(freshness.last_covered - fed.start));
     return {{"entries", fed.entries},
             {"seconds", seconds},
@@ -149,6 +154,7 @@ class Benchmark {
             {"failed_attempts", fed.failures},
             {"uncovered_batches", uncovered},
             {"worst_freshness_by_10_seconds", json::value_from(freshness.course(fed.start, 10s))},
+            {"acknowledgements", percentiles(std::move(acknowledgements))},
             {"freshness", percentiles(std::move(freshness.seconds))}};
   }
 
@@ -200,6 +206,26 @@ class Benchmark {
     return to_seconds(now() - start);
   }
 
+  bool has_surveyed_all() {
+    const json::value list = cluster_.get_json("/v1/versions/latest/findings?limit=1", 30s);
+    return list.at("surveyed_batches") == list.at("batches");
+  }
+
+  // Waits until the findings are complete and the background work has ended, and returns the nodes'
+  // figures. Otherwise a node could seem cheap by putting its work off.
+  json::value await_idle() {
+    json::value status = read_metrics();
+    const auto is_idle = [&] {
+      const bool is_complete = has_surveyed_all();
+      const json::value before = std::exchange(status, read_metrics());
+      return is_complete && most_growth("background_cpu_seconds", before, status) <
+                                kIdleCores * to_seconds(kMetricsDelay);
+    };
+    if (!await(is_idle, kIdlePatiences * patience_))
+      record_.note_fault("the surveys and other background work did not end after the load");
+    return status;
+  }
+
   Feed timed_feed() const {
     if (plan_.timed_entries == 0) {
       spdlog::info("sending as fast as accepted for up to {} s", plan_.seconds);
@@ -214,7 +240,7 @@ class Benchmark {
 
   void run_timed_load() {
     if (plan_.retain_hours != 0) await_expiry();
-    const json::value before = read_metrics();
+    const json::value before = plan_.starts_idle ? await_idle() : read_metrics();
     const VersionDocument first = record_.newest();
     const Feed timed = timed_feed();
     Peaks peaks;
@@ -234,7 +260,6 @@ class Benchmark {
           window_of(stream_, record_.newest()).first - window_of(stream_, first).first;
       report_["expiry"] = json::object{{"bins", bins}, {"seconds_after_load", wait}};
     }
-    gauges = {};
     auditing_ = true;
 
     report_["load"] = load;
@@ -244,8 +269,13 @@ class Benchmark {
                                     {"exports", reads.exports},
                                     {"exported_bytes", reads.exported_bytes}};
     try {
-      report_["server"] = server_figures(before, read_metrics(), load.at("entries").as_uint64(),
-                                         load.at("seconds").as_double(), versions, peaks);
+      const json::value after = read_metrics();
+      const bool settles = plan_.ends_idle && complete_;
+      if (settles) spdlog::info("waiting for the work that is still owed");
+      const double owed = settles ? total_growth("cpu_seconds", after, await_idle()) : 0;
+      gauges = {};
+      report_["server"] = server_figures(before, after, load.at("entries").as_uint64(),
+                                         load.at("seconds").as_double(), versions, peaks, owed);
     } catch (const Error& error) {
       record_.note_fault(fmt::format("no node gave its figures: {}", error.what()));
     }

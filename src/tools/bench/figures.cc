@@ -47,6 +47,22 @@ Column gauge_of(const json::value& status, std::string_view name) {
   return column;
 }
 
+// What the sum of these counters gained on each node, from zero on one that has restarted.
+Column growth_of(std::initializer_list<std::string_view> names, const json::value& before,
+                 const json::value& after, bool even_if_down = true) {
+  std::map<uint64_t, double> earlier;
+  for (const json::value& node : before.at("nodes").as_array())
+    earlier[node.at("id").to_number<uint64_t>()] = sum_of(node, names);
+  Column column;
+  for (const json::value& node : after.at("nodes").as_array()) {
+    if (!even_if_down && node.at("state") == "down") continue;
+    const double from = earlier[node.at("id").to_number<uint64_t>()];
+    const double to = sum_of(node, names);
+    column.values.push_back(to >= from ? to - from : to);
+  }
+  return column;
+}
+
 // What all nodes' histograms of this name gained. One that has restarted began again from nothing.
 partition::Evenness::Histogram gain_of(std::string_view name, const json::value& before,
                                        const json::value& after) {
@@ -131,8 +147,9 @@ std::string restart_text(const Text& at) {
 // The main figures, one on each line, for scripts.
 std::string headlines(const Text& at) {
   std::string text =
-      fmt::format("\nentries_per_core_second {}\nfreshness_p99_seconds {}\n",
-                  at("/server/entries_per_core_second"), at("/load/freshness/p99", 3));
+      fmt::format("\nentries_per_core_second {}\nbusy_cores {}\nfreshness_p99_seconds {}\n",
+                  at("/server/entries_per_core_second"), at("/server/cores_busy", 3),
+                  at("/load/freshness/p99", 3));
   for (const std::string name :
        {"peak_memory_bytes_per_nonzero", "timed_peak_memory_bytes_per_nonzero",
         "peak_disk_bytes_per_nonzero", "peer_bytes_per_entry"}) {
@@ -155,32 +172,29 @@ void Peaks::note(const json::value& status) {
   disk_bytes = std::max(disk_bytes, gauge_of(status, "disk_bytes").sum());
 }
 
-json::object server_figures(const json::value& before, const json::value& after, uint64_t entries,
-                            double seconds, uint64_t versions, Peaks peaks) {
-  peaks.note(after);
-  std::map<uint64_t, const json::value*> earlier;
-  for (const json::value& node : before.at("nodes").as_array())
-    earlier[node.at("id").to_number<uint64_t>()] = &node;
+double total_growth(std::string_view counter, const json::value& before, const json::value& after) {
+  return growth_of({counter}, before, after).sum();
+}
 
+double most_growth(std::string_view counter, const json::value& before, const json::value& after) {
+  return growth_of({counter}, before, after).most();
+}
+
+json::object server_figures(const json::value& before, const json::value& after, uint64_t entries,
+                            double seconds, uint64_t versions, Peaks peaks,
+                            double owed_cpu_seconds) {
+  peaks.note(after);
   const auto gauge = [&](std::string_view name) { return gauge_of(after, name); };
-  // A counter counts on all nodes, and from zero on one that has restarted.
   const auto growth = [&](std::initializer_list<std::string_view> names, bool even_if_down = true) {
-    Column column;
-    for (const json::value& node : after.at("nodes").as_array()) {
-      if (!even_if_down && node.at("state") == "down") continue;
-      const json::value* was = earlier[node.at("id").to_number<uint64_t>()];
-      const double from = was == nullptr ? 0 : sum_of(*was, names);
-      const double to = sum_of(node, names);
-      column.values.push_back(to >= from ? to - from : to);
-    }
-    return column;
+    return growth_of(names, before, after, even_if_down);
   };
 
   const double nonzeros = gauge("nonzeros").sum();
   const double cpu_seconds = growth({"cpu_seconds"}).sum();
   return {{"nodes_up", gauge("nonzeros").values.size()},
           {"cores_busy", ratio(cpu_seconds, seconds)},
-          {"entries_per_core_second", ratio(entries, cpu_seconds)},
+          {"entries_per_core_second", ratio(entries, cpu_seconds + owed_cpu_seconds)},
+          {"owed_cpu_share", ratio(owed_cpu_seconds, cpu_seconds + owed_cpu_seconds)},
           {"background_cpu_share", ratio(growth({"background_cpu_seconds"}).sum(), cpu_seconds)},
           {"versions", versions},
           {"refreshes", growth({"refreshes"}).most()},
@@ -225,9 +239,14 @@ std::string as_text(const json::object& report) {
   line("freshness", "p50 {} s, p99 {} s, worst {} s; {} batches covered, {} not",
        at("/load/freshness/p50", 3), at("/load/freshness/p99", 3), at("/load/freshness/worst", 3),
        at("/load/freshness/count"), at("/load/uncovered_batches"));
-  line("cpu", "{} entries/s per core; {} cores busy, {}% in the background; {} refreshes",
-       at("/server/entries_per_core_second"), at("/server/cores_busy", 2),
-       at("/server/background_cpu_share", 0, 100), at("/server/refreshes"));
+  line("acks", "p50 {} s, p99 {} s, worst {} s", at("/load/acknowledgements/p50", 3),
+       at("/load/acknowledgements/p99", 3), at("/load/acknowledgements/worst", 3));
+  line("cpu",
+       "{} entries/s per core, with the {}% of the work that came after the load; {} cores busy, "
+       "{}% in the background; {} refreshes",
+       at("/server/entries_per_core_second"), at("/server/owed_cpu_share", 0, 100),
+       at("/server/cores_busy", 2), at("/server/background_cpu_share", 0, 100),
+       at("/server/refreshes"));
   line("rounds", "{} versions; {} ms and {} MB a round; busiest node {} MB/s in and out",
        at("/server/versions"), at("/server/round_seconds", 0, 1e3),
        at("/server/bytes_per_round", 2, 1e-6),

@@ -19,11 +19,18 @@ struct Peaks {
   void note(const boost::json::value& status);
 };
 
+// What a counter of /v1/cluster gained between two readings: on all nodes, and on the busiest.
+double total_growth(std::string_view counter, const boost::json::value& before,
+                    const boost::json::value& after);
+double most_growth(std::string_view counter, const boost::json::value& before,
+                   const boost::json::value& after);
+
 // What the nodes did between two readings of /v1/cluster, during which they took `entries` over
-// `seconds` and published `versions`.
+// `seconds` and published `versions`. The entries also cost the time that was owed afterwards.
 boost::json::object server_figures(const boost::json::value& before,
                                    const boost::json::value& after, uint64_t entries,
-                                   double seconds, uint64_t versions, Peaks peaks = {});
+                                   double seconds, uint64_t versions, Peaks peaks = {},
+                                   double owed_cpu_seconds = 0);
 
 std::string as_text(const boost::json::object& report);
 

@@ -53,13 +53,14 @@ Plan completed(Plan plan) {
 
 Plan steady_state(Plan plan, uint64_t nonzeros, uint64_t timed_hours) {
   if (plan.retain_hours == 0) throw Error(Code::kInvalid, "a steady state needs retention");
-  if (timed_hours == 0 && plan.rate == 0) {
+  if (timed_hours == 0 && plan.rate == 0 && !plan.at_real_pace) {
     throw Error(Code::kInvalid, "with --window, --seconds needs a --rate above 0");
   }
   generator::Spec& spec = plan.spec;
   const uint64_t exact = hour_entries_for(spec, nonzeros, plan.retain_hours);
   const uint64_t unit = std::lcm(spec.batch_entries, exact > 50 * kLargeBatch ? kLargeBatch : 1);
   const uint64_t hour = round_up(exact, unit);
+  if (plan.at_real_pace) plan.rate = divide_up(hour, 3600);
   plan.timed_entries = timed_hours != 0 ? timed_hours * hour : plan.rate * plan.seconds;
   const uint64_t start =
       plan.retain_hours * hour - round_up(std::min(plan.timed_entries, hour) / 2, unit);
@@ -67,6 +68,8 @@ Plan steady_state(Plan plan, uint64_t nonzeros, uint64_t timed_hours) {
     throw Error(Code::kInvalid, "--from is past entry {}, where the timed load starts", start);
   }
   plan.preload = start - plan.from;
+  plan.starts_idle = plan.preload > 0;
+  plan.ends_idle = timed_hours != 0;
   spec.hours = divide_up(start + plan.timed_entries, hour);
   spec.entries = spec.hours * hour;
   return plan;

@@ -19,6 +19,9 @@ struct Plan {
   double seconds = 30;
   uint64_t timed_entries = 0;  // If zero, they follow from the rate and the seconds.
   uint64_t retain_hours = 0;   // What the cluster keeps. Zero is everything.
+  bool at_real_pace = false;   // In the steady state, an hour of the stream takes an hour.
+  bool starts_idle = false;    // The timed load waits for the work that the preload has left.
+  bool ends_idle = false;      // Its cost includes the work that it leaves.
   size_t concurrency = 0;
   size_t readers = 20;
   bool exporter = false;
@@ -34,8 +37,8 @@ struct Plan {
 Plan completed(Plan plan);
 
 // Sizes the stream so that the plan's retention keeps `nonzeros` on average, and places the timed
-// load around the end of the hour at which the first cells expire. That load is `timed_hours` whole
-// hours of the stream, or if that is zero, lasts for the plan's seconds at its rate.
+// load from just before the first cells expire. That load is `timed_hours` whole hours of the
+// stream, or if that is zero, lasts for the plan's seconds at its rate.
 Plan steady_state(Plan plan, uint64_t nonzeros, uint64_t timed_hours);
 
 // The oldest bin that the plan's retention keeps once this many entries have been sent.

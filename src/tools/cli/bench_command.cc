@@ -20,18 +20,20 @@ namespace {
 struct Preset {
   uint64_t window;
   uint64_t rate;
-  uint64_t timed_hours;
+  std::optional<uint64_t> timed_hours;  // Otherwise a whole turn of the window.
   uint64_t retain_hours = 8;
   size_t readers = 400;
 };
-constexpr Preset kSteady = {.window = 0, .rate = 1'500'000, .timed_hours = 1};
+constexpr Preset kSteady = {.window = 0, .rate = 1'500'000};
 constexpr Preset kQuick = {.window = 50'000'000, .rate = 1'000'000, .timed_hours = 2};
+constexpr double kRealPaceSeconds = 3600;
 
 struct Options {
   bench::Plan plan{.spec = {.entries = 0}};
   bench::LocalOptions local;
   ClientOptions client;
   uint64_t window = 0;
+  uint64_t timed_hours = 0;
   bool quick = false;
   bool only_plan = false;
   std::vector<std::string> digests;
@@ -66,8 +68,11 @@ bench::Plan plan_for(const CLI::App& command, const Options& options) {
   if (!given("--rate")) plan.rate = preset.rate;
   if (!given("--readers")) plan.readers = preset.readers;
   if (!given("--retain-hours")) plan.retain_hours = preset.retain_hours;
+  const uint64_t hours =
+      given("--timed-hours") ? options.timed_hours : preset.timed_hours.value_or(plan.retain_hours);
+  if (plan.at_real_pace && !given("--seconds")) plan.seconds = kRealPaceSeconds;
   plan = bench::steady_state(plan, given("--window") ? options.window : preset.window,
-                             given("--seconds") ? 0 : preset.timed_hours);
+                             given("--seconds") || plan.at_real_pace ? 0 : hours);
   if (plan.rate != 0) plan.seconds = static_cast<double>(plan.timed_entries) / plan.rate;
   return plan;
 }
@@ -159,13 +164,25 @@ void add_cluster_options(CLI::App& command, Options& options) {
 void add_steady_state_options(CLI::App& command, Options& options) {
   for (CLI::Option* option :
        {add_amount(command, "--window", options.window,
-                   "Measure the steady state with this many nonzeros: one hour of the stream, "
-                   "across an expiry, at 1.5M entries/s with 400 readers")
+                   "Measure the steady state with this many nonzeros: a whole turn of the "
+                   "window, at 1.5M entries/s with 400 readers")
             ->check(CLI::Range(1e4, 1e11)),
         command.add_flag("--quick", options.quick,
                          "The steady state with 50M nonzeros: two hours at 1M entries/s")}) {
     option->excludes("--preload")->excludes("--entries")->excludes("--hours");
   }
+  command
+      .add_option("--timed-hours", options.timed_hours,
+                  "Time this many hours of the stream, and not a whole turn of the window")
+      ->check(CLI::Range(1, 10'000))
+      ->needs("--window")
+      ->excludes("--seconds");
+  command
+      .add_flag("--real-pace", options.plan.at_real_pace,
+                "Send an hour of the stream in an hour, or --seconds of it around the hour's end")
+      ->needs("--window")
+      ->excludes("--rate")
+      ->excludes("--timed-hours");
   command.add_option("--retain-hours", options.plan.retain_hours,
                      "The hours that the cluster keeps (default: 8 in the steady state, else all)");
   command.add_flag("--plan", options.only_plan,

@@ -12,6 +12,7 @@
 
 #include "base/parallel.h"
 #include "base/spill.h"
+#include "base/timeline.h"
 #include "env/os/durable.h"
 #include "env/os/real_env.h"
 #include "node/node.h"
@@ -256,6 +257,7 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
   if (!flags.join.empty()) check_port_is_free(bound.front(), flags.port);
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
+  if (!flags.node.timeline().empty()) timeline::start(flags.node.timeline(), seat.id);
   os::RealEnv env(machine);
   start_spilling(flags, options, env);
   // Its tasks run until the process ends, so it is never destroyed.

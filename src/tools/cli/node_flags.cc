@@ -98,6 +98,10 @@ void NodeFlags::add_to(CLI::App& command) {
   tuning_->add_flag(
       "--trust-rebooted-disks", trust_rebooted_disks_,
       "Resume after a power loss with any majority. Only if no snapshot is ever restored");
+  tuning_
+      ->add_option("--timeline", timeline_,
+                   "Append when each phase of the work ran, and what it waited for, to this file")
+      ->transform([](const std::string& path) { return std::filesystem::absolute(path).string(); });
   tuning_->add_option("--log-level", log_level_)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();

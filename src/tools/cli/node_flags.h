@@ -22,6 +22,7 @@ class NodeFlags {
   uint64_t disk_limit_bytes() const { return disk_limit_mb_ << 20; }
   const std::string& credentials() const { return credentials_; }
   const std::string& witness_dir() const { return witness_dir_; }
+  const std::string& timeline() const { return timeline_; }
   const std::string& log_level() const { return log_level_; }
 
  private:
@@ -44,6 +45,7 @@ class NodeFlags {
   std::string credentials_;
   std::string witness_dir_;
   bool trust_rebooted_disks_ = false;
+  std::string timeline_;
   std::string log_level_ = "info";
 };
 
