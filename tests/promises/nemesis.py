@@ -22,7 +22,9 @@ T = TypeVar("T")
 
 PATIENCE = 120  # Seconds. It only tells a stuck cluster from a slow machine.
 # Below the ephemeral range, so no outgoing connection takes a stopped node's port.
-PORTS = range(29000, 32000, 40)
+PORTS = range(29020, 31980, 40)
+# For the clusters that are kept in released/. A copy on its original's ports would be no trial.
+RELEASED_PORTS = range(29000, 32000, 40)
 LARGE_CLUSTER_PORTS = range(24000, 29000, 1000)
 ASKED_AT_ONCE = 10  # In a cluster of hundreds, each node takes a second to answer.
 SPARE_PORTS = 16  # At least, for nodes that join.
@@ -175,12 +177,14 @@ def start(nodes: Iterable[Node]) -> None:
 class Cluster:
     """Owns its processes and a block of ports until `close`."""
 
-    def __init__(self, binary: Path, folder: Path, size: int, flags: Iterable[object], transport: Transport) -> None:
+    def __init__(
+        self, binary: Path, folder: Path, size: int, flags: Iterable[object], transport: Transport, ports: range = PORTS
+    ) -> None:
         self.folder = folder
         self.transport = transport
         self.nodes: list[Node] = []
         self.former_nodes: list[Node] = []
-        blocks = PORTS if 2 * size + SPARE_PORTS < PORTS.step else LARGE_CLUSTER_PORTS
+        blocks = ports if 2 * size + SPARE_PORTS < ports.step else LARGE_CLUSTER_PORTS
         self._reservation = reserve_ports(blocks)
         port = self._reservation.getsockname()[1] + 1
         self._spare_ports = iter(range(port + 2 * size, port + blocks.step - 1))

@@ -18,7 +18,7 @@ from contextlib import closing
 from pathlib import Path
 
 from promises.client import Client
-from promises.nemesis import Cluster, eventually, kill
+from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import Workload
 from trial import TIDECP, deliver, publish
@@ -69,7 +69,7 @@ def pack(folder: Path, archive: Path, *further_parts: str) -> None:
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport())) as cluster:
+        with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport(), RELEASED_PORTS)) as cluster:
             cluster.up()
             fill(cluster)
         pack(folder, archive)

@@ -13,7 +13,7 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
-from promises.nemesis import Cluster, eventually, kill
+from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.workload import FIRST_HOUR
 from released.make import FLAGS, pack
 from test_access import make_keys, transport_for
@@ -114,7 +114,7 @@ def main(archive: Path) -> None:
         folder = Path(name)
         keys = make_keys(folder / "keys")
         flags = (*FLAGS, *SETTINGS, "--credentials", keys)
-        with closing(Cluster(TIDECP, folder, 3, flags, transport_for(keys, "admin"))) as cluster:
+        with closing(Cluster(TIDECP, folder, 3, flags, transport_for(keys, "admin"), RELEASED_PORTS)) as cluster:
             cluster.up()
             fill(cluster, keys)
         pack(folder, archive, "backup")

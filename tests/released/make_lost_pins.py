@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 from promises.client import Client
-from promises.nemesis import Cluster, kill
+from promises.nemesis import RELEASED_PORTS, Cluster, kill
 from promises.transport import Transport
 from released.make import FLAGS, WORKLOAD, pack
 from trial import TIDECP, publish
@@ -27,7 +27,7 @@ def pin_a_new_version(cluster: Cluster, number: int) -> int:
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport())) as cluster:
+        with closing(Cluster(TIDECP, folder, 3, FLAGS, Transport(), RELEASED_PORTS)) as cluster:
             cluster.up()
             pinned = [pin_a_new_version(cluster, number) for number in range(8)]
             kill(cluster.nodes)

@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 
 from promises.client import Client
-from promises.nemesis import Cluster, eventually, kill
+from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER
 from released.make import pack
@@ -35,7 +35,7 @@ def day() -> str:
 
 
 def fit(folder: Path, body: str) -> float:
-    with closing(Cluster(TIDECP, folder, 3, ("--rank", 8, "--threads", 1), Transport())) as cluster:
+    with closing(Cluster(TIDECP, folder, 3, ("--rank", 8, "--threads", 1), Transport(), RELEASED_PORTS)) as cluster:
         cluster.up()
         client = Client(cluster.urls, cluster.transport)
         publish(client, "day", [body])
