@@ -4,7 +4,7 @@
 
 Each case has a fixed rate that release 0.3.0 sustains on one node of six threads, because a cluster that falls behind
 makes fewer and larger rounds, and so seems to do more with each core. A run that fell behind is marked. The load comes
-from build/tidecp, or from $TIDECP. All cases take about ten minutes for each program.
+from build/tidecp, or from $TIDECP. All cases take about a quarter of an hour for each program.
 """
 
 import argparse
@@ -36,14 +36,14 @@ Columns = dict[str, NDArray[Any]]
 
 # The cases that `tidecp bench` generates and audits, with its flags. All but the last have 400 readers.
 GENERATED = {
-    "rank-32": "--window 40M --rate 500k",
-    "rank-16": "--window 40M --rate 500k --rank 16",
-    "rank-128": "--window 20M --rate 200k --rank 128",
+    "rank-32": "--window 40M --timed-hours 3 --rate 500k",
+    "rank-16": "--window 40M --timed-hours 3 --rate 500k --rank 16",
+    "rank-128": "--window 20M --timed-hours 3 --rate 200k --rank 128",
     "no-retention": "--hours 8 --preload 56M --rate 500k --seconds 16 --readers 400",
-    "five-minute-bins": "--window 30M --rate 300k --scenario five-minute-bins",
-    "backfill": "--window 40M --rate 500k --scenario deep-backfill",
-    "hot-destination": "--window 40M --rate 500k --scenario hot-destination",
-    "spoofed-flood": "--window 10M --rate 100k --scenario spoofed-flood",
+    "five-minute-bins": "--window 30M --timed-hours 3 --rate 300k --scenario five-minute-bins",
+    "backfill": "--window 40M --timed-hours 3 --rate 500k --scenario deep-backfill",
+    "hot-destination": "--window 40M --timed-hours 3 --rate 500k --scenario hot-destination",
+    "spoofed-flood": "--window 10M --timed-hours 3 --rate 100k --scenario spoofed-flood",
     "backlog": "--hours 8 --entries 120M --preload 0 --rate 0 --seconds 3600 --readers 0",
 }
 # The cases that this script makes and sends, with no readers and no retention.

@@ -19,7 +19,7 @@ def test_the_steady_state_continues_a_load_by_two_generators() -> None:
         flags = ("--url", url, "--batch-entries", 1000, "--copies", 2)
         digests = [json.loads(tidecp("generate", *stream, *flags, "--copy", copy))["cell_digest"] for copy in (0, 1)]
         text = tidecp("bench", *STEADY, "--url", url, "--from", stream[-1], "--digests", ",".join(digests))
-    assert "1 bins expired" in text
+    assert "8 bins expired" in text
     assert re.search(r"^entries_per_core_second \d+$", text, re.MULTILINE)
 
 
@@ -35,6 +35,6 @@ def test_a_wrong_digest_and_an_unexpected_expiry_fail_the_run() -> None:
 def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path, pytestconfig: pytest.Config) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
-    load = ("--window", "1G", "--nodes", "9", "--threads", "3")
+    load = ("--window", "1G", "--timed-hours", "1", "--nodes", "9", "--threads", "3")
     subprocess.run([TIDECP, "bench", *load, "--json", tmp_path / "figures"], check=True)
     assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25
