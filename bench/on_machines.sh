@@ -17,10 +17,12 @@ FOLDER       For the nodes' data               RESULTS  For logs and timelines
 NODES_EACH   Nodes on a machine [1]            ZONES    Machines take these in turn [1]
 WINDOW       Nonzeros [30G]                    SEED     Of the stream [1]
 TIMED        Seconds of the first run [360]    TIDECP   The program [tidecp]
+BATCH        Entries, in the preload [100k]    IN_FLIGHT  Batches of each generator [75]
 END
 }
 
 : "${NODES_EACH:=1}" "${ZONES:=1}" "${WINDOW:=30G}" "${SEED:=1}" "${TIMED:=360}" "${TIDECP:=tidecp}"
+: "${BATCH:=100k}" "${IN_FLIGHT:=75}"
 readonly FIRST_PORT=7000 GENERATORS=4
 read -ra machines <<<"${MACHINES:-}"
 
@@ -55,7 +57,7 @@ load() {
   local copy stream pid pids=()
   read -ra stream <<<"$(plan)"
   for ((copy = $1 * GENERATORS; copy < ($1 + 1) * GENERATORS; ++copy)); do
-    client generate "${stream[@]}" --batch-entries 100k --concurrency "${CONCURRENCY:-75}" \
+    client generate "${stream[@]}" --batch-entries "$BATCH" --concurrency "$IN_FLIGHT" \
       --copies $(($2 * GENERATORS)) --copy "$copy" >"$RESULTS/load-$copy.json" 2>"$RESULTS/load-$copy.log" &
     pids+=($!)
   done
