@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 STEP_START = "await"  # The phase that ends when a node hears the next step.
 USES = ("computing", "helpers or a core", "sending", "disk", "lock", "other nodes")
@@ -23,7 +24,7 @@ class Span:
     node: int
     begin: float
     end: float
-    uses: np.ndarray  # Seconds, as in USES.
+    uses: NDArray[np.float64]  # Seconds, as in USES.
 
 
 Runs = dict[tuple[str, int, int], list[Span]]

@@ -3,8 +3,8 @@
 // A record of when each phase of the work ran on this node, and of what its thread waited for.
 // Nothing is recorded until start() is called. All other functions are thread-safe.
 //
-// It is off by default, since it writes about 10 MB an hour for as long as the node runs. Turn it on
-// with --timeline to see which phase and which node hold versions up. See
+// It is off by default, since it writes about 10 MB an hour for as long as the node runs. Turn it
+// on with --timeline to see which phase and which node hold versions up. See
 // journal/where-the-time-goes.md.
 
 #include <array>
