@@ -13,6 +13,7 @@ export const STATUSES = { new: "New", investigating: "Investigating", confirmed:
 
 // The model's label of a port's unsure rows is so much higher than the port.
 const UNSURE_OFFSET = 65536;
+const MOST_TAGS = 3;
 const UNSURE = "Rows of a log that may or may not begin a connection";
 
 export function count(number) {
@@ -53,12 +54,29 @@ export function scannedMode({ kind, counts }) {
   return { port_scan: "port", host_scan: "dst", distributed_scan: counts.ports === 1 ? "dst" : "port" }[kind];
 }
 
+// What hosts.js has learnt, by host.
+export const knownHosts = new Map();
+
+// What goes after a host's address.
+export function hostParts(host) {
+  const { name, site, tags = [], organisation, country } = knownHosts.get(host) ?? {};
+  const text = name ?? organisation ?? (host.includes("@") ? null : site);
+  const title = [site && `Site ${site}`, organisation, country].filter(Boolean).join(", ");
+  const tagged = tags.slice(0, MOST_TAGS).map((it) => el("span", { class: "tag" }, ` ${it}`));
+  return text ? [el("span", { class: "name", title }, ` ${text}`), ...tagged] : tagged;
+}
+
 export function label(mode, value) {
   if (mode === "hour") return el("span", { class: "time" }, time(value));
   if (mode === "port" && value >= UNSURE_OFFSET) {
     return el("span", { title: UNSURE }, label(mode, value - UNSURE_OFFSET), el("span", { class: "faint" }, " unsure"));
   }
-  return el("a", { class: "label", href: `#/lookup/${encodeURIComponent(value)}` }, value);
+  const link = el("a", { class: "label", href: `#/lookup/${encodeURIComponent(value)}` }, value);
+  if ((mode === "src" || mode === "dst") && !value.includes("/")) {
+    link.dataset.host = value;
+    link.append(...hostParts(value));
+  }
+  return link;
 }
 
 export function labels(mode, values, most) {

@@ -4,6 +4,7 @@ import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
 import { PAGE, findingsTable } from "./findings.js";
 import { badgesOf, cancelledBadge, componentLink, count, labels, modeTitle, real } from "./format.js";
+import { hostFigures } from "./hosts.js";
 import { meter } from "./plots.js";
 import { allStored, queryCard, queryLink } from "./query.js";
 
@@ -114,7 +115,7 @@ function peersCard(title, refresh, { host, port }, own, other) {
 }
 
 export function lookupPage(refresh, wanted) {
-  const results = el("div");
+  const [about, results] = [el("div"), el("div")];
   const filter = parseWanted(wanted);
   const { host, port } = filter;
   const label = (host && port) || host?.includes("/") ? null : (host ?? port);
@@ -127,11 +128,12 @@ export function lookupPage(refresh, wanted) {
   async function update(version, cluster) {
     const isFlows = cluster.bin_seconds > 0;
     const inModel = label !== null || !isFlows ? await modelCards(version, cluster, label ?? wanted, filter) : [];
+    show(about, isFlows && host && !host.includes("/") && (await hostFigures(host)));
     show(results, isFlows && (await findingCards(version, cluster, filter)), inModel);
     if (!isFlows) return;
     for (const part of [received, called, ...(host && label ? [cells] : [])]) part.update(version, cluster);
   }
 
   const parts = [received, called, cells].map((it) => it.element);
-  return { element: el("div", {}, el("h1", {}, wanted), results, parts), update };
+  return { element: el("div", {}, el("h1", {}, wanted), about, results, parts), update };
 }

@@ -9,6 +9,7 @@ import { changesPage } from "./changes.js";
 import { componentPage, componentsPage } from "./components.js";
 import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
+import { forgetHosts } from "./hosts.js";
 import { knownGoodPage } from "./known_good.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
@@ -79,6 +80,7 @@ function say(text) {
 function askForToken(cause) {
   caller = page = undefined;
   main.replaceChildren();
+  forgetHosts();
   signOut.hidden = true;
   document.querySelector("#login-cause").textContent = cause;
   login.showModal();

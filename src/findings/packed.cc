@@ -267,6 +267,10 @@ bool Packed::has_source_among(const Networks& hosts) const {
   return names(*this, hosts, kind != Kind::kBeacon, kind == Kind::kBeacon);
 }
 
+bool Packed::has_destination_among(const Networks& hosts) const {
+  return names(*this, hosts, kind == Kind::kBeacon, kind != Kind::kBeacon);
+}
+
 bool Packed::has_port(Key port) const {
   bool found = false;
   wire::Reader reader = reader_of(*this);

@@ -57,6 +57,7 @@ struct Packed {
   Subject subject() const;
   bool names_any(const Networks& hosts) const;
   bool has_source_among(const Networks& hosts) const;
+  bool has_destination_among(const Networks& hosts) const;
   bool has_port(Key port) const;
   std::vector<uint64_t> components() const;
 

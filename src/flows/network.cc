@@ -68,7 +68,7 @@ Network parse_network(std::string_view text) {
   check_site_name(text.substr(at + 1));
   const KeyRange hashed = around({kSiteMark << 32, 0}, 64);  // As such hosts are written.
   if (!(hashed.contains(addresses->first) && hashed.contains(addresses->last)) &&
-      std::ranges::none_of(kPrivate, [&](KeyRange it) { return it.meets(*addresses); })) {
+      !has_private(*addresses)) {
     throw Error(Code::kInvalid, "{} is public, so all sites share it: leave out {}",
                 excerpt(text.substr(0, at)), text.substr(at));
   }
@@ -85,6 +85,12 @@ void check_site_name(std::string_view name) {
         "a site's name is 1 to {} ASCII letters, digits, dots, hyphens or underscores, not {}",
         kMostNameBytes, excerpt(name));
   }
+}
+
+std::span<const KeyRange> private_networks() { return kPrivate; }
+
+bool has_private(KeyRange addresses) {
+  return std::ranges::any_of(kPrivate, [&](KeyRange it) { return it.meets(addresses); });
 }
 
 bool is_private(Key address) {

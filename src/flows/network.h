@@ -28,6 +28,12 @@ struct Network {
   friend auto operator<=>(const Network&, const Network&) = default;
 };
 
+// A host as users know it.
+struct Host {
+  Key address;
+  std::string_view site;  // Empty for none.
+};
+
 // Takes a single address too. Throws kInvalid, also if it names a site and has no private address.
 Network parse_network(std::string_view text);
 
@@ -36,5 +42,7 @@ void check_site_name(std::string_view name);
 
 // Whether different sites may use that address for different hosts.
 bool is_private(Key address);
+bool has_private(KeyRange addresses);
+std::span<const KeyRange> private_networks();
 
 }  // namespace tidecp::flows

@@ -283,16 +283,18 @@ std::vector<KeyRange> Sites::keys_of(std::vector<Network> networks) const {
   return ranges;
 }
 
-void Sites::append_host(std::string& out, Key key) const {
+Host Sites::host_of(Key key) const {
+  if (is_hashed(key) && is_full(site_of(key)))
+    return {{upper_half(0, 0), key.low}, (*sites_)[site_of(key)]->name};
   const Site* site = site_with(key);
-  if (is_hashed(key) && is_full(site_of(key))) {
-    append_address(out, {upper_half(0, 0), key.low});
-    out.append("@").append((*sites_)[site_of(key)]->name);
-    return;
-  }
-  if (site == nullptr) return append_address(out, key);
-  append_address(out, {subnet_of(key) == 0 ? 0 : site->subnets[subnet_of(key)], key.low});
-  out.append("@").append(site->name);
+  if (site == nullptr) return {key};
+  return {{subnet_of(key) == 0 ? 0 : site->subnets[subnet_of(key)], key.low}, site->name};
+}
+
+void Sites::append_host(std::string& out, Key key) const {
+  const auto [address, site] = host_of(key);
+  append_address(out, address);
+  if (!site.empty()) out.append("@").append(site);
 }
 
 void Sites::write(wire::Writer& writer) const {

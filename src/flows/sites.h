@@ -105,6 +105,7 @@ class Sites {
   // with no gap.
   KeyRange stretch_from(Key place) const;
 
+  Host host_of(Key key) const;  // It borrows the name of its site.
   void append_host(std::string& out, Key key) const;
 
   void write(wire::Writer& writer) const;

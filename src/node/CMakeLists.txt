@@ -1,1 +1,1 @@
-tidecp_folder(node USES backup decompose engine leader TEST_USES sim)
+tidecp_folder(node USES backup decompose engine leader networks TEST_USES sim)

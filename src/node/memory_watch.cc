@@ -21,6 +21,12 @@ double price_of_ids(const ledger::BatchBook& book) {
          kProducerBytes * book.producers.size();
 }
 
+// A node also keeps the sets of hosts that filters ask for, and needs room to read the next table.
+double price_of_networks(const ledger::NetworkBook& book) {
+  constexpr double kCopies = 3;
+  return book.table ? kCopies * book.table->memory_bytes : 0;
+}
+
 // Those that can spill are left out while the disk has room for them, and for all their copies in
 // the control log and in a snapshot that is being made.
 double priced_bytes(const ledger::CursorBook& book, double spill_room_bytes) {
@@ -142,7 +148,7 @@ void MemoryWatch::look() {
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
   price_of_ledger_ =
       policy.ledger_copies * (finding_bytes_ + priced_bytes(state_.cursors, spill_room_bytes_)) +
-      price_of_ids(state_.batches);
+      price_of_ids(state_.batches) + price_of_networks(state_.networks);
   spill::set_ceilings(plan_.ceilings(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ = options_.memory_limit_bytes *

@@ -84,6 +84,7 @@ void Node::start() {
   reads_.start();
   copies_.start();
   backups_.start();
+  networks_.start();
 }
 
 // The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings

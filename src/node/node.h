@@ -12,6 +12,7 @@
 #include "node/cluster_service.h"
 #include "node/copies.h"
 #include "node/finding_service.h"
+#include "node/network_service.h"
 #include "node/presence.h"
 #include "node/proofreader.h"
 #include "node/query_service.h"
@@ -30,7 +31,8 @@ class Node {
 
   AccessService& access() { return access_; }
   serve::Services services() {
-    return {batches_, versions_, findings_, queries_, cluster_, sites_, access_, backups_};
+    return {batches_, versions_, findings_, queries_, cluster_,
+            sites_,   access_,   backups_,  networks_};
   }
   BatchService& batches() { return batches_; }
   VersionService& versions() { return versions_; }
@@ -97,6 +99,7 @@ class Node {
   SiteService sites_{env_, ledger_, readiness_};
   AccessService access_{rpc_, ledger_, readiness_, options_.disk_limit_bytes};
   BackupService backups_{site_, readiness_};
+  NetworkService networks_{site_, readiness_, memory_};
 };
 
 }  // namespace tidecp::node

@@ -5,6 +5,7 @@
 #include "serve/batch_fake.h"
 #include "serve/cluster_fake.h"
 #include "serve/finding_fake.h"
+#include "serve/network_fake.h"
 #include "serve/query_fake.h"
 #include "serve/services.h"
 #include "serve/site_fake.h"
@@ -14,7 +15,9 @@ namespace tidecp::serve {
 
 // For tests of routes, which need no node.
 struct FakeServices {
-  Services all() { return {batches, versions, findings, queries, cluster, sites, access, backups}; }
+  Services all() {
+    return {batches, versions, findings, queries, cluster, sites, access, backups, networks};
+  }
 
   FakeBatches batches;
   FakeVersions versions;
@@ -24,6 +27,7 @@ struct FakeServices {
   FakeSites sites;
   FakeAccess access;
   FakeBackups backups;
+  FakeNetworks networks;
 };
 
 }  // namespace tidecp::serve

@@ -7,6 +7,11 @@ namespace tidecp::serve {
 namespace {
 
 using findings::Finding;
+using std::string_view_literals::operator""sv;
+
+// Of each end, as many as an alert's summary shows. Naming all would double a reply, and add 40% to
+// its cost (journal/networks.md).
+constexpr size_t kNamedHosts = 3;
 
 // The lists that lack some of a finding's labels.
 json::array cut_lists(const ShownFinding& shown, size_t top) {
@@ -56,6 +61,35 @@ json::array FindingWriter::labels(int mode, std::span<const Key> keys, size_t mo
   return labels_json(notation, mode, keys.first(std::min(most, keys.size())));
 }
 
+// The item's lists are the first of these keys.
+void FindingWriter::add_names(json::object& item, std::span<const Key> src,
+                              std::span<const Key> dst) const {
+  if (networks->empty()) return;
+  networks::Table::Finder finder(*networks);
+  fmt::memory_buffer text;
+  std::span<const Key> earlier;
+  for (const auto& [mode, keys] : {std::pair("src", src), {"dst", dst}}) {
+    const json::array& hosts = item.at(mode).get_array();
+    const size_t named = std::min(hosts.size(), kNamedHosts);
+    for (size_t i = 0; i < named; ++i) {
+      const std::string_view name = finder.name_of(notation.sites().host_of(keys[i]));
+      if (name.empty() || std::ranges::count(earlier, keys[i]) > 0) continue;
+      text.append(text.size() == 0 ? R"({")"sv : R"(, ")"sv);
+      text.append(hosts[i].get_string());
+      text.append(R"(": ")"sv);
+      for (const char letter : name) {  // It has no control character.
+        if (letter == '"' || letter == '\\') text.push_back('\\');
+        text.push_back(letter);
+      }
+      text.push_back('"');
+    }
+    earlier = keys.first(named);
+  }
+  if (text.size() == 0) return;
+  text.push_back('}');
+  item.emplace("names", verbatim({text.data(), text.size()}));
+}
+
 json::object FindingWriter::listed(const ShownFinding& shown) const {
   const Finding& finding = shown.finding;
   json::array components;
@@ -81,6 +115,7 @@ json::object FindingWriter::listed(const ShownFinding& shown) const {
                     {"first_seen", finding.first_seen.low},
                     {"last_seen", finding.hours.back().low}};
   drop_unknown(item, shown);
+  add_names(item, finding.src, finding.dst);
   if (shown.unknown.flows) {
     item["counts"].at("flows") = nullptr;
     item["reason"] = "There was no room for its figures without the hidden hosts.";
@@ -120,6 +155,7 @@ json::object FindingWriter::event(const findings::Event& event, const ShownFindi
                                                        {"destinations", growth.dst.count},
                                                        {"ports", growth.port.count}}}};
     drop_unknown(item["new"].as_object(), shown);
+    add_names(item["new"].as_object(), growth.src.first, growth.dst.first);
   }
   if (event.type == Event::Type::kEnded) item["cause"] = name_of(event.cause);
   item["finding"] = listed(shown);

@@ -6,6 +6,7 @@
 #include "findings/book/triage.h"
 #include "findings/revise/growth.h"
 #include "findings/rules/beacons.h"
+#include "networks/table.h"
 #include "serve/documents.h"
 
 namespace tidecp::serve {
@@ -24,6 +25,7 @@ struct FindingWriter {
   // Components that this version has retired are left out. An event has none, and never changes.
   const VersionInfo* version = nullptr;
   const findings::Triage* triage = nullptr;  // An event has none either.
+  Shared<networks::Table> networks;          // It names the hosts.
 
   json::object listed(const ShownFinding& shown) const;
   json::object in_history(const findings::Revision& revision, const ShownFinding& shown) const;
@@ -32,6 +34,7 @@ struct FindingWriter {
 
  private:
   json::array labels(int mode, std::span<const Key> keys, size_t most = SIZE_MAX) const;
+  void add_names(json::object& item, std::span<const Key> src, std::span<const Key> dst) const;
 };
 
 json::object kinds_json(const findings::ByKind& counts);

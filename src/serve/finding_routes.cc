@@ -23,6 +23,14 @@ size_t top_of(const Call& call) {
 
 size_t limit_of(const Call& call) { return call.integer("limit", 1, kMaxTop).value_or(kMaxTop); }
 
+// A finding matters more than its names, so it is shown without those that the node cannot read.
+Shared<networks::Table> names_of(const Services& services) try {
+  return services.networks.known();
+} catch (const Error& error) {
+  if (error.code() != Code::kUnavailable) throw;
+  return {};
+}
+
 // Puts those from `offset` on in order, as far as the page goes, and returns them.
 std::span<const FindingFilter::Passed> page_of(std::vector<FindingFilter::Passed>& passed,
                                                size_t offset, size_t limit) {
@@ -59,7 +67,8 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{view->notation(), top, &info, info.is_of_level6 ? &*triage : nullptr};
+  const FindingWriter writer{view->notation(), top, &info, info.is_of_level6 ? &*triage : nullptr,
+                             names_of(services)};
   Page page(limit);
   for (const auto& [score, finding] : page_of(passed, offset, limit)) {
     if (!page.is_full()) page.add(writer.listed(filter.shown(*finding)));
@@ -99,7 +108,7 @@ void get_history(const Services& services, Call& call) {
     if (it.news > after) waiting.emplace_back(it.news, &it);
   }
   std::ranges::sort(waiting);
-  const FindingWriter writer{view->notation(), top, &view->info(), &*triage};
+  const FindingWriter writer{view->notation(), top, &view->info(), &*triage, names_of(services)};
   Page page(limit);
   for (const auto& [news, revision] : waiting) {
     if (page.is_full()) break;
@@ -123,10 +132,12 @@ const Revision& revision_in(const View& view, Call& call) {
   throw Error(Code::kGone, "finding {} ended too long ago", id);
 }
 
-void reply_with(const Revision& revision, const findings::Triage& triage, const View& view,
-                Call& call) {
-  const FindingWriter writer{
-      .notation = view.notation(), .version = &view.info(), .triage = &triage};
+void reply_with(const Services& services, const Revision& revision, const findings::Triage& triage,
+                const View& view, Call& call) {
+  const FindingWriter writer{.notation = view.notation(),
+                             .version = &view.info(),
+                             .triage = &triage,
+                             .networks = names_of(services)};
   json::object item = writer.in_history(revision, {revision.finding.unpack()});
   item["version"] = view.info().version;
   call.reply(view, std::move(item));
@@ -134,7 +145,7 @@ void reply_with(const Revision& revision, const findings::Triage& triage, const 
 
 void get_finding(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
-  reply_with(revision_in(*view, call), *services.findings.triage(), *view, call);
+  reply_with(services, revision_in(*view, call), *services.findings.triage(), *view, call);
 }
 
 void judge_finding(const Services& services, Call& call) {
@@ -144,7 +155,7 @@ void judge_finding(const Services& services, Call& call) {
   const findings::Subject subject = case_key(revision.finding);
   const auto triage = services.findings.judge({subject, decision});
   insist_on_room(*triage, subject, decision);
-  reply_with(revision, *triage, *view, call);
+  reply_with(services, revision, *triage, *view, call);
 }
 
 // Null before the first version, which a backlog may put off for long while scans are found.
@@ -164,7 +175,8 @@ void get_events(const Services& services, Call& call) {
   const uint64_t after = call.integer("after", 0, INT64_MAX).value_or(0);
   const auto view = latest_if_any(services, call);
   const auto [events, sites] = services.findings.events();
-  const FindingWriter writer{{flows::Schema(), sites}, top};
+  const FindingWriter writer{
+      .notation = {flows::Schema(), sites}, .top = top, .networks = names_of(services)};
   FindingFilter filter(call, sites, services.findings.triage());
   if (view) filter.add_components_of(view->findings());
   if (after > 0 && after < events.forgotten()) {

@@ -11,9 +11,16 @@
 namespace tidecp::serve {
 namespace {
 
+// It is not UTF-8, so no document that was parsed has it.
+constexpr std::string_view kVerbatimKey = "\xff";
+
 void append_json(std::string& out, const json::value& value) {
   const char* separator = "";
   if (const json::object* object = value.if_object()) {
+    if (object->size() == 1 && object->begin()->key() == kVerbatimKey) {
+      out += object->begin()->value().get_string();
+      return;
+    }
     out += '{';
     for (const auto& [name, member] : *object) {
       out.append(std::exchange(separator, ", ")).append(json::serialize(name)).append(": ");
@@ -43,6 +50,12 @@ std::string to_text(const json::value& value) {
   std::string out;
   append_json(out, value);
   return out += '\n';
+}
+
+json::value verbatim(std::string_view text) {
+  json::object holder(1);
+  holder.emplace(kVerbatimKey, text);
+  return holder;
 }
 
 size_t bytes_in_memory(const json::value& value) {

@@ -16,6 +16,9 @@ inline constexpr std::string_view kJsonType = "application/json";
 // One line. Unlike Boost's, its numbers read as 0.47 and not 4.7E-1.
 std::string to_text(const json::value& value);
 
+// A value that to_text() writes as this JSON. It saves building a large one piece by piece.
+json::value verbatim(std::string_view text);
+
 // About what a value takes, whatever its containers have reserved.
 size_t bytes_in_memory(const json::value& value);
 

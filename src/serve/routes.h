@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "networks/maxmind.h"
 #include "serve/access.h"
 #include "serve/arguments.h"
 #include "serve/call.h"
@@ -50,6 +51,7 @@ Routes decompose_routes(const Services& services);
 // `certificate_expiry` is in epoch seconds, and unset without credentials.
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
 Routes access_routes(const Services& services, bool has_credentials);
+Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMind> maxmind);
 Routes backup_routes(const Services& services);
 Routes console_routes();
 

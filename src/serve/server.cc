@@ -34,6 +34,7 @@ class Server::Impl {
           known_good_routes, query_routes, decompose_routes, backup_routes}) {
       std::ranges::move(routes_of(services), std::back_inserter(routes_));
     }
+    std::ranges::move(network_routes(services, options.maxmind), std::back_inserter(routes_));
     std::optional<int64_t> expiry;
     if (options.credentials) {
       expiry = options.credentials->expiry();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "env/os/credentials.h"
+#include "networks/maxmind.h"
 #include "serve/limits.h"
 #include "serve/services.h"
 
@@ -16,6 +17,7 @@ struct Options {
   std::optional<os::Credentials> credentials;  // With them it speaks HTTPS and needs tokens.
   void (*prepare_batch_thread)() = nullptr;    // Called once on each thread for batches.
   ConnectionPolicy policy;
+  std::shared_ptr<networks::MaxMind> maxmind;  // Null for none.
 };
 
 // A node's HTTP interface and console. It borrows the services, and calls them from threads of its

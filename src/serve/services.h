@@ -5,6 +5,7 @@
 #include "serve/batch_service.h"
 #include "serve/cluster_service.h"
 #include "serve/finding_service.h"
+#include "serve/network_service.h"
 #include "serve/query_service.h"
 #include "serve/site_service.h"
 #include "serve/version_service.h"
@@ -23,6 +24,7 @@ struct Services {
   SiteService& sites;
   AccessService& access;
   BackupService& backups;
+  NetworkService& networks;
 };
 
 }  // namespace tidecp::serve

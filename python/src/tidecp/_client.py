@@ -4,7 +4,7 @@ import math
 import os
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -15,10 +15,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._batch import Columns, encode
+from ._networks import csv_of, rows_of
 from ._query import Result, body_of
 from ._transport import Error, Transport
 
 _PAGE_ROWS = 10_000
+_HOSTS_AT_ONCE = 500
 
 
 @dataclass(frozen=True)
@@ -140,6 +142,26 @@ class Client:
     def remove_known_good(self, host: str, *, peer: str | None = None, port: int | str | None = None) -> None:
         """Removes the entry with just this host, peer and port, if there is one."""
         self._change_known_good("remove", host=host, peer=peer, port=port)
+
+    def networks(self) -> list[dict[str, Any]]:
+        """The rows of the table of networks, each with its `network`, `name`, `site` and `tags`."""
+        return rows_of(self._request("GET", "/v1/networks"))
+
+    def replace_networks(self, table: str | bytes | os.PathLike[str] | Iterable[Mapping[str, Any]]) -> None:
+        """Takes the text of a CSV, the Path of one, or rows such as networks() gives."""
+        body = csv_of(table)
+        self.get("/v1/known-good")  # As in _change().
+        self._transport.request("PUT", "/v1/networks", None, body)
+
+    def host(self, address: object) -> dict[str, Any]:
+        """A host's `name`, `site`, `tags`, `asn`, `organisation` and `country`. What is unknown is None."""
+        return dict(self.get(f"/v1/hosts/{quote(str(address), safe='')}"))
+
+    def hosts(self, addresses: Iterable[object]) -> list[dict[str, Any]]:
+        """The same for many, such as a model's labels."""
+        texts = [str(it) for it in addresses]
+        parts = (texts[first : first + _HOSTS_AT_ONCE] for first in range(0, len(texts), _HOSTS_AT_ONCE))
+        return [it for part in parts for it in self._ask("/v1/hosts", {"hosts": part}, 0)["hosts"]]
 
     def events(
         self, after: int = 0, *, follow: bool = False, **filters: str | int | Sequence[str]

@@ -18,6 +18,7 @@
 #include "cluster/ledger/kept.h"
 #include "cluster/ledger/lineage_book.h"
 #include "cluster/ledger/lone_book.h"
+#include "cluster/ledger/network_book.h"
 #include "cluster/ledger/object_book.h"
 #include "cluster/ledger/overload.h"
 #include "cluster/ledger/refusals.h"
@@ -70,6 +71,6 @@ using Record =
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
-                 RefuseFor, NoteBins, Expire, Promote>;
+                 RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks>;
 
 }  // namespace tidecp::ledger

@@ -95,6 +95,7 @@ std::optional<State> restored(const State& own, const Restore& restore) {
   });
   if (own.roster.protocol() >= kLevel7 && !add_known_good(own, next)) return std::nullopt;
   keep_own_books(own, next);
+  if (own.networks.table) next.networks = own.networks;  // It is the newer.
   next.backups.note_restored();
   if (!is_stored || !next.flaw().empty()) return std::nullopt;
   return next;

@@ -32,6 +32,7 @@ struct State {
   Overload overload;
   RefusalBook refusals;
   ArrivalBook arrivals;
+  NetworkBook networks;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

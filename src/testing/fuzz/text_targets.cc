@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "flows/batch.h"
+#include "networks/csv.h"
 #include "serve/call.h"
 #include "serve/limits.h"
 #include "serve/message.h"
@@ -123,6 +124,29 @@ std::vector<Bytes> sample_logs() {
   // NOLINTEND(bugprone-suspicious-missing-comma)
 }
 
+void read_networks(BytesView bytes) {
+  const auto stored = [](BytesView text) {
+    const networks::Table table = networks::parse_csv(text).table;
+    table.addresses_of([](std::string_view site) { return site == "north"; });
+    networks::Table::Finder(table).name_of({flows::ipv4(0x0a000001), "north"});
+    Bytes out;
+    append_csv(out, table);
+    return out;
+  };
+  const Bytes first = stored(bytes);
+  try {
+    const Bytes second = stored(first);
+    check(std::ranges::is_permutation(first, second), "a stored table reads back the same");
+  } catch (const Error& error) {
+    crash(error.what());
+  }
+}
+
+std::vector<Bytes> sample_networks() {
+  return {"10.0.0.0/8,Office,north,a b\n10.0.0.0/8,'=1,south\n::/0@north\n2001:db8::1\n",
+          "\xef\xbb\xbfName;Network\r\n\"a;\"\"b\r\nc\";192.0.2.0/24\r\n"};
+}
+
 void read_relp(BytesView bytes) {
   std::istringstream stream{std::string(bytes)};
   const auto frame = forward::RelpFrame::read(stream);
@@ -139,6 +163,7 @@ Targets text_targets() {
   return {{"request", read_request, sample_requests},
           {"body", decode_body, sample_bodies},
           {"flow_log", read_log, sample_logs},
+          {"networks", read_networks, sample_networks},
           {"relp", read_relp, sample_frames}};
 }
 

@@ -4,6 +4,7 @@
 #include "flows/unsure.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/hosts.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -18,26 +19,27 @@ struct ComponentsOptions {
   bool json = false;
 };
 
-std::string labels_of(const json::value& component, std::string_view mode) {
+std::string labels_of(const json::value& component, std::string_view mode,
+                      const json::value& names) {
   std::vector<std::string> labels;
   for (const json::value& it : component.at("top").at(mode).as_array()) {
     const json::value& label = it.at("label");
     const Key port{0, mode == "port" ? label.to_number<uint64_t>() : 0};
     labels.push_back(flows::is_unsure(port) ? fmt::format("unsure:{}", flows::plain_port(port).low)
-                                            : plain(label));
+                                            : client::named(label, &names));
   }
   return fmt::to_string(fmt::join(labels, " "));
 }
 
-void print_hour(const json::value& hour) {
+void print_hour(const json::value& hour, const json::value& names) {
   fmt::print("{}, in the {}\n", flows::format_timestamp(hour.at("hour").to_number<uint64_t>()),
              hour.at("in_window").as_bool() ? "window" : "history");
   std::vector<TableRow> rows = {{"ID", "SOURCES", "DESTINATIONS", "PORTS", "WEIGHT IN HOUR"}};
   for (const json::value& it : hour.at("components").as_array()) {
     const json::value* const cancelled = it.as_object().if_contains("cancelled");
     const char* const mark = cancelled != nullptr && cancelled->as_bool() ? " (cancelled)" : "";
-    rows.push_back({plain(it.at("id")) + mark, labels_of(it, "src"), labels_of(it, "dst"),
-                    labels_of(it, "port"),
+    rows.push_back({plain(it.at("id")) + mark, labels_of(it, "src", names),
+                    labels_of(it, "dst", names), labels_of(it, "port", names),
                     fmt::format("{:.4g}", it.at("weight_in_hour").to_number<double>())});
   }
   print_table(rows, 4);
@@ -54,7 +56,7 @@ void run(const ComponentsOptions& options) {
   if (options.json) return fmt::print("{}", serve::to_text(json::object{{"hours", hours}}));
   for (const json::value& hour : hours) {
     if (&hour != hours.begin()) fmt::print("\n");
-    print_hour(hour);
+    print_hour(hour, names_in(cluster, hour));
   }
 }
 

@@ -6,6 +6,7 @@
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/filter_options.h"
+#include "tools/cli/hosts.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -23,7 +24,7 @@ struct DecomposeOptions {
   bool json = false;
 };
 
-void print_component(size_t place, const json::value& component) {
+void print_component(size_t place, const json::value& component, const json::value& names) {
   fmt::print("\n{}. weight {:.4g}\n", place, component.at("weight").to_number<double>());
   std::vector<TableRow> lines;
   const auto add_line = [&](std::string_view name, const json::value& items, auto text_of) {
@@ -38,7 +39,7 @@ void print_component(size_t place, const json::value& component) {
       return fmt::format("{} ({:.2f})",
                          column.key() == "hour"
                              ? flows::format_timestamp(label.to_number<uint64_t>())
-                             : plain(label),
+                             : client::named(label, &names),
                          entry.at("value").to_number<double>());
     });
   }
@@ -63,8 +64,9 @@ void run(const DecomposeOptions& options) {
   fmt::print("Version {} has {} such cells, and the fit is {:.3f}.\n", plain(model.at("version")),
              with_commas(model.at("nonzeros").to_number<uint64_t>()),
              model.at("fit").to_number<double>());
+  const json::value names = names_in(cluster, model);
   for (size_t place = 1; const json::value& component : model.at("components").as_array()) {
-    print_component(place++, component);
+    print_component(place++, component, names);
   }
 }
 

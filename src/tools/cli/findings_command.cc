@@ -8,6 +8,7 @@
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/filter_options.h"
+#include "tools/cli/hosts.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -51,26 +52,26 @@ std::string target_of(const FindingsOptions& options) {
   return target;
 }
 
-std::string first_few(const json::value& labels) {
+std::string first_few(const json::value& labels, const json::value& names) {
   std::vector<std::string> shown;
   for (const json::value& label : labels.as_array()) {
-    shown.push_back(shown.size() < kShownLabels ? plain(label) : "...");
+    shown.push_back(shown.size() < kShownLabels ? client::named(label, &names) : "...");
     if (shown.size() > kShownLabels) break;
   }
   // Hidden hosts may leave a distributed scan with no known targets.
   return shown.empty() ? "unknown" : fmt::to_string(fmt::join(shown, ", "));
 }
 
-void print_finding(size_t place, const json::value& finding) {
+void print_finding(size_t place, const json::value& finding, const json::value& names) {
   const auto time = [&](std::string_view name) {
     return flows::format_timestamp(finding.at(name).to_number<uint64_t>());
   };
   fmt::print("\n{}. {}, score {:.2f}, id {}\n   {}\n", place, plain(finding.at("kind")),
              finding.at("score").to_number<double>(), plain(finding.at("id")),
              plain(finding.at("reason")));
-  print_table({{"   from", first_few(finding.at("src"))},
-               {"   to", first_few(finding.at("dst"))},
-               {"   ports", first_few(finding.at("port"))},
+  print_table({{"   from", first_few(finding.at("src"), names)},
+               {"   to", first_few(finding.at("dst"), names)},
+               {"   ports", first_few(finding.at("port"), names)},
                {"   seen", fmt::format("{} to {}", time("first_seen"), time("last_seen"))}},
               2);
   const json::value* status = finding.as_object().if_contains("status");
@@ -141,7 +142,8 @@ void run(const FindingsOptions& options) {
   fmt::print("Version {} has {} finding{}.\n", plain(document.at("version")), total,
              total == 1 ? "" : "s");
   const size_t shown = std::min(findings.size(), options.limit);
-  for (size_t i = 0; i < shown; ++i) print_finding(options.offset + i + 1, findings[i]);
+  const json::value names = names_in(cluster, document);
+  for (size_t i = 0; i < shown; ++i) print_finding(options.offset + i + 1, findings[i], names);
   if (const size_t end = options.offset + shown; end < total) {
     fmt::print("\nGive --offset {} to see the next.\n", end);
   }

@@ -219,6 +219,7 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
   std::optional<os::Credentials> credentials;
   if (!flags.node.credentials().empty())
     credentials = os::Credentials::load(flags.node.credentials());
+  const auto maxmind = std::make_shared<networks::MaxMind>(flags.node.mmdb_files());
   const auto bound = resolve(flags.host);
   if (!credentials && !std::ranges::all_of(bound, &boost::asio::ip::address::is_loopback)) {
     throw Error(Code::kInvalid, "listening on {} needs --credentials: make them with `tidecp keys`",
@@ -267,8 +268,8 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
     auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
     policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
     node->access().set_room_aside();
-    serve::Server server(node->services(),
-                         {flags.host, flags.port, credentials, forgo_allocator_cache, policy});
+    serve::Server server(node->services(), {flags.host, flags.port, credentials,
+                                            forgo_allocator_cache, policy, maxmind});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);

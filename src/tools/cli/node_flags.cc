@@ -66,6 +66,10 @@ void NodeFlags::add_to(CLI::App& command) {
                    "A folder made by `tidecp keys`: turns on TLS and tokens")
       ->check(CLI::ExistingDirectory)
       ->transform([](const std::string& dir) { return std::filesystem::absolute(dir).string(); });
+  tuning_->add_option("--mmdb", mmdb_files_, "A MaxMind database of ASNs or countries; repeatable")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingFile)
+      ->transform([](const std::string& file) { return std::filesystem::absolute(file).string(); });
   tuning_
       ->add_option("--retain-hours", retain_hours_,
                    "Model only newer cells, once every node says the same [all]")
@@ -116,8 +120,12 @@ std::vector<std::string> NodeFlags::arguments(int nodes) const {
     for (const CLI::Option* option : group->get_options()) {
       const bool is_switch = option->get_expected_min() == 0;
       if (option->count() == 0 || (is_switch && !option->as<bool>())) continue;
-      arguments.push_back(option->get_name());
-      if (!is_switch) arguments.push_back(option->as<std::string>());
+      if (is_switch) {
+        arguments.push_back(option->get_name());
+        continue;
+      }
+      for (const std::string& value : option->as<std::vector<std::string>>())
+        add(option->get_name(), value);
     }
   }
   if (threads_ == 0) add("--threads", std::to_string(std::max(1, machine_cores() / nodes)));

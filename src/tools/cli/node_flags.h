@@ -21,6 +21,7 @@ class NodeFlags {
   int threads() const;
   uint64_t disk_limit_bytes() const { return disk_limit_mb_ << 20; }
   const std::string& credentials() const { return credentials_; }
+  const std::vector<std::string>& mmdb_files() const { return mmdb_files_; }
   const std::string& witness_dir() const { return witness_dir_; }
   const std::string& timeline() const { return timeline_; }
   const std::string& log_level() const { return log_level_; }
@@ -43,6 +44,7 @@ class NodeFlags {
   uint64_t memory_limit_mb_ = 0;
   uint64_t disk_limit_mb_ = 0;
   std::string credentials_;
+  std::vector<std::string> mmdb_files_;
   std::string witness_dir_;
   bool trust_rebooted_disks_ = false;
   std::string timeline_;

@@ -8,6 +8,7 @@
 #include "serve/limits.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/filter_options.h"
+#include "tools/cli/hosts.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -34,7 +35,7 @@ class Printer {
   explicit Printer(const QueryOptions& options) : options_(options) {}
 
   void begin(json::object page, bool has_unsure);
-  void add(const json::value& row);
+  void add(const json::value& row, const json::value& names);
   void end(const json::value& page);
   uint64_t rows() const { return rows_; }
 
@@ -62,13 +63,14 @@ void Printer::begin(json::object page, bool has_unsure) {
   add(columns_);
 }
 
-void Printer::add(const json::value& row) {
+void Printer::add(const json::value& row, const json::value& names) {
   if (++rows_; options_.json) return fmt::print("{}{}", rows_ > 1 ? "," : " ", serve::to_text(row));
   TableRow fields;
   for (const std::string& name : columns_) {
     const json::value& value = row.at(name);
     const bool is_time = name == "hour" && !options_.csv;
-    fields.push_back(is_time ? flows::format_timestamp(value.to_number<uint64_t>()) : plain(value));
+    fields.push_back(is_time ? flows::format_timestamp(value.to_number<uint64_t>())
+                             : client::named(value, &names));
   }
   add(std::move(fields));
 }
@@ -121,7 +123,9 @@ void run(const QueryOptions& options) {
       printer.begin(page.as_object(),
                     has_unsure(page) || (goes_on && total_has_unsure(cluster, body)));
     }
-    for (const json::value& row : page.at("rows").as_array()) printer.add(row);
+    const json::value names =
+        options.csv || options.json ? json::object() : names_in(cluster, page.at("rows"));
+    for (const json::value& row : page.at("rows").as_array()) printer.add(row, names);
     body["after"] = page.at("next");
     if (body["after"].is_null() || printer.rows() == limit) {
       printer.end(page);

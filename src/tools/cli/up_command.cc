@@ -13,6 +13,7 @@
 #include "env/os/credentials.h"
 #include "env/os/descriptor.h"
 #include "env/os/durable.h"
+#include "networks/maxmind.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/node_flags.h"
 #include "tools/client/connection.h"
@@ -249,6 +250,7 @@ std::string last_line(const fs::path& file) {
 
 void run(const Flags& flags) {
   flags.node.options();  // Bad flags are reported here, not by each node.
+  static_cast<void>(networks::MaxMind(flags.node.mmdb_files()));
   const os::Descriptor lock(open(os::make_folder(flags.dir).c_str(), O_RDONLY | O_CLOEXEC),
                             flags.dir.native());
   if (!os::try_lock(lock))

@@ -114,6 +114,13 @@ json::value Cluster::get_json(std::string_view target, Duration patience) {
 
 Response Cluster::change(std::string_view method, std::string_view target, const json::object& body,
                          Duration timeout, Duration patience) {
+  return change(method, target, body.empty() ? "" : "application/json",
+                body.empty() ? "" : json::serialize(body), timeout, patience);
+}
+
+Response Cluster::change(std::string_view method, std::string_view target,
+                         std::string_view content_type, BytesView body, Duration timeout,
+                         Duration patience) {
   std::string url;
   const auto confirmed_read = [&](Connection& node) {
     url = node.url();
@@ -123,9 +130,8 @@ Response Cluster::change(std::string_view method, std::string_view target, const
   for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(100ms)) {
     Response response;
     try {
-      response = Connection(url, credentials(), timeout)
-                     .request(method, target, body.empty() ? "" : "application/json",
-                              body.empty() ? "" : json::serialize(body));
+      response =
+          Connection(url, credentials(), timeout).request(method, target, content_type, body);
       response.require_success();
       return response;
     } catch (const Error& error) {

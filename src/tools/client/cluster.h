@@ -46,6 +46,10 @@ class Cluster {
                   const boost::json::object& body = {}, Duration timeout = 30s,
                   Duration patience = 10s);
 
+  // The same with any body.
+  Response change(std::string_view method, std::string_view target, std::string_view content_type,
+                  BytesView body, Duration timeout, Duration patience = 10s);
+
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
   // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here. From then
   // on, requests are only for this cluster, or one that has taken its place. Throws kConflict if

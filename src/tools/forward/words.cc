@@ -15,9 +15,10 @@ namespace json = boost::json;
 // Such as "dst 192.0.2.1, 192.0.2.2 and 7 more", or nothing if the mode has no label.
 std::string some_labels(const json::value& item, std::string_view mode, std::string_view total) {
   constexpr size_t kShown = 3;
+  const json::value* const names = item.as_object().if_contains("names");
   std::vector<std::string> shown;
   for (const json::value& label : item.at(mode).as_array()) {
-    if (shown.size() < kShown) shown.push_back(plain(label));
+    if (shown.size() < kShown) shown.push_back(client::named(label, names));
   }
   const json::value& all = item.at("counts").at(total);
   if (all.is_null()) {  // Hidden hosts have left it unknown.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "networks/table.h"
+
+namespace tidecp::serve {
+
+// The table of networks. It belongs to no version, and a new one is another object.
+class NetworkService {
+ public:
+  struct Replaced {
+    size_t rows = 0;
+    std::vector<std::string> ignored_columns;
+  };
+
+  virtual ~NetworkService() = default;
+
+  // The one that this node's ledger names. Throws kUnavailable while the node has not read it.
+  virtual Shared<networks::Table> known() = 0;
+
+  // The same, as of the call or later.
+  virtual Shared<networks::Table> current() = 0;
+
+  // The memory that a table may take, and so may its CSV.
+  virtual size_t most_bytes() = 0;
+
+  // Returns once the table is as durable as a batch.
+  virtual Replaced replace(Bytes csv) = 0;
+};
+
+}  // namespace tidecp::serve
