@@ -218,7 +218,7 @@ class Ingest {
       const std::vector<Record>& first = source->log_file().first_records;
       const auto timed =
           std::ranges::find_if(first, [](const Record& it) { return it.seconds > 0; });
-      firsts.push_back(first.empty() ? Record("", false) : first.front());
+      firsts.push_back(first.empty() ? Record() : first.front());
       if (timed != first.end()) firsts.back().seconds = timed->seconds;
     }
     run_.catalog.flag(firsts);

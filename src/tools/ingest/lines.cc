@@ -1,5 +1,7 @@
 #include "tools/ingest/lines.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -8,7 +10,6 @@
 namespace tidecp::ingest {
 namespace {
 
-constexpr size_t kMaxBlockBytes = 4 << 20;
 constexpr size_t kAboveBytes = 32 << 10;
 
 void refuse_other_than_text(std::string_view start) {
@@ -32,47 +33,100 @@ void refuse_other_than_text(std::string_view start) {
 }  // namespace
 
 std::string_view Lines::next() {
-  if (reading_.valid()) {
-    reading_.get();
-    std::swap(block_, ahead_);
-  } else {
-    block_.text.erase(0, std::exchange(block_.whole, 0));
+  if (!take_ahead()) {
+    const bool is_full = fill(true);
+    block_ = cut(is_full);
+    if (is_full) block_bytes_ = std::min(4 * block_bytes_, max_block_bytes_);
+    if (block_.text.empty()) open_.shrink_to_fit();  // A followed file may be idle for long.
   }
-  fill(block_, true);
-  const std::string_view lines(block_.text.data(), block_.whole);
-  above_ += lines.substr(lines.size() - std::min(lines.size(), kAboveBytes));
-  above_.erase(0, above_.size() - std::min(above_.size(), kAboveBytes));
-  offset_ = input_.offset();
-  was_full_ = !lines.empty() && block_.text.size() >= block_bytes_;
-  if (was_full_ && block_bytes_ == kMaxBlockBytes) {
-    ahead_.text = rest();
-    ahead_.whole = 0;
-    reading_ = std::async(std::launch::async, [this] { fill(ahead_, false); });
-  } else if (was_full_) {
-    block_bytes_ = std::min(4 * block_bytes_, kMaxBlockBytes);
-  } else if (lines.empty()) {
-    // A followed file may be idle for long.
-    block_.text.shrink_to_fit();
-    Bytes().swap(ahead_.text);
-    return {};
+  const std::string_view lines = block_.text;
+  if (lines.size() >= kAboveBytes) above_.clear();
+  // A short block may be the last, and so may one with none behind it.
+  if (lines.size() < kAboveBytes || coming().empty()) {
+    above_ += lines.substr(lines.size() - std::min(lines.size(), kAboveBytes));
+    above_.erase(0, above_.size() - std::min(above_.size(), kAboveBytes));
   }
+  if (block_.is_full && lines.size() >= max_block_bytes_ / 2) start_reading();
   return lines;
 }
 
-void Lines::pause() const {
-  if (reading_.valid()) reading_.wait();
+std::vector<std::string_view> Lines::coming() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string_view> texts;
+  for (const Block& block : ahead_) texts.emplace_back(block.text);
+  return texts;
 }
 
-void Lines::fill(Block& block, bool may_wait) {
-  auto& [text, whole] = block;
-  while (whole == 0 || text.size() < block_bytes_) {
-    if (text.size() > kMaxBytes) text.resize(kMaxBytes);
-    const size_t old = text.size();
-    if (!input_.read(text, may_wait && whole == 0)) return;
-    if (!has_lines_) refuse_other_than_text(text);
-    whole = std::max(whole, whole_bytes(text, old));
-    has_lines_ |= whole > 0;
+// A fault of the other thread comes after the blocks that it had read.
+bool Lines::take_ahead() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return !ahead_.empty() || !is_reading_; });
+  if (ahead_.empty()) {
+    lock.unlock();
+    if (reading_.valid()) reading_.get();
+    return false;
   }
+  block_ = std::move(ahead_.front());
+  ahead_.pop_front();
+  changed_.notify_all();
+  return true;
+}
+
+void Lines::start_reading() {
+  if (reading_.valid()) return;
+  is_reading_ = true;
+  is_pausing_ = false;
+  try {
+    reading_ = std::async(std::launch::async, &Lines::read_ahead, this);
+  } catch (const std::system_error&) {
+    is_reading_ = false;  // The caller reads on by itself.
+  }
+}
+
+// It ends when the input has no full block for now.
+void Lines::read_ahead() {
+  const absl::Cleanup end = [&] {
+    const std::lock_guard lock(mutex_);
+    is_reading_ = false;
+    changed_.notify_all();
+  };
+  while (fill(false)) {
+    Block block = cut(true);
+    std::unique_lock lock(mutex_);
+    ahead_.push_back(std::move(block));
+    changed_.notify_all();
+    changed_.wait(lock, [&] { return ahead_.size() < max_ahead_ || is_pausing_; });
+    if (is_pausing_) return;
+  }
+}
+
+void Lines::pause() {
+  std::unique_lock lock(mutex_);
+  is_pausing_ = true;
+  changed_.notify_all();
+  changed_.wait(lock, [&] { return !is_reading_; });
+}
+
+// Returns whether `open_` has a full block.
+bool Lines::fill(bool may_wait) {
+  while (whole_ == 0 || open_.size() < block_bytes_) {
+    if (open_.size() > kMaxBytes) open_.resize(kMaxBytes);
+    const size_t old = open_.size();
+    if (!input_.read(open_, may_wait && whole_ == 0)) return false;
+    if (!has_lines_) refuse_other_than_text(open_);
+    whole_ = std::max(whole_, whole_bytes(open_, old));
+    has_lines_ |= whole_ > 0;
+  }
+  return true;
+}
+
+Lines::Block Lines::cut(bool is_full) {
+  if (whole_ == 0) return {.offset = input_.offset()};
+  Bytes rest;
+  if (is_full) rest.reserve(std::min(open_.capacity(), 2 * max_block_bytes_));
+  rest.append(open_, whole_);
+  open_.resize(std::exchange(whole_, 0));
+  return {std::exchange(open_, std::move(rest)), input_.offset(), is_full};
 }
 
 // The end of the last line that ends from `from` on, or 0. Only old Mac files end their lines with

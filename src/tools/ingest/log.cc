@@ -213,7 +213,8 @@ void Log::add(const Record& record) {
       (batch_.stops.empty() || batch_.stops.back().entries < batch_.entries.size())) {
     batch_.stops.push_back({batch_.entries.size(), cursor_.place});
   }
-  if (batch_.entries.size() % run_.plan.batch_entries == 0 && record.flow) send_if_due();
+  const auto size = static_cast<uint32_t>(batch_.entries.size());  // A long division is dear.
+  if (record.flow && size % static_cast<uint32_t>(run_.plan.batch_entries) == 0) send_if_due();
 }
 
 void Log::reach(const Extent& extent, bool has_ties) {

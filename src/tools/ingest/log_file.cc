@@ -23,7 +23,7 @@ std::string_view sample_of(std::string_view block) {
 void for_each_block(const LogFile& file, absl::FunctionRef<bool(std::string_view)> read) try {
   Input input(file.file.open());
   file.bound(input);
-  Lines lines(input);
+  Lines lines(input, 64 * kSampleBytes, 1);
   for (std::string_view block; !(block = lines.next()).empty();) {
     if (!read(block)) return;
   }

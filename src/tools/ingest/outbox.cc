@@ -153,7 +153,7 @@ void Outbox::check_against_rival(Lane& lane, Batch& batch) {
   Echo::Verdict verdict = stored + batch.rows.size() == batch.cursor.place.records ? kOpen : kEnded;
   size_t heard = 0;
   size_t proven = 0;
-  for (Record record("", false); heard < batch.rows.size() && verdict < kEnded;) {
+  for (Record record; heard < batch.rows.size() && verdict < kEnded;) {
     record.key = record.hash = batch.rows[heard].hash;
     record.seconds = batch.rows[heard++].seconds;
     verdict = lane.rival->hear(record);

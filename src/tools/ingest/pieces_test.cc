@@ -581,7 +581,7 @@ TEST_F(PieceTest, AStrayTimeHoldsUpNoLaterRows) {
   ASSERT_TRUE(send(rows(0, 500) + "::1,::2,1900000000,9999,1\n" + rows(500, 1000)));
   Catalog catalog(cluster_, plan_.sensor);
   Atlas atlas(catalog);
-  Record record("", false);
+  Record record;
   record.seconds = 1'700'100'000;
   atlas.flag({&record, 1});
   EXPECT_GT(atlas.lead_at(1'700'050'000).records, 0);
@@ -657,7 +657,7 @@ TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {
   cursor.owed.assign(48, UINT64_MAX);
   TrailMaker maker;
   for (int i = 0; i < 1000; ++i) {
-    const Record record(fmt::format("row,{}", i), false);
+    const Record record{parsers::Fingerprint(fmt::format("row,{}", i))};
     maker.add(record, cursor.place.records, cursor.place.hash, &cursor.trail);
     cursor.add(record);
   }

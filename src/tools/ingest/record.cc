@@ -1,55 +1,19 @@
 #include "tools/ingest/record.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "base/bytes.h"
 #include "tensor/entries.h"
 
 namespace tidecp::ingest {
-namespace {
 
-std::string_view stripped(std::string_view text, std::string_view front, std::string_view back) {
-  text.remove_prefix(std::min(text.find_first_not_of(front), text.size()));
-  return text.substr(0, text.find_last_not_of(back) + 1);
-}
+Record::Record(const parsers::Fingerprint& row)
+    : key(row.key), hash(row.hash), text(row.last_field), may_be_half(!row.is_object) {}
 
-std::string_view last_field(std::string_view row) {
-  row = stripped(row, " ", " \r");
-  size_t start = row.size();
-  for (; start > 0; --start) {
-    const char above = row[start - 1];
-    if (above == ',' || above == '\t' || above == ' ' || above == ';' || above == '|') break;
-  }
-  return row.substr(start);
-}
-
-}  // namespace
-
-Record::Record(std::string_view row, bool keeps_row) {
-  if (keeps_row) text = row;
-  std::string joined;
-  if (row.find('\n') != std::string_view::npos) {
-    std::ranges::remove_copy_if(row, std::back_inserter(joined), absl::ascii_isspace);
-    row = joined;
-  }
-  if (const std::string_view object = stripped(row, " \t[,", " \t\r],"); object.starts_with('{')) {
-    key = hash = checksum(object);  // An object that is cut short is no record.
-    return;
-  }
-  row = stripped(row, " ", " \r");
-  const std::string_view field = last_field(row);
-  key = checksum(row.substr(0, row.size() - field.size()));
-  hash = checksum(field, key);
-  if (!keeps_row) text = field;
-  may_be_half = true;
-}
-
-uint32_t Record::cut() const { return is_unended && key != hash ? last_field(text).size() + 1 : 0; }
+uint32_t Record::cut() const { return is_unended && key != hash ? parsers::last_field_of(text).size() + 1 : 0; }
 
 uint64_t Record::hash_if(uint32_t cut) const {
-  return cut == 0 || key == hash ? hash : checksum(last_field(text).substr(0, cut - 1), key);
+  return cut == 0 || key == hash ? hash : checksum(parsers::last_field_of(text).substr(0, cut - 1), key);
 }
 
 uint64_t name_of(std::span<const Key> cell) {

@@ -9,13 +9,10 @@
 
 namespace tidecp::ingest {
 
-// One row of a log, as its bytes. Headers, comments and torn lines are no records. A line's ending,
-// and the brackets and commas of a JSON array, are no part of one.
-//
-// Clusters store these hashes, so their formulas cannot change.
+// One row of a log, as its bytes. Headers, comments and torn lines are no records.
 struct Record {
-  uint64_t key = 0;   // The hash of all but the last field, which a cut line may lack a part of.
-  uint64_t hash = 0;  // The hash of all of it.
+  uint64_t key = 0;  // These two are as in its Fingerprint.
+  uint64_t hash = 0;
   uint64_t line = 0;
   uint64_t seconds = 0;  // The row's time, or 0 if it has none.
 
@@ -38,7 +35,7 @@ struct Record {
   bool begins_old_log = false;   // Release 0.5.0 sent a log that begins here.
   bool was_sent_before = false;  // Release 0.5.0 sent its flow.
 
-  Record(std::string_view row, bool keeps_row);
+  explicit Record(const parsers::Fingerprint& row = parsers::Fingerprint(""));
 
   bool begins_log() const { return header || begins_old_log; }
   bool counts() const { return flow && flow->standing == parsers::Standing::kCounts; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <bitset>
 
 #include "tools/ingest/trail.h"
 
@@ -18,9 +18,15 @@ class Replays {
   bool add(const Record& record, uint64_t above);
 
  private:
-  std::deque<uint32_t> marks_;  // Of the latest records.
+  uint32_t mark_above(uint64_t by) const;
+  bool may_be_landmark(uint32_t mark, const Trail& trail);
+
+  std::vector<uint32_t> marks_;  // Of the latest records, as a ring.
+  uint64_t added_ = 0;
+  std::bitset<1024> landmarks_;  // By their marks. A trail gains one only at its end.
+  uint64_t last_landmark_ = 0;
   uint64_t records_ = 0;
-  int64_t distance_ = 0;  // From a replayed record to its original, or 0.
+  uint64_t distance_ = 0;  // From a replayed record to its original, or 0.
 };
 
 }  // namespace tidecp::ingest

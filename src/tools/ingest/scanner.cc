@@ -14,6 +14,12 @@ using parsers::Row;
 
 constexpr std::chrono::seconds kQuiet(parsers::kMaxSkew / parsers::kSecond);
 
+// A block's rows stay in a core's cache, and each of those ahead may have a thread.
+constexpr size_t kBlockBytes = 512 << 10;
+constexpr size_t kBlocksAhead = 12;
+
+constexpr size_t kFewRecords = 1 << 15;
+
 bool is_usual_time(uint64_t seconds) { return seconds >= 1'000'000'000 && seconds <= UINT32_MAX; }
 
 bool starts_with_time(const parsers::Record& record) {
@@ -29,7 +35,7 @@ Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
       complain_(setup.reader.complain),
       keeps_rows_(setup.keeps_rows),
       skips_line_(setup.skips_line),
-      lines_(input),
+      lines_(input, kBlockBytes, kBlocksAhead),
       reader_(options, setup.reader) {
   if (!setup.counts_old_repeats) return;
   old_options_ = options;
@@ -40,11 +46,12 @@ Scanner::Scanner(Input& input, const parsers::Options& options, Setup setup)
 bool Scanner::read(End end) {
   if (has_ended_) return false;
   // Many records may wait, and are not moved for each block.
-  if (4 * (first_ - base_) >= records_.size()) {
+  if (first_ - base_ >= std::min(records_.size() / 2, std::max(records_.size() / 4, kFewRecords))) {
     records_.erase(records_.begin(), records_.begin() + (first_ - std::exchange(base_, first_)));
   }
   if (const std::string_view text = lines_.next(); !text.empty()) {
     parse(text);
+    if (lines_.was_full()) reader_.expect(lines_.coming());
     return true;
   }
   records_.shrink_to_fit();
@@ -140,7 +147,9 @@ std::string_view Scanner::doubt_about(std::string_view line, End end, Writer wri
 
 void Scanner::collect() {
   for (const parsers::Record& read : output_.records) {
-    Record& record = records_.emplace_back(read.text, keeps_rows_);
+    Record& record = read.fingerprint != nullptr ? records_.emplace_back(*read.fingerprint)
+                                                 : records_.emplace_back(parsers::Fingerprint(read.text));
+    if (keeps_rows_) record.text = read.text;
     record.line = read.line;
     record.seconds = read.seconds;
     if (!read.header.empty()) record.header = std::make_shared<const std::string>(read.header);
@@ -166,12 +175,13 @@ void Scanner::collect() {
   if (may_have_half_ && reader_.settled() >= 2) drop_half_line();
 }
 
-uint64_t Scanner::digest_of(parsers::Flow flow) const {
+uint64_t Scanner::digest_of(const parsers::Flow& flow) const {
+  uint64_t name = name_of(std::span(flow.cell).first(options_.schema.modes()));
   if (flow.standing != parsers::Standing::kCounts) {
-    flow.cell[flows::kPort] = flows::plain_port(flow.cell[flows::kPort]);
+    const Key port = flow.cell[flows::kPort];
+    name += tensor::digest_term(flows::kPort, flows::plain_port(port)) - tensor::digest_term(flows::kPort, port);
   }
-  return tensor::cell_digest(name_of(std::span(flow.cell).first(options_.schema.modes())),
-                             flow.count);
+  return tensor::cell_digest(name, flow.count);
 }
 
 // An epoch time that has lost digits is still a number. What is left of one in finer units may be

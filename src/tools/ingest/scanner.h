@@ -48,7 +48,7 @@ class Scanner {
   void require_a_row();
 
   parsers::Tally tally() const;
-  const Lines& lines() const { return lines_; }
+  Lines& lines() { return lines_; }
   parsers::Reader& reader() { return reader_; }
 
  private:
@@ -57,7 +57,7 @@ class Scanner {
   void read_last_line(std::string_view line, End end, Writer writer);
   std::string_view doubt_about(std::string_view line, End end, Writer writer) const;
   void collect();
-  uint64_t digest_of(parsers::Flow flow) const;
+  uint64_t digest_of(const parsers::Flow& flow) const;
   void drop_half_line();
 
   Input& input_;

@@ -1,10 +1,11 @@
 #include "tools/ingest/unpacker.h"
 
-#include <zlib.h>
+#include <isa-l/igzip_lib.h>
 #include <zstd.h>
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "base/error.h"
 
@@ -17,43 +18,56 @@ constexpr BytesView kZstdSkipMagic = "\x50\x2a\x4d\x18";  // pzstd begins with s
 
 // A thousand small files may be open at once, so each gets no more room than it needs.
 size_t room_for(BytesView packed) {
-  return 8 * std::clamp<size_t>(packed.size(), 4 << 10, 128 << 10);
+  return 8 * std::clamp<size_t>(packed.size(), 4 << 10, 32 << 10);
 }
 
+// ISA-L unpacks about three times as fast as zlib. Its own reading of a header forgets its place
+// when the header comes in parts, so that is done here.
 class Gzip final : public Unpacker {
  public:
-  Gzip() { check(inflateInit2(&stream_, MAX_WBITS + 16) == Z_OK, "zlib starts"); }
-  Gzip(const Gzip&) = delete;
-  ~Gzip() override { inflateEnd(&stream_); }
-
   bool unpack(Bytes& packed, Bytes& out) override {
-    if (!is_in_member_) {
+    if (!state_) {
       packed.erase(0, packed.find_first_not_of('\0'));  // Padding, which gzip allows.
       if (packed.empty()) return false;
-      inflateReset(&stream_);
+      begin_member();
     }
     const size_t old = out.size();
+    const size_t given = packed.size();
     out.resize(old + room_for(packed));
-    stream_.next_in = reinterpret_cast<Bytef*>(packed.data());
-    stream_.avail_in = packed.size();
-    stream_.next_out = reinterpret_cast<Bytef*>(&out[old]);
-    stream_.avail_out = out.size() - old;
-    const int result = inflate(&stream_, Z_NO_FLUSH);
-    out.resize(out.size() - stream_.avail_out);
-    packed.erase(0, packed.size() - stream_.avail_in);
-    is_in_member_ = result != Z_STREAM_END;
-    if (result != Z_OK && result != Z_STREAM_END && result != Z_BUF_ERROR) {
-      throw Error(Code::kCorrupt, "its gzip data is damaged: {}", stream_.msg ? stream_.msg : "");
+    state_->next_in = reinterpret_cast<uint8_t*>(packed.data());
+    state_->avail_in = given;
+    state_->next_out = reinterpret_cast<uint8_t*>(&out[old]);
+    state_->avail_out = out.size() - old;
+    int result = header_ ? isal_read_gzip_header(state_.get(), &*header_) : ISAL_DECOMP_OK;
+    if (result == ISAL_DECOMP_OK) {
+      header_.reset();
+      result = isal_inflate(state_.get());
     }
-    return result != Z_BUF_ERROR;
+    out.resize(out.size() - state_->avail_out);
+    packed.erase(0, given - state_->avail_in);
+    if (result < 0) {
+      throw Error(Code::kCorrupt, "its gzip data is damaged: {}",
+                  header_                             ? "a header cannot be read"
+                  : result == ISAL_INCORRECT_CHECKSUM ? "its checksum is wrong"
+                                                      : "it cannot be unpacked");
+    }
+    if (state_->block_state == ISAL_BLOCK_FINISH) state_.reset();
+    return packed.size() < given || out.size() > old;
   }
 
-  bool is_in_member() const override { return is_in_member_; }
+  bool is_in_member() const override { return state_ != nullptr; }
   std::string_view name() const override { return "gzip"; }
 
  private:
-  z_stream stream_{};
-  bool is_in_member_ = false;
+  void begin_member() {
+    state_ = std::make_unique_for_overwrite<inflate_state>();
+    isal_inflate_init(state_.get());
+    state_->crc_flag = ISAL_GZIP_NO_HDR_VER;
+    isal_gzip_header_init(&header_.emplace());
+  }
+
+  std::unique_ptr<inflate_state> state_;    // Only inside a member.
+  std::optional<isal_gzip_header> header_;  // Until it has been read.
 };
 
 class Zstd final : public Unpacker {

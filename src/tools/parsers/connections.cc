@@ -16,26 +16,6 @@ constexpr uint64_t kSecondsOfUnknown = 120;
 // With no flags, a flow of so few packets may be one question or one answer.
 constexpr uint64_t kMaxAnswerPackets = 8;
 
-// NFS itself, and its mount service.
-bool is_nfs(uint64_t port) { return port == 2049 || port == 20048; }
-
-// Lower for ports that are more likely to be a service's: well known, registered, ephemeral.
-int tier(uint64_t port) { return (port >= 1024) + (port >= 32768); }
-
-// Clients of NFS, rsh and the like call from these ports.
-bool is_reserved(uint64_t port) { return port >= 600 && port < 1024; }
-
-// The usual services among them. Public ones are called through NAT, and so from any port.
-constexpr uint64_t kPublicServices[] = {631, 636, 853, 873, 989, 990, 992, 993, 995};
-constexpr uint64_t kManagementServices[] = {623, 646, 749, 830, 902};
-
-// Whether the record's start, beside its opposite's, can show which end called. In the middle of
-// a connection, either end's record begins first.
-bool shows_start(const Sighting& record) {
-  return record.unit == Unit::kFlow && !record.is_sampled && !record.has_windows &&
-         (record.flags == 0 ? !seems_cut(record) && !record.was_cut : (record.flags & kSyn) != 0);
-}
-
 uint64_t session_of(uint64_t ends, uint32_t id) { return hash(Key{ends, id}); }
 
 // The earliest time at which the session of an update or an end may have begun. An unknown exporter
@@ -85,32 +65,6 @@ void turn_round(uint16_t& src_port, Flow& flow) {
 
 }  // namespace
 
-// The two ends of a record, the same for both directions.
-struct Connections::Ends {
-  Ends(const Sighting& record, const Flow& flow) {
-    const uint64_t port = flow.cell[flows::kPort].low;
-    const uint64_t from = hash(flow.cell[flows::kSrc], record.src_port);
-    const uint64_t to = hash(flow.cell[flows::kDst], port);
-    // With no source port, only its id tells a connection from the others between its hosts.
-    const uint64_t id = record.src_port == 0 ? record.id : 0;
-    key = hash(Key{std::min(from, to), std::max(from, to)}, id << 8 | record.protocol);
-    src_is_first = from <= to;
-    rise = tier(port) - tier(record.src_port);
-    const uint64_t low = std::min<uint64_t>(port, record.src_port);
-    if (!is_reserved(low)) return;
-    const bool is_public = std::ranges::count(kPublicServices, low) != 0;
-    const bool low_serves = is_public || std::ranges::count(kManagementServices, low) != 0;
-    const bool high_serves = is_nfs(port) || is_nfs(record.src_port);
-    if (high_serves && !is_public) rise = -rise;
-    if (low_serves == high_serves && shows_start(record)) lean = std::exchange(rise, 0);
-  }
-
-  uint64_t key;
-  bool src_is_first;
-  int rise;      // It is positive if the source's port is more like a service's.
-  int lean = 0;  // What `rise` would be, where the times go before the ports.
-};
-
 void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   ++entries_;
   last_seconds_ = flow.seconds;
@@ -120,7 +74,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   uint64_t volley = 0;
   if (row.sighting) {
     const Sighting& record = *row.sighting;
-    const Ends ends(record, flow);
+    const Ends ends(record, flow.cell);
     key = ends.key;
     const bool is_first = span_.is_empty();
     span_.add(record, key);
@@ -219,7 +173,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
                                    ? known->client_is_first != ends.src_is_first
                                    : record.src_port < flow.cell[flows::kPort].low)) {
     turn_round(record.src_port, flow);
-    ends = Ends(record, flow);
+    ends = Ends(record, flow.cell);
   }
 
   // NTP and the like use the same ports for every call, so an old one says nothing of a new one.
@@ -254,7 +208,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     // Its request may not be among the samples.
     if (is_opposite) known->was_answered = true;
     turn_round(record.src_port, flow);
-    ends = Ends(record, flow);
+    ends = Ends(record, flow.cell);
   }
 
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "tools/parsers/counted_late.h"
+#include "tools/parsers/ends.h"
 #include "tools/parsers/format.h"
 #include "tools/parsers/past.h"
 #include "tools/parsers/span.h"
@@ -134,8 +135,6 @@ class Connections {
     bool may_have_lasted = false;    // As in a Connection.
     bool is_taken_back = false;      // A later row stands for it.
   };
-
-  struct Ends;
 
   void begin_log();
   void note_start(const Start& start, const Sighting& record);

@@ -234,7 +234,7 @@ void read_observer(const Row& row, const Fields& fields, const Exporter& exporte
 
 // The direction that a column of the record states in so many words.
 Way stated_way(const Fields& fields) {
-  if (fields[kIsReply].empty() && fields[kDirection].empty()) return Way::kUnknown;
+  if (fields[kIsReply].empty() && fields[kDirection].size() <= 1) return Way::kUnknown;
   if (is_among(fields[kIsReply], "true t yes 1") ||
       is_among(fields[kDirection], "reply response to_client s2c server_to_client")) {
     return Way::kReply;
@@ -427,7 +427,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                        (columns.index[kSrcPort] || columns.index[kId] || columns.index[kEvent] ||
                         stated_way(fields) == Way::kReply);
   if ((!is_one_way && !may_tie) || (!protocol && is_unset(fields[kId]))) {
-    return is_report ? Row{.kind = Kind::kRepeat} : row;
+    if (is_report) return {.kind = Kind::kRepeat};
+    return row;
   }
   const auto src_port = protocol ? read_port_or_name(fields[kSrcPort], mark) : Reading<uint16_t>();
   if (!src_port && is_one_way) {

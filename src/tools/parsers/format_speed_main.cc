@@ -25,7 +25,6 @@ size_t count_entries(std::span<const std::string_view> lines) {
   return entries;
 }
 
-// It gives the reader few lines at a time, so that it starts no thread.
 size_t count_connections(std::span<const std::string_view> lines) {
   constexpr size_t kStep = 64;
   const Options options;

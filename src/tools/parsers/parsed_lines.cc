@@ -1,114 +1,143 @@
 #include "tools/parsers/parsed_lines.h"
 
+#include <sched.h>
+
 #include <atomic>
-#include <future>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "tools/parsers/detect.h"
+#include "tools/parsers/ends.h"
 
 namespace tidecp::parsers {
 namespace {
 
-constexpr size_t kPartBytes = 256 << 10;
-constexpr size_t kMaxThreads = 16;
-constexpr size_t kMaxRowsAhead = 1 << 13;  // Of one part, which may be all blank lines.
+constexpr int kMaxThreads = 16;
+constexpr size_t kMaxRows = 1 << 14;  // Of one block, which may be all blank lines.
 
-std::atomic<size_t> threads = 0;
+// Of all logs together, since the rows take more room than their text.
+constexpr size_t kMaxJobs = 16;
+std::atomic<size_t> jobs_of_all = 0;
 
-bool take_thread() {
-  for (size_t count = threads; count < kMaxThreads;) {
-    if (threads.compare_exchange_weak(count, count + 1)) return true;
-  }
-  return false;
-}
-
-// Takes text off `rest`, up to the first ending from `from` on.
-std::string_view take_through(std::string_view& rest, char ending, size_t from) {
-  const std::string_view text =
-      rest.substr(0, std::min(rest.find(ending, from), rest.size() - 1) + 1);
-  rest.remove_prefix(text.size());
-  return text;
+// The thread that takes the rows needs a core too. Null if there is no other.
+boost::asio::thread_pool* pool() {
+  static auto* const kPool = [] {
+    cpu_set_t allowed;
+    const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+    return cores > 1 ? new boost::asio::thread_pool(std::min(cores - 1, kMaxThreads)) : nullptr;
+  }();
+  return kPool;
 }
 
 std::string_view take_line(std::string_view& rest, char ending) {
-  std::string_view line = without_mark(take_through(rest, ending, 0));
-  while (line.ends_with(ending) || line.ends_with('\r')) line.remove_suffix(1);
+  const size_t size = std::min(rest.find(ending), rest.size());
+  std::string_view line = without_mark(rest.substr(0, size));
+  rest.remove_prefix(std::min(size + 1, rest.size()));
+  while (line.ends_with('\r')) line.remove_suffix(1);
   return line;
 }
 
 }  // namespace
 
-struct ParsedLines::Part {
-  struct Parsed {
-    std::string_view line;
-    uint64_t state = 0;  // Of the format that read it.
-    Row row;
-    uint64_t next_state = 0;
-  };
+ParsedLines::Parsed::Parsed(std::string_view text, Format& format)
+    : line(text),
+      state(format.state()),
+      row(format.parse(text)),
+      fingerprint(text),
+      ends(row.sighting ? Ends(*row.sighting, row.cell).key : 0),
+      is_usable(format.state() == state && row.kind != Row::Kind::kNothing) {}
 
-  explicit Part(std::string_view text) : rest(text) {}
-  Part(const Part&) = delete;
+// The first thread that comes to it does it, or calls it off.
+struct ParsedLines::Job {
+  enum class State : uint8_t { kWaiting, kRunning, kOver };
 
-  ~Part() {
-    if (!parsing.valid()) return;
-    parsing.wait();
-    --threads;
+  void run() {
+    if (State waiting = State::kWaiting; !state.compare_exchange_strong(waiting, State::kRunning))
+      return;
+    parse();
+    state = State::kOver;
+    state.notify_all();
   }
 
-  // A line whose parsing throws is left to the caller.
-  void parse(Format& format, char ending) {
-    for (std::string_view unread = rest; !unread.empty() && rows.size() < kMaxRowsAhead;
-         rest = unread) {
-      const std::string_view line = take_line(unread, ending);
-      if (rows.size() == 1)
-        rows.reserve(std::min(kMaxRowsAhead, 5 * rest.size() / (line.size() + 1) / 4));
-      rows.push_back({line, format.state(), format.parse(line), format.state()});
+  void end() {
+    State seen = State::kWaiting;
+    if (!state.compare_exchange_strong(seen, State::kOver)) state.wait(State::kRunning);
+    --jobs_of_all;
+  }
+
+  // A line whose parsing throws is left to the caller, who meets the same fault.
+  void parse() try {
+    may_have_zeros = block.find('\0') != block.npos;
+    tools.rows.clear();
+    for (std::string_view unread = rest; !unread.empty() && tools.rows.size() < kMaxRows; rest = unread) {
+      tools.rows.emplace_back(take_line(unread, ending), *tools.format);
     }
+  } catch (const std::exception&) {
+    tools.format = nullptr;
   }
 
-  std::string_view rest;  // Behind the rows.
-  std::vector<Parsed> rows;
-  size_t given = 0;
-  bool is_ready = false;
-  std::future<void> parsing;
+  Job(std::string_view text, char line_end, Tools own) : block(text), ending(line_end), tools(std::move(own)) {}
+
+  const std::string_view block;
+  const char ending;
+  Tools tools;
+  std::string_view rest = block;  // Behind the rows.
+  bool may_have_zeros = true;
+  std::atomic<State> state = State::kWaiting;
 };
 
-ParsedLines::ParsedLines(std::string_view text, char ending) : rest_(text), ending_(ending) {}
+ParsedLines::~ParsedLines() {
+  for (const std::shared_ptr<Job>& job : jobs_) job->end();
+}
 
-ParsedLines::~ParsedLines() = default;
-
-std::optional<std::string_view> ParsedLines::next(const Format* format) {
-  row_ = nullptr;
-  while (true) {
-    if (parts_.empty() || !parts_.front()->is_ready) start_parts(format);
-    if (parts_.empty()) return {};
-    Part& part = *parts_.front();
-    if (!std::exchange(part.is_ready, true) && part.parsing.valid()) part.parsing.wait();
-    if (part.given < part.rows.size()) {
-      Part::Parsed& parsed = part.rows[part.given++];
-      // The format itself must read a line that may change how it reads later ones.
-      if (format != nullptr && parsed.state == format->state() &&
-          parsed.next_state == parsed.state && parsed.row.kind != Row::Kind::kNothing) {
-        row_ = &parsed.row;
-      }
-      return parsed.line;
+// A clone is used again while it reads as the format does, since it may have learnt the log's shapes.
+void ParsedLines::parse_ahead(std::span<const std::string_view> coming, char ending,
+                              const Format& format) {
+  const auto last = std::ranges::find_if(coming, [&](std::string_view it) {
+    return !jobs_.empty() && it.data() == jobs_.back()->block.data();
+  });
+  for (auto it = last == coming.end() ? coming.begin() : last + 1;
+       it != coming.end() && pool() != nullptr && jobs_of_all < kMaxJobs; ++it) {
+    Tools tools;
+    if (!spare_.empty()) {
+      tools = std::move(spare_.back());
+      spare_.pop_back();
     }
-    if (!part.rest.empty()) return take_line(part.rest, ending_);
-    parts_.pop_front();
+    if (!tools.format || tools.format->state() != format.state()) tools.format = format.clone();
+    jobs_.push_back(std::make_shared<Job>(*it, ending, std::move(tools)));
+    ++jobs_of_all;
+    boost::asio::post(*pool(), [job = jobs_.back()] { job->run(); });
   }
 }
 
-// The caller's thread takes a part whenever none is under way.
-void ParsedLines::start_parts(const Format* format) {
-  if (parts_.empty() && !rest_.empty()) {
-    parts_.push_back(std::make_unique<Part>(take_through(rest_, ending_, kPartBytes / 4)));
+void ParsedLines::begin(std::string_view block, char ending) {
+  if (in_hand_.format) spare_.push_back(std::exchange(in_hand_, {}));
+  ending_ = ending;
+  rest_ = block;
+  rows_ = {};
+  if (jobs_.empty() || jobs_.front()->block.data() != block.data()) {
+    if (jobs_.empty()) spare_.clear();
+    may_have_zeros_ = block.find('\0') != block.npos;
+    return;
   }
-  while (format != nullptr && !rest_.empty() && take_thread()) {
-    Part& part =
-        *parts_.emplace_back(std::make_unique<Part>(take_through(rest_, ending_, kPartBytes)));
-    part.parsing = std::async(
-        std::launch::async,
-        [&part, ending = ending_, clone = format->clone()] { part.parse(*clone, ending); });
+  // Rather than wait for a block that is under way, this thread does a later one.
+  Job& job = *jobs_.front();
+  for (auto other = jobs_.begin(); other != jobs_.end() && job.state != Job::State::kOver; ++other) {
+    (*other)->run();
   }
+  job.end();
+  in_hand_ = std::move(job.tools);
+  rows_ = in_hand_.rows;
+  rest_ = job.rest;
+  may_have_zeros_ = job.may_have_zeros;
+  jobs_.pop_front();
+}
+
+std::optional<std::string_view> ParsedLines::next() {
+  parsed_ = rows_.empty() ? nullptr : &rows_.front();
+  if (parsed_ == nullptr) return rest_.empty() ? std::nullopt : std::optional(take_line(rest_, ending_));
+  rows_ = rows_.subspan(1);
+  return parsed_->line;
 }
 
 }  // namespace tidecp::parsers

@@ -1,34 +1,72 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
+#include "tools/parsers/fingerprint.h"
 #include "tools/parsers/format.h"
 
 namespace tidecp::parsers {
 
-// Gives the lines of a text in order, while other threads parse those that come next. The number of
-// such threads is bounded for the whole process. Borrows the text.
+// Gives the lines of one block after another, while the threads of a pool parse the blocks that
+// come next. Borrows the blocks.
 class ParsedLines {
  public:
-  ParsedLines(std::string_view text, char ending);
+  // What a clone of the format has made of a line.
+  struct Parsed {
+    Parsed(std::string_view text, Format& format);
+
+    std::string_view line;
+    uint64_t state;  // That of the clone.
+    Row row;
+    Fingerprint fingerprint;
+    uint64_t ends;   // The key of its connection, if it has a sighting.
+    bool is_usable;  // Otherwise the format itself must read it, as it may change later lines.
+  };
+
+  ParsedLines() = default;
+  ParsedLines(const ParsedLines&) = delete;
   ~ParsedLines();
 
-  // The next line, without its ending or a byte order mark, or nothing at the end. If `format` is
-  // given, later lines may be parsed by clones of it.
-  std::optional<std::string_view> next(const Format* format);
+  // `coming` are all the blocks that are known to follow the one in hand.
+  void parse_ahead(std::span<const std::string_view> coming, char ending, const Format& format);
 
-  // What the last line holds, or null if the caller must parse it.
-  Row* row() { return row_; }
+  // What the last block has given is then gone.
+  void begin(std::string_view block, char ending);
+
+  // The next line, without its ending or a byte order mark, or nothing at the end.
+  std::optional<std::string_view> next();
+
+  // For the last line. Null if the caller must parse it.
+  Parsed* parsed(const Format& format) const {
+    return parsed_ != nullptr && parsed_->is_usable && parsed_->state == format.state() ? parsed_ : nullptr;
+  }
+
+  // The line that comes so much later, if it is parsed.
+  const Parsed* later(size_t lines) const {
+    return lines < rows_.size() ? &rows_[lines] : nullptr;
+  }
+
+  bool may_have_zeros() const { return may_have_zeros_; }
 
  private:
-  struct Part;
+  struct Job;
 
-  void start_parts(const Format* format);
+  // What one job leaves to another.
+  struct Tools {
+    std::unique_ptr<Format> format;
+    std::vector<Parsed> rows;
+  };
 
-  std::string_view rest_;  // Behind the parts.
-  const char ending_;
-  std::deque<std::unique_ptr<Part>> parts_;
-  Row* row_ = nullptr;
+  std::deque<std::shared_ptr<Job>> jobs_;
+  Tools in_hand_;
+  std::vector<Tools> spare_;
+
+  std::span<Parsed> rows_;  // Those that are yet to be given, and then the text behind them.
+  std::string_view rest_;
+  Parsed* parsed_ = nullptr;
+  char ending_ = 0;
+  bool may_have_zeros_ = false;
 };
 
 }  // namespace tidecp::parsers

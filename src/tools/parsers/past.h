@@ -49,6 +49,8 @@ class Past {
     return is_scattered_ || coverage_.may_lack(record, time);
   }
 
+  void prefetch(uint64_t ends) const { connections_.prefetch(ends); }
+
   // Valid until the next put().
   Connection* find(uint64_t ends);
   Connection& put(uint64_t ends, const Connection& connection);

@@ -3,7 +3,6 @@
 #include "base/bytes.h"
 #include "tools/parsers/detect.h"
 #include "tools/parsers/flow.h"
-#include "tools/parsers/parsed_lines.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::parsers {
@@ -45,16 +44,37 @@ void Reader::read(std::string_view text, Output& out) {
     const size_t other = text.find_first_not_of('\r', text.find_first_of("\r\n"));
     if (other != text.npos) ending_ = text[other] == '\n' ? '\n' : '\r';
   }
-  const bool has_zeros = text.find('\0') != text.npos;
-  ParsedLines lines(text, ending_ == 0 ? '\n' : ending_);
-  while (const auto line = lines.next(has_format_ ? format_.get() : nullptr)) {
+  parsed_.begin(text, ending_ == 0 ? '\n' : ending_);
+  while (const auto line = parsed_.next()) {
     ++lines_;
-    if (has_zeros && line->find('\0') != line->npos) {
+    prefetch();
+    if (parsed_.may_have_zeros() && line->find('\0') != line->npos) {
       read_around_zeros(*line, out);
-    } else {
-      read_line(*line, lines.row(), out);
+      continue;
+    }
+    ParsedLines::Parsed* const parsed = parsed_.parsed(*format_);
+    read_line(*line, parsed != nullptr ? &parsed->row : nullptr, out);
+    if (parsed != nullptr && !out.records.empty() && out.records.back().text.data() == line->data() &&
+        out.records.back().text.size() == line->size()) {
+      out.records.back().fingerprint = &parsed->fingerprint;
     }
   }
+}
+
+// The rows are in another core's cache, and their connections are in none.
+void Reader::prefetch() const {
+  constexpr size_t kRowsAhead = 16;
+  constexpr size_t kCacheLine = 64;
+  if (const ParsedLines::Parsed* const later = parsed_.later(kRowsAhead)) {
+    for (size_t at = 0; at < sizeof *later; at += kCacheLine)
+      __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
+  }
+  const ParsedLines::Parsed* const soon = parsed_.later(kRowsAhead / 2);
+  if (soon != nullptr && soon->row.sighting && past()) past()->prefetch(soon->ends);
+}
+
+void Reader::expect(std::span<const std::string_view> texts) {
+  if (has_format_ && ending_ != 0) parsed_.parse_ahead(texts, ending_, *format_);
 }
 
 void Reader::add(Row& row, Output& out) {
@@ -102,9 +122,8 @@ void Reader::read_around_zeros(std::string_view line, Output& out) {
 // line that is a row by itself is never taken for a continuation.
 void Reader::read_line(std::string_view line, Row* parsed, Output& out) {
   if (!has_format_ && options_.schema.is_flows()) choose_format(line);
-  Row own;
-  if (parsed == nullptr) own = format_->parse(line);
-  Row& row = parsed != nullptr ? *parsed : own;
+  std::optional<Row> own;
+  Row& row = parsed != nullptr ? *parsed : own.emplace(format_->parse(line));
   if (row.kind == Kind::kBroken && !has_format_ && !format_->doubt().empty())
     try_as_message(line, row);
   if (unclosed_.lines > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&

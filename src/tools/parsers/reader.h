@@ -5,6 +5,7 @@
 #include "tools/parsers/complaints.h"
 #include "tools/parsers/connections.h"
 #include "tools/parsers/guest_rows.h"
+#include "tools/parsers/parsed_lines.h"
 
 namespace tidecp::parsers {
 
@@ -16,6 +17,7 @@ struct Record {
   uint64_t seconds = 0;     // Its time if it names a flow and is no report, and otherwise zero.
   std::string_view header;  // Only for the first record under a header, or "[" in an array. It
                             // lasts as `text` does.
+  const Fingerprint* fingerprint = nullptr;  // If another thread has made it. It lasts as `text` does.
 };
 
 struct Output {
@@ -49,10 +51,13 @@ class Reader {
   Reader(const Options& options, Setup setup);
   Reader(const Reader&) = delete;
 
-  // Reads the next lines, of which the last needs no ending, and appends to `out`. Several
-  // megabytes at a time are parsed on several threads. Throws kInvalid if this is not a log that
+  // Reads the next lines, of which the last needs no ending, and appends to `out`. Throws kInvalid if this is not a log that
   // can be read.
   void read(std::string_view text, Output& out);
+
+  // Says what the next calls of read() will get, so that other threads can parse it meanwhile. The
+  // texts must last until then, or as long as the reader.
+  void expect(std::span<const std::string_view> texts);
 
   // For rows that come parsed, in place of read(). The row must not be broken.
   void add(Row& row, Output& out);
@@ -87,6 +92,7 @@ class Reader {
     uint64_t lines = 0;
   };
 
+  void prefetch() const;
   void read_around_zeros(std::string_view line, Output& out);
   void read_line(std::string_view line, Row* parsed, Output& out);
   void read_guests(Output& out);
@@ -108,6 +114,7 @@ class Reader {
   std::unique_ptr<Format> format_;
   Tally tally_;
   Connections connections_;
+  ParsedLines parsed_;
   Complaints complaints_;
   std::vector<std::string> faults_;
 

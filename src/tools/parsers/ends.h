@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+
+#include "base/key.h"
+#include "tools/parsers/sighting.h"
+
+namespace tidecp::parsers {
+
+// The two ends of a record, the same for both directions.
+struct Ends {
+  Ends(const Sighting& record, std::span<const Key> cell);
+
+  uint64_t key;
+  bool src_is_first;
+  int rise;      // It is positive if the source's port is more like a service's.
+  int lean = 0;  // What `rise` would be, where the times go before the ports.
+};
+
+}  // namespace tidecp::parsers
