@@ -15,8 +15,8 @@ using parsers::Row;
 constexpr std::chrono::seconds kQuiet(parsers::kMaxSkew / parsers::kSecond);
 
 // A block's rows stay in a core's cache, and each of those ahead may have a thread.
-constexpr size_t kBlockBytes = 512 << 10;
-constexpr size_t kBlocksAhead = 12;
+constexpr size_t kBlockBytes = 256 << 10;
+constexpr size_t kBlocksAhead = 16;
 
 constexpr size_t kFewRecords = 1 << 15;
 
