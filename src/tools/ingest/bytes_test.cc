@@ -24,6 +24,27 @@ TEST_F(BytesTest, AFileThatIsNoTextIsRefusedWithTheCause) {
   EXPECT_TRUE(cluster_.all().empty());
 }
 
+// The first member has a name and an extra field, as bgzip's do.
+TEST(UnpackerTest, GzipMayComeAByteAtATime) {
+  const std::string one(100'000, 'a');
+  Bytes packed = gzip(one);
+  packed[3] = 4 | 8;
+  packed.insert(10, Bytes("\3\0xyzconn.log\0", 14));
+  packed += gzip("b") + Bytes(3, '\0') + gzip("c");
+  for (const size_t step : {size_t{1}, size_t{7}, packed.size()}) {
+    const std::unique_ptr<Unpacker> unpacker = Unpacker::of(packed);
+    Bytes given;
+    Bytes text;
+    for (size_t at = 0; at < packed.size(); at += step) {
+      given += packed.substr(at, step);
+      while (unpacker->unpack(given, text)) {
+      }
+    }
+    EXPECT_TRUE(text == one + "bc");
+    EXPECT_FALSE(unpacker->is_in_member());
+  }
+}
+
 TEST_F(BytesTest, ALastLineWhoseTimeIsCutIsNotSent) {
   write("log", "src,dst,port,ts\n10.0.0.1,10.0.0.2,80,1700000000\n::1,::2,1,170000");
   const Totals totals = run(cluster_);

@@ -107,7 +107,6 @@ TEST_P(TrafficTest, EachConnectionIsFoundOnce) {
   EXPECT_TRUE(found == traffic_.connections);
 }
 
-// The whole text is parsed on several threads, and the pieces on one.
 TEST_P(TrafficTest, AFollowedLogGivesTheSameFlowsInTheSameOrder) {
   const Output whole = read_whole(text_);
   Reader reader(options_, {});
@@ -121,6 +120,32 @@ TEST_P(TrafficTest, AFollowedLogGivesTheSameFlowsInTheSameOrder) {
         std::ranges::lower_bound(whole.flows, reader.settled(), {}, &Flow::record);
     ASSERT_EQ(out.flows.size(), unsettled - whole.flows.begin());
     ASSERT_EQ(reader.tally().rows(), out.records.size());
+  }
+  reader.finish(out);
+  EXPECT_TRUE(found_in(out) == found_in(whole));
+}
+
+TEST_P(TrafficTest, BlocksThatOtherThreadsParseGiveTheSameRecordsAndFlows) {
+  std::vector<std::string> blocks;
+  for (std::span<const std::string> rest = traffic_.lines; !rest.empty();) {
+    const size_t count = std::min<size_t>(rest.size(), 1 + random_() % 300);
+    blocks.push_back(text_of(rest.first(count)));
+    rest = rest.subspan(count);
+  }
+  const std::vector<std::string_view> texts(blocks.begin(), blocks.end());
+  const Output whole = read_whole(text_);
+  Reader reader(options_, {});
+  Output out;
+  reader.read(kHeader, out);
+  for (size_t at = 0; at < texts.size(); ++at) {
+    const size_t above = out.records.size();
+    reader.read(texts[at], out);
+    reader.expect(std::span(texts).subspan(at + 1, std::min<size_t>(texts.size() - at - 1, 4)));
+    for (size_t i = above; i < out.records.size(); ++i) {
+      ASSERT_EQ(out.records[i].text, whole.records.at(i).text);
+      if (const Fingerprint* const made = out.records[i].fingerprint)
+        ASSERT_EQ(made->hash, Fingerprint(whole.records[i].text).hash);
+    }
   }
   reader.finish(out);
   EXPECT_TRUE(found_in(out) == found_in(whole));
