@@ -45,9 +45,19 @@ tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesVie
 tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body,
                               Ports ports = Ports::kPlain, size_t most = kMaxBatchEntries);
 
+// The site of each entry of a binary batch in format 2. The empty name stands for none.
+struct BatchSites {
+  std::vector<std::string> names;
+  std::vector<uint16_t> of_entries;  // Indexes into `names`.
+};
+
+// Empty for a body of any other form. Throws kInvalid.
+BatchSites decode_sites(const Schema& schema, BytesView body);
+
 // The time mode of flows may hold any second: the receiver bins it.
 Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header = true);
-Bytes encode_binary(const Schema& schema, const tensor::Entries& entries);
+Bytes encode_binary(const Schema& schema, const tensor::Entries& entries,
+                    const BatchSites& sites = {});
 
 // Why a batch may not hold this count, or null if it may.
 const char* count_fault(const Schema& schema, tensor::Values values, double count);

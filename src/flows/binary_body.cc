@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <bit>
 #include <boost/endian/conversion.hpp>
@@ -6,6 +8,8 @@
 
 #include "flows/address.h"
 #include "flows/batch.h"
+#include "flows/network.h"
+#include "flows/text.h"
 #include "flows/timestamp.h"
 
 namespace tidecp::flows {
@@ -14,6 +18,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kWithSites = 2;  // Behind the counts are a column of sites, and their names.
 
 // The columns follow: one for each mode, and then the counts.
 struct Header {
@@ -63,15 +68,21 @@ Key network_order(Key key) {
   return {boost::endian::endian_reverse(key.high), boost::endian::endian_reverse(key.low)};
 }
 
+size_t end_of_columns(const Header& header) {
+  size_t entry_bytes = header.count_bytes + (header.version == kWithSites ? sizeof(uint16_t) : 0);
+  for (int mode = 0; mode < header.modes; ++mode) entry_bytes += header.label_bytes[mode];
+  return sizeof header + entry_bytes * header.entries;
+}
+
 Header read_header(const Schema& schema, BytesView body) {
   if (body.size() < sizeof(Header) || !body.starts_with(kBinaryMagic)) {
     throw Error(Code::kInvalid, "the body does not start with a binary batch's header");
   }
   Header header{};
   body.copy(reinterpret_cast<char*>(&header), sizeof header);
-  if (header.version != kFormatVersion) {
+  if (header.version != kFormatVersion && (header.version != kWithSites || !schema.is_flows())) {
     throw Error(Code::kInvalid, "the batch has format {}, and this node reads {}", header.version,
-                kFormatVersion);
+                schema.is_flows() ? "1 and 2" : "1");
   }
   if (header.modes != schema.modes()) {
     throw Error(Code::kInvalid, "the batch has {} modes, and the tensor {}", header.modes,
@@ -83,16 +94,15 @@ Header read_header(const Schema& schema, BytesView body) {
   if (header.count_bytes != 0 && !is_integer_width(header.count_bytes)) {
     throw Error(Code::kInvalid, "a count cannot be {} bytes wide", header.count_bytes);
   }
-  size_t entry_bytes = header.count_bytes;
   for (int mode = 0; mode < schema.modes(); ++mode) {
     const uint8_t bytes = header.label_bytes[mode];
     if (holds_addresses(schema, mode) ? bytes != 4 && bytes != 16 : !is_integer_width(bytes)) {
       throw Error(Code::kInvalid, "a {} label cannot be {} bytes wide", schema.mode_name(mode),
                   bytes);
     }
-    entry_bytes += bytes;
   }
-  if (const size_t wanted = sizeof header + entry_bytes * header.entries; body.size() != wanted) {
+  if (const size_t wanted = end_of_columns(header);
+      header.version == kWithSites ? body.size() < wanted : body.size() != wanted) {
     throw Error(Code::kInvalid, "the body has {} bytes, and its header calls for {}", body.size(),
                 wanted);
   }
@@ -204,8 +214,30 @@ tensor::Entries decode_binary(const Schema& schema, tensor::Values values, Bytes
   return entries;
 }
 
-Bytes encode_binary(const Schema& schema, const tensor::Entries& entries) {
-  Header header{.version = kFormatVersion,
+BatchSites decode_sites(const Schema& schema, BytesView body) {
+  if (!body.starts_with(kBinaryMagic)) return {};
+  const Header header = read_header(schema, body);
+  if (header.version != kWithSites) return {};
+  BatchSites sites;
+  const size_t end = end_of_columns(header);
+  for (const absl::string_view name : absl::StrSplit(to_absl(body.substr(end)), '\n')) {
+    if (sites.names.size() > UINT16_MAX)
+      throw Error(Code::kInvalid, "the batch names too many sites");
+    if (!name.empty()) check_site_name({name.data(), name.size()});
+    sites.names.emplace_back(name);
+  }
+  const char* const column = body.data() + end - header.entries * sizeof(uint16_t);
+  for (size_t i = 0; i < header.entries; ++i) {
+    const uint16_t site = sites.of_entries.emplace_back(load<uint16_t>(column, i));
+    if (site >= sites.names.size()) {
+      throw Error(Code::kInvalid, "entry {}: the batch has no name for site {}", i + 1, site);
+    }
+  }
+  return sites;
+}
+
+Bytes encode_binary(const Schema& schema, const tensor::Entries& entries, const BatchSites& sites) {
+  Header header{.version = sites.names.empty() ? kFormatVersion : kWithSites,
                 .modes = static_cast<uint8_t>(schema.modes()),
                 .entries = static_cast<uint32_t>(entries.size())};
   kBinaryMagic.copy(header.magic.data(), header.magic.size());
@@ -215,6 +247,8 @@ Bytes encode_binary(const Schema& schema, const tensor::Entries& entries) {
         append_labels(body, holds_addresses(schema, mode), entries.keys[mode]);
   }
   header.count_bytes = append_counts(body, entries.counts);
+  append_column(body, sites.of_entries, std::identity());
+  body += absl::StrJoin(sites.names, "\n");
   std::memcpy(body.data(), &header, sizeof header);
   return body;
 }

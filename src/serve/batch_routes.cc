@@ -74,9 +74,8 @@ void check_memory(const Services& services, Call& call, BytesView held, size_t t
   }
 }
 
-std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& services, Call& call,
-                                                            size_t share,
-                                                            Budget::Lease& entry_memory) {
+std::tuple<tensor::Entries, BatchService::Form, flows::BatchSites> read_entries(
+    const Services& services, Call& call, size_t share, Budget::Lease& entry_memory) {
   const Settings settings = services.cluster.settings();
   Exchange& exchange = call.exchange();
   const std::string_view type = exchange.header("Content-Type");
@@ -103,9 +102,10 @@ std::pair<tensor::Entries, BatchService::Form> read_entries(const Services& serv
   entry_memory.settle(entries.size() * entry_bytes);
   const auto form =
       flows::is_binary(type, body) ? BatchService::Form::kBinary : BatchService::Form::kCsv;
+  flows::BatchSites sites = flows::decode_sites(settings.schema, body);
   Bytes().swap(body);
   exchange.note_body_freed();
-  return {std::move(entries), form};
+  return {std::move(entries), form, std::move(sites)};
 }
 
 // A resume that takes cursors back follows a restart, which ends the request.
@@ -122,7 +122,8 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   std::optional<ledger::CursorMove> move = move_of(call);
   insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
-  auto [entries, form] = read_entries(services, call, memory.capacity(), entry_memory);
+  auto [entries, form, sites] = read_entries(services, call, memory.capacity(), entry_memory);
+  place_at_sites(services, call, {producer, seq}, move, sites, entries);
   std::optional former = place_at_site(services, call, {producer, seq}, move, entries);
   const auto put = [&](tensor::Entries placed) {
     return services.batches.put(producer, seq, std::move(placed), form, move,
@@ -135,7 +136,10 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
     if (!former || error.code() != Code::kConflict) throw;
     ack = put(*std::move(former));
   }
-  if (ack.entries > 0) sensors.note(producer, call.text("site").value_or(""), time(nullptr));
+  if (sites.names.empty()) sites.names = {call.text("site").value_or("")};
+  for (const std::string& site : sites.names) {
+    if (ack.entries > 0) sensors.note(producer, site, time(nullptr));
+  }
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
                           {"entries", ack.entries},

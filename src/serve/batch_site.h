@@ -1,5 +1,6 @@
 #pragma once
 
+#include "flows/batch.h"
 #include "serve/call.h"
 #include "serve/services.h"
 
@@ -13,5 +14,10 @@ std::optional<tensor::Entries> place_at_site(const Services& services, const Cal
                                              const ledger::BatchId& id,
                                              const std::optional<ledger::CursorMove>& move,
                                              tensor::Entries& entries);
+
+// The same for a batch whose body gives each entry a site.
+void place_at_sites(const Services& services, const Call& call, const ledger::BatchId& id,
+                    const std::optional<ledger::CursorMove>& move, const flows::BatchSites& sites,
+                    tensor::Entries& entries);
 
 }  // namespace tidecp::serve

@@ -38,6 +38,15 @@ void read_connections(BytesView bytes) {
         "a log that is followed gives the flows that it gives at once");
 }
 
+void read_site_map(BytesView bytes) {
+  const parsers::SiteMap map = parsers::SiteMap::parse(bytes);
+  if (const std::optional<Key> site = map.find("10.9.9.1")) map.name_of(*site);
+}
+
+std::vector<Bytes> sample_site_maps() {
+  return {"exporter,site\n10.9.9.1,north\n::1,-\n*,south\n", "\"fw 1\";a\r\n10.9.9.1;b\r\n"};
+}
+
 std::vector<Bytes> sample_logs() {
   // NOLINTBEGIN(bugprone-suspicious-missing-comma): a log has several lines.
   return {
@@ -68,6 +77,9 @@ std::vector<Bytes> sample_logs() {
 
 }  // namespace
 
-Targets parser_targets() { return {{"connections", read_connections, sample_logs}}; }
+Targets parser_targets() {
+  return {{"connections", read_connections, sample_logs},
+          {"site_map", read_site_map, sample_site_maps}};
+}
 
 }  // namespace tidecp::fuzz

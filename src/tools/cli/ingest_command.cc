@@ -4,7 +4,9 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <future>
+#include <sstream>
 
 #include "flows/sites.h"
 #include "tools/cli/client_options.h"
@@ -22,6 +24,7 @@ struct Flags {
   std::string kafka_file;
   std::vector<std::string> kafka_settings;
   std::vector<std::string> columns;
+  std::string site_map_file;
   std::string time_format;
   std::string time_zone = "UTC";
   double patience_seconds = 600;
@@ -81,12 +84,13 @@ std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client:
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;
   }
-  if (!flags.plan.site.empty() && !options.schema.is_flows()) {
+  if ((!flags.plan.site.empty() || options.site_map) && !options.schema.is_flows()) {
     throw Error(Code::kInvalid, "--site is for flows, and this cluster holds a generic tensor");
   }
-  if (flags.dry_run) return std::make_unique<ingest::DryRun>(ingest::printer(options.schema));
+  if (flags.dry_run) return std::make_unique<ingest::DryRun>(ingest::printer(options));
   return ingest::to_cluster(*cluster, {.schema = options.schema,
                                        .site = flags.plan.site,
+                                       .site_map = options.site_map,
                                        .keep = !flags.kafka.topic.empty(),
                                        .patience = patience,
                                        .acknowledged = [] { was_acknowledged = true; }});
@@ -138,6 +142,15 @@ bool is_pipe(const std::string& path) {
          std::filesystem::is_character_file(path, ignored);
 }
 
+std::shared_ptr<const parsers::SiteMap> read_site_map(const std::string& path) try {
+  std::ifstream file(path);
+  if (!file) throw Error(Code::kInvalid, "{}", std::generic_category().message(errno));
+  return std::make_shared<parsers::SiteMap>(
+      parsers::SiteMap::parse((std::stringstream() << file.rdbuf()).str()));
+} catch (const Error& error) {
+  throw Error(Code::kInvalid, "--site-map {}: {}", path, error.what());
+}
+
 // Cursors store a hash of `plan.flags`, so its form is a stored format.
 void complete_options(Flags& flags) {
   parsers::Options& options = flags.plan.options;
@@ -159,6 +172,12 @@ void complete_options(Flags& flags) {
                                  fmt::join(options.fields, ","), flags.time_format, flags.time_zone,
                                  year, options.portless, options.all_records,
                                  options.one_way == true, options.one_way == false);
+  if (!flags.site_map_file.empty()) {
+    options.site_map = read_site_map(flags.site_map_file);
+    flags.plan.flags += "|sites by " + options.mapping[parsers::kExporter];
+  } else if (!options.mapping[parsers::kExporter].empty()) {
+    throw Error(Code::kInvalid, "--column exporter=NAME goes only with --site-map");
+  }
 }
 
 void print_summary(const Flags& flags, const ingest::Totals& totals) {
@@ -263,7 +282,7 @@ void add_ingest_command(CLI::App& app) {
   command.add_flag("-f,--follow", plan.follow, "Go on with new rows and new files until stopped");
   command
       .add_option("--column", flags->columns,
-                  "ROLE=NAME, for src, dst, port, ts, count, proto, sport or flags")
+                  "ROLE=NAME, for src, dst, port, ts, count, proto, sport, flags or exporter")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--fields", plan.options.fields, "The columns of a table that has no header")
@@ -286,6 +305,11 @@ void add_ingest_command(CLI::App& app) {
   command.add_flag("--by-name", plan.by_name, "Take files with different paths for different logs");
   command.add_option("--site", plan.site, "The site of these logs' private addresses")
       ->each(flows::check_site_name);
+  command
+      .add_option("--site-map", flags->site_map_file,
+                  "A CSV of exporter,site, which gives each row its site")
+      ->check(CLI::ExistingFile)
+      ->excludes("--site");
   command.add_option("--jobs", plan.jobs, "Logs in flight at once")
       ->check(CLI::Range(1, 4096))
       ->capture_default_str();

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "tools/ingest/testing.h"
+#include "tools/ingest/unpacker.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -25,7 +28,12 @@ TEST_F(BytesTest, AFileThatIsNoTextIsRefusedWithTheCause) {
 }
 
 // The first member has a name and an extra field, as bgzip's do.
-TEST(UnpackerTest, GzipMayComeAByteAtATime) {
+TEST_F(BytesTest, GzipMayComeAByteAtATime) {
+  const auto gzip = [&](std::string_view text) {
+    std::filesystem::remove(folder_ / "a.gz");
+    append_gzip("a.gz", text);
+    return (std::stringstream() << std::ifstream(folder_ / "a.gz").rdbuf()).str();
+  };
   const std::string one(100'000, 'a');
   Bytes packed = gzip(one);
   packed[3] = 4 | 8;

@@ -98,11 +98,19 @@ class ToCluster final : public Destination {
       require_unsure(entries);
       query += "&unsure=true";
     }
+    flows::BatchSites sites;
+    if (settings_.site_map && !entries.empty()) {
+      if (!runs_level8()) {
+        throw Error(Code::kUnavailable, "--site-map needs all nodes to run 0.8.0");
+      }
+      sites = settings_.site_map->sites_of(entries);
+    }
     const tensor::Entries none(settings_.schema.modes());
     const client::Ack ack =
         client::Sender(cluster_, {.patience = settings_.patience, .can_split = can_split})
             .send(slot.producer, slot.next_seq, flows::kBinaryType,
-                  flows::encode_binary(settings_.schema, entries.empty() ? none : entries), query);
+                  flows::encode_binary(settings_.schema, entries.empty() ? none : entries, sites),
+                  query);
     if (settings_.acknowledged) settings_.acknowledged();
     return {ack.outside_window, ack.outside_history};
   } catch (const Error& error) {
@@ -138,13 +146,17 @@ class ToCluster final : public Destination {
 
  private:
   // A cluster never goes back to an older protocol.
-  void require_unsure(const tensor::Entries& entries) {
-    if (takes_unsure_) return;
+  bool runs_level8() {
+    if (runs_level8_) return true;
     const json::value document = get("/v1/cluster");
     const json::value* const protocol = document.as_object().if_contains("protocol");
-    takes_unsure_ = protocol != nullptr && protocol->to_number<uint32_t>() >= kLevel8;
-    if (takes_unsure_) return;
-    std::this_thread::sleep_for(kRetryPause);
+    runs_level8_ = protocol != nullptr && protocol->to_number<uint32_t>() >= kLevel8;
+    if (!runs_level8_) std::this_thread::sleep_for(kRetryPause);
+    return runs_level8_;
+  }
+
+  void require_unsure(const tensor::Entries& entries) {
+    if (runs_level8()) return;
     throw Error(Code::kUnavailable,
                 "{} of its next {} entries are unsure, which the cluster can store only once all "
                 "its nodes run 0.8.0. It can be sent on from here after that upgrade. They begin "
@@ -170,7 +182,7 @@ class ToCluster final : public Destination {
 
   client::Cluster& cluster_;
   const ClusterSettings settings_;
-  std::atomic<bool> takes_unsure_ = false;
+  std::atomic<bool> runs_level8_ = false;
 };
 
 }  // namespace

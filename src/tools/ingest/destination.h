@@ -8,6 +8,7 @@
 
 #include "tensor/entries.h"
 #include "tools/client/cluster.h"
+#include "tools/parsers/site_map.h"
 
 namespace tidecp::ingest {
 
@@ -86,9 +87,10 @@ class Destination {
 struct ClusterSettings {
   flows::Schema schema;
   std::string site;
-  bool keep = false;          // Whether new cursors outlast their rows.
-  Duration patience = 10min;  // For each request.
-  Duration round = 30s;       // A look-up that has had no answer for this long is made again.
+  std::shared_ptr<const parsers::SiteMap> site_map;  // If set, entries have their sites.
+  bool keep = false;                                 // Whether new cursors outlast their rows.
+  Duration patience = 10min;                         // For each request.
+  Duration round = 30s;  // A look-up that has had no answer for this long is made again.
   std::function<void()> acknowledged;  // If set, it is called after each batch, from any thread.
 };
 

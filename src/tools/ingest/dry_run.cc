@@ -3,6 +3,21 @@
 #include "flows/batch.h"
 
 namespace tidecp::ingest {
+namespace {
+
+std::string with_sites(std::string_view csv, bool has_header, const flows::BatchSites& sites) {
+  std::string out;
+  const auto copy_line = [&](std::string_view last_field) {
+    const size_t end = csv.find('\n');
+    out.append(csv.substr(0, end)).append(",").append(last_field).append("\n");
+    csv.remove_prefix(end + 1);
+  };
+  if (has_header) copy_line("site");
+  for (const uint16_t site : sites.of_entries) copy_line(sites.names[site]);
+  return out;
+}
+
+}  // namespace
 
 Slots DryRun::cursors(const std::string& prefix, std::optional<Period> period) {
   const std::lock_guard lock(mutex_);
@@ -40,9 +55,11 @@ Outside DryRun::put(const Slot& slot, const std::string& cursor, std::optional<u
   return {};
 }
 
-DryRun::Sink printer(flows::Schema schema) {
-  return [schema, is_first = true](const tensor::Entries& entries) mutable {
-    const std::string csv = flows::encode_csv(schema, entries, std::exchange(is_first, false));
+DryRun::Sink printer(const parsers::Options& options) {
+  return [&options, is_first = true](const tensor::Entries& entries) mutable {
+    std::string csv = flows::encode_csv(options.schema, entries, is_first);
+    if (options.site_map) csv = with_sites(csv, is_first, options.site_map->sites_of(entries));
+    is_first = false;
     if (std::fwrite(csv.data(), 1, csv.size(), stdout) != csv.size() || std::fflush(stdout) != 0) {
       throw Error(Code::kFull, "cannot print its entries: {}",
                   std::generic_category().message(errno));

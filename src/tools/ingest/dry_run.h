@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "tools/ingest/destination.h"
+#include "tools/parsers/format.h"
 
 namespace tidecp::ingest {
 
@@ -35,6 +36,6 @@ class DryRun : public Destination {
 };
 
 // Prints the batches as one CSV table.
-DryRun::Sink printer(flows::Schema schema);
+DryRun::Sink printer(const parsers::Options& options);  // It borrows them.
 
 }  // namespace tidecp::ingest

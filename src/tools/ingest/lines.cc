@@ -52,8 +52,8 @@ std::string_view Lines::next() {
 
 std::vector<std::string_view> Lines::coming() {
   const std::lock_guard lock(mutex_);
-  std::vector<std::string_view> texts;
-  for (const Block& block : ahead_) texts.emplace_back(block.text);
+  std::vector<std::string_view> texts(ahead_.size());
+  std::ranges::transform(ahead_, texts.begin(), &Block::text);
   return texts;
 }
 

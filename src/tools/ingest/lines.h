@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <future>
+#include <vector>
 
 #include "tools/ingest/input.h"
 

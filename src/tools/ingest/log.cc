@@ -329,7 +329,7 @@ void Log::part_from_echo() {
 }
 
 void Log::append(tensor::Entries& entries, const parsers::Flow& flow) const {
-  entries.append(std::span(flow.cell).first(run_.plan.options.schema.modes()), flow.count);
+  entries.append(std::span(flow.cell).first(run_.plan.options.modes()), flow.count);
 }
 
 // For those of the batch's last `count` rows that have such a time. A generic tensor has no unsure

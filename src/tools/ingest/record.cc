@@ -10,10 +10,13 @@ namespace tidecp::ingest {
 Record::Record(const parsers::Fingerprint& row)
     : key(row.key), hash(row.hash), text(row.last_field), may_be_half(!row.is_object) {}
 
-uint32_t Record::cut() const { return is_unended && key != hash ? parsers::last_field_of(text).size() + 1 : 0; }
+uint32_t Record::cut() const {
+  return is_unended && key != hash ? parsers::last_field_of(text).size() + 1 : 0;
+}
 
 uint64_t Record::hash_if(uint32_t cut) const {
-  return cut == 0 || key == hash ? hash : checksum(parsers::last_field_of(text).substr(0, cut - 1), key);
+  return cut == 0 || key == hash ? hash
+                                 : checksum(parsers::last_field_of(text).substr(0, cut - 1), key);
 }
 
 uint64_t name_of(std::span<const Key> cell) {

@@ -15,7 +15,8 @@ bool Replays::may_be_landmark(uint32_t mark, const Trail& trail) {
   if (trail.landmarks.empty()) return false;
   if (std::exchange(last_landmark_, trail.landmarks.back().end()) != trail.landmarks.back().end()) {
     landmarks_.reset();
-    for (const Landmark& landmark : trail.landmarks) landmarks_.set(landmark.mark % landmarks_.size());
+    for (const Landmark& landmark : trail.landmarks)
+      landmarks_.set(landmark.mark % landmarks_.size());
   }
   return landmarks_[mark % landmarks_.size()];
 }
@@ -30,7 +31,8 @@ std::optional<uint64_t> Replays::spot(Records records, const Trail& trail) {
     }
     distance_ = records_ - landmark.records;
     uint64_t equal = 0;
-    while (distance_ + equal < marks_.size() && mark_above(distance_ + equal + 1) == mark_above(equal + 1))
+    while (distance_ + equal < marks_.size() &&
+           mark_above(distance_ + equal + 1) == mark_above(equal + 1))
       ++equal;
     return equal;
   }

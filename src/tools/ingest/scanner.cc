@@ -147,8 +147,9 @@ std::string_view Scanner::doubt_about(std::string_view line, End end, Writer wri
 
 void Scanner::collect() {
   for (const parsers::Record& read : output_.records) {
-    Record& record = read.fingerprint != nullptr ? records_.emplace_back(*read.fingerprint)
-                                                 : records_.emplace_back(parsers::Fingerprint(read.text));
+    Record& record = read.fingerprint != nullptr
+                         ? records_.emplace_back(*read.fingerprint)
+                         : records_.emplace_back(parsers::Fingerprint(read.text));
     if (keeps_rows_) record.text = read.text;
     record.line = read.line;
     record.seconds = read.seconds;
@@ -179,7 +180,8 @@ uint64_t Scanner::digest_of(const parsers::Flow& flow) const {
   uint64_t name = name_of(std::span(flow.cell).first(options_.schema.modes()));
   if (flow.standing != parsers::Standing::kCounts) {
     const Key port = flow.cell[flows::kPort];
-    name += tensor::digest_term(flows::kPort, flows::plain_port(port)) - tensor::digest_term(flows::kPort, port);
+    name += tensor::digest_term(flows::kPort, flows::plain_port(port)) -
+            tensor::digest_term(flows::kPort, port);
   }
   return tensor::cell_digest(name, flow.count);
 }

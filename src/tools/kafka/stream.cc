@@ -7,6 +7,7 @@ namespace tidecp::kafka {
 Stream::Stream(const parsers::Options& options, const Policy& policy, std::optional<Cursor> stored,
                Complain complain)
     : policy_(policy),
+      modes_(options.modes()),
       complain_(std::move(complain)),
       parser_(options),
       stored_(stored),
@@ -23,6 +24,10 @@ void Stream::read(const Message& message, const Mark& mark) {
   const uint64_t begin = rows_;
   bool has_broken = false;
   for (parsers::Row& row : parser_.parse(message.payload)) {
+    if (row.kind == parsers::Row::Kind::kUnmapped) {
+      if (!is_new) continue;
+      throw Error(Code::kInvalid, "offset {}: {}", message.offset, row.fault);
+    }
     if (row.kind == parsers::Row::Kind::kBroken) {
       has_broken = true;
       progress_.broken_since += is_new;
@@ -86,7 +91,7 @@ void Stream::collect_flows() {
     if (Key& port = flow.cell[flows::kPort]; flow.record < first_sure_row_)
       port = flows::unsure_port(port);
     if (entries_.size() == policy_.piece_entries) end_piece(flow.record);
-    entries_.append(std::span(flow.cell).first(flows::kFlowModes), flow.count);
+    entries_.append(std::span(flow.cell).first(modes_), flow.count);
     ++totals_.tally.entries;
     has_news_ = true;
   }

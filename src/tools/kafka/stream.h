@@ -82,6 +82,7 @@ class Stream {
   void count_rows();
 
   const Policy& policy_;
+  const int modes_;
   const Complain complain_;
   PayloadParser parser_;
   const std::optional<Cursor> stored_;

@@ -81,7 +81,7 @@ void Upload::land() try {
 }
 
 ingest::Outside Upload::put() const {
-  tensor::Entries entries(flows::kFlowModes);
+  tensor::Entries entries(run_.options.modes());
   entries.reserve(batch_entries_);
   for (const Piece& piece : batch_) {
     if (!piece.entries.empty()) entries.append(piece.entries);

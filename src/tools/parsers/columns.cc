@@ -320,12 +320,15 @@ Mapping parse_mapping(std::span<const std::string> settings) {
   Mapping mapping;
   for (const std::string& setting : settings) {
     const size_t equals = setting.find('=');
-    const auto role = std::ranges::find(kRoleNames, plain(setting.substr(0, equals)));
-    if (equals == setting.npos || equals + 1 == setting.size() || role == kRoleNames.end()) {
-      throw Error(Code::kInvalid, "--column takes ROLE=NAME, not {}; the roles are {}",
+    const std::string name = plain(setting.substr(0, equals));
+    const auto role = std::ranges::find(kRoleNames, name);
+    if (equals == setting.npos || equals + 1 == setting.size() ||
+        (role == kRoleNames.end() && name != "exporter")) {
+      throw Error(Code::kInvalid, "--column takes ROLE=NAME, not {}; the roles are {}, exporter",
                   flows::excerpt(setting), fmt::join(kRoleNames, ", "));
     }
-    mapping[role - kRoleNames.begin()] = setting.substr(equals + 1);
+    mapping[name == "exporter" ? kExporter : role - kRoleNames.begin()] =
+        setting.substr(equals + 1);
   }
   return mapping;
 }

@@ -93,7 +93,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
       unsure->may_be_probe = volley != 0;
       if (volley != 0) doubt = Doubt::kVolley;
     } else if (unsure != nullptr && unsure->is_tcp) {
-      past_->volleys().note_client(flow.cell[flows::kSrc]);
+      past_->volleys().note_client(flow.cell);
     }
     if (doubt && flow.standing == Standing::kStandIn && volley != 0) doubt = Doubt::kVolley;
     if (doubt && flow.standing != Standing::kStandIn && record.names_observer) {
@@ -501,7 +501,7 @@ void Connections::note_answer(const Sighting& reply, Connection& request) {
   request.is_unsure = (reply.flags & kRst) == 0;
   if (!request.is_unsure) return;
   waiting->flow.standing = Standing::kUnsure;
-  past_->volleys().note_client(waiting->flow.cell[flows::kSrc]);
+  past_->volleys().note_client(waiting->flow.cell);
 }
 
 void Connections::go_on(Connection& connection, const Sighting& record) {

@@ -5,6 +5,7 @@
 
 #include "flows/schema.h"
 #include "tools/parsers/repeats.h"
+#include "tools/parsers/site_map.h"
 
 namespace tidecp::parsers {
 namespace {
@@ -32,21 +33,22 @@ bool shows_start(const Sighting& record) {
 }  // namespace
 
 Ends::Ends(const Sighting& record, std::span<const Key> cell) {
-    const uint64_t port = cell[flows::kPort].low;
-    const uint64_t from = hash(cell[flows::kSrc], record.src_port);
-    const uint64_t to = hash(cell[flows::kDst], port);
-    // With no source port, only its id tells a connection from the others between its hosts.
-    const uint64_t id = record.src_port == 0 ? record.id : 0;
-    key = hash(Key{std::min(from, to), std::max(from, to)}, id << 8 | record.protocol);
-    src_is_first = from <= to;
-    rise = tier(port) - tier(record.src_port);
-    const uint64_t low = std::min<uint64_t>(port, record.src_port);
-    if (!is_reserved(low)) return;
-    const bool is_public = std::ranges::count(kPublicServices, low) != 0;
-    const bool low_serves = is_public || std::ranges::count(kManagementServices, low) != 0;
-    const bool high_serves = is_nfs(port) || is_nfs(record.src_port);
-    if (high_serves && !is_public) rise = -rise;
-    if (low_serves == high_serves && shows_start(record)) lean = std::exchange(rise, 0);
+  const uint64_t port = cell[flows::kPort].low;
+  const uint64_t from = hash(cell[flows::kSrc], record.src_port);
+  const uint64_t to = hash(cell[flows::kDst], port);
+  // With no source port, only its id tells a connection from the others between its hosts.
+  const uint64_t id = record.src_port == 0 ? record.id : 0;
+  key = hash(Key{std::min(from, to), std::max(from, to)}, id << 8 | record.protocol);
+  key ^= site_of_host(cell, flows::kSrc) | site_of_host(cell, flows::kDst);
+  src_is_first = from <= to;
+  rise = tier(port) - tier(record.src_port);
+  const uint64_t low = std::min<uint64_t>(port, record.src_port);
+  if (!is_reserved(low)) return;
+  const bool is_public = std::ranges::count(kPublicServices, low) != 0;
+  const bool low_serves = is_public || std::ranges::count(kManagementServices, low) != 0;
+  const bool high_serves = is_nfs(port) || is_nfs(record.src_port);
+  if (high_serves && !is_public) rise = -rise;
+  if (low_serves == high_serves && shows_start(record)) lean = std::exchange(rise, 0);
 }
 
 }  // namespace tidecp::parsers

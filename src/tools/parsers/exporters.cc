@@ -47,7 +47,10 @@ constexpr Exporter kUsual = {
     .is_reply = "is_reply is_response",
     .direction = "dir direction flow_direction netflow.flow_direction",
     .sampled = "sampled",
-    .sampling_rate = "sampling_rate sampling_interval sample_rate"};
+    .sampling_rate = "sampling_rate sampling_interval sample_rate",
+    .exporter =
+        "exporter exporter_name exporter_address exporter_ip _system_name devname dvchost "
+        "observer.name sensor router host"};
 
 constexpr Exporter kExporters[] = {
     // Zeek. Its other logs describe the same connections again. Some rows belong to none, and have

@@ -49,9 +49,11 @@ enum Role : uint8_t {
   kDirection,  // A router's way in or out, or else a request or a reply.
   kSampled,
   kSamplingRate,
+
+  kExporter,  // What a map of sites calls the device, if the log has no kRouter or kObserver.
 };
 inline constexpr size_t kRequiredRoles = 4;
-inline constexpr size_t kRoles = kSamplingRate + 1;
+inline constexpr size_t kRoles = kExporter + 1;
 
 // The roles that a user may give to a column.
 inline constexpr std::array<std::string_view, kKind> kRoleNames = {
@@ -86,7 +88,7 @@ struct Exporter {
   std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, date, zone, fragment,
       interim, duration, arrival, nat_event, first_flags, syn_flag, ack_flag, udp_port, packets,
       reply_packets, bytes, ipv6_payload, end, end_reason, event, outcome, id, is_reply, router,
-      observer, input, output, direction, sampled, sampling_rate;
+      observer, input, output, direction, sampled, sampling_rate, exporter;
 
   // Values, which match whatever their case.
   std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
@@ -122,7 +124,7 @@ struct Exporter {
         packets,    reply_packets, bytes,    ipv6_payload, end,
         end_reason, event,         outcome,  id,           is_reply,
         router,     observer,      input,    output,       direction,
-        sampled,    sampling_rate}[role];
+        sampled,    sampling_rate, exporter}[role];
   }
 };
 

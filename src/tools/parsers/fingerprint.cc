@@ -22,7 +22,9 @@ std::string_view without_back(std::string_view text) {
   return text;
 }
 
-std::string_view bare(std::string_view row) { return without_back<' ', '\r'>(without_front<' '>(row)); }
+std::string_view bare(std::string_view row) {
+  return without_back<' ', '\r'>(without_front<' '>(row));
+}
 
 }  // namespace
 
@@ -42,7 +44,8 @@ Fingerprint::Fingerprint(std::string_view row) {
     std::ranges::remove_copy_if(row, std::back_inserter(joined), absl::ascii_isspace);
     row = joined;
   }
-  if (const std::string_view object = without_front<' ', '\t', '[', ','>(row); object.starts_with('{')) {
+  if (const std::string_view object = without_front<' ', '\t', '[', ','>(row);
+      object.starts_with('{')) {
     key = hash = checksum(without_back<' ', '\t', '\r', ']', ','>(object));
     is_object = true;
     return;

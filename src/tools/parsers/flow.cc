@@ -350,6 +350,44 @@ std::optional<Row> read_start(const Fields& fields, DecimalMark mark, const Colu
   return {};
 }
 
+// Fills in the row's count, or gives another row instead.
+std::optional<Row> read_count(const Fields& fields, DecimalMark mark, const Columns& columns,
+                              const Options& options, Row& row) {
+  // An empty `count` is one flow. But a column that the user named holds bytes or the like.
+  if (columns.index[kCount] && !(fields[kCount].empty() && options.mapping[kCount].empty())) {
+    if (fields[kCount].empty() || fields[kCount] == "-") return Row{.kind = Kind::kZero};
+    const auto count = flows::read_count(fields[kCount], mark, options.schema, options.values);
+    if (!count) return broken(fields, kCount, count.fault);
+    if (count.value == 0) return Row{.kind = Kind::kZero};
+    row.count = count.value;
+  }
+  return {};
+}
+
+// Fills in the row's site, or gives an unmapped row instead.
+std::optional<Row> read_site(const Fields& fields, const Options& options, Row& row) {
+  std::string_view exporter = fields[kExporter];
+  for (const Role role : {kObserver, kRouter}) {
+    if (options.mapping[kExporter].empty() && !is_unset(fields[role])) exporter = fields[role];
+  }
+  if (exporter.empty()) exporter = fields[kRouter];  // Such as 0.0.0.0, which a map may list.
+  const bool is_named = !exporter.empty();
+  const std::optional<Key> site = is_named ? options.site_map->find(exporter) : std::nullopt;
+  if (!site) {
+    return Row{
+        .kind = Kind::kUnmapped,
+        .fault =
+            is_named
+                ? fmt::format(
+                      "the exporter {} is not in the map of sites. Add it, and run again to go on",
+                      flows::excerpt(exporter))
+                : "it names no exporter for the map of sites. Give --column exporter=NAME, or "
+                  "--site"};
+  }
+  row.cell[kSiteMode] = *site;
+  return {};
+}
+
 }  // namespace
 
 bool repeats_connections(std::string_view name) {
@@ -413,14 +451,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   const int64_t arrival = time_of(fields, kArrival, mark, columns, options);
   if (auto fault = read_start(fields, mark, columns, options, arrival, row)) return *fault;
 
-  // An empty `count` is one flow. But a column that the user named holds bytes or the like.
-  if (columns.index[kCount] && !(fields[kCount].empty() && options.mapping[kCount].empty())) {
-    if (fields[kCount].empty() || fields[kCount] == "-") return {.kind = Kind::kZero};
-    const auto count = flows::read_count(fields[kCount], mark, options.schema, options.values);
-    if (!count) return broken(fields, kCount, count.fault);
-    if (count.value == 0) return {.kind = Kind::kZero};
-    row.count = count.value;
-  }
+  if (auto fault = read_count(fields, mark, columns, options, row)) return *fault;
+  if (auto fault = options.site_map ? read_site(fields, options, row) : std::nullopt) return *fault;
 
   const bool is_one_way = options.one_way.value_or(exporter.is_one_way());
   const bool may_tie = exporter.unit != Unit::kConnection &&

@@ -8,6 +8,7 @@
 #include "tensor/values.h"
 #include "tools/parsers/columns.h"
 #include "tools/parsers/sighting.h"
+#include "tools/parsers/site_map.h"
 
 namespace tidecp::parsers {
 
@@ -33,6 +34,11 @@ struct Options {
   bool all_records = false;
 
   std::optional<bool> one_way;  // Whether to leave out replies. If unset, the columns tell.
+
+  std::shared_ptr<const SiteMap> site_map;  // If set, each flow gets its exporter's site.
+
+  // Those of a flow's cell.
+  int modes() const { return site_map ? kSiteMode + 1 : schema.modes(); }
 };
 
 // What one line holds.
@@ -46,6 +52,7 @@ struct Row {
     kRepeat,  // It is marked as a further record of a connection.
     kSeveral,
     kBroken,
+    kUnmapped,  // A flow whose exporter has no site. No later row may be sent, or it would be lost.
     kUnclosed,  // It ends inside quotes or braces, so the next line may go on with it.
   };
 

@@ -67,6 +67,7 @@ class JsonFormat final : public Format {
   Row parse_members(const Columns& columns) {
     const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
+    if (row.kind == Row::Kind::kUnmapped) return row;
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
         is_optional_in_zeek(options_.mapping[kCount])) {
       return {.kind = Row::Kind::kZero};

@@ -33,7 +33,8 @@ class MessageFormat final : public Format {
       if (row.kind != Row::Kind::kBroken || names_two_hosts(line)) return row;
     } else if (message_.split(syslog.rest, !syslog.time.empty())) {
       if (!syslog.time.empty()) message_.add("syslog.time", syslog.time);
-      return parse_message();
+      std::string_view words = syslog.rest;
+      return parse_message(syslog.time.empty() ? "" : take_word(words));
     }
     // Other programs write to the same files.
     if (!syslog.time.empty() && !names_two_hosts(line)) return {.kind = Row::Kind::kOther};
@@ -50,10 +51,11 @@ class MessageFormat final : public Format {
   std::optional<LogDate> date() const override { return clock_.date(); }
 
  private:
-  Row parse_message() {
+  Row parse_message(std::string_view host) {
     const Columns& columns = columns_of_names();
     const std::vector<std::string_view>& values = message_.values();
     Fields fields = gather(columns, [&](size_t at) { return values[at]; });
+    if (fields[kExporter].empty()) fields[kExporter] = host;
     const std::string_view time = fields[kTs];
     const std::optional<SyslogClock::Spelling> spelling = clock_.spell(time);
     if (spelling && spelling->fault == nullptr) fields[kTs] = spelling->time;

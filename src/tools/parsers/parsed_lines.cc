@@ -69,14 +69,16 @@ struct ParsedLines::Job {
   void parse() try {
     may_have_zeros = block.find('\0') != block.npos;
     tools.rows.clear();
-    for (std::string_view unread = rest; !unread.empty() && tools.rows.size() < kMaxRows; rest = unread) {
+    for (std::string_view unread = rest; !unread.empty() && tools.rows.size() < kMaxRows;
+         rest = unread) {
       tools.rows.emplace_back(take_line(unread, ending), *tools.format);
     }
   } catch (const std::exception&) {
     tools.format = nullptr;
   }
 
-  Job(std::string_view text, char line_end, Tools own) : block(text), ending(line_end), tools(std::move(own)) {}
+  Job(std::string_view text, char line_end, Tools own)
+      : block(text), ending(line_end), tools(std::move(own)) {}
 
   const std::string_view block;
   const char ending;
@@ -90,7 +92,8 @@ ParsedLines::~ParsedLines() {
   for (const std::shared_ptr<Job>& job : jobs_) job->end();
 }
 
-// A clone is used again while it reads as the format does, since it may have learnt the log's shapes.
+// A clone is used again while it reads as the format does, since it may have learnt the log's
+// shapes.
 void ParsedLines::parse_ahead(std::span<const std::string_view> coming, char ending,
                               const Format& format) {
   const auto last = std::ranges::find_if(coming, [&](std::string_view it) {
@@ -122,7 +125,8 @@ void ParsedLines::begin(std::string_view block, char ending) {
   }
   // Rather than wait for a block that is under way, this thread does a later one.
   Job& job = *jobs_.front();
-  for (auto other = jobs_.begin(); other != jobs_.end() && job.state != Job::State::kOver; ++other) {
+  for (auto other = jobs_.begin(); other != jobs_.end() && job.state != Job::State::kOver;
+       ++other) {
     (*other)->run();
   }
   job.end();
@@ -135,7 +139,8 @@ void ParsedLines::begin(std::string_view block, char ending) {
 
 std::optional<std::string_view> ParsedLines::next() {
   parsed_ = rows_.empty() ? nullptr : &rows_.front();
-  if (parsed_ == nullptr) return rest_.empty() ? std::nullopt : std::optional(take_line(rest_, ending_));
+  if (parsed_ == nullptr)
+    return rest_.empty() ? std::nullopt : std::optional(take_line(rest_, ending_));
   rows_ = rows_.subspan(1);
   return parsed_->line;
 }

@@ -39,13 +39,12 @@ class ParsedLines {
 
   // For the last line. Null if the caller must parse it.
   Parsed* parsed(const Format& format) const {
-    return parsed_ != nullptr && parsed_->is_usable && parsed_->state == format.state() ? parsed_ : nullptr;
+    return parsed_ != nullptr && parsed_->is_usable && parsed_->state == format.state() ? parsed_
+                                                                                        : nullptr;
   }
 
   // The line that comes so much later, if it is parsed.
-  const Parsed* later(size_t lines) const {
-    return lines < rows_.size() ? &rows_[lines] : nullptr;
-  }
+  const Parsed* later(size_t lines) const { return lines < rows_.size() ? &rows_[lines] : nullptr; }
 
   bool may_have_zeros() const { return may_have_zeros_; }
 

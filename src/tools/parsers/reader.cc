@@ -54,7 +54,8 @@ void Reader::read(std::string_view text, Output& out) {
     }
     ParsedLines::Parsed* const parsed = parsed_.parsed(*format_);
     read_line(*line, parsed != nullptr ? &parsed->row : nullptr, out);
-    if (parsed != nullptr && !out.records.empty() && out.records.back().text.data() == line->data() &&
+    if (parsed != nullptr && !out.records.empty() &&
+        out.records.back().text.data() == line->data() &&
         out.records.back().text.size() == line->size()) {
       out.records.back().fingerprint = &parsed->fingerprint;
     }
@@ -127,7 +128,8 @@ void Reader::read_line(std::string_view line, Row* parsed, Output& out) {
   if (row.kind == Kind::kBroken && !has_format_ && !format_->doubt().empty())
     try_as_message(line, row);
   if (unclosed_.lines > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
-      row.kind != Kind::kRepeat && unclosed_.text.size() < kMaxUnclosedBytes) {
+      row.kind != Kind::kRepeat && row.kind != Kind::kUnmapped &&
+      unclosed_.text.size() < kMaxUnclosedBytes) {
     return continue_row(line, out);
   }
   give_up_row();
@@ -198,6 +200,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     return;
   }
   if (is_other_zeek_record(row, out)) row.kind = Kind::kOther;
+  if (row.kind == Kind::kUnmapped) throw Error(Code::kInvalid, "line {}: {}", lines_, row.fault);
   const uint64_t index = records_;
   if (!row.is_torn) {
     const bool is_report = row.sighting && row.sighting->is_report;

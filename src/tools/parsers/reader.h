@@ -17,7 +17,8 @@ struct Record {
   uint64_t seconds = 0;     // Its time if it names a flow and is no report, and otherwise zero.
   std::string_view header;  // Only for the first record under a header, or "[" in an array. It
                             // lasts as `text` does.
-  const Fingerprint* fingerprint = nullptr;  // If another thread has made it. It lasts as `text` does.
+  const Fingerprint* fingerprint =
+      nullptr;  // If another thread has made it. It lasts as `text` does.
 };
 
 struct Output {
@@ -51,8 +52,8 @@ class Reader {
   Reader(const Options& options, Setup setup);
   Reader(const Reader&) = delete;
 
-  // Reads the next lines, of which the last needs no ending, and appends to `out`. Throws kInvalid if this is not a log that
-  // can be read.
+  // Reads the next lines, of which the last needs no ending, and appends to `out`. Throws kInvalid
+  // if this is not a log that can be read.
   void read(std::string_view text, Output& out);
 
   // Says what the next calls of read() will get, so that other threads can parse it meanwhile. The

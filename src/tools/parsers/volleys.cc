@@ -4,6 +4,7 @@
 
 #include "flows/address.h"
 #include "flows/schema.h"
+#include "tools/parsers/site_map.h"
 
 namespace tidecp::parsers {
 namespace {
@@ -17,7 +18,9 @@ constexpr int kMaxScore = 4 * kScan;
 
 constexpr size_t kMaxSources = 1 << 16;
 
-uint64_t source_of(Key src, uint16_t port) { return hash(src, port) | 1; }
+uint64_t source_of(std::span<const Key> cell, uint16_t port) {
+  return (hash(cell[flows::kSrc], port) ^ site_of_host(cell, flows::kSrc)) | 1;
+}
 
 // It is 0 if the log does not tell.
 uint64_t packet_size(const Sighting& record) {
@@ -68,7 +71,7 @@ void Volleys::Volley::score_target(Key to, bool fits) {
 }
 
 uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell, uint64_t row) {
-  const uint64_t source = source_of(cell[flows::kSrc], record.src_port);
+  const uint64_t source = source_of(cell, record.src_port);
   Volley& volley = volley_of(source, record, cell, row);
   const bool fits = volley.keeps_size(record, cell[flows::kPort].low);
   volley.score_target(cell[flows::kDst], fits);
@@ -78,7 +81,7 @@ uint64_t Volleys::add(const Sighting& record, std::span<const Key> cell, uint64_
 // A client calls from a new port each time, uses few services of one host, and acknowledges the
 // answer to its data. So a scanner must give up all three habits to pass for one.
 uint64_t Volleys::add_segment(const Sighting& record, std::span<const Key> cell, uint64_t row) {
-  const uint64_t source = source_of(cell[flows::kSrc], 0);
+  const uint64_t source = source_of(cell, 0);
   Volley& volley = volley_of(source, record, cell, row);
   const uint64_t port = cell[flows::kPort].low;
   const uint64_t dst = hash(cell[flows::kDst]);
@@ -91,8 +94,8 @@ uint64_t Volleys::add_segment(const Sighting& record, std::span<const Key> cell,
   return fits || volley.score >= kScan ? source : 0;
 }
 
-void Volleys::note_client(Key src) {
-  const auto volley = volleys_.find(source_of(src, 0));
+void Volleys::note_client(std::span<const Key> cell) {
+  const auto volley = volleys_.find(source_of(cell, 0));
   if (volley != volleys_.end()) volley->second.score = std::max(volley->second.score - kPenalty, 0);
 }
 

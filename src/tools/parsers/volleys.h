@@ -27,8 +27,8 @@ class Volleys {
   // The same for a small TCP record from the middle of a connection that is not known.
   uint64_t add_segment(const Sighting& record, std::span<const Key> cell, uint64_t row);
 
-  // For a host with such a connection that is real: it is large, or has been acknowledged.
-  void note_client(Key src);
+  // For the source of such a connection that is real: it is large, or has been acknowledged.
+  void note_client(std::span<const Key> cell);
 
   // Whether such a record was a probe, as the rows so far show.
   bool settle(uint64_t source, uint64_t row, bool has_opposite);
