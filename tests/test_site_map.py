@@ -12,8 +12,7 @@ import pytest
 from broker import Batch, Broker
 from exporter_rows import T, nfdump
 from plant import HOUR, Flow, running
-from promises.cluster import Cluster
-from promises.nemesis import eventually
+from promises.nemesis import Cluster, eventually
 from trial import TIDECP, StartCluster, run
 
 MAP = "exporter,site\n10.9.9.1,north\n10.9.9.2,south\n"

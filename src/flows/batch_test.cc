@@ -175,7 +175,7 @@ TEST(BinaryBody, NamesTheEntryAndTheCause) {
   EXPECT_THAT(fault(encode_binary({}, one_flow(1, ~0ULL, 1))), HasSubstr("entry 1: ts"));
   EXPECT_THAT(fault(encode_binary({}, one_flow(1, 1, NAN))), HasSubstr("is not a number"));
   EXPECT_THAT(fault(good + "x"), HasSubstr("its header calls for"));
-  EXPECT_THAT(fault(Bytes(good).replace(4, 1, "\2")), HasSubstr("has format 2"));
+  EXPECT_THAT(fault(Bytes(good).replace(4, 1, "\3")), HasSubstr("has format 3"));
   EXPECT_THAT(fault(good, Schema::tensor(3)), HasSubstr("has 4 modes"));
   EXPECT_THROW(decode_batch({}, Values::kLog1p, kBinaryType, "src,dst,port,ts\n"), Error);
 }
@@ -205,7 +205,10 @@ TEST(Batch, BothFormsReadBackAndSurviveDamage) {
 }
 
 TEST(Batch, UnsurePortsNeedToBeAskedFor) {
-  for (const auto encode : {encode_binary, +[](const Schema& schema, const Entries& entries) {
+  for (const auto encode : {+[](const Schema& schema, const Entries& entries) {
+                              return encode_binary(schema, entries);
+                            },
+                            +[](const Schema& schema, const Entries& entries) {
                               return encode_csv(schema, entries);
                             }}) {
     const auto with_unsure = [&](const Entries& entries) {

@@ -74,6 +74,8 @@ Schema take_schema(BytesView& bytes) {
 void decode_body(BytesView bytes) {
   const Schema schema = take_schema(bytes);
   const tensor::Entries entries = flows::decode_batch(schema, Values::kCount, "", bytes);
+  const flows::BatchSites sites = flows::decode_sites(schema, bytes);
+  check(sites.names.empty() || sites.of_entries.size() == entries.size(), "each entry has a site");
   for (const Bytes& again : {encode_csv(schema, entries), encode_binary(schema, entries)}) {
     bool same = false;
     try {
@@ -89,9 +91,10 @@ std::vector<Bytes> sample_bodies() {
   const tensor::Entries entries = sample_flows(5, 0);
   tensor::Entries cells;
   cells.append({Key{0, 1}, Key{0, 300}, Key{0, 70'000}, Key{0, 1ULL << 40}}, -2.5);
-  return {"f" + encode_csv({}, entries), "f" + encode_binary({}, entries),
-          "t" + encode_csv(Schema::tensor(4), cells),
-          "t" + encode_binary(Schema::tensor(4), cells)};
+  return {
+      "f" + encode_csv({}, entries), "f" + encode_binary({}, entries),
+      "f" + encode_binary({}, entries, {{"north", ""}, std::vector<uint16_t>(entries.size(), 1)}),
+      "t" + encode_csv(Schema::tensor(4), cells), "t" + encode_binary(Schema::tensor(4), cells)};
 }
 
 void read_log(BytesView bytes) {
