@@ -98,7 +98,7 @@ Two things were left as they are:
 | Finding | That of what holds it | `findings/packed.cc` | Its labels as runs of keys, then its figures. Below protocol 6, `findings/format5.h` takes its place. |
 | Key of a site's host | 1 | `flows/sites.h` | A mark, the numbers of its site and subnet, and the lower half of its address. Only the ledger's book of sites has their names. |
 | A partition's cursor | 1 | `tools/kafka/cursor.h` | `k1.OFFSET.ROWS.CONTEXT.TIME.HASH`: the last message, how many of its rows are stored (-1 for all), the offset to read again from, and that message's timestamp and checksum. |
-| A log's cursor | 1 | `tools/ingest/cursor.h` | What `ingest` stores as a cursor's value, in base64. The hashes of `tools/ingest/record.h` are part of it. |
+| A log's cursor | 1 | `tools/ingest/send/cursor.h` | What `ingest` stores as a cursor's value, in base64. The hashes of `tools/ingest/read/record.h` are part of it. |
 | Staleness file | 1 | `node/bounds.cc` | A checksum, the clock's id, and the readings. |
 | Shared keys | 1 | `tensor/shared_keys.cc` | The labels that some tiles name, of all modes but the first. Each of those tiles then has only the gaps between its own in this list. |
 | Sealed file | 1 | `sealed/directory.h` | Pages of cells, each mode's keys and index, and a directory with the checksum of every part. |

@@ -9,11 +9,11 @@ Twelve scripts showed it. In eleven a long connection counted again and again, w
 
 ## The design
 
-- **Times chain the files** (`ingest/chains`). Each file is measured from its first block and the last 64 kB of every other. Files of one kind that never overlap are one chain, and names play no part.
+- **Times chain the files** (`ingest/series/chains`). Each file is measured from its first block and the last 64 kB of every other. Files of one kind that never overlap are one chain, and names play no part.
   Files whose rows name an observer are one chain even if they overlap, since the rules can tell the routers apart. Other overlapping files are parted: each begins as a chain, and those with the most similar names are joined first, unless that would put concurrent files together.
 - **The memory knows what it lacks** (`Past::follow`, and each sweep that drops an open connection). Then a record that shows by itself that it is a further one is left out, under a heading of its own.
   A lone ACK waits for its reply: a server answers a scanner with RST or not at all, and a keep-alive with ACK. A firewall's end is left out only if it logs eight beginnings for each end that has none.
-- **Cursors say where a log lies in its feed** (`Extent`): its times, the log that it follows, and the feed's start. A log with nothing before it in the run looks for a cursor that ends where it begins (`ingest/forerunners`).
+- **Cursors say where a log lies in its feed** (`Extent`): its times, the log that it follows, and the feed's start. A log with nothing before it in the run looks for a cursor that ends where it begins (`ingest/series/forerunners`).
   Where rows name no observer, each log can be followed once, so a new device's first log is still a start.
 - **A partition has one reader.** Stretches only say where a new consumer starts to read again, and now last a day or 4 million rows.
 - **A late file is read after those that were sent without it**, since they have counted the connections that it begins. Across runs, the cursors must prove that.

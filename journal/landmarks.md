@@ -21,7 +21,7 @@ A cursor keeps up to 16 landmarks. Each is a run of 8 different records: a hash 
 
 At first a piece's new rows extended the cursor of the log that it lay in. That was wrong in four ways within an hour of testing. The piece was [unknown again](bugs/rerun_of_overlapping_exports_counts_twice.md) once its landmarks were thinned, and the log itself [no longer fitted its cursor](bugs/scan_seen_by_two_gateways_stops_a_log.md).
 
-So a cursor now covers all the records of its own log and no others. A landmark only leaves flows out (`ingest/echo`). Rows wait from one landmark to the next, which proves them. Two kinds cannot be proven: those above the first landmark, and those before the place where the two logs part. The run fails for both, and the rest follows the likelier history:
+So a cursor now covers all the records of its own log and no others. A landmark only leaves flows out (`ingest/send/echo`). Rows wait from one landmark to the next, which proves them. Two kinds cannot be proven: those above the first landmark, and those before the place where the two logs part. The run fails for both, and the rest follows the likelier history:
 
 | The landmark comes | The log is taken for | Unproven rows, in 0.7.0 |
 |---|---|---|

@@ -8,7 +8,7 @@ A log that is sent alone [leaves out](forgotten-connections.md) each record from
 
 ## The design
 
-At the end of a pipe or of a run's last file, `ingest/roster` stores a name of 40 bits for each connection that may have another record. The last name is a seal, made from the log's name and last time. The next log trusts the roster only if each log that it may follow has its seal. A record that the roster lacks then counts, and goes on the shelf in case its start comes later. With no seal, as after a crash, the guess stands.
+At the end of a pipe or of a run's last file, `ingest/series/roster` stores a name of 40 bits for each connection that may have another record. The last name is a seal, made from the log's name and last time. The next log trusts the roster only if each log that it may follow has its seal. A record that the roster lacks then counts, and goes on the shelf in case its start comes later. With no seal, as after a crash, the guess stands.
 
 A firewall's end that the roster names is left out, even if the firewall no longer seems to log beginnings.
 

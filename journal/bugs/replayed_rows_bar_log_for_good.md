@@ -6,7 +6,7 @@
 
 **Cause:** The replay was left out of the cursor's hash, but the next reading hashed it.
 
-**Fix:** The cursor passes every record, and only the replay's flows are left out (`ingest/replays`).
+**Fix:** The cursor passes every record, and only the replay's flows are left out (`ingest/logs/replays`).
 
 **Cost:** Up to 4 MB for each log in hand. A replay from over a million rows above counts again, and so do its first rows if they were sent before its first landmark came.
 

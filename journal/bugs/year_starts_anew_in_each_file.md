@@ -6,7 +6,7 @@
 
 **Cause:** Each file had a clock of its own.
 
-**Fix:** A file's dates go on from the file before it (`ingest/years`). That is the one rotated before it, or any earlier one if both were written in the months of their rows. Once a file was sent, its cursor keeps its year. Otherwise a spring beside a December, with no summer between, fails.
+**Fix:** A file's dates go on from the file before it (`ingest/series/years`). That is the one rotated before it, or any earlier one if both were written in the months of their rows. Once a file was sent, its cursor keeps its year. Otherwise a spring beside a December, with no summer between, fails.
 
 **Not used:** a file's own time alone. Last January's log may be copied this January, and the user has said its year. So a file that is given by itself begins in that year.
 

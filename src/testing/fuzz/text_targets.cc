@@ -14,7 +14,7 @@
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
 #include "tools/forward/relp_frame.h"
-#include "tools/ingest/scanner.h"
+#include "tools/ingest/read/scanner.h"
 
 namespace tidecp::fuzz {
 namespace {

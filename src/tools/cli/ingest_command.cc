@@ -10,8 +10,8 @@
 
 #include "flows/sites.h"
 #include "tools/cli/client_options.h"
-#include "tools/ingest/dry_run.h"
 #include "tools/ingest/ingest.h"
+#include "tools/ingest/send/dry_run.h"
 #include "tools/kafka/consumer.h"
 
 namespace tidecp::cli {

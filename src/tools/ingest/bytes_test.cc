@@ -4,8 +4,8 @@
 
 #include <sstream>
 
+#include "tools/ingest/read/unpacker.h"
 #include "tools/ingest/testing.h"
-#include "tools/ingest/unpacker.h"
 
 namespace tidecp::ingest {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "tools/ingest/stream.h"
+#include "tools/ingest/logs/stream.h"
 
 namespace tidecp::ingest {
 

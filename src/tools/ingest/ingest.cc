@@ -5,9 +5,9 @@
 #include <list>
 #include <thread>
 
-#include "tools/ingest/old_names.h"
+#include "tools/ingest/logs/old_names.h"
 #include "tools/ingest/pipe_source.h"
-#include "tools/ingest/years.h"
+#include "tools/ingest/series/years.h"
 
 namespace tidecp::ingest {
 namespace {

@@ -1,7 +1,15 @@
 #pragma once
 
-#include "tools/ingest/destination.h"
-#include "tools/ingest/watcher.h"
+// Each subfolder builds on those above it:
+//
+//   read    The text of a file or a pipe, and its records
+//   send    The cluster's cursors, and the batches that move them
+//   watch   The files under the paths, through rotation
+//   series  Which file goes on from which, and the connections that they hand on
+//   logs    Which of a file's records the cluster has, and which are to be sent
+
+#include "tools/ingest/send/destination.h"
+#include "tools/ingest/watch/watcher.h"
 
 namespace tidecp::ingest {
 

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "tools/ingest/atlas.h"
+#include "tools/ingest/send/atlas.h"
 #include "tools/ingest/testing.h"
 
 namespace tidecp::ingest {

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "flows/timestamp.h"
-#include "tools/ingest/cursor.h"
+#include "tools/ingest/send/cursor.h"
 #include "tools/ingest/testing.h"
 
 namespace tidecp::ingest {

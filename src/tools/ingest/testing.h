@@ -13,8 +13,8 @@
 
 #include "flows/batch.h"
 #include "flows/unsure.h"
-#include "tools/ingest/dry_run.h"
 #include "tools/ingest/ingest.h"
+#include "tools/ingest/send/dry_run.h"
 
 namespace tidecp::ingest {
 

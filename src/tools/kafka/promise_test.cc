@@ -9,8 +9,8 @@
 #include <set>
 
 #include "flows/unsure.h"
-#include "tools/ingest/claims.h"
-#include "tools/ingest/cursor.h"
+#include "tools/ingest/send/claims.h"
+#include "tools/ingest/send/cursor.h"
 #include "tools/ingest/testing.h"
 #include "tools/kafka/stream.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tools/ingest/destination.h"
-#include "tools/ingest/report.h"
+#include "tools/ingest/send/destination.h"
+#include "tools/ingest/send/report.h"
 #include "tools/kafka/policy.h"
 #include "tools/parsers/format.h"
 

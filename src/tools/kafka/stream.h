@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "tensor/entries.h"
-#include "tools/ingest/report.h"
+#include "tools/ingest/send/report.h"
 #include "tools/kafka/cursor.h"
 #include "tools/kafka/payload.h"
 #include "tools/kafka/policy.h"

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "flows/unsure.h"
-#include "tools/ingest/dry_run.h"
+#include "tools/ingest/send/dry_run.h"
 #include "tools/kafka/upload.h"
 
 namespace tidecp::kafka {

@@ -1,0 +1,1 @@
+tidecp_folder(ingest_logs USES ingest_series)

@@ -1,0 +1,1 @@
+tidecp_folder(ingest_send USES ingest_read client)

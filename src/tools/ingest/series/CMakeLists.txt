@@ -1,0 +1,1 @@
+tidecp_folder(ingest_series USES ingest_watch)

@@ -1,0 +1,1 @@
+tidecp_folder(ingest_watch USES ingest_send)
