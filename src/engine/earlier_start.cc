@@ -55,8 +55,8 @@ std::optional<EarlierStart> find_earlier_start(const Attempt& attempt, Team& tea
     spdlog::info("the latest rows are lost, so rounds go on from version {}", chosen->version);
   EarlierStart start{*std::move(chosen)};
   if (auto entry = site.model_log.find(ModelLog::Name::of(start.version))) {
-    site.holder.recall(entry->name.version, entry->name.attempt, std::move(entry->rows));
-    start.remembered = std::move(entry->rest);
+    site.holder.recall(entry->name.version, entry->name.attempt, std::exchange(entry->rows, {}));
+    start.logged = *std::move(entry);
   }
   return start;
 }

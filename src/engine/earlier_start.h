@@ -6,7 +6,7 @@ namespace tidecp::engine {
 
 struct EarlierStart {
   ledger::Published version;
-  std::optional<Remembered> remembered;  // On the member that was its root.
+  ModelLog::Entry logged;  // Without its rows. Empty unless this member was one of its workers.
 };
 
 // Collective, under the node's lock. A loss of power takes the last entries of the model logs. This

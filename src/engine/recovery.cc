@@ -7,6 +7,7 @@
 #include "base/ranges.h"
 #include "engine/jobs/worker_state.h"
 #include "engine/lost_rows.h"
+#include "engine/lost_tiles.h"
 #include "engine/replay.h"
 #include "engine/save/deferral.h"
 #include "engine/save/restore.h"
@@ -18,28 +19,6 @@ namespace {
 using partition::Placement;
 
 constexpr uint32_t kSendingJob = UINT32_MAX;  // The rounds number theirs from 1.
-
-struct Plan {
-  fragments::NodeSet survivors;
-  partition::Edits edits;
-};
-
-Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
-                   const std::optional<Share>& kept) {
-  const auto all = team.gather(kept ? std::optional(tile_loads(kept->store)) : std::nullopt);
-  Plan plan;
-  std::map<NodeId, TileLoads> by_owner;
-  for (size_t seat = 0; seat < all.size(); ++seat) {
-    const NodeId node = team.members()[seat];
-    if (!all[seat]) continue;
-    plan.survivors.insert(node);
-    by_owner[node] = *all[seat];
-  }
-  if (team.is_root()) {
-    plan.edits = deal_lost(before, by_owner, *attempt.heirs, attempt.site.options.strategy);
-  }
-  return team.agree(plan);
-}
 
 Share first_share(const Attempt& attempt, const Team& team) {
   Share share(attempt.settings, attempt.atom);
@@ -137,21 +116,41 @@ void check_recovered(const Attempt& attempt, Team& team, const ledger::Figures& 
   count_old_periods(attempt, team, share);
 }
 
-// Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
-// one that counted twice would hide another that is missing.
-void drop_changes_in(const ledger::Region& lost, const Attempt& attempt, Share& share) {
-  const tensor::Cells changes = std::exchange(share.unchecked, {}).sum(attempt.settings);
-  share.unchecked.push(changes.filter([&](const tensor::Block& block, size_t i) {
+// Those of the changes that lie in the ranges, or else those that do not.
+ChangeList changes_where(bool within, std::span<const Range> ranges, const ChangeList& all,
+                         const Attempt& attempt) {
+  const tensor::Cells changes = all.sum(attempt.settings);
+  ChangeList some;
+  some.push(changes.filter([&](const tensor::Block& block, size_t i) {
     const auto key_of = [&](int mode) { return changes.labels(mode)[block.index[mode][i]]; };
-    return !lost.contains(cell_position(changes.modes(), attempt.atom, key_of), {});
+    return contains(ranges, cell_position(changes.modes(), attempt.atom, key_of)) == within;
   }));
+  return some;
 }
 
-// Collective.
-bool any_lacks_files(const Attempt& attempt, Team& team, const Share& share) {
-  double lacking = attempt.site.files.lacks_any(share.store.tiles()) ? 1 : 0;
-  team.sum({&lacking, 1});
-  return lacking > 0;
+// The stripe after which a replay keeps its changes for the model.
+ledger::StripeNumber changes_after(const Share& share) {
+  return share.model.watch ? share.checked_through : share.through;
+}
+
+// Collective. An earlier recovery may have found another model, and so kept other changes than this
+// one has yet to see. That takes a node's return with the only copy of some rows.
+void distrust_unless_alike(Team& team, const Rebuilt& rebuilt, Share& share) {
+  double unlike = !rebuilt.replayed.empty() && rebuilt.changes_after != changes_after(share);
+  team.sum({&unlike, 1});
+  if (unlike > 0 && share.model.watch) share.model = cp::distrust(share.model);
+}
+
+// The cells to go on from: what an earlier attempt has rebuilt, or else those of the share.
+Rebuilt starting_point(const Attempt& attempt, Version version, const Share& share, bool survived,
+                       std::optional<Rebuilt> earlier) {
+  const Rebuilt::Basis basis =
+      locked(attempt.env(), [&]() LOCKED { return Rebuilt::basis_of(attempt.state()); });
+  if (earlier && earlier->basis == basis && earlier->version == version &&
+      earlier->has_own_tiles == survived && !attempt.is_spared()) {
+    return *std::move(earlier);
+  }
+  return {basis, version, survived, attempt.number, attempt.heirs, share.store, share.old_periods};
 }
 
 struct Times {
@@ -177,96 +176,96 @@ void report(std::span<const Times> members, Duration all) {
 
 }  // namespace
 
-partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileLoads>& survivors,
-                           std::span<const NodeId> workers, partition::Strategy strategy) {
-  fragments::NodeSet owners;
-  for (size_t tile = 0; tile < before.size(); ++tile) owners.insert(before.owner(tile));
-  // After a restart of every node each takes its own tiles, which were balanced by their loads.
-  // But a node that had none must take its part, since the others may be near their memory limit.
-  const bool resume = survivors.empty() && std::ranges::includes(owners.list(), workers);
-  std::vector<size_t> lost;
-  for (size_t tile = 0; tile < before.size(); ++tile) {
-    const NodeId owner = before.owner(tile);
-    if (resume ? !std::ranges::binary_search(workers, owner) : !survivors.contains(owner)) {
-      lost.push_back(tile);
-    }
-  }
-  if (lost.empty()) return {};
-
-  // A lost tile's load is unknown, so it is taken to be the mean of the others.
-  TileLoads loads = in_tile_order(before, survivors);
-  const partition::Load total = total_load(loads);
-  const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
-  for (size_t tile = 0; tile < loads.size(); ++tile) {
-    if (survivors.contains(before.owner(tile))) continue;
-    loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
-  }
-  const Placement dealt =
-      before.edited(partition::assign_lost(before, loads, lost, workers, strategy));
-
-  // An owner's neighbouring tiles share a list of keys in the checkpoints, which whoever adopts one
-  // must read whole. The tiles count alike, so each heir takes its number of them in a row.
-  std::vector<NodeId> heirs(lost.size());
-  std::ranges::transform(lost, heirs.begin(), [&](size_t tile) { return dealt.owner(tile); });
-  std::ranges::sort(heirs);
-  std::ranges::stable_sort(lost, {}, [&](size_t tile) { return before.owner(tile); });
-  partition::Edits edits(lost.size());
-  for (size_t i = 0; i < lost.size(); ++i) edits[i] = {before.range(lost[i]).first, heirs[i]};
-  return edits;
-}
-
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
-              std::optional<Share> kept, const std::optional<Remembered>& remembered) {
+              Remains remains, absl::FunctionRef<void(Rebuilt)> keep) {
   if (!latest) return first_share(attempt, team);
-  const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
-  const bool survived = kept.has_value();
-  Share share = survived ? *std::move(kept) : Share(attempt.settings, attempt.atom);
+  const bool survived = remains.share.has_value();
+  Share share = survived ? *std::move(remains.share) : Share(attempt.settings, attempt.atom);
+  if (!survived) share.old_periods.recall(remains.old_periods);
+  Rebuilt rebuilt =
+      starting_point(attempt, latest->version, share, survived, std::move(remains.rebuilt));
+  const RecoveryPlan plan = plan_recovery(
+      attempt, team, *latest->placement,
+      {survived ? std::optional(tile_loads(share.store)) : std::nullopt, rebuilt.restored,
+       rebuilt.replayed, std::ranges::includes(*rebuilt.heirs, *attempt.heirs)});
   share.placement = Shared(latest->placement->edited(plan.edits));
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
-  share.store.recut(owned);
   const std::vector<Range> lost = lost_ranges(*latest->placement, plan.survivors);
+  const std::vector<Range> unreplayed = difference(lost, plan.replayed);
   const std::vector<Range> adopted = intersection(owned, lost);
+  const std::vector<Range> unrestored = difference(adopted, rebuilt.restored);
+  share.store = rebuilt.store;
+  share.store.recut(owned);
+  share.old_periods = rebuilt.old_periods;
+  share.old_periods.keep_within(owned);
+  rebuilt.attempt = attempt.number;
+  rebuilt.heirs = attempt.heirs;
+  rebuilt.restored = adopted;
+  rebuilt.replayed = intersection(rebuilt.replayed, owned);
+  rebuilt.changes = changes_where(true, rebuilt.replayed, rebuilt.changes, attempt);
+  rebuilt.store = share.store.blank();
 
-  const auto saved = locked(attempt.env(), [&]() LOCKED {
+  const auto [saved, ahead] = locked(attempt.env(), [&]() LOCKED {
     attempt.insist_on_current();
     const ledger::Catalog& catalog = attempt.state().catalog;
     if (team.is_root() && !lost.empty()) {
-      spdlog::info("rebuilding {} lost tiles, with {} MB of log", lost.size(),
+      spdlog::info("rebuilding {} lost tiles, with {} MB of log", unreplayed.size(),
                    catalog.stripe_bytes >> 20);
     }
-    return ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start};
+    return std::pair(
+        ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start},
+        attempt.state().is_saved_ahead());
   });
-  const bool ahead =
-      locked(attempt.env(), [&]() LOCKED { return attempt.state().is_saved_ahead(); });
+  // A lone worker outlives no failure, and a load needs the memory.
+  const auto keep_cells = [&, is_worth_it = team.size() > 1 && !lost.empty() && !ahead] {
+    if (!is_worth_it) return;
+    Rebuilt now = rebuilt;
+    now.store = share.store;
+    now.old_periods = share.old_periods;
+    keep(std::move(now));
+  };
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   const Time started_at = attempt.env().now();
-  const ModelRemains remains{saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                             survived ? std::optional(share.remembered()) : remembered,
-                             plan.survivors.size() > 0};
+  const ModelRemains model{saved.checkpoints[saved.model_place()].checkpoint, adopted,
+                           survived ? share.remembered() : remains.remembered,
+                           plan.survivors.size() > 0};
   const OldPeriods::Needed needed =
-      needed_now(attempt, team, saved, {share.window(), adopted}, !lost.empty(), share);
+      needed_now(attempt, team, saved, {share.window(), unrestored}, !lost.empty(), share);
+  // Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
+  // one that counted twice would hide another that is missing.
+  ChangeList own_changes = std::exchange(share.unchecked, rebuilt.changes);
   Times took;
   std::optional<Job<bool>> sending;
-  const auto restore = [&] {
+  const auto restore = [&, &saved = saved] {
     const Restored restored =
         restore_cells(attempt, saved.checkpoints, needed.regions, share.store.blank(), needed.busy);
     for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
     took.cells = restored.took;
+    keep_cells();
   };
-  run_beside(attempt.env(), restore, [&](absl::FunctionRef<void()> await_store) {
-    recover_model(attempt, team, *latest, remains, share);
+  run_beside(attempt.env(), restore, [&, &saved = saved](absl::FunctionRef<void()> await_store) {
+    recover_model(attempt, team, *latest, model, share);
+    if (!plan.replayed.empty()) distrust_unless_alike(team, rebuilt, share);
     sending = send_rows(attempt, *latest, plan.survivors, share.model);
     took.rows = attempt.env().now() - started_at;
-    if (lost.empty()) return;
-    drop_changes_in({.ranges = lost}, attempt, share);
+    if (!lost.empty()) own_changes = changes_where(false, lost, own_changes, attempt);
+    if (unreplayed.empty()) return;
     for (const Stretch& stretch :
          stretches_to_replay(saved, share.through, share.checked_through)) {
-      replay(attempt, team, stretch, lost, await_store, share);
+      replay(attempt, team, stretch, unreplayed, await_store, share);
     }
   });
+  // If the changes are of two models, the next recovery must find them unlike.
+  const bool is_mixed = !rebuilt.replayed.empty() && rebuilt.changes_after != changes_after(share);
+  rebuilt.changes_after = is_mixed ? UINT64_MAX : changes_after(share);
+  rebuilt.replayed = adopted;
+  rebuilt.changes = std::exchange(share.unchecked, std::move(own_changes));
+  share.unchecked.append(rebuilt.changes);
+  keep_cells();
   if (ahead) share.model = cp::distrust(share.model);
   check_recovered(attempt, team, latest->figures, saved, ahead, share);
+  keep_cells();
   share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);
   if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
   if (sending) attempt.env().locked([&]() LOCKED { sending->take(attempt); });

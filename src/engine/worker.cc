@@ -133,7 +133,10 @@ void Worker::work_forever() {
       work(attempt, *team);
     } catch (const Error& error) {
       if (!attempt.abandoned()) spdlog::warn("stopped computing: {}", error.what());
-      if (error.code() == Code::kCorrupt) progress_.staged.clear();
+      if (error.code() == Code::kCorrupt) {
+        progress_.staged.clear();
+        progress_.rebuilt.reset();
+      }
       if (error.code() == Code::kCorrupt || error.code() == Code::kGone) {
         failure_ = error.what();
         ++failures_;
@@ -165,19 +168,23 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   }
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
-  std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
+  ModelLog::Entry logged = recalled_.value_or(ModelLog::Entry());
   if (auto earlier =
           latest ? find_earlier_start(attempt, team, *latest, kept.has_value()) : std::nullopt) {
     latest = std::move(earlier->version);
-    remembered = std::move(earlier->remembered);
+    logged = std::move(earlier->logged);
   }
+  Remains remains{std::move(kept), std::move(logged.rest), std::move(logged.old_periods)};
   // A spared worker gives up its tiles, which the others rebuild as if it had restarted.
-  if (kept && attempt.is_spared() && attempt.state().tiles_of(attempt.self()) > 0) {
-    remembered = kept->remembered();
-    kept.reset();
-  }
+  if (remains.share && attempt.is_spared() && attempt.state().tiles_of(attempt.self()) > 0)
+    remains = {{}, remains.share->remembered(), remains.share->old_periods.remember()};
+  if (progress_.rebuilt) remains.rebuilt = *progress_.rebuilt;
+  const auto keep = [&](Rebuilt rebuilt) {
+    auto snapshot = std::make_shared<const Rebuilt>(std::move(rebuilt));
+    env.locked([&] { progress_.rebuilt.swap(snapshot); });
+  };
   Share share =
-      unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
+      unlocked(env, [&] { return recover(attempt, team, latest, std::move(remains), keep); });
   if (latest && cp::is_inherited(share.model.summary)) serve_again(*latest, share);
   progress_.recovering = false;
   attempt.wake();
@@ -211,6 +218,8 @@ void Worker::tidy_forever() {
     };
     site_.holder.keep_only(is_wanted);
     site_.holder.coded().keep_only(attempt, is_wanted);
+    if (progress_.rebuilt && progress_.rebuilt->basis != Rebuilt::basis_of(state))
+      progress_.rebuilt.reset();
     const auto share = published_share();
     if (!is_named() && !share) progress_.staged.clear();
     if (share && !share->lacks_files && !progress_.recovering &&

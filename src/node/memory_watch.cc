@@ -177,7 +177,7 @@ std::optional<intake::Holdings> MemoryWatch::holdings() const {
   const engine::Progress& progress = worker_.progress();
   const auto share = worker_.published_share();
   if (state_.latest() != nullptr && !progress.awaits_search &&
-      (!share || counted_.attempt != state_.work.attempt)) {
+      (!share || counted_.attempt != state_.work.attempt || share->old_periods.defers_any())) {
     return std::nullopt;
   }
   const uint64_t packed = std::min(share ? share->model.rows.bytes() : 0, progress.stored_bytes);

@@ -28,12 +28,15 @@ struct Body {
   std::optional<std::pair<cp::Summary, bool>> summary;  // And whether any changes waited.
   factors::Rows::Patch patch;
   wire::Added<std::optional<std::pair<cp::Legacy, ledger::StripeNumber>>> legacy;  // From 0.6.0.
+  wire::Added<Bytes> old_periods;                                                  // From 0.8.0.
 
-  static Body of(const std::optional<Remembered>& rest, factors::Rows::Patch patch) {
-    if (!rest) return {.patch = std::move(patch)};
-    return {std::pair(rest->summary, rest->legacy.waited > 0),
-            std::move(patch),
-            {std::pair(rest->legacy, rest->checked_through)}};
+  static Body of(const ModelLog::Entry& entry, factors::Rows::Patch patch) {
+    Body body{.patch = std::move(patch), .old_periods = {entry.old_periods}};
+    if (const std::optional<Remembered>& rest = entry.rest) {
+      body.summary = {rest->summary, rest->legacy.waited > 0};
+      body.legacy = {std::pair(rest->legacy, rest->checked_through)};
+    }
+    return body;
   }
 
   std::optional<Remembered> rest() const {
@@ -50,7 +53,7 @@ std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, factors::Rows::P
   wire::Writer writer;
   writer.put(kFormat);
   writer.put(entry.name);
-  writer.put(Body::of(entry.rest, std::move(patch)));
+  writer.put(Body::of(entry, std::move(patch)));
   Bytes content = writer.take();
   return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
 }
@@ -180,7 +183,7 @@ std::optional<ModelLog::Entry> ModelLog::find(const Name& name) {
       if (found.version > name.version) return false;
       const auto body = reader.get<Body>();
       rows = rows.patched(body.patch);
-      if (found == name) entry = {name, body.rest(), rows};
+      if (found == name) entry = {name, body.rest(), rows, body.old_periods.value};
       return !entry;
     });
     return entry.has_value();

@@ -41,6 +41,7 @@ class ModelLog {
     Name name;
     std::optional<Remembered> rest;  // Only the root keeps it.
     factors::Rows rows;
+    Bytes old_periods;  // See OldPeriods::remember().
   };
 
   // While the disk has no room, the files are removed.

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "base/ranges.h"
 #include "engine/attempt/tasks.h"
 
 namespace tidecp::engine {
@@ -15,6 +16,18 @@ using tensor::Times;
 // A late row reads a page of some 4,000 cells. From one for every third page, fetching all at once
 // is quicker.
 constexpr double kCellsForABusyRow = 12'000;
+
+// It is stored in the model log.
+struct Memo {
+  struct Period {
+    Times times;
+    CellTotals totals;
+    ledger::StripeNumber changed_in = 0;
+  };
+
+  std::vector<Period> periods;
+  ledger::StripeNumber counted_through = 0;
+};
 
 // It reads no cell, unless some lie together with those of other times.
 CellTotals totals_in(const CellStore& store, size_t place, Times times) {
@@ -66,21 +79,41 @@ void OldPeriods::count(Team& team, std::span<const Times> times, const CellStore
   counted_through_ = through;
 }
 
+Bytes OldPeriods::remember() const {
+  if (periods_.empty()) return {};
+  Memo memo{.counted_through = counted_through_};
+  for (const Period& it : periods_) memo.periods.push_back({it.times, it.totals, it.changed_in});
+  return wire::encode(memo);
+}
+
+void OldPeriods::recall(BytesView remembered) {
+  if (remembered.empty()) return;
+  const auto memo = wire::decode<Memo>(remembered);
+  counted_through_ = memo.counted_through;
+  for (const auto& [times, totals, changed_in] : memo.periods)
+    periods_.push_back({.times = times, .totals = totals, .changed_in = changed_in});
+}
+
+void OldPeriods::keep_within(std::span<const Range> tiles) {
+  for (Period& period : periods_) period.deferred = intersection(period.deferred, tiles);
+}
+
 // A new member has no periods. A count needs no new version, so a survivor's may be the last but
-// one.
-void OldPeriods::learn_from_others(Team& team) {
-  const Bytes bytes = from_any(team, periods_.empty() ? Bytes() : wire::encode(periods_));
-  if (bytes.empty()) return;
-  const auto known = wire::decode<std::vector<Period>>(bytes);
-  if (std::ranges::equal(known, periods_, {}, &Period::times, &Period::times)) return;
-  if (defers_any()) throw Error(Code::kCorrupt, "the workers have deferred different periods");
+// one. Returns what this member had deferred, if that was of other periods.
+std::vector<Region> OldPeriods::learn_from_others(Team& team) {
+  const Bytes bytes = from_any(team, remember());
+  if (bytes.empty()) return {};
+  const std::vector<Memo::Period> known = wire::decode<Memo>(bytes).periods;
+  if (std::ranges::equal(known, periods_, {}, &Memo::Period::times, &Period::times)) return {};
+  std::vector<Region> others = deferred();
   periods_.clear();
-  for (const Period& period : known) periods_.emplace_back(period.times, period.totals);
+  for (const Memo::Period& period : known) periods_.emplace_back(period.times, period.totals);
+  return others;
 }
 
 OldPeriods::Needed OldPeriods::defer_cold(Team& team, const Region& adopted,
                                           ledger::StripeNumber since) {
-  learn_from_others(team);
+  std::vector<Region> warmed = learn_from_others(team);  // An earlier recovery deferred these.
   std::vector<double> changers(periods_.size());
   std::ranges::transform(periods_, changers.begin(), [&](const Period& period) {
     return period.changed_in > std::min(since, counted_through_) ? 1 : 0;
@@ -91,7 +124,6 @@ OldPeriods::Needed OldPeriods::defer_cold(Team& team, const Region& adopted,
 
   std::vector<Region> needed{adopted};
   std::vector<Times> busy;
-  std::vector<Region> warmed;  // An earlier recovery has deferred these.
   for (size_t i = 0; i < periods_.size(); ++i) {
     Period& period = periods_[i];
     period.is_cold = changers[i] == 0 && adopted.times.contains(period.times);

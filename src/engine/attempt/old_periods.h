@@ -33,7 +33,14 @@ class OldPeriods {
   std::vector<ledger::Region> note_entries(std::span<const tensor::Entries> entries,
                                            ledger::StripeNumber through);
 
-  std::vector<ledger::Region> deferred() const;
+  // The counts, and when this worker last changed each period, for recall() after a restart.
+  Bytes remember() const;
+  void recall(BytesView remembered);
+
+  // Forgets what it has deferred outside these tiles.
+  void keep_within(std::span<const Range> tiles);
+
+  std::vector<ledger::Region> deferred() const;  // They ascend in time.
   bool defers_any() const { return !deferred().empty(); }
 
   // Gives the store the cells of a region that was deferred, unless it has them already.
@@ -56,7 +63,7 @@ class OldPeriods {
     std::vector<Range> deferred;
   };
 
-  void learn_from_others(Team& team);
+  std::vector<ledger::Region> learn_from_others(Team& team);
 
   std::vector<Period> periods_;
   ledger::StripeNumber counted_through_ = 0;

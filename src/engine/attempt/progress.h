@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cp/search/verify.h"
-#include "engine/attempt/share.h"
+#include "engine/attempt/rebuilt.h"
 #include "partition/evenness.h"
 
 namespace tidecp::engine {
@@ -22,6 +22,7 @@ struct Verifying {
 struct Progress {
   // Its shares of the newest versions that it has staged, the last perhaps unpublished.
   std::map<std::pair<Version, ledger::AttemptNumber>, std::shared_ptr<const Share>> staged;
+  std::shared_ptr<const Rebuilt> rebuilt;  // From a recovery until its first version.
   std::shared_ptr<Verifying> verifying;
 
   // Where its rounds have got to, which under a backlog is far ahead of any version.

@@ -3,6 +3,20 @@
 #include <spdlog/spdlog.h>
 
 namespace tidecp::engine {
+namespace {
+
+// Another failure loses the work on these.
+constexpr size_t kPeriodsAtOnce = 6;
+
+// Late rows and queries are likeliest to want the newest.
+std::vector<ledger::Region> next_to_restore(const OldPeriods& periods) {
+  std::vector<ledger::Region> regions = periods.deferred();
+  if (regions.size() > kPeriodsAtOnce)
+    regions.erase(regions.begin(), regions.end() - kPeriodsAtOnce);
+  return regions;
+}
+
+}  // namespace
 
 void FileCopies::describe(const Plan& /*plan*/, Activity& jobs) {
   jobs.copying = job_ || restoring_;
@@ -26,7 +40,7 @@ void FileCopies::plan(Plan& plan) {
 bool FileCopies::before_round(const Step& /*step*/) {
   if (command_ == Action::kStart && worker_.share.old_periods.has_cold()) {
     worker_.start(restoring_,
-                  [regions = worker_.share.old_periods.deferred(),
+                  [regions = next_to_restore(worker_.share.old_periods),
                    blank = worker_.share.store.blank()](const Attempt& attempt, Team& team) {
                     DeferredCells cells(attempt, regions, blank);
                     team.gather(true);  // So that the root is the last to be done.
@@ -55,13 +69,26 @@ bool FileCopies::before_round(const Step& /*step*/) {
 void FileCopies::join_deferred() {
   Share& share = worker_.share;
   const auto [cells, took] = worker_.finish(restoring_);
+  restored_for_ += took;
   cells.give_to(share);
+  if (const auto before = locked(worker_.env(), [this]() LOCKED { return worker_.progress.rebuilt; });
+      before && before->attempt == worker_.attempt.number) {
+    const auto after = std::make_shared<Rebuilt>(*before);
+    cells.give_to(after->old_periods, after->store);
+    worker_.env().locked([&]() LOCKED { worker_.progress.rebuilt = after; });
+  }
+  double deferring = share.old_periods.defers_any() ? 1 : 0;
+  worker_.team.sum({&deferring, 1});
+  if (deferring > 0) return;
   const CellTotals published = CellTotals::of(share.store) + share.old_periods.deferred_totals();
   check_cells(worker_.attempt, worker_.team, CellTotals::of_team(worker_.team, published),
               share.store);
   share.old_periods.end_deferral();
-  if (worker_.team.is_root())
-    spdlog::info("restored the old periods of the lost tiles in {:.1f} s", to_seconds(took));
+  share.lacks_files = any_lacks_files(worker_.attempt, worker_.team, share);
+  if (worker_.team.is_root()) {
+    spdlog::info("restored the old periods of the lost tiles in {:.1f} s",
+                 to_seconds(restored_for_));
+  }
 }
 
 }  // namespace tidecp::engine

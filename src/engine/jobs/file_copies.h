@@ -6,8 +6,8 @@
 
 namespace tidecp::engine {
 
-// After a recovery, one job restores the periods that were deferred. The next copies the sealed
-// files of adopted tiles to their new owners' disks.
+// After a recovery, jobs restore the periods that were deferred, a few at a time. The last copies
+// the sealed files of adopted tiles to their new owners' disks.
 class FileCopies : public CommandedJob<Action> {
  public:
   explicit FileCopies(WorkerState& worker) : worker_(worker) {}
@@ -23,6 +23,7 @@ class FileCopies : public CommandedJob<Action> {
   WorkerState& worker_;
   std::optional<Job<DeferredCells>> restoring_;
   std::optional<Job<bool>> job_;
+  Duration restored_for_{};
 };
 
 }  // namespace tidecp::engine

@@ -59,7 +59,8 @@ void Staging::send(Version version, const factors::Rows& rows) {
 
 void Staging::log(Version version, double fit, const factors::Rows& rows) {
   ModelLog::Entry entry{.name = {version, attempt_.number, worker_.share.through, fit},
-                        .rows = rows};
+                        .rows = rows,
+                        .old_periods = worker_.share.old_periods.remember()};
   if (worker_.team.is_root()) entry.rest = worker_.share.remembered();
   worker_.env().locked([&]() LOCKED {
     log_keeps_pace_ = attempt_.site.model_log.await_written(worker_.env().now());

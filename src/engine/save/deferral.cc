@@ -33,11 +33,16 @@ std::vector<tensor::Times> times_to_count(const Attempt& attempt, tensor::Times 
 }  // namespace
 
 void count_old_periods(const Attempt& attempt, Team& team, Share& share) {
-  if (team.size() == 1) return;  // A lone worker has no heir.
   std::vector<tensor::Times> times;
   if (team.is_root())
     times = locked(attempt.env(), [&]() LOCKED { return times_to_count(attempt, share.window()); });
   share.old_periods.count(team, team.agree(times), share.store, share.through);
+}
+
+bool any_lacks_files(const Attempt& attempt, Team& team, const Share& share) {
+  double lacking = attempt.site.files.lacks_any(share.store.tiles()) ? 1 : 0;
+  team.sum({&lacking, 1});
+  return lacking > 0;
 }
 
 DeferredCells::DeferredCells(const Attempt& attempt, std::vector<ledger::Region> regions,
@@ -50,10 +55,8 @@ DeferredCells::DeferredCells(const Attempt& attempt, std::vector<ledger::Region>
   cells_ = restore_cells(attempt, checkpoints, regions_, blank).by_region;
 }
 
-void DeferredCells::give_to(Share& share) const {
-  for (size_t i = 0; i < regions_.size(); ++i) {
-    share.old_periods.join(regions_[i].times, cells_[i], share.store);
-  }
+void DeferredCells::give_to(OldPeriods& periods, tensor::CellStore& store) const {
+  for (size_t i = 0; i < regions_.size(); ++i) periods.join(regions_[i].times, cells_[i], store);
 }
 
 tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entries> entries,

@@ -60,6 +60,25 @@ class Sealed : public Scenario {
   }
 
   uint64_t copy_jobs() { return cluster().marks()["copied the files of the lost tiles in s"]; }
+  uint64_t opened_periods() { return cluster().marks()["of files of a period, are worth keeping"]; }
+
+  bool await_recovery() {
+    const uint64_t& count =
+        cluster().marks()
+            ["rebuilt them: the rows after s, the files the other bins their changes and the log"];
+    return world().run_until([&, before = count] { return count > before; }, 60s, 100us);
+  }
+
+  // Returns how many periods the nodes have opened by the end of the recovery.
+  uint64_t restart_with(size_t periods) {
+    EXPECT_TRUE(world().run_until([&] { return sealed_objects().size() >= periods; }, 600s, 100ms));
+    const uint64_t before = opened_periods();
+    for (const NodeId node : cluster().members()) cluster().stop(node);
+    for (const NodeId node : cluster().members()) cluster().start(node);
+    EXPECT_TRUE(await_recovery());
+    return opened_periods() - before;
+  }
+
   uint64_t damage_reports() {
     return cluster().marks()["a local copy of sealed cells is damaged, and is fetched again:"];
   }
@@ -92,6 +111,32 @@ TEST_F(Sealed, TheFirstVersionAfterAFailureNeedsOnlyTheFilesThatGetLateRows) {
   // An heir keeps a file only if enough of it is its own, so the two need not get as many.
   EXPECT_GE(copies_on(0).size() + copies_on(1).size(), before[0] + before[1] + 24);
   cluster().start(2);
+}
+
+class Restarted : public Sealed, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(Restarted, ARecoveryOpensOnlyTheFilesThatGetLateRows) {
+  const NodeId nodes = GetParam();
+  stream(nodes, 1, 0);
+  for (const size_t periods : {4, 16}) EXPECT_LE(restart_with(periods), 5 * nodes);
+  EXPECT_TRUE(world().run_until([&] { return opened_periods() >= 16 * nodes; }, 30s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sealed, Restarted, testing::Values(1, 3));
+
+// The node that fails has two tiles, so at most two others have anything more to restore.
+TEST_F(Sealed, ASecondFailureKeepsWhatTheFirstRecoveryHasDone) {
+  strategy_ = partition::Strategy::kNaive;
+  stream(5, 1, 0);
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  const uint64_t first = restart_with(6);
+  const uint64_t before = opened_periods();
+  cluster().stop(4);
+  ASSERT_TRUE(await_recovery());
+  ASSERT_EQ(state().latest()->attempt, attempt);
+  ASSERT_GT(first, 0);
+  EXPECT_LE(5 * (opened_periods() - before), 2 * first);
+  cluster().start(4);
 }
 
 // Every seed must keep the promises, and in one of the first few no scan may have closed the gate.
