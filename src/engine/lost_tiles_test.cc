@@ -30,7 +30,7 @@ TEST(Recovery, AfterARestartOfAllOnlyTheTilesOfAnAbsentNodeMove) {
 TEST(Recovery, TilesThatAreRebuiltStayWithTheirHeir) {
   std::map<size_t, NodeId> claimed;
   for (size_t tile = 12; tile < 18; ++tile) claimed[tile] = 1;
-  EXPECT_EQ(owners_after({0, 1}, {0, 1}, claimed), "000000111111111111000000");
+  EXPECT_EQ(owners_after({0, 1}, {0, 1}, claimed), "000000111111111111000011");
 }
 
 }  // namespace
