@@ -124,7 +124,8 @@ void Campaign::ask() {
     if (voting_) {
       replica_.send(member.id, VoteRequest{replica_.term, last});
     } else {
-      replica_.send(member.id, Canvass{id_, last, replica_.shortfall, replica_.abdicated});
+      replica_.send(member.id,
+                    Canvass{id_, last, replica_.shortfall, replica_.abdicated, {replica_.silent}});
     }
   }
 }

@@ -155,6 +155,11 @@ void Consensus::usurp() {
   driver_->wake();
 }
 
+void Consensus::note_silent_leader(size_t turn) {
+  driver_->raft().note_silent_leader(turn);
+  driver_->wake();
+}
+
 void Consensus::set_reluctant(bool reluctant) { driver_->raft().set_reluctant(reluctant); }
 
 Duration Consensus::silence(NodeId node) const {

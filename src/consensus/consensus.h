@@ -100,6 +100,10 @@ class Consensus {
   // On a follower: deposes the leader, and stands for election at once. Another node may win.
   void usurp();
 
+  // On a follower: the leader's pulses have stopped. Unless that node is heard otherwise, this one
+  // stands after `turn` others that watch it have had their chance.
+  void note_silent_leader(size_t turn);
+
   // A reluctant node stands for election only once the others have had time to.
   void set_reluctant(bool reluctant);
 

@@ -18,6 +18,7 @@ struct Canvass {
   EntryId last;
   std::optional<Shortfall> shortfall;  // Of the last canvass, so that any node can explain a wait.
   Term abdicated = 0;                  // The leader of this term is known to have given up.
+  wire::Added<Term> silent;            // The sender has had no pulse from the leader of this term.
 };
 
 struct Opinion {

@@ -128,6 +128,14 @@ void Raft::give_up_on_leader() {
   election_at_ = std::min(election_at_, replica_.now + timing.heartbeat / 2 + turn);
 }
 
+// The leader's few neighbours stand in turn, long before the others would.
+void Raft::note_silent_leader(size_t turn) {
+  if (!leader() || leading() || leader_silence() < Timing::kPulselessSilence) return;
+  replica_.silent = replica_.term;
+  give_up_on_leader();
+  election_at_ = std::min(election_at_, replica_.now + replica_.timing().heartbeat * int(turn));
+}
+
 std::optional<NodeId> Raft::leader() const {
   if (std::holds_alternative<Leader>(role_)) return replica_.self;
   const auto* follower = std::get_if<Follower>(&role_);
@@ -137,6 +145,10 @@ std::optional<NodeId> Raft::leader() const {
 
 void Raft::handle(NodeId from, const Canvass& canvass) {
   note_abdication(canvass.abdicated);
+  if (canvass.silent.value == replica_.term && leader() && !leading() &&
+      leader_silence() > Timing::kSecondedSilence) {
+    give_up_on_leader();
+  }
   const EntryId last = replica_.log.last();
   hear_stranger({from, canvass.last});
   const bool acceptable = !leader() && canvass.last >= last;
@@ -243,6 +255,7 @@ Follower* Raft::follow(NodeId from, Term term) {
   observe(term);
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
+  replica_.silent = 0;
   hear_stranger({from, {term, 0}});
   replica_.mandate.reset();
   replica_.shortfall.reset();

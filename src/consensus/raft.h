@@ -75,6 +75,9 @@ class Raft {
   // That leader's process has ended, so the election need not wait until it is missed.
   void give_up_on_leader();
 
+  // See Consensus::note_silent_leader().
+  void note_silent_leader(size_t turn);
+
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
 
   // With a mandate this node stands at once, and until it leads or follows.

@@ -74,8 +74,9 @@ struct Replica {
 
   std::string address;  // Empty if it is not known.
 
-  std::optional<Mandate> mandate;      // For this node's campaigns.
-  Term abdicated = 0;                  // The newest term whose leader is known to have given up.
+  std::optional<Mandate> mandate;  // For this node's campaigns.
+  Term abdicated = 0;              // The newest term whose leader is known to have given up.
+  Term silent = 0;                 // The last term, if this node has had no pulse from its leader.
   std::optional<Shortfall> shortfall;  // Of the latest canvass that found no quorum to ask.
 
   Time now;

@@ -25,6 +25,12 @@ struct Timing {
   // up on it together.
   Duration deafness() const { return std::max<Duration>(800ms, 4 * heartbeat); }
 
+  // At any size, a neighbour that misses the leader's pulses stands once it has not heard it for
+  // this long. A follower that has not for the second figure, which exceeds any heartbeat, backs
+  // it.
+  static constexpr Duration kPulselessSilence = 1s;
+  static constexpr Duration kSecondedSilence = 700ms;
+
   size_t nodes;
   Duration heartbeat;
   Duration timeout;

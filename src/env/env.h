@@ -78,6 +78,9 @@ struct Transmissions {
   bool jammed = false;  // Some packet has been repeated twice, and is still not acknowledged.
 };
 
+// See Network::exchange_pulses().
+inline constexpr Duration kPulsePeriod = 200ms;
+
 // What a node shows of itself to its peers, beside its id.
 struct Badge {
   ClusterId cluster = 0;
@@ -145,6 +148,14 @@ class Network {
   // Whether that peer's machine owes an acknowledgement that has timed out, and has given none
   // within this long. A process that is busy or paused is not deaf, since its kernel answers.
   virtual bool is_deaf(NodeId peer, Duration within) const = 0;
+
+  // From now on these peers, and no others, get a pulse in each period. Pulses need neither node's
+  // lock, so they stop only if the whole process does, or the way to it.
+  virtual void exchange_pulses(const std::vector<NodeId>& ascending) = 0;
+
+  // For how long one of those peers has sent none, less any time in which this node could not have
+  // received one. It is zero until the peer's first. Call it about once a period.
+  virtual Duration pulse_gap(NodeId peer) = 0;
 
   // Whether that peer has just turned this node away, since it hears or knows the same node at
   // another address. A network on which no node can run twice never says so.

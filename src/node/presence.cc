@@ -5,6 +5,7 @@
 #include "cluster/leader/setbacks.h"
 #include "cluster/ledger/releases.h"
 #include "cluster/ledger/safety.h"
+#include "net/health/neighbours.h"
 #include "node/boots.h"
 
 FILE_RUNS_LOCKED
@@ -182,7 +183,7 @@ void Presence::report_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
   const auto urgent = [&] {
     return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(),
-                      worker_.stuck() ? worker_.stuck()->attempt : 0);
+                      worker_.stuck() ? worker_.stuck()->attempt : 0, silent_changes_);
   };
   for (;;) {
     const auto before = urgent();
@@ -199,8 +200,34 @@ void Presence::report_forever() {
         (leader == options_.self || ledger::release_of(state, *leader) >= options_.protocol)) {
       site_.rpc.send(*leader, report);
     }
-    site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
+    const auto is_urgent = [&] { return urgent() != before; };
+    for (const Time due = env_.now() + period(); env_.now() < due && !is_urgent();) {
+      site_.ledger.wait_until(std::min(due, env_.now() + kPulsePeriod), is_urgent);
+      watch_neighbours();
+    }
   }
+}
+
+// Release 0.7.0 knows no pulses. Of its nodes, only the kernels tell who is silent.
+void Presence::watch_neighbours() {
+  const ledger::Roster& roster = site_.ledger.state().roster;
+  std::vector<NodeId> members;
+  if (roster.protocol() >= kLevel8)
+    std::ranges::copy(std::views::keys(roster.members), std::back_inserter(members));
+  std::vector<NodeId> silent = health::neighbours_of(options_.self, members);
+  env_.network().exchange_pulses(silent);
+  std::erase_if(silent, [this](NodeId peer) {
+    return env_.network().pulse_gap(peer) < health::kSilentPulses;
+  });
+  if (silent != silent_) ++silent_changes_;
+  silent_ = std::move(silent);
+
+  consensus::Consensus& consensus = site_.ledger.consensus();
+  const std::optional<NodeId> leader = consensus.leader();
+  if (!leader || reluctant_ || !std::ranges::binary_search(silent_, *leader)) return;
+  const std::vector<NodeId> witnesses = health::neighbours_of(*leader, members);
+  consensus.note_silent_leader(std::ranges::lower_bound(witnesses, options_.self) -
+                               witnesses.begin());
 }
 
 // Only a leader of the newer release hears from all nodes, and can choose between the releases.
@@ -257,6 +284,8 @@ leader::Report Presence::compose_report() {
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   const ledger::Settings settings =
       site_.ledger.state().founding.settings.value_or(options_.settings);
+  std::vector<NodeId> silent;
+  std::ranges::set_union(prober_.find_deaf(), silent_, std::back_inserter(silent));
   leader::Report report{
       .boot = boot_,
       .applied_index = site_.ledger.consensus().applied_index(),
@@ -285,7 +314,7 @@ leader::Report Presence::compose_report() {
       .disk_is_spent = {disk_is_spent},
       .disk_room_bytes = {disk_room_bytes},
       .history_bins = {settings.bins_in(options_.history_seconds)},
-      .deaf = {prober_.find_deaf()}};
+      .silent = {std::move(silent)}};
   memory_.describe(report);
   return report;
 }

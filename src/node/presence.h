@@ -35,6 +35,7 @@ class Presence {
   void register_once();
   void audit_objects();
   void audit_disk();
+  void watch_neighbours();
   void report_forever();
   void lead_the_upgrade_forever();
   void look_into_failure();
@@ -47,6 +48,8 @@ class Presence {
   const Options& options_;
   const BootId boot_;
   health::Prober prober_;
+  std::vector<NodeId> silent_;  // Its neighbours whose pulses have stopped.
+  uint64_t silent_changes_ = 0;
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool stopping_ = false;

@@ -66,8 +66,12 @@ bool is_due(const Occasion& occasion) {
                         (1 << std::min(occasion.fruitless_attempts, kMostDoublings)));
     case Cause::kLoss:
       // Nodes do not start at the same instant. Without one, every tile would be dealt out anew.
+      // But once they have stopped turning up, a large cluster need wait no longer than a small
+      // one.
       return !occasion.misses_node_after_restart ||
-             has_waited(kFoundingSilences * silence_limit(occasion.nodes));
+             has_waited(kFoundingSilences * silence_limit(occasion.nodes)) ||
+             std::min(occasion.waited, occasion.since_arrival) >=
+                 kFoundingSilences * silence_limit(0);
     case Cause::kFounding:
       return true;
   }

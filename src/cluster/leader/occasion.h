@@ -24,7 +24,8 @@ Cause find_cause(const Roll& roll, const Choice& choice);
 
 struct Occasion {
   Cause cause = Cause::kNone;
-  Duration waited{};  // Since there was a cause.
+  Duration waited{};         // Since there was a cause.
+  Duration since_arrival{};  // Since the last node turned up in this term.
   size_t nodes = 0;
   Duration forbearance{};
   bool has_unsure_node = false;

@@ -59,7 +59,7 @@ struct Report {
   wire::Added<bool> awaits_refresh;
   wire::Added<bool> lacks_room_to_refresh;  // Its first after an upgrade from 0.4.0.
   wire::Added<uint64_t> history_bins;       // What its operator asked for.
-  wire::Added<std::vector<NodeId>> deaf;    // See health::Prober::find_deaf().
+  wire::Added<std::vector<NodeId>> silent;  // Deaf machines, and neighbours with no pulse.
 };
 
 // The newest from each node.
@@ -75,8 +75,18 @@ inline bool is_refreshing(const ledger::State& state, const Reports& reports) {
 
 inline Duration report_period(size_t nodes) { return std::clamp<Duration>(nodes * 2ms, 200ms, 2s); }
 
-// A node that has not answered the leader for this long is left out of the next attempt.
+// A node that has not answered the leader for this long is left out of the next attempt, even if
+// its neighbours hear it.
 inline Duration silence_limit(size_t nodes) { return 2s + nodes * 8ms; }
+
+// Nodes that fail together fall silent at slightly different times. So a new attempt waits to learn
+// about one that has not answered for this long.
+inline Duration doubtful_silence(size_t nodes) { return silence_limit(nodes) * 2 / 3; }
+
+// Every node that is there gets through to the leader within this time.
+inline Duration roll_call_time(size_t nodes) {
+  return std::max(silence_limit(0), silence_limit(nodes) / 4);
+}
 
 // A new attempt does again all that is not published. So the more that is, the longer the workers
 // are borne with: a second for each million entries that each would repeat.

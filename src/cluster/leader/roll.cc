@@ -22,12 +22,11 @@ bool Roll::is_lost(NodeId worker) const {
          !is_heard(*this, worker, silence_limit(size()) + forbearance(state));
 }
 
-// Nodes that fail together fall silent at slightly different times, hence the shorter limit.
 bool Roll::is_available(NodeId node) const {
   const ledger::Member* member = state.roster.find(node);
   const auto report = reports.find(node);
   return member != nullptr && report != reports.end() && report->second.boot == member->boot &&
-         is_heard(*this, node, silence_limit(size()) * 2 / 3);
+         is_heard(*this, node, doubtful_silence(size()));
 }
 
 bool Roll::is_unsure(NodeId node) const {
@@ -47,7 +46,7 @@ bool Roll::any_member(absl::FunctionRef<bool(NodeId)> holds) const {
 }
 
 bool has_heard_all(size_t nodes, Duration led_for, Duration last_arrival) {
-  return led_for > 2 * last_arrival + std::max(silence_limit(0), silence_limit(nodes) / 4);
+  return led_for > 2 * last_arrival + roll_call_time(nodes);
 }
 
 }  // namespace tidecp::leader

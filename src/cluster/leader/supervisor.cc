@@ -22,9 +22,6 @@ constexpr Duration kLinkPatience = 2s;
 // Nodes that are killed together are all found dead within this time.
 constexpr Duration kRefusalPatience = 250ms;
 
-// A machine that most voters find deaf is waited for only this long.
-constexpr Duration kDeafPatience = 1s;
-
 // At most about this much passes between the election timeout and the next election.
 constexpr Duration kElection = 500ms;
 
@@ -83,9 +80,30 @@ void Supervisor::supervise_forever() {
   }
 }
 
+// The log counts a silence from the election. Where probes cover all links, they go back further.
+void Supervisor::hear_neighbours() {
+  std::vector<NodeId> members;
+  for (const auto& [node, member] : state_.roster.members) members.push_back(node);
+  const bool is_wide = rpc_.topology().is_wide(members.size());
+  const auto unheard = [&](NodeId node) {
+    if (node == roll_.self) return Duration();
+    const Duration directly = env_.now() - rpc_.last_heard(node);
+    const bool is_telling = !reports_.contains(node) && (node == predecessor_ || !is_wide);
+    return is_telling ? directly : std::min(directly, ledger_.consensus().silence(node));
+  };
+  silences_ = find_silences(members, reports_, unheard, forbearance(state_));
+}
+
+// What the neighbours say shortens the wait.
+Duration Supervisor::silence(NodeId node) const {
+  if (silences_.certain.contains(node)) return Duration::max();
+  const Duration least = silences_.likely.contains(node) ? doubtful_silence(roll_.size()) : 0s;
+  return std::max(own_silence(node), least);
+}
+
 // A node need not be waited for if it is known to have died, or has not turned up in this term when
 // all others have. Until then, one that this boot has never heard may be starting.
-Duration Supervisor::silence(NodeId node) const {
+Duration Supervisor::own_silence(NodeId node) const {
   const Time heard_at = rpc_.last_heard(node);
   const Duration unheard = env_.now() - heard_at;
   const Duration silence = ledger_.consensus().silence(node);
@@ -100,8 +118,6 @@ Duration Supervisor::silence(NodeId node) const {
       env_.network().has_refused(node, std::min(quiet, silence + kRefusalPatience))) {
     return Duration::max();
   }
-  if (unheard > kDeafPatience + forbearance(state_) && is_deaf_to_most(node))
-    return Duration::max();
   // The log counts from the election, but the last leader's silence began before that. So did that
   // of the nodes which failed with it, as probes show where they cover all links.
   const bool was_watched = node == predecessor_ || !rpc_.topology().is_wide(roll_.size());
@@ -110,23 +126,9 @@ Duration Supervisor::silence(NodeId node) const {
                     silence + consensus::Timing(roll_.size()).timeout + kElection);
 }
 
-bool Supervisor::is_deaf_to_most(NodeId node) const {
-  if (rpc_.topology().is_sparse(roll_.size())) return false;
-  const Time since = env_.now() - kDeafPatience;
-  fragments::NodeSet witnesses;
-  for (const auto& [witness, report] : reports_) {
-    if (std::ranges::binary_search(report.deaf.value, node) &&
-        (witness == roll_.self || rpc_.last_heard(witness) > since)) {
-      witnesses.insert(witness);
-    }
-  }
-  if (witnesses.size() == 0) return false;
-  const fragments::NodeSet voters = state_.roster.voters();
-  return 2 * witnesses.count_in(voters) > voters.size();
-}
-
 std::optional<ledger::Record> Supervisor::decide() {
   if (!state_.founding.settings || state_.roster.is_of_first_releases()) return std::nullopt;
+  hear_neighbours();
   doubt_silent_boots();
   watch_workers();
   choose();
@@ -223,6 +225,7 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
   const Occasion occasion{
       .cause = cause,
       .waited = now - *wanted_since_,
+      .since_arrival = now - newest_arrival_,
       .nodes = roll_.size(),
       .forbearance = forbearance(state_),
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/occasion.h"
 #include "cluster/leader/setbacks.h"
+#include "cluster/leader/silence.h"
 #include "cluster/ledger/ledger.h"
 
 namespace tidecp::leader {
@@ -20,7 +21,8 @@ class Supervisor {
  private:
   void supervise_forever();
   Duration silence(NodeId node) const;
-  bool is_deaf_to_most(NodeId node) const;
+  Duration own_silence(NodeId node) const;
+  void hear_neighbours();
   std::optional<ledger::Record> decide();
 
   void doubt_silent_boots();
@@ -46,6 +48,7 @@ class Supervisor {
   ledger::Ledger& ledger_;
   const ledger::State& state_;
   Reports reports_;
+  Silences silences_;
   const Roll roll_;
   Suspicion suspicion_;
   Setbacks setbacks_{roll_, suspicion_};

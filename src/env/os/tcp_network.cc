@@ -1,6 +1,7 @@
 #include "env/os/tcp_network.h"
 
 #include <boost/asio/executor_work_guard.hpp>
+#include <ranges>
 
 #include "base/error.h"
 #include "env/os/limits.h"
@@ -14,6 +15,10 @@ constexpr Duration kGracePerPeer = 10ms;
 
 // A member counts as running for this long after a message.
 constexpr Duration kSignOfLife = 3s;
+
+// A pulse is an empty message. It waits behind whatever the holder of the node's lock has sent to
+// that peer on its lane. On this one that is seldom so for several peers.
+constexpr Lane kPulseLane = Lane::kRead;
 
 }  // namespace
 
@@ -47,6 +52,7 @@ TcpNetwork::TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::s
       contexts_[lane].run();
     });
   }
+  threads_.emplace_back([this](const std::stop_token& stop) { pulse_until(stop); });
 }
 
 void TcpNetwork::stop() {
@@ -69,7 +75,7 @@ void TcpNetwork::set_receiver(Receiver receiver) {
                              peer.caller = hello;
                            }
                          },
-                     .received = std::bind_front(&TcpNetwork::deliver, this),
+                     .received = std::bind_front(&TcpNetwork::receive, this),
                      .called_nameless =
                          [this](const Hello& hello) {
                            const std::lock_guard lock(mutex_);
@@ -279,6 +285,58 @@ bool TcpNetwork::is_deaf(NodeId peer, Duration within) const {
     has_timed_out |= counts->timeouts > 0;
   }
   return has_timed_out;
+}
+
+void TcpNetwork::exchange_pulses(const std::vector<NodeId>& ascending) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(missed_pulses_,
+                [&](const auto& it) { return !std::ranges::binary_search(ascending, it.first); });
+  for (const NodeId peer : ascending) missed_pulses_.try_emplace(peer);
+  if (!ascending.empty()) has_pulses_.notify_all();
+}
+
+Duration TcpNetwork::pulse_gap(NodeId peer) {
+  const std::lock_guard lock(mutex_);
+  return missed_pulses_.at(peer).value_or(0) * kPulsePeriod;
+}
+
+// The node's own pulse queues on the lane's thread with those of its peers. So while that thread
+// does not run, or waits for the node's lock, no pulse counts as missed.
+void TcpNetwork::pulse_until(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "pulse");
+  std::condition_variable_any resting;
+  std::unique_lock lock(mutex_);
+  while (has_pulses_.wait(lock, stop, [this] { return !missed_pulses_.empty(); }) &&
+         !stop.stop_requested()) {
+    const auto peers = missed_pulses_;
+    lock.unlock();
+    for (const NodeId peer : std::views::keys(peers)) {
+      Link* const link = this->link(peer, kPulseLane);
+      if (link && link->push({})) link->flush();
+    }
+    if (!awaits_own_pulse_.exchange(true)) {
+      asio::post(contexts_[size_t(kPulseLane)], [this] {
+        const std::lock_guard counting(mutex_);
+        for (std::optional<int>& missed : std::views::values(missed_pulses_)) {
+          if (missed) ++*missed;
+        }
+        awaits_own_pulse_ = false;
+      });
+    }
+    lock.lock();
+    resting.wait_for(lock, stop, kPulsePeriod, [] { return false; });
+  }
+}
+
+// Any message stands for a pulse that may be waiting behind it.
+void TcpNetwork::receive(NodeId from, Lane lane, std::vector<Bytes> messages) {
+  const bool has_pulse = lane == kPulseLane && std::erase(messages, Bytes()) > 0;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto missed = missed_pulses_.find(from);
+    if (missed != missed_pulses_.end() && (has_pulse || missed->second)) missed->second = 0;
+  }
+  if (!messages.empty()) deliver(from, lane, std::move(messages));
 }
 
 bool TcpNetwork::hears_original(NodeId peer) const {

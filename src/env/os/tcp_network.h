@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <set>
 #include <thread>
 
@@ -37,6 +38,8 @@ class TcpNetwork final : public Network {
   void vouch_for(const std::vector<NodeId>& ascending) override;
   bool has_refused(NodeId peer, Duration within) const override;
   bool is_deaf(NodeId peer, Duration within) const override;
+  void exchange_pulses(const std::vector<NodeId>& ascending) override;
+  Duration pulse_gap(NodeId peer) override;
   bool hears_original(NodeId peer) const override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
@@ -68,6 +71,8 @@ class TcpNetwork final : public Network {
   std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
   void reclaim(Peer& peer, Incarnation of_listed);
+  void pulse_until(const std::stop_token& stop);
+  void receive(NodeId from, Lane lane, std::vector<Bytes> messages);
   void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
 
   Env& env_;
@@ -86,6 +91,11 @@ class TcpNetwork final : public Network {
   std::map<std::string, Link> left_behind_;  // By address.
   std::optional<uint64_t> call_from_cluster_;
   std::set<ClusterId> copies_;  // Resumed from this cluster, which was seen to run beside them.
+
+  // By peer, how many of this node's own pulses have come since that peer's last.
+  std::map<NodeId, std::optional<int>> missed_pulses_;
+  std::condition_variable_any has_pulses_;
+  std::atomic<bool> awaits_own_pulse_ = false;
 
   std::array<std::atomic<uint64_t>, kLanes> sent_{};
   std::array<std::atomic<uint64_t>, kLanes> received_{};

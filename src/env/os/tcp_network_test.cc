@@ -364,6 +364,29 @@ TEST_F(TcpNetworkTest, APortThatNobodyListensAtIsNoted) {
   EXPECT_FALSE(network.has_refused(1, 0s));
 }
 
+TEST_F(TcpNetworkTest, PulsesNeedNoLockAndAreNoMessages) {
+  Peer watcher(options(0));
+  Peer watched(options(1));
+  watched.env.network().set_address(0, watcher.env.address());
+  watcher.env.network().exchange_pulses({1});
+  const auto gap_becomes = [&](absl::FunctionRef<bool(Duration)> is_wanted) {
+    for (const Time deadline = watcher.env.now() + kPatience; watcher.env.now() < deadline;) {
+      if (is_wanted(watcher.env.network().pulse_gap(1))) return true;
+      std::this_thread::sleep_for(1ms);
+    }
+    return false;
+  };
+  watched.env.locked([&] {
+    watched.env.network().exchange_pulses({0});
+    EXPECT_TRUE(gap_becomes([](Duration gap) { return gap > 0s; }));
+    watched.env.network().exchange_pulses({});
+    EXPECT_TRUE(gap_becomes([](Duration gap) { return gap > 2 * kPulsePeriod; }));
+    watched.env.network().exchange_pulses({0});
+    EXPECT_TRUE(gap_becomes([](Duration gap) { return gap <= kPulsePeriod; }));
+  });
+  EXPECT_TRUE(watcher.await(1, Lane::kRead, 0s).empty());
+}
+
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
   Peer receiver(options(1, "keys"));
   const auto attempt = [&](const Options& options, NodeId to, const Bytes& message) {

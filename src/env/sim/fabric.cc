@@ -41,6 +41,30 @@ bool Port::is_deaf(NodeId peer, Duration within) const {
   return has_timed_out;
 }
 
+void Port::exchange_pulses(const std::vector<NodeId>& ascending) {
+  std::erase_if(pulses_,
+                [&](const auto& it) { return !std::ranges::binary_search(ascending, it.first); });
+  for (const NodeId peer : ascending) pulses_.try_emplace(peer);
+}
+
+bool Port::gets_pulse_from(NodeId peer) const {
+  const Port& sender = fabric_.port(peer);
+  if (sender.is_stopped_ || sender.cut_to_[self_] || !sender.pulses_.contains(self_)) return false;
+  const auto loss = fabric_.packet_loss_.find({peer, self_});
+  return loss == fabric_.packet_loss_.end() || !fabric_.scheduler_.random().chance(loss->second);
+}
+
+Duration Port::pulse_gap(NodeId peer) {
+  const Time now = fabric_.scheduler_.now();
+  Pulse& pulse = pulses_.at(peer);
+  if (gets_pulse_from(peer)) {
+    pulse = {now};
+  } else if (pulse.looked_at) {
+    pulse = {now, pulse.gap + std::min(now - *pulse.looked_at, kPulsePeriod)};
+  }
+  return pulse.gap;
+}
+
 size_t Port::queued_bytes(NodeId to, Lane lane) const {
   const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
@@ -94,7 +118,7 @@ void Fabric::heal() {
 // The delay lets the node's tasks wake either before or after it reads what has piled up.
 void Fabric::resume(NodeId node) {
   Port& port = this->port(node);
-  port.paused_ = false;
+  port.paused_ = port.is_stopped_ = false;
   scheduler_.at(scheduler_.now() + scheduler_.random().between(0us, 100us), [this, &port] {
     while (!port.paused_ && !port.held_.empty()) {
       const size_t slot = port.held_.front();
@@ -108,6 +132,7 @@ void Fabric::reset(NodeId node) {
   Port& port = this->port(node);
   port.receiver_ = nullptr;
   port.vouched_.clear();
+  port.pulses_.clear();
   port.refused_at_.clear();
   port.sent_ = port.received_ = {};
   port.reset_at_ = scheduler_.now();

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bitset>
+#include <map>
 
 #include "env/sim/scheduler.h"
 
@@ -24,6 +25,8 @@ class Port final : public Network {
   void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
   bool has_refused(NodeId peer, Duration within) const override;
   bool is_deaf(NodeId peer, Duration within) const override;
+  void exchange_pulses(const std::vector<NodeId>& ascending) override;
+  Duration pulse_gap(NodeId peer) override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
@@ -32,7 +35,14 @@ class Port final : public Network {
  private:
   friend class Fabric;
 
+  // Pulses are no packets here. Each look at one asks whether it could have come just then.
+  struct Pulse {
+    std::optional<Time> looked_at;  // Unset until the first has come.
+    Duration gap{};
+  };
+
   Duration limit_for(NodeId to, Lane lane) const;
+  bool gets_pulse_from(NodeId peer) const;
 
   Fabric& fabric_;
   const NodeId self_;
@@ -42,9 +52,11 @@ class Port final : public Network {
   std::array<Time, kLanes> busy_until_{};
   std::bitset<kMaxNodes> cut_to_;
   std::vector<NodeId> vouched_;
+  std::map<NodeId, Pulse> pulses_;
   absl::flat_hash_map<NodeId, Time> refused_at_;
   std::deque<size_t> held_;  // Packets that arrived during a pause.
   bool paused_ = false;
+  bool is_stopped_ = false;  // It sends no pulses either.
   uint64_t resets_ = 0;
   Time reset_at_;
 };
@@ -91,7 +103,8 @@ class Fabric {
 
   // The rest is for Machine.
   Port& port(NodeId node);
-  void pause(NodeId node) { port(node).paused_ = true; }
+  void pause(NodeId node) { port(node).paused_ = port(node).is_stopped_ = true; }
+  void keep_pulsing(NodeId node) { port(node).is_stopped_ = false; }
   void resume(NodeId node);
   void reset(NodeId node);
 

@@ -126,6 +126,11 @@ void Machine::pause() {
   fabric_.pause(self_);
 }
 
+void Machine::hold_lock() {
+  pause();
+  if (up_) fabric_.keep_pulsing(self_);
+}
+
 void Machine::resume() {
   scheduler_.resume(process_);
   fabric_.resume(self_);

@@ -48,6 +48,7 @@ class Machine final : public Env, private Witness {
 
   // A paused node runs nothing and reads no message, but its clock goes on.
   void pause();
+  void hold_lock();  // The same, but its pulses go on.
   void resume();
 
   // Multiplies the time of the node's computing, disk calls and wake-ups.

@@ -69,16 +69,54 @@ TEST_F(Restarts, AKilledProcessIsNotWaitedForAndASilentLeaderNoLongerThanAnother
   EXPECT_LT(time_to_leave_out((cluster().leader().value() + 1) % 5, false), 1500ms);
 }
 
-TEST_F(Restarts, APausedProcessIsWaitedForLongerThanADeafMachine) {
+TEST_F(Restarts, ABusyProcessIsWaitedForLongerThanASilentOne) {
   found(5);
   const ledger::AttemptNumber attempt = state().work.attempt;
   const NodeId node = (cluster().leader().value() + 1) % 5;
-  cluster().machine(node).pause();
+  cluster().machine(node).hold_lock();
   world().run_for(1600ms);
+  cluster().machine(node).resume();
+  world().run_for(5s);
+  cluster().machine(node).pause();
+  world().run_for(700ms);
   cluster().machine(node).resume();
   world().run_for(5s);
   EXPECT_EQ(state().work.attempt, attempt);
 }
+
+class Silent : public Scenario, public testing::WithParamInterface<NodeId> {
+ protected:
+  // Their machines still answer. Returns how long the others took to go on without them.
+  Duration stop_processes(const std::vector<NodeId>& nodes) {
+    const Time began = cluster().now();
+    for (const NodeId node : nodes) cluster().machine(node).pause();
+    const auto works = [this](NodeId node) { return state().is_worker(node); };
+    EXPECT_TRUE(world().run_until([&] { return std::ranges::none_of(nodes, works); }, 30s, 10ms));
+    const Duration took = cluster().now() - began;
+    fmt::print("{} of {} nodes were left out after {:.2f} s\n", nodes.size(),
+               cluster().members().size(), to_seconds(took));
+    EXPECT_EQ(state().work.workers->size(), cluster().members().size() - nodes.size());
+    for (const NodeId node : nodes) cluster().machine(node).resume();
+    EXPECT_TRUE(world().run_until([&] { return std::ranges::all_of(nodes, works); }, 120s, 100ms));
+    world().run_for(2s);
+    return took;
+  }
+};
+
+// TIDECP_NODES gives another size.
+TEST_P(Silent, NodesAreLeftOutAsSoonAtAnySize) {
+  const char* wanted = std::getenv("TIDECP_NODES");
+  const NodeId nodes = wanted != nullptr ? std::stoul(wanted) : GetParam();
+  found(nodes);
+  world().run_for(2s);
+  EXPECT_LT(stop_processes({(cluster().leader().value() + 1) % nodes}), 1500ms);
+  EXPECT_LT(stop_processes({cluster().leader().value()}), 2s);
+  std::vector<NodeId> zone;
+  for (NodeId node = cluster().leader().value() % 3; node < nodes; node += 3) zone.push_back(node);
+  EXPECT_LT(stop_processes(zone), 2500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, Silent, testing::Values(9, 36));
 
 TEST_F(Restarts, ManyNodesSoonReplaceALeaderThatIsCutOff) {
   found(45);

@@ -15,12 +15,13 @@ class HalfBroken : public Scenario {
   }
 
   // Each in its own turn, until `mended_`.
-  void keep_pausing(const std::vector<NodeId>& nodes, Duration awake, Duration asleep) {
+  void keep_pausing(const std::vector<NodeId>& nodes, Duration awake, Duration asleep,
+                    void (sim::Machine::*pause)() = &sim::Machine::pause) {
     for (int turn = 0; const NodeId node : nodes) {
       const Duration start = (awake + asleep) * turn++ / std::ssize(nodes);
       world().spawn([=, this] {
         for (world().run_for(start); !mended_; world().run_for(awake)) {
-          cluster().machine(node).pause();
+          (cluster().machine(node).*pause)();
           world().run_for(asleep);
           cluster().machine(node).resume();
         }
@@ -67,6 +68,13 @@ TEST_F(HalfBroken, NodesThatPauseTooBrieflyToBeLostAreLeftOut) {
   found_under_load(11, 20ms);
   const std::vector<NodeId> faulty = followers(5);
   keep_pausing(faulty, 1500ms, 1200ms);
+  expect_versions(faulty, 120s, 25s);
+}
+
+TEST_F(HalfBroken, SoAreNodesThatKeepTheirLockForAsLong) {
+  found_under_load(11, 20ms);
+  const std::vector<NodeId> faulty = followers(5);
+  keep_pausing(faulty, 1500ms, 1200ms, &sim::Machine::hold_lock);
   expect_versions(faulty, 120s, 25s);
 }
 

@@ -1,0 +1,49 @@
+#include "cluster/leader/silence.h"
+
+#include "consensus/timing.h"
+#include "net/health/neighbours.h"
+
+namespace tidecp::leader {
+namespace {
+
+// Once this share of the members is silent, some may have lost all of their neighbours too.
+constexpr double kOutageShare = 0.1;
+
+}  // namespace
+
+Silences find_silences(std::span<const NodeId> members, const Reports& reports,
+                       absl::FunctionRef<Duration(NodeId)> unheard, Duration forbearance) {
+  // Nodes that fail together fall silent at slightly different times.
+  const Duration unusual = std::min(
+      kWitnessedSilence / 2 + consensus::Timing(members.size()).heartbeat, kWitnessedSilence);
+  Silences silences;
+  std::vector<NodeId> unwitnessed;
+  for (const NodeId node : members) {
+    if (unheard(node) <= unusual) continue;
+    size_t heard = 0;
+    size_t witnesses = 0;
+    for (const NodeId neighbour : health::neighbours_of(node, members)) {
+      if (unheard(neighbour) > kWitnessedSilence) continue;
+      ++heard;
+      const auto report = reports.find(neighbour);
+      witnesses +=
+          report != reports.end() && std::ranges::binary_search(report->second.silent.value, node);
+    }
+    if (heard == 0) {
+      unwitnessed.push_back(node);
+    } else if (witnesses == heard && unheard(node) > kWitnessedSilence + forbearance) {
+      silences.certain.insert(node);
+    } else if (witnesses > 0) {
+      silences.likely.insert(node);
+    }
+  }
+  if (silences.certain.size() + silences.likely.size() < kOutageShare * members.size())
+    return silences;
+  for (const NodeId node : unwitnessed) {
+    const bool is_certain = unheard(node) > roll_call_time(members.size()) + forbearance;
+    (is_certain ? silences.certain : silences.likely).insert(node);
+  }
+  return silences;
+}
+
+}  // namespace tidecp::leader
