@@ -216,9 +216,7 @@ void Presence::watch_neighbours() {
     std::ranges::copy(std::views::keys(roster.members), std::back_inserter(members));
   std::vector<NodeId> silent = health::neighbours_of(options_.self, members);
   env_.network().exchange_pulses(silent);
-  std::erase_if(silent, [this](NodeId peer) {
-    return env_.network().pulse_gap(peer) < health::kSilentPulses;
-  });
+  std::erase_if(silent, [this](NodeId peer) { return !health::is_silent(peer, env_.network()); });
   if (silent != silent_) ++silent_changes_;
   silent_ = std::move(silent);
 

@@ -13,11 +13,11 @@ constexpr double kOutageShare = 0.1;
 
 Silences find_silences(std::span<const NodeId> members, const Reports& reports,
                        absl::FunctionRef<Duration(NodeId)> unheard, Duration forbearance) {
-  // Nodes that fail together fall silent at slightly different times.
   const Duration unusual = std::min(
       kWitnessedSilence / 2 + consensus::Timing(members.size()).heartbeat, kWitnessedSilence);
   Silences silences;
   std::vector<NodeId> unwitnessed;
+  std::vector<NodeId> overdue;
   for (const NodeId node : members) {
     if (unheard(node) <= unusual) continue;
     size_t heard = 0;
@@ -35,8 +35,12 @@ Silences find_silences(std::span<const NodeId> members, const Reports& reports,
       silences.certain.insert(node);
     } else if (witnesses > 0) {
       silences.likely.insert(node);
+    } else if (unheard(node) > kWitnessedSilence) {
+      overdue.push_back(node);
     }
   }
+  // Nodes that fail together are reported at slightly different times.
+  if (silences.certain.size() > 0) silences.likely = silences.likely | fragments::NodeSet(overdue);
   if (silences.certain.size() + silences.likely.size() < kOutageShare * members.size())
     return silences;
   for (const NodeId node : unwitnessed) {

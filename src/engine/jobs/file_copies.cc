@@ -71,7 +71,8 @@ void FileCopies::join_deferred() {
   const auto [cells, took] = worker_.finish(restoring_);
   restored_for_ += took;
   cells.give_to(share);
-  if (const auto before = locked(worker_.env(), [this]() LOCKED { return worker_.progress.rebuilt; });
+  if (const auto before =
+          locked(worker_.env(), [this]() LOCKED { return worker_.progress.rebuilt; });
       before && before->attempt == worker_.attempt.number) {
     const auto after = std::make_shared<Rebuilt>(*before);
     cells.give_to(after->old_periods, after->store);

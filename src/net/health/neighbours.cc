@@ -20,4 +20,11 @@ std::vector<NodeId> neighbours_of(NodeId node, std::span<const NodeId> members) 
   return neighbours;
 }
 
+bool is_silent(NodeId neighbour, Network& network) {
+  constexpr Duration kWhileDeaf = 4 * kPulsePeriod;
+  constexpr Duration kOtherwise = 6 * kPulsePeriod;
+  const Duration gap = network.pulse_gap(neighbour);
+  return gap >= kOtherwise || (gap >= kWhileDeaf && network.is_deaf(neighbour, gap - kPulsePeriod));
+}
+
 }  // namespace tidecp::health

@@ -9,7 +9,8 @@ namespace tidecp::health {
 // ascend.
 std::vector<NodeId> neighbours_of(NodeId node, std::span<const NodeId> members);
 
-// A neighbour is reported as silent once its pulses have stopped for this long.
-inline constexpr Duration kSilentPulses = 4 * kPulsePeriod;
+// Whether that neighbour's pulses have stopped. A machine that still acknowledges packets gets
+// longer, since busy ones stand still for up to a second. Call it about once in a pulse's period.
+bool is_silent(NodeId neighbour, Network& network);
 
 }  // namespace tidecp::health

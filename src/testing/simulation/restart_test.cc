@@ -78,7 +78,7 @@ TEST_F(Restarts, ABusyProcessIsWaitedForLongerThanASilentOne) {
   cluster().machine(node).resume();
   world().run_for(5s);
   cluster().machine(node).pause();
-  world().run_for(700ms);
+  world().run_for(1s);
   cluster().machine(node).resume();
   world().run_for(5s);
   EXPECT_EQ(state().work.attempt, attempt);
