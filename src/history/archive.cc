@@ -122,7 +122,7 @@ bool Archive::scan(const HistoryView& view, const sealed::Filter& filter, Visito
     const std::optional<sealed::Filter> its = narrowed(filter, pack.times);
     if (!its) continue;
     const std::shared_ptr<const Contents> listed = contents(pack);
-    for (const Contents::Entry& entry : listed->files) {
+    for (const Contents::Entry& entry : files_for(opener(objects_), pack, *listed, *its)) {
       const auto file = files_.get({pack.extent.object, entry.offset}, [&] {
         auto opened = open_file(opener(objects_), pack, entry);
         return std::pair(opened, opened->bytes());

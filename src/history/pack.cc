@@ -3,6 +3,12 @@
 namespace tidecp::history {
 namespace {
 
+struct Format1 {
+  CellsByTime cells;
+  sealed::Part models;
+  std::vector<Contents::Entry> files;
+};
+
 fragments::Extent extent_in(const ledger::Pack& pack, uint64_t offset, uint64_t bytes) {
   if (offset > pack.extent.bytes || bytes > pack.extent.bytes - offset) {
     throw Error(Code::kCorrupt, "a pack lists a part that lies beyond its end");
@@ -34,10 +40,20 @@ void drop_idle_components(KeptModel& model) {
 
 }  // namespace
 
+Bytes Contents::encode() const {
+  if (index.rows > 0) return wire::encode(std::pair(kFormat, *this));
+  return wire::encode(std::pair(uint32_t{1}, Format1{cells, models, files}));
+}
+
 Contents Contents::decode(BytesView bytes) {
   wire::Reader reader(bytes);
-  reader.format("a pack of the history", kFormat, kFormat);
-  return wire::decode<Contents>(reader.rest());
+  if (reader.format("a pack of the history", 1, kFormat) == 1) {
+    auto [cells, models, files] = wire::decode<Format1>(reader.rest());
+    return {std::move(cells), models, std::move(files)};
+  }
+  auto contents = wire::decode<Contents>(reader.rest());
+  if (contents.index.slices.empty()) throw Error(Code::kCorrupt, "a pack's index has no slices");
+  return contents;
 }
 
 Contents read_contents(OpenExtent open, const ledger::Pack& pack) {
@@ -49,6 +65,19 @@ std::shared_ptr<const sealed::Reader> open_file(OpenExtent open, const ledger::P
                                                 const Contents::Entry& file) {
   const auto extent = extent_in(pack, pack.contents_bytes + file.offset, file.identity.bytes);
   return std::make_shared<const sealed::Reader>(open(extent), file.identity);
+}
+
+std::vector<Contents::Entry> files_for(OpenExtent open, const ledger::Pack& pack,
+                                       const Contents& contents, const sealed::Filter& filter) {
+  const auto body =
+      open(extent_in(pack, pack.contents_bytes, pack.extent.bytes - pack.contents_bytes));
+  const std::vector<bool> passes =
+      files_to_search(contents.index, contents.files.size(), *body, filter);
+  std::vector<Contents::Entry> files;
+  for (size_t i = 0; i < passes.size(); ++i) {
+    if (passes[i]) files.push_back(contents.files[i]);
+  }
+  return files;
 }
 
 std::vector<KeptModel> read_models(OpenExtent open, const ledger::Pack& pack,

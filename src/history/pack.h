@@ -2,21 +2,21 @@
 
 // A pack is one coded object:
 //
-//     contents | models | sealed file | sealed file | ...
+//     contents | models | sealed file | slice of the index | sealed file | slice of the index | ...
 //
 // No two of its files have the same cell. The ledger has the checksum of the contents, which have
 // that of the models and each file's identity.
 
 #include "cluster/ledger/history_view.h"
 #include "history/kept_model.h"
-#include "sealed/reader.h"
+#include "history/label_index.h"
 
 namespace tidecp::history {
 
 using CellsByTime = std::map<Key, int64_t>;
 
 struct Contents {
-  static constexpr uint32_t kFormat = 1;
+  static constexpr uint32_t kFormat = 2;  // Format 1 has no index, and is written without one.
 
   struct Entry {
     uint64_t offset = 0;  // From the end of the contents.
@@ -26,8 +26,9 @@ struct Contents {
   CellsByTime cells;
   sealed::Part models;  // A list of KeptModel. Its offset is 0.
   std::vector<Entry> files;
+  LabelIndex index;
 
-  Bytes encode() const { return wire::encode(std::pair(kFormat, *this)); }
+  Bytes encode() const;
   static Contents decode(BytesView bytes);
 };
 
@@ -38,6 +39,10 @@ using OpenExtent = absl::FunctionRef<std::shared_ptr<File>(fragments::Extent)>;
 Contents read_contents(OpenExtent open, const ledger::Pack& pack);
 std::shared_ptr<const sealed::Reader> open_file(OpenExtent open, const ledger::Pack& pack,
                                                 const Contents::Entry& file);
+
+// Those that the index does not rule out for the filter.
+std::vector<Contents::Entry> files_for(OpenExtent open, const ledger::Pack& pack,
+                                       const Contents& contents, const sealed::Filter& filter);
 
 // Each has only its bins of the pack's times, and some of those.
 std::vector<KeptModel> read_models(OpenExtent open, const ledger::Pack& pack,

@@ -13,24 +13,6 @@ constexpr std::string_view kDraftPrefix = "history-draft-";
 constexpr size_t kDraftDigits = 16;
 constexpr uint64_t kMostUsualBytesPerCell = 5;
 
-// What one member adds to a pack.
-struct Listing {
-  CellsByTime cells;
-  std::vector<sealed::Identity> files;
-};
-
-Contents list_contents(std::span<const Listing> listings, BytesView models) {
-  Contents contents{.models = {0, static_cast<uint32_t>(models.size()), checksum(models)}};
-  uint64_t offset = models.size();
-  for (const Listing& listing : listings) {
-    for (const auto& [time, cells] : listing.cells) contents.cells[time] += cells;
-    for (const sealed::Identity& identity : listing.files) {
-      contents.files.push_back({std::exchange(offset, offset + identity.bytes), identity});
-    }
-  }
-  return contents;
-}
-
 }  // namespace
 
 uint64_t total(const CellsByTime& cells) {
@@ -62,6 +44,13 @@ std::vector<CellsByTime> cut_into_packs(const CellsByTime& cells, uint64_t block
   }
   return packs;
 }
+
+// What one member adds to a pack.
+struct PackWriter::Listing {
+  CellsByTime cells;
+  std::vector<sealed::Identity> files;
+  uint64_t labels = 0;
+};
 
 // This member's part of a pack, before it is coded.
 struct PackWriter::Draft {
@@ -123,29 +112,80 @@ std::shared_ptr<File> PackWriter::open_draft(uint64_t cells, Draft& draft) {
 void PackWriter::add_draft(const tensor::CellStore& store, tensor::Times times,
                            std::shared_ptr<File> file, Draft& draft) {
   const sealed::Identity identity = sealed::write_file(*file, store, times, policy_.files);
-  sealed::verify_checksums(sealed::Reader(file, identity));
+  const sealed::Reader reader(file, identity);
+  sealed::verify_checksums(reader);
+  draft.listing.labels += labels_to_index(reader);
   draft.listing.files.push_back(identity);
   draft.files.push_back(std::move(file));
 }
 
+// A member holds its filters and its slice in memory at once.
+LabelIndex PackWriter::plan_index(std::span<const Listing> listings) const {
+  LabelIndex index{.slices = std::vector<uint64_t>(listings.size())};
+  uint64_t labels = 0;
+  size_t files = 0;
+  for (const Listing& listing : listings) {
+    labels += listing.labels;
+    files += listing.files.size();
+    for (const sealed::Identity& file : listing.files) index.salt = mix(index.salt ^ file.checksum);
+  }
+  if (files == 0 || protocol_ < kLevel8) return {};
+  const uint64_t most_rows =
+      policy_.repack_bytes / 2 * listings.size() / LabelIndex::row_bytes(files);
+  index.rows = std::clamp<uint64_t>(most_rows, 1, LabelIndex::rows_for(labels, files));
+  return index;
+}
+
+Contents PackWriter::list_contents(std::span<const Listing> listings, BytesView models,
+                                   LabelIndex index) {
+  Contents contents{.models = {0, static_cast<uint32_t>(models.size()), checksum(models)}};
+  size_t files = 0;
+  for (const Listing& listing : listings) files += listing.files.size();
+  uint64_t offset = models.size();
+  for (size_t seat = 0; seat < listings.size(); ++seat) {
+    for (const auto& [time, cells] : listings[seat].cells) contents.cells[time] += cells;
+    for (const sealed::Identity& identity : listings[seat].files) {
+      contents.files.push_back({std::exchange(offset, offset + identity.bytes), identity});
+    }
+    if (index.rows == 0) continue;
+    index.slices[seat] = offset;
+    offset += (index.first_row(seat + 1) - index.first_row(seat)) * LabelIndex::row_bytes(files);
+  }
+  contents.index = std::move(index);
+  return contents;
+}
+
 void PackWriter::code(const std::vector<KeptModel>& models, tensor::Times times, Draft& draft) {
   const std::vector<Listing> listings = team_.gather(draft.listing);
+  const LabelIndex index = team_.agree(plan_index(listings));
+  Bytes slice;
+  if (index.rows > 0) {
+    std::vector<Bytes> filters(draft.files.size());
+    all_or_none([&] {
+      for (size_t i = 0; i < filters.size(); ++i)
+        filters[i] =
+            make_filter(sealed::Reader(draft.files[i], draft.listing.files[i]), index.rows);
+    });
+    slice = make_slice(team_, index, std::move(filters));
+  }
   std::vector<std::shared_ptr<File>> parts;
   ledger::Pack pack{.times = times};
   if (team_.is_root()) {
     const Bytes encoded_models = wire::encode(models);
-    const Contents contents = list_contents(listings, encoded_models);
+    const Contents contents = list_contents(listings, encoded_models, index);
     const Bytes encoded = contents.encode();
     pack.cells = total(contents.cells);
     pack.files = contents.files.size();
     pack.contents_bytes = encoded.size();
     pack.contents_checksum = checksum(encoded);
-    pack.extent.bytes = encoded.size() + encoded_models.size();
+    pack.extent.bytes =
+        encoded.size() + encoded_models.size() + index.rows * LabelIndex::row_bytes(pack.files);
     for (const Contents::Entry& file : contents.files) pack.extent.bytes += file.identity.bytes;
     parts = {objects::file_of(encoded), objects::file_of(encoded_models)};
   }
   const size_t first_file = parts.size();
   std::ranges::copy(draft.files, std::back_inserter(parts));
+  if (!slice.empty()) parts.push_back(objects::file_of(std::move(slice)));
   const std::vector<fragments::Extent> extents = objects_.write_together(team_, parts, insist_);
   if (team_.is_root()) {
     pack.extent = {extents.front().object, extents.front().offset, pack.extent.bytes};

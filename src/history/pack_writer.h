@@ -30,9 +30,15 @@ class PackWriter {
   // Adds a file of the store's cells of the pack's times.
   using AddFile = absl::FunctionRef<void(const tensor::CellStore&)>;
 
-  PackWriter(Env& env, objects::Store& objects, Team& team, const Policy& policy,
+  // `protocol` is the cluster's, as the root knows it.
+  PackWriter(Env& env, objects::Store& objects, Team& team, const Policy& policy, uint32_t protocol,
              objects::Insist insist = {})
-      : env_(env), objects_(objects), team_(team), policy_(policy), insist_(std::move(insist)) {}
+      : env_(env),
+        objects_(objects),
+        team_(team),
+        policy_(policy),
+        protocol_(protocol),
+        insist_(std::move(insist)) {}
 
   // Collective. Each member's `fill` adds its files, and only the root's models count. The pack is
   // read back and verified. If any member fails, all throw.
@@ -46,12 +52,17 @@ class PackWriter {
   static void clean(Disk& disk);
 
  private:
+  struct Listing;
   struct Draft;
+
+  static Contents list_contents(std::span<const Listing> listings, BytesView models,
+                                LabelIndex index);
 
   void add_file(const tensor::CellStore& store, tensor::Times times, Draft& draft);
   std::shared_ptr<File> open_draft(uint64_t cells, Draft& draft);
   void add_draft(const tensor::CellStore& store, tensor::Times times, std::shared_ptr<File> file,
                  Draft& draft);
+  LabelIndex plan_index(std::span<const Listing> listings) const;
   void code(const std::vector<KeptModel>& models, tensor::Times times, Draft& draft);
   void all_or_none(absl::FunctionRef<void()> step);
 
@@ -59,6 +70,7 @@ class PackWriter {
   objects::Store& objects_;
   Team& team_;
   const Policy& policy_;
+  const uint32_t protocol_;
   const objects::Insist insist_;
   std::vector<ledger::Pack> packs_;
   std::vector<std::shared_ptr<File>> held_;

@@ -140,7 +140,7 @@ HistoryView Repacker::packs_to_merge() const {
 
 void Repacker::repack(const HistoryView& view) {
   SoloTeam team(self_);
-  PackWriter writer(env_, objects_, team, policy_);
+  PackWriter writer(env_, objects_, team, policy_, state_.roster.protocol());
   const uint64_t block = block_seconds(state_, policy_);
   env_.unlocked(
       [&] { view.packs.empty() ? fold(view, block, writer) : merge(view, block, writer); });

@@ -152,7 +152,8 @@ bool file_cells(const Attempt& attempt, Team& team, Share share, uint64_t end,
   leaving.erase(leaving.lower_bound({0, begin.end}), leaving.end());
   leaving.erase(leaving.begin(), leaving.lower_bound({0, *first}));
 
-  history::PackWriter writer(env, attempt.site.objects, team, policy,
+  const uint32_t protocol = locked(env, [&]() LOCKED { return attempt.state().roster.protocol(); });
+  history::PackWriter writer(env, attempt.site.objects, team, policy, protocol,
                              [&]() LOCKED { attempt.insist_on_current(); });
   try {
     for (const CellsByTime& bins : history::cut_into_packs(leaving, block, policy)) {

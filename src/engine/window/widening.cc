@@ -50,10 +50,11 @@ class Growth {
 // own.
 void set_components_aside(const Attempt& attempt, const ledger::HistoryView& view) {
   Env& env = attempt.env();
-  if (locked(env, [&]() LOCKED { return attempt.state().roster.protocol(); }) < kLevel7) return;
+  const uint32_t protocol = locked(env, [&]() LOCKED { return attempt.state().roster.protocol(); });
+  if (protocol < kLevel7) return;
   history::Archive& archive = attempt.site.archive;
   SoloTeam team(attempt.self());
-  history::PackWriter writer(env, attempt.site.objects, team, archive.policy());
+  history::PackWriter writer(env, attempt.site.objects, team, archive.policy(), protocol);
   for (const ledger::Pack& pack : view.packs) {
     if (pack.files == 0) continue;
     const std::vector<history::KeptModel> models = archive.models({.packs = {pack}});

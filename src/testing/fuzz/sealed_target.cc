@@ -79,6 +79,7 @@ void read_pack(BytesView bytes) {
   };
   const history::Contents contents = history::read_contents(open, pack);
   history::read_models(open, pack, contents);
+  history::files_for(open, pack, contents, {.keys = {flows::KeyRanges{{{0, 1}, {0, 3}}}}});
   for (const history::Contents::Entry& file : contents.files) {
     sealed::search(*history::open_file(open, pack, file), {},
                    [](const tensor::Entries& cells) { return !cells.empty(); });
@@ -96,6 +97,11 @@ std::vector<Bytes> sample_packs() {
     sealed::MemoryFile file(bytes);
     contents.files.push_back({rest.size(), sealed::identify(file)});
     rest += bytes;
+    if (!packs.empty()) {
+      SoloTeam team(0);
+      contents.index = {.rows = 2, .slices = {rest.size()}};
+      rest += history::make_slice(team, contents.index, std::vector(2, Bytes(64, 'x')));
+    }
     const Bytes encoded = contents.encode();
     packs.push_back(wire::encode(static_cast<uint8_t>(encoded.size())));
     packs.back().append(encoded).append(rest);

@@ -222,6 +222,45 @@ class Archived : public Scenario {
   uint64_t sent_ = 0;
 };
 
+// No pack is merged, so each hour has a file from every node.
+TEST_F(Archived, ASearchForOneHostReadsTheIndexesAndItsOwnFiles) {
+  constexpr uint64_t kHours = 6;
+  constexpr uint64_t kCells = 3000;
+  Plan plan = calm_plan(5);
+  plan.options.history.pack_cells = 1;
+  plan.options.history.most_merged_cells = 0;
+  plan.options.history.cache_bytes = 0;
+  begin(1, 100, plan);
+  for (uint64_t hour = 0; hour <= kHours; ++hour) {
+    send(hour, kCells);
+    await_window(hour);
+  }
+  await([&] { return state().history.parts.late.empty(); });
+  // Returns the cells that it found, and the files that it had to open.
+  const auto search = [&](int mode, uint64_t host) {
+    std::pair<size_t, size_t> counts;
+    sealed::Filter filter;
+    filter.keys[mode] = flows::KeyRanges{{{0, host}, {0, host}}};
+    EXPECT_FALSE(cluster().ask(1, [&](node::Node& node) LOCKED {
+      node.archive().search(*node.archive().hold(*node.ledger().state().latest()), filter,
+                            [&](const tensor::Entries& cells) {
+                              counts.first += cells.size();
+                              counts.second += cells.empty() ? 1 : 0;
+                              return true;
+                            });
+    }));
+    return counts;
+  };
+  size_t needless = 0;
+  for (uint64_t host = 0; host < kCells; host += 50) {
+    const auto [cells, files] = search(flows::kSrc, host);
+    ASSERT_EQ(cells, kHours);
+    needless += files - kHours + search(flows::kSrc, kCells + host).second;
+  }
+  EXPECT_LT(20 * needless, kCells / 50 * kHours * (4 + 5));
+  EXPECT_EQ(search(flows::kDst, 2).first, kCells / 2);
+}
+
 TEST_F(Archived, AMonthInOneGoPassesThroughAWindowOfADay) {
   begin(24, 720);
   int sending = 0;
