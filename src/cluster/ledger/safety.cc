@@ -90,19 +90,41 @@ bool Safety::can_read(int kinds, const NodeSet& nodes) const {
   return all;
 }
 
-// A lone voter has no other folder to wait for, so rot in its history does not stop its window.
-int Safety::awaited_kinds() const { return state_.roster.voters().size() > 1 ? kRows : kWindow; }
+// An empty folder that stands in for a node's own is a holder of nothing in the log, and never
+// becomes one while writes are held. A lone voter has no other folder to wait for.
+bool Safety::are_original_folders(const NodeSet& nodes) const {
+  const NodeSet voters = state_.roster.voters();
+  if (voters.size() <= 1) return true;
+  if (state_.roster.protocol() < kLevel8) return false;
+  const Catalog& catalog = state_.catalog;
+  NodeSet unproven = voters;
+  bool has_log = false;
+  const auto makes_majority = [&](const Receipt& receipt) {
+    has_log = true;
+    unproven = unproven - (receipt.holders - (receipt.holders - nodes));
+    return 2 * unproven.size() < voters.size();
+  };
+  const auto of_saved = [&](const Saved& saved) {
+    return std::ranges::any_of(saved.checkpoint.receipts, makes_majority);
+  };
+  return std::ranges::any_of(catalog.stripes | std::views::reverse, makes_majority,
+                             &Stripe::receipt) ||
+         std::ranges::any_of(catalog.checkpoints, of_saved) || !has_log;
+}
 
-bool Safety::must_refuse() const { return !can_read(awaited_kinds(), running_); }
+// On the original folders, an unreadable part of the history only waits for its repair.
+bool Safety::may_go_on(int kinds, const NodeSet& nodes) const {
+  return can_read(kinds, nodes) || (are_original_folders(nodes) && can_read(kWindow, nodes));
+}
 
-bool Safety::may_write() const { return can_read(awaited_kinds(), audited_); }
+bool Safety::must_refuse() const { return !may_go_on(kRows, running_); }
+
+bool Safety::may_write() const { return may_go_on(kRows, audited_); }
 
 bool Safety::may_save_window() const { return may_write() || !can_read(kWindow, running_); }
 
 // Stripes have the smallest k, so they can be read again while most folders are still not back.
-bool Safety::may_rescue_late_rows() const {
-  return can_read(awaited_kinds() & ~kLateRows, audited_);
-}
+bool Safety::may_rescue_late_rows() const { return may_go_on(kRows & ~kLateRows, audited_); }
 
 // Once all are there, those that were taken off the holders may have their fragments again.
 bool Safety::must_rewrite(std::span<const Bundle> bundles) const {

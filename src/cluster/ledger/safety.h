@@ -24,7 +24,8 @@ class Safety {
   bool is_readable(const fragments::Receipt& receipt) const;
   uint64_t unreadable_bytes() const;  // Before coding.
 
-  // Whether batches must be refused, since acknowledged rows are unreadable.
+  // Whether batches must be refused, since acknowledged rows are unreadable. Those of the history
+  // count only if most nodes may run on other folders than their own.
   bool must_refuse() const;
 
   // Whether the nodes that have compared their disks with the ledger are known to hold all those
@@ -53,7 +54,8 @@ class Safety {
 
   void for_each(int kinds, absl::FunctionRef<void(const Piece&)> visit) const;
   bool can_read(int kinds, const fragments::NodeSet& nodes) const;
-  int awaited_kinds() const;
+  bool are_original_folders(const fragments::NodeSet& nodes) const;
+  bool may_go_on(int kinds, const fragments::NodeSet& nodes) const;
 
   const State& state_;
   fragments::NodeSet running_;

@@ -181,8 +181,8 @@ TEST_F(LateRows, ALostPackIsShownAndHoldsUpRemovalsUntilItExpires) {
   send(1);
   await_folds();
   for (const NodeId node : {0, 1}) rot_the_pack(node);
-  await([&] { return asks_for_folders(); });
-  EXPECT_GT(unreadable_bytes(), 0);
+  await([&] { return unreadable_bytes() > 0; });
+  world().run_for(10s);
   EXPECT_EQ(nodes_up(cluster()), std::set<NodeId>{2});
   EXPECT_EQ(remove(2).value().code(), Code::kConflict);
 
@@ -192,6 +192,27 @@ TEST_F(LateRows, ALostPackIsShownAndHoldsUpRemovalsUntilItExpires) {
   await_all_up();
   EXPECT_EQ(unreadable_bytes(), 0);
   send(kLiveHour);
+}
+
+// Node 2 has the only other fragment that is sound.
+TEST_F(LateRows, BatchesGoOnBesideAnUnreadablePackWhichIsRepairedLater) {
+  begin(3, /*fold_after=*/1s);
+  send(1);
+  await_folds();
+  cluster().stop(2);
+  await([&] { return !state().is_worker(2); });
+  rot_the_pack(0);
+  await([&] { return unreadable_bytes() > 0; });
+  world().run_for(10s);
+  for (const uint64_t hour : {kLiveHour, uint64_t{60}}) send(hour);
+  await_folds();
+  EXPECT_GT(unreadable_bytes(), 0);
+  EXPECT_EQ(state().latest()->figures.nonzeros, 400);
+
+  cluster().start(2);
+  await_all_up();
+  EXPECT_EQ(unreadable_bytes(), 0);
+  expect_all_late_rows();
 }
 
 TEST_F(LateRows, ALoneNodeGoesOnBesideALostPack) {
