@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "env/os/scratch_folder.h"
 #include "testing/simulation/promises.h"
 #include "testing/simulation/scenario_test.h"
@@ -233,6 +235,48 @@ TEST_F(Transfers, ABackupKeepsWhatSavesHaveReplacedSinceItBegan) {
     world().run_for(10s);
   };
   EXPECT_GT(back_up(link, folder_).manifest.log.size(), 0);
+}
+
+TEST_F(Transfers, ABackupReadsOnlyTheFilesThatHaveChangedOrWhoseTurnItIs) {
+  namespace fs = std::filesystem;
+  Plan plan = calm_plan(3);
+  plan.options.retain_seconds = 3600;
+  plan.options.history_seconds = 1000 * 3600;
+  found(plan);
+  clients().start();
+  ASSERT_TRUE(world().run_until([&] { return !state().history.parts.packs.empty(); }, 120s, 100ms));
+  ASSERT_TRUE(clients().finish(60s));
+  world().run_for(90s);
+  SimulatedLink link(cluster());
+  const std::vector<backup::Manifest::Object> objects = back_up(link, folder_).manifest.objects;
+  const backup::Manifest::Object object = *std::ranges::find(
+      objects, state().history.parts.packs.front().extent.object, &backup::Manifest::Object::id);
+  const fs::path file = folder_.path() / backup::object_name(object.id);
+  const auto run_after = [&](Duration time) {
+    const auto then = fs::file_time_type::clock::now() - time;
+    for (const auto& entry : fs::directory_iterator(folder_.path())) {
+      if (entry.last_write_time() < then + time + 1h) fs::last_write_time(entry, then - 1s);
+    }
+    fs::last_write_time(folder_.path() / "manifest", then);
+    return back_up(link, folder_, false, {.least_bytes = 0});
+  };
+  const auto read = [&] { folder_.read(file.filename(), [](BytesView) {}); };
+  const auto spoil = [&] { std::fstream(file).write("rot!rot!", 8); };
+
+  const backup::BackupReport soon = run_after(0s);
+  uint64_t of_objects = 0;
+  for (const auto& each : soon.manifest.objects) of_objects += each.bytes;
+  EXPECT_LE(soon.checked_bytes, soon.bytes - of_objects);
+  EXPECT_LT(soon.copied_bytes, soon.bytes - object.bytes);
+  spoil();
+  run_after(0s);
+  EXPECT_THROW(read(), Error);
+  run_after(backup::CheckPolicy().cycle);
+  EXPECT_NO_THROW(read());
+  spoil();
+  fs::last_write_time(file, fs::file_time_type::clock::now() + 2h);
+  run_after(0s);
+  EXPECT_NO_THROW(read());
 }
 
 TEST_F(Transfers, NameFullDisksAndSucceedOnceThereIsRoom) {

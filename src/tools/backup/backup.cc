@@ -9,14 +9,43 @@ namespace {
 
 using fragments::Receipt;
 
+// The objects whose turn it is to be read. Their ids lie evenly on a circle, which the clock goes
+// round once in a cycle. A run takes the arc since the last, so nothing need be remembered.
+class Turn {
+ public:
+  Turn(const Folder& folder, uint64_t bytes, const CheckPolicy& policy) {
+    // The manifest's time is the end of the last run, and its arc ended with its start.
+    constexpr double kOverlap = 1.25;
+    const auto now = std::filesystem::file_time_type::clock::now();
+    const auto in_cycles = [&](auto time) {
+      return std::chrono::duration<double>(time) / policy.cycle;
+    };
+    const double passed = in_cycles(now - folder.committed_at().value_or(now));
+    end_ = in_cycles(now.time_since_epoch());
+    length_ = passed < 0 ? 1 : std::max(kOverlap * passed, policy.least_bytes / (bytes + 1.0));
+  }
+
+  bool has(ObjectId object) const {
+    const double behind = end_ - static_cast<double>(mix(object.value)) * 0x1p-64;
+    return behind - std::floor(behind) <= length_;
+  }
+
+ private:
+  double end_;
+  double length_;
+};
+
 class Copier {
  public:
-  Copier(Link& link, Folder& folder, Lease& lease, BackupId backup)
-      : link_(link), folder_(folder), lease_(lease), backup_(backup) {}
+  Copier(Link& link, Folder& folder, Lease& lease, BackupId backup, Turn turn)
+      : link_(link), folder_(folder), lease_(lease), backup_(backup), turn_(turn) {}
 
   uint64_t copied_bytes() const { return copied_bytes_; }
+  uint64_t checked_bytes() const { return checked_bytes_; }
 
   void copy(const Manifest::Object& object) {
+    if (!turn_.has(object.id) && folder_.seems_unchanged(object_name(object.id), object.bytes))
+      return lease_.note_progress(object.bytes);
     if (has(object_name(object.id))) return;
     Folder::Writer file(folder_, object_name(object.id));
     link_.read(backup_, object, [&](BytesView bytes) { append(file, bytes); });
@@ -65,7 +94,10 @@ class Copier {
   bool has(const std::string& name) {
     if (!std::filesystem::exists(folder_.path() / name)) return false;
     try {
-      folder_.read(name, [&](BytesView bytes) { lease_.note_progress(bytes.size()); });
+      folder_.read(name, [&](BytesView bytes) {
+        checked_bytes_ += bytes.size();
+        lease_.note_progress(bytes.size());
+      });
       return true;
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt && error.code() != Code::kIo) throw;
@@ -78,7 +110,9 @@ class Copier {
   Folder& folder_;
   Lease& lease_;
   const BackupId backup_;
+  const Turn turn_;
   std::atomic<uint64_t> copied_bytes_ = 0;
+  std::atomic<uint64_t> checked_bytes_ = 0;
 };
 
 // Runs of small stripes share their requests.
@@ -98,7 +132,7 @@ std::vector<std::span<const Receipt>> cut_into_runs(std::span<const Receipt> log
 }  // namespace
 
 // The log comes first, since the cluster cannot free what it has saved meanwhile.
-BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
+BackupReport back_up(Link& link, Folder& folder, bool takes_over, const CheckPolicy& policy) {
   const BeginBackup::Reply listing = link.call(BeginBackup{});
   const Manifest& manifest = listing.manifest;
   uint64_t bytes = 0;
@@ -106,7 +140,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
   for (const Manifest::Object& object : manifest.objects) bytes += object.bytes;
 
   Lease lease(link, manifest.id, bytes);
-  Copier copier(link, folder, lease, manifest.id);
+  Copier copier(link, folder, lease, manifest.id, Turn(folder, bytes, policy));
   std::optional<Owner> owner;
   try {
     owner = claim(link, folder, manifest, takes_over);
@@ -121,7 +155,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over) {
   }
   folder.commit(manifest, owner);
   lease.end();
-  return {manifest, bytes, copier.copied_bytes()};
+  return {manifest, bytes, copier.copied_bytes(), copier.checked_bytes()};
 }
 
 }  // namespace tidecp::backup

@@ -69,6 +69,18 @@ Owner Folder::owner() const {
             .milestone = {.version = manifest.version, .batches = manifest.batches}});
 }
 
+std::optional<fs::file_time_type> Folder::committed_at() const {
+  std::error_code missing;
+  const fs::file_time_type time = fs::last_write_time(path_ / kManifest, missing);
+  return missing ? std::nullopt : std::optional(time);
+}
+
+bool Folder::seems_unchanged(const std::string& name, uint64_t bytes) const {
+  std::error_code failure;
+  return fs::file_size(path_ / name, failure) == bytes + sizeof(uint64_t) &&
+         fs::last_write_time(path_ / name, failure) < committed_at() && !failure;
+}
+
 Folder::ManifestFile Folder::read_manifest() const {
   Bytes bytes;
   read(kManifest, [&](BytesView more) { bytes += more; });

@@ -45,6 +45,12 @@ class Folder {
   // Of the manifest, which must exist. For format 1 it is as much as that tells.
   Owner owner() const;
 
+  // When that was written. Nothing if there is none.
+  std::optional<std::filesystem::file_time_type> committed_at() const;
+
+  // Whether a file has so many bytes, and has not been written to since the manifest was.
+  bool seems_unchanged(const std::string& name, uint64_t bytes) const;
+
   // Gives a file's bytes to the sink. Throws kCorrupt, perhaps only after the last of them, if it
   // is missing, cut short or damaged.
   void read(const std::string& name, Sink sink) const;

@@ -15,7 +15,8 @@ void run(const Options& options) {
   client::Cluster cluster = options.client.cluster();
   backup::HttpLink link(cluster);
   backup::Folder folder(options.folder, backup::Folder::Use::kWrite);
-  const auto [manifest, bytes, copied_bytes] = back_up(link, folder, options.takes_over);
+  const auto [manifest, bytes, copied_bytes, checked_bytes] =
+      back_up(link, folder, options.takes_over);
   fmt::print(
       "Backed up {} batches, as of version {}, to {}: {:.1f} MB, of which {:.1f} MB are new.\n",
       manifest.batches, manifest.version, options.folder, bytes / 1e6, copied_bytes / 1e6);
