@@ -133,26 +133,6 @@ ledger::StripeNumber changes_after(const Share& share) {
   return share.model.watch ? share.checked_through : share.through;
 }
 
-// Collective. An earlier recovery may have found another model, and so kept other changes than this
-// one has yet to see. That takes a node's return with the only copy of some rows.
-void distrust_unless_alike(Team& team, const Rebuilt& rebuilt, Share& share) {
-  double unlike = !rebuilt.replayed.empty() && rebuilt.changes_after != changes_after(share);
-  team.sum({&unlike, 1});
-  if (unlike > 0 && share.model.watch) share.model = cp::distrust(share.model);
-}
-
-// The cells to go on from: what an earlier attempt has rebuilt, or else those of the share.
-Rebuilt starting_point(const Attempt& attempt, Version version, const Share& share, bool survived,
-                       std::optional<Rebuilt> earlier) {
-  const Rebuilt::Basis basis =
-      locked(attempt.env(), [&]() LOCKED { return Rebuilt::basis_of(attempt.state()); });
-  if (earlier && earlier->basis == basis && earlier->version == version &&
-      earlier->has_own_tiles == survived && !attempt.is_spared()) {
-    return *std::move(earlier);
-  }
-  return {basis, version, survived, attempt.number, attempt.heirs, share.store, share.old_periods};
-}
-
 struct Times {
   Duration rows{};
   RestoreTimes cells;
@@ -174,102 +154,190 @@ void report(std::span<const Times> members, Duration all) {
       to_seconds(most.cells.all), to_seconds(all));
 }
 
+// One member's part in a recovery. Its steps are collective. It borrows all but the remains.
+class Recovery {
+ public:
+  Recovery(const Attempt& attempt, Team& team, const ledger::Published& latest, Remains remains,
+           absl::FunctionRef<void(Rebuilt)> keep);
+
+  Share run() &&;
+
+ private:
+  Rebuilt starting_point(std::optional<Rebuilt> earlier) const;
+  void deal_tiles();
+  void read_catalog();
+  void restore(const OldPeriods::Needed& needed);
+  void recover_rows();
+  void replay_log(absl::FunctionRef<void()> await_store);
+  void keep_cells() const;
+
+  const Attempt& attempt_;
+  Team& team_;
+  const ledger::Published& latest_;
+  const absl::FunctionRef<void(Rebuilt)> keep_;
+  const bool survived_;
+  Share share_;
+  const std::optional<Remembered> remembered_;
+  Rebuilt rebuilt_;  // Once the tiles are dealt, the share has its cells.
+
+  RecoveryPlan plan_;
+  std::vector<Range> lost_;        // The tiles of all that have not kept their share.
+  std::vector<Range> unreplayed_;  // Those of them that no earlier attempt has rebuilt.
+  std::vector<Range> adopted_;     // The lost tiles that this member takes,
+  std::vector<Range> unrestored_;  // and those of them that it has no cells of.
+
+  ledger::Catalog saved_;  // Without its stripes.
+  bool is_saved_ahead_ = false;
+  std::optional<Job<bool>> sending_;
+  Times took_;
+};
+
+Recovery::Recovery(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                   Remains remains, absl::FunctionRef<void(Rebuilt)> keep)
+    : attempt_(attempt),
+      team_(team),
+      latest_(latest),
+      keep_(keep),
+      survived_(remains.share.has_value()),
+      share_(survived_ ? *std::move(remains.share) : Share(attempt.settings, attempt.atom)),
+      remembered_(survived_ ? share_.remembered() : std::move(remains.remembered)),
+      rebuilt_(starting_point(std::move(remains.rebuilt))) {
+  if (!survived_ && rebuilt_.attempt == attempt.number)
+    rebuilt_.old_periods.recall(remains.old_periods);
+}
+
+// What an earlier attempt has rebuilt, or else the cells of the share.
+Rebuilt Recovery::starting_point(std::optional<Rebuilt> earlier) const {
+  const Rebuilt::Basis basis =
+      locked(attempt_.env(), [this]() LOCKED { return Rebuilt::basis_of(attempt_.state()); });
+  if (earlier && earlier->basis == basis && earlier->version == latest_.version &&
+      earlier->has_own_tiles == survived_ && !attempt_.is_spared()) {
+    return *std::move(earlier);
+  }
+  return {basis,          latest_.version, survived_,         attempt_.number,
+          attempt_.heirs, share_.store,    share_.old_periods};
+}
+
+void Recovery::deal_tiles() {
+  plan_ = plan_recovery(
+      attempt_, team_, *latest_.placement,
+      {survived_ ? std::optional(tile_loads(share_.store)) : std::nullopt, rebuilt_.restored,
+       rebuilt_.replayed, std::ranges::includes(*rebuilt_.heirs, *attempt_.heirs)});
+  share_.placement = Shared(latest_.placement->edited(plan_.edits));
+  const std::vector<Range> owned = ranges_of(*share_.placement, attempt_.self());
+  lost_ = lost_ranges(*latest_.placement, plan_.survivors);
+  unreplayed_ = difference(lost_, plan_.replayed);
+  adopted_ = intersection(owned, lost_);
+  unrestored_ = difference(adopted_, rebuilt_.restored);
+
+  share_.store =
+      std::exchange(rebuilt_.store, tensor::CellStore(share_.store.modes(), share_.store.values()));
+  share_.store.recut(owned);
+  share_.old_periods = rebuilt_.old_periods;
+  share_.old_periods.keep_within(owned);
+  rebuilt_.attempt = attempt_.number;
+  rebuilt_.heirs = attempt_.heirs;
+  rebuilt_.restored = adopted_;
+  rebuilt_.replayed = intersection(rebuilt_.replayed, owned);
+  rebuilt_.changes = changes_where(true, rebuilt_.replayed, rebuilt_.changes, attempt_);
+}
+
+void Recovery::read_catalog() {
+  attempt_.env().locked([this]() LOCKED {
+    attempt_.insist_on_current();
+    const ledger::Catalog& catalog = attempt_.state().catalog;
+    if (team_.is_root() && !lost_.empty()) {
+      spdlog::info("rebuilding {} lost tiles, with {} MB of log", unreplayed_.size(),
+                   catalog.stripe_bytes >> 20);
+    }
+    saved_ = {catalog.checkpoints, catalog.saved_through, catalog.saved_window_start};
+    is_saved_ahead_ = attempt_.state().is_saved_ahead();
+  });
+  share_.through = std::max(latest_.through, saved_.newest().through);
+  share_.window_start = std::max(latest_.figures.window_start, saved_.newest().window_start);
+}
+
+// A lone worker outlives no failure, and a load needs the memory.
+void Recovery::keep_cells() const {
+  if (team_.size() == 1 || lost_.empty() || is_saved_ahead_) return;
+  Rebuilt now = rebuilt_;
+  now.store = share_.store;
+  now.old_periods = share_.old_periods;
+  keep_(std::move(now));
+}
+
+void Recovery::restore(const OldPeriods::Needed& needed) {
+  const Restored restored = restore_cells(attempt_, saved_.checkpoints, needed.regions,
+                                          share_.store.blank(), needed.busy);
+  for (const tensor::CellStore& cells : restored.by_region) share_.store.join(cells);
+  took_.cells = restored.took;
+  keep_cells();
+}
+
+void Recovery::recover_rows() {
+  recover_model(attempt_, team_, latest_,
+                {saved_.checkpoints[saved_.model_place()].checkpoint, adopted_, remembered_,
+                 plan_.survivors.size() > 0},
+                share_);
+  // An earlier attempt may have found another model, and so kept other changes than this one has
+  // yet to see. That takes a node's return with the only copy of some rows.
+  if (!plan_.replayed.empty()) {
+    double unlike = rebuilt_.has_other_changes(changes_after(share_)) ? 1 : 0;
+    team_.sum({&unlike, 1});
+    if (unlike > 0 && share_.model.watch) share_.model = cp::distrust(share_.model);
+  }
+  sending_ = send_rows(attempt_, latest_, plan_.survivors, share_.model);
+}
+
+// Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
+// one that counted twice would hide another that is missing.
+void Recovery::replay_log(absl::FunctionRef<void()> await_store) {
+  if (lost_.empty()) return;
+  ChangeList own =
+      changes_where(false, lost_, std::exchange(share_.unchecked, rebuilt_.changes), attempt_);
+  if (!unreplayed_.empty()) {
+    for (const Stretch& stretch :
+         stretches_to_replay(saved_, share_.through, share_.checked_through))
+      replay(attempt_, team_, stretch, unreplayed_, await_store, share_);
+  }
+  await_store();
+  const ledger::StripeNumber after = changes_after(share_);
+  rebuilt_.changes_after = rebuilt_.has_other_changes(after) ? std::nullopt : std::optional(after);
+  rebuilt_.replayed = adopted_;
+  rebuilt_.changes = std::exchange(share_.unchecked, std::move(own));
+  share_.unchecked.append(rebuilt_.changes);
+  keep_cells();
+}
+
+Share Recovery::run() && {
+  Env& env = attempt_.env();
+  deal_tiles();
+  read_catalog();
+  const Time started_at = env.now();
+  const OldPeriods::Needed needed =
+      needed_now(attempt_, team_, saved_, {share_.window(), unrestored_}, !lost_.empty(), share_);
+  run_beside(
+      env, [&] { restore(needed); },
+      [&](absl::FunctionRef<void()> await_store) {
+        recover_rows();
+        took_.rows = env.now() - started_at;
+        replay_log(await_store);
+      });
+  if (is_saved_ahead_) share_.model = cp::distrust(share_.model);
+  check_recovered(attempt_, team_, latest_.figures, saved_, is_saved_ahead_, share_);
+  keep_cells();
+  share_.lacks_files = share_.old_periods.has_cold() || any_lacks_files(attempt_, team_, share_);
+  if (!lost_.empty()) report(team_.gather(took_), env.now() - started_at);
+  if (sending_) env.locked([this]() LOCKED { sending_->take(attempt_); });
+  return std::move(share_);
+}
+
 }  // namespace
 
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               Remains remains, absl::FunctionRef<void(Rebuilt)> keep) {
   if (!latest) return first_share(attempt, team);
-  const bool survived = remains.share.has_value();
-  Share share = survived ? *std::move(remains.share) : Share(attempt.settings, attempt.atom);
-  if (!survived) share.old_periods.recall(remains.old_periods);
-  Rebuilt rebuilt =
-      starting_point(attempt, latest->version, share, survived, std::move(remains.rebuilt));
-  const RecoveryPlan plan = plan_recovery(
-      attempt, team, *latest->placement,
-      {survived ? std::optional(tile_loads(share.store)) : std::nullopt, rebuilt.restored,
-       rebuilt.replayed, std::ranges::includes(*rebuilt.heirs, *attempt.heirs)});
-  share.placement = Shared(latest->placement->edited(plan.edits));
-  const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
-  const std::vector<Range> lost = lost_ranges(*latest->placement, plan.survivors);
-  const std::vector<Range> unreplayed = difference(lost, plan.replayed);
-  const std::vector<Range> adopted = intersection(owned, lost);
-  const std::vector<Range> unrestored = difference(adopted, rebuilt.restored);
-  share.store = rebuilt.store;
-  share.store.recut(owned);
-  share.old_periods = rebuilt.old_periods;
-  share.old_periods.keep_within(owned);
-  rebuilt.attempt = attempt.number;
-  rebuilt.heirs = attempt.heirs;
-  rebuilt.restored = adopted;
-  rebuilt.replayed = intersection(rebuilt.replayed, owned);
-  rebuilt.changes = changes_where(true, rebuilt.replayed, rebuilt.changes, attempt);
-  rebuilt.store = share.store.blank();
-
-  const auto [saved, ahead] = locked(attempt.env(), [&]() LOCKED {
-    attempt.insist_on_current();
-    const ledger::Catalog& catalog = attempt.state().catalog;
-    if (team.is_root() && !lost.empty()) {
-      spdlog::info("rebuilding {} lost tiles, with {} MB of log", unreplayed.size(),
-                   catalog.stripe_bytes >> 20);
-    }
-    return std::pair(
-        ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start},
-        attempt.state().is_saved_ahead());
-  });
-  // A lone worker outlives no failure, and a load needs the memory.
-  const auto keep_cells = [&, is_worth_it = team.size() > 1 && !lost.empty() && !ahead] {
-    if (!is_worth_it) return;
-    Rebuilt now = rebuilt;
-    now.store = share.store;
-    now.old_periods = share.old_periods;
-    keep(std::move(now));
-  };
-  share.through = std::max(latest->through, saved.newest().through);
-  share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
-  const Time started_at = attempt.env().now();
-  const ModelRemains model{saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                           survived ? share.remembered() : remains.remembered,
-                           plan.survivors.size() > 0};
-  const OldPeriods::Needed needed =
-      needed_now(attempt, team, saved, {share.window(), unrestored}, !lost.empty(), share);
-  // Changes stay behind when their tile moves. The replay makes those of the lost tiles again, and
-  // one that counted twice would hide another that is missing.
-  ChangeList own_changes = std::exchange(share.unchecked, rebuilt.changes);
-  Times took;
-  std::optional<Job<bool>> sending;
-  const auto restore = [&, &saved = saved] {
-    const Restored restored =
-        restore_cells(attempt, saved.checkpoints, needed.regions, share.store.blank(), needed.busy);
-    for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
-    took.cells = restored.took;
-    keep_cells();
-  };
-  run_beside(attempt.env(), restore, [&, &saved = saved](absl::FunctionRef<void()> await_store) {
-    recover_model(attempt, team, *latest, model, share);
-    if (!plan.replayed.empty()) distrust_unless_alike(team, rebuilt, share);
-    sending = send_rows(attempt, *latest, plan.survivors, share.model);
-    took.rows = attempt.env().now() - started_at;
-    if (!lost.empty()) own_changes = changes_where(false, lost, own_changes, attempt);
-    if (unreplayed.empty()) return;
-    for (const Stretch& stretch :
-         stretches_to_replay(saved, share.through, share.checked_through)) {
-      replay(attempt, team, stretch, unreplayed, await_store, share);
-    }
-  });
-  // If the changes are of two models, the next recovery must find them unlike.
-  const bool is_mixed = !rebuilt.replayed.empty() && rebuilt.changes_after != changes_after(share);
-  rebuilt.changes_after = is_mixed ? UINT64_MAX : changes_after(share);
-  rebuilt.replayed = adopted;
-  rebuilt.changes = std::exchange(share.unchecked, std::move(own_changes));
-  share.unchecked.append(rebuilt.changes);
-  keep_cells();
-  if (ahead) share.model = cp::distrust(share.model);
-  check_recovered(attempt, team, latest->figures, saved, ahead, share);
-  keep_cells();
-  share.lacks_files = share.old_periods.has_cold() || any_lacks_files(attempt, team, share);
-  if (!lost.empty()) report(team.gather(took), attempt.env().now() - started_at);
-  if (sending) attempt.env().locked([&]() LOCKED { sending->take(attempt); });
-  return share;
+  return Recovery(attempt, team, *latest, std::move(remains), keep).run();
 }
 
 }  // namespace tidecp::engine

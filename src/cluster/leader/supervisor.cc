@@ -83,7 +83,7 @@ void Supervisor::supervise_forever() {
 // The log counts a silence from the election. Where probes cover all links, they go back further.
 void Supervisor::hear_neighbours() {
   std::vector<NodeId> members;
-  for (const auto& [node, member] : state_.roster.members) members.push_back(node);
+  std::ranges::copy(std::views::keys(state_.roster.members), std::back_inserter(members));
   const bool is_wide = rpc_.topology().is_wide(members.size());
   const auto unheard = [&](NodeId node) {
     if (node == roll_.self) return Duration();

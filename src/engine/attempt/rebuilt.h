@@ -29,7 +29,11 @@ struct Rebuilt {
 
   // What that replay changed, by the stripes after the second. See Share::unchecked.
   ChangeList changes;
-  ledger::StripeNumber changes_after = 0;
+  std::optional<ledger::StripeNumber> changes_after;  // Unset if it differs between the tiles.
+
+  bool has_other_changes(ledger::StripeNumber after) const {
+    return !replayed.empty() && changes_after != after;
+  }
 };
 
 }  // namespace tidecp::engine
