@@ -21,7 +21,7 @@ class Sealed : public Scenario {
     plan.options.engine.least_checkpoint_bytes = 20;
     plan.options.engine.rebalance_cells = 100;
     plan.options.engine.strategy = strategy_;
-    plan.options.engine.files = tiny_files();
+    plan.options.engine.files = files_;
     found(plan);
     clients().start();
     ASSERT_TRUE(world().run_until([&] { return sealed_objects().size() >= 3; }, 120s, 100ms));
@@ -84,6 +84,7 @@ class Sealed : public Scenario {
   }
 
   partition::Strategy strategy_ = partition::Strategy::kMaxMinFit;
+  engine::FilePolicy files_ = tiny_files();
 };
 
 TEST_F(Sealed, ARestartOfAllFetchesNoFile) {
@@ -126,6 +127,7 @@ INSTANTIATE_TEST_SUITE_P(Sealed, Restarted, testing::Values(1, 3));
 
 // The node that fails has two tiles, so at most two others have anything more to restore.
 TEST_F(Sealed, ASecondFailureKeepsWhatTheFirstRecoveryHasDone) {
+  files_.least_deferred_labels = 1'000'000;  // So the first opens every file.
   strategy_ = partition::Strategy::kNaive;
   stream(5, 1, 0);
   const ledger::AttemptNumber attempt = state().work.attempt;
