@@ -26,7 +26,7 @@ from promises.workload import FIRST_HOUR
 from test_cells import ONE_MORE, SOURCES
 from test_decompose import lines_of
 from test_ledger import ask, latest, put, rows
-from trial import ROOT, TIDECP, StartCluster
+from trial import ROOT, TIDECP, StartCluster, run
 from trial import tidecp as output_of
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
@@ -273,17 +273,35 @@ def test_the_history_is_read_with_its_late_rows_and_a_node_down(start_cluster: S
     check()
 
 
-def test_too_many_rows_are_refused(start_cluster: StartCluster) -> None:
+def test_of_too_many_rows_only_the_first_are_given(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3, "--memory-limit-mb", 400, rank=2)
 
     def send(seq: int) -> int:
         return int(put(cluster, f"p/{seq}", rows(10_000, FIRST_HOUR, seq)).json().get("version", 0))
 
     nonzeros = latest(cluster, max(eventually("room", partial(send, seq)) for seq in range(20)))["nonzeros"]
-    for reply in (post(cluster, {"limit": 5}), post(cluster, {"src": ["10.0.0.0/8"]})):
+    for reply in (post(cluster, {}), post(cluster, {"src": ["10.0.0.0/8"]})):
         assert (reply.status, "more than 104857 rows" in reply.json()["error"]) == (413, True), reply.json()
     halves = [pages(cluster, {"port": [it], "limit": 10_000})[1] for it in ("0-127", "128-255")]
     assert sum(map(len, halves)) == nonzeros
+
+    first = post(cluster, {"limit": 1000}).json()
+    assert first["total"] is None
+    assert post(cluster, {"after": first["next"]}).status == 413
+    client = tidecp.Client(cluster.urls)
+    with pytest.raises(tidecp.Error, match="more than 104857 rows"):
+        client.query()
+    for modes in (["src", "dst", "port", "hour"], ["port", "dst", "src"], ["dst", "port"]):
+        sums: Counter[tuple[object, ...]] = Counter()
+        for row in halves[0] + halves[1]:
+            sums[tuple(ipaddress.ip_address(row[it]) if it in ("src", "dst") else row[it] for it in modes)] += row[
+                "count"
+            ]
+        for order, key in ("labels", lambda it: it[0]), ("count", lambda it: (-it[1], it[0])):
+            wanted = [([*map(str, labels)], count) for labels, count in sorted(sums.items(), key=key)[:1200]]
+            found = client.query(group_by=modes, order_by=order, limit=1200)
+            assert [([str(row[it]) for it in modes], row["count"]) for row in found] == wanted
+    assert "too many such rows" in run("query", "--url", cluster.urls[1], "--limit", 5).stderr
 
 
 def test_a_generic_tensor_is_summed_without_rounding(start_cluster: StartCluster) -> None:

@@ -47,11 +47,11 @@ async function readCells(version, finding) {
     if (isCut) notes.push(`Only the first ${count(finding[mode].length)} ${name} were read.`);
     query[mode] = finding[mode];
   }
-  const { rows: read, total, warning, age } = await postCells(version, "query", query);
+  const { rows: read, next, warning, age } = await postCells(version, "query", query);
   if (warning) notes.push(`Note that ${warning}.`);
   const sure = read.filter((it) => it.cells > 0);
   const cells = wide ? withoutOrdinary(sure, finding) : sure;
-  const isShort = read.length < total;
+  const isShort = next !== null;
   if (wide && (isOpen || isShort || flowsOf(cells) > finding.counts.flows))
     notes.push("Other cells of the same source may be among these.");
   if (isShort) notes.unshift(`Only the largest ${count(cells.length)} are shown.`);

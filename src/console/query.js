@@ -76,7 +76,7 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
     const unsure = unsureColumn(rows);
     const row = (it) => [...modes.map((mode) => label(mode, it[mode])), exact(it.count), count(it.cells), ...unsure.of(it)];
     const titles = [...modes.map(modeTitle), cluster.bin_seconds ? ">Flows" : ">Sum", ">Cells", ...unsure.titles];
-    const notes = [`Rows ${count(first + 1)} to ${count(first + shown)} of ${count(total)}${spanOf(reply, cluster)}.`];
+    const notes = [`Rows ${count(first + 1)} to ${count(first + shown)} of ${total === null ? "too many to count" : count(total)}${spanOf(reply, cluster)}.`];
     if (firstVersion !== reply.version) notes.push(`The first page was of version ${count(firstVersion)}, so rows may have moved.`);
     if (hours?.next) notes.push(`The chart has only the first ${count(MOST_ROWS)} bins.`);
     if (hours?.rows.length > 1 && hours.rows.some((it) => it.unsure > 0)) notes.push("The chart leaves out unsure rows.");

@@ -109,13 +109,24 @@ CellSource::SharePointer CellSource::take(uint64_t hold, Version version,
   return share && owns(*share->placement, site_.rpc.self(), ranges) ? share : nullptr;
 }
 
+CellSource::SharePointer CellSource::borrow(uint64_t hold, Version version,
+                                            std::span<const Range> ranges, Duration life) {
+  SharePointer share = take(hold, version, ranges);
+  keep(hold, {site_.rpc.env().now() + life, {{version, share}}, /*has_chosen=*/true});
+  return share;
+}
+
+void CellSource::keep(uint64_t id, Hold hold) {
+  holds_[id] = std::move(hold);
+  if (!std::exchange(is_keeping_, true)) site_.rpc.env().spawn([this] { keep_shares(); });
+}
+
 void CellSource::end_hold(uint64_t hold) { holds_.erase(hold); }
 
 Version CellSource::begin_hold(const HoldCells& request) {
   await_version(request.version);
   const Version latest = site_.ledger.state().latest_version();
-  holds_[request.hold] = {site_.rpc.env().now() + kHoldLife, {{latest, whole_share(worker_)}}};
-  if (!std::exchange(is_keeping_, true)) site_.rpc.env().spawn([this] { keep_shares(); });
+  keep(request.hold, {site_.rpc.env().now() + kHoldLife, {{latest, whole_share(worker_)}}});
   return latest;
 }
 
@@ -124,7 +135,9 @@ void CellSource::keep_shares() {
   const ledger::State& state = site_.ledger.state();
   while (!holds_.empty()) {
     const Version latest = state.latest_version();
-    for (auto& [id, hold] : holds_) hold.shares.try_emplace(latest, whole_share(worker_));
+    for (auto& [id, hold] : holds_) {
+      if (!hold.has_chosen) hold.shares.try_emplace(latest, whole_share(worker_));
+    }
     site_.ledger.wait_until(env.now() + 1s, [&] { return state.latest_version() != latest; });
     std::erase_if(holds_, [now = env.now()](const auto& it) { return it.second.end < now; });
   }

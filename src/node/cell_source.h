@@ -46,18 +46,22 @@ class CellSource {
 
   // Ends a hold, and returns this node's share of that version, or null if it lacks those ranges.
   SharePointer take(uint64_t hold, Version version, std::span<const Range> ranges);
+  // The same, but the hold goes on for so long, with only that version.
+  SharePointer borrow(uint64_t hold, Version version, std::span<const Range> ranges, Duration life);
   void end_hold(uint64_t hold);
 
  private:
   struct Hold {
     Time end;
     std::map<Version, SharePointer> shares;
+    bool has_chosen = false;
   };
 
   AskCells::Reply answer(const AskCells& ask);
   void await_version(Version version) const;
   SharePointer await_latest_share(std::span<const Range> ranges) const;
   Version begin_hold(const HoldCells& request);
+  void keep(uint64_t id, Hold hold);
   void keep_shares();
 
   const engine::Site& site_;

@@ -1,5 +1,7 @@
 #include "node/query_run.h"
 
+#include "base/ranges.h"
+
 FILE_RUNS_LOCKED
 
 namespace tidecp::node {
@@ -43,25 +45,26 @@ QueryRun::QueryRun(Reads& reads, QuerySource& source, query::Effort& effort)
       id_(env_.random() | 1),
       attempt_(state_.work.attempt) {}
 
-void QueryRun::end() {
+void QueryRun::end(uint64_t id) {
   net::Calls<EndQuery> calls(rpc_);
-  for (const NodeId node : std::exchange(engaged_, {})) calls.add(node, {id_});
+  for (const NodeId node : engaged_) calls.add(node, {id});
 }
 
 QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
-                                const serve::QueryService::Plan& plan, query::Order order) try {
+                                const serve::QueryService::Plan& plan, query::Order order,
+                                std::optional<uint64_t> first_rows) try {
   view_ = std::move(view);
   prepare(state_.latest_version(), plan);
+  if (!first_rows && view_->info().nonzeros > effort_.policy().most_rows &&
+      lists_every_cell(query_, *view_)) {
+    query::refuse_rows(effort_.policy());
+  }
   if (const Version held = hold(); held != view_->info().version) prepare(held, plan);
-  auto tally =
-      std::make_unique<query::Tally>(query_.group_by.size(), source_.memory(), effort_.policy());
-  add_up(*tally);
-  end();
-  return {view_, query_, unlocked(env_, [&] {
-            return std::exchange(tally, {})->finish(order, effort_, view_->notation().sites());
-          })};
+  query::Result rows = first_rows ? this->first_rows(order, *first_rows) : whole_result(order);
+  end(id_);
+  return {view_, query_, std::move(rows)};
 } catch (const Error& error) {
-  end();
+  end(id_);
   if (error.code() != Code::kGone) throw;
   // The history of a later version will be there.
   throw Error(Code::kUnavailable, "{}", error.what());
@@ -80,9 +83,6 @@ void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {
     query_ = plan(*view_);
     tiles_ = tiles_for(query_, *published->placement);
   });
-  if (view_->info().nonzeros > effort_.policy().most_rows && lists_every_cell(query_, *view_)) {
-    query::refuse_rows(effort_.policy());
-  }
   const bool needs_history = query_.times.first < published->figures.window_start;
   history_ = needs_history ? reads_.site().archive.hold(*published) : nullptr;
 }
@@ -105,48 +105,119 @@ Version QueryRun::hold() {
   return version;
 }
 
-std::map<NodeId, RunQuery> QueryRun::requests(std::span<const NodeId> readers) const {
-  const query::Policy& policy = effort_.policy();
-  std::map<NodeId, RunQuery> requests;
-  for (const auto& [owner, tiles] : tiles_) requests[owner].tiles = tiles;
-  if (history_) {
-    for (size_t i = 0; auto& parts : query::deal(*history_, query_, readers.size(), policy)) {
-      if (!parts.empty()) requests[readers[i]].history = std::move(parts);
-      ++i;
-    }
-  }
-  const Bytes encoded = wire::encode(query_);
-  for (auto& [node, request] : requests) {
-    request.id = id_;
-    request.version = view_->info().version;
-    request.query = encoded;
-    request.rows = std::max(policy.rows_in_flight / requests.size(), policy.chunk_rows);
-  }
-  return requests;
-}
-
-void QueryRun::add_up(query::Tally& tally) {
+// Every owner gets one, which keeps its hold alive even if it has none of those positions.
+std::map<NodeId, RunQuery> QueryRun::requests(uint64_t id, Range positions) {
   std::vector<NodeId> readers = *state_.work.heirs();
   std::erase_if(readers, [&](NodeId node) { return rpc_.is_unreachable(node); });
   if (readers.empty()) readers.push_back(rpc_.self());
+  const query::Policy& policy = effort_.policy();
+  std::map<NodeId, RunQuery> requests;
+  env_.unlocked([&] {
+    for (const auto& [owner, tiles] : tiles_) {
+      const std::span<const Range> wanted = overlapping(tiles, positions);
+      requests[owner].tiles = {wanted.begin(), wanted.end()};
+    }
+    if (history_) {
+      for (size_t i = 0; auto& parts : deal(*history_, query_, positions, readers.size(), policy)) {
+        if (!parts.empty()) requests[readers[i]].history = std::move(parts);
+        ++i;
+      }
+    }
+    const Bytes encoded = wire::encode(query_);
+    for (auto& [node, request] : requests) {
+      request.id = id;
+      request.version = view_->info().version;
+      request.query = encoded;
+      request.rows = std::max(policy.rows_in_flight / requests.size(), policy.chunk_rows);
+    }
+  });
+  for (const auto& [node, request] : requests) engaged_.insert(node);
+  return requests;
+}
+
+query::Result QueryRun::whole_result(query::Order order) {
+  auto tally =
+      std::make_unique<query::Tally>(query_.group_by.size(), source_.memory(), effort_.policy());
   net::Calls<RunQuery> calls(rpc_);
   std::set<NodeId> awaited;
-  for (auto& [node, request] : unlocked(env_, [&] { return requests(readers); })) {
+  for (auto& [node, request] : requests(id_, {})) {
     calls.add(node, std::exchange(request, {}));
     awaited.insert(node);
-    engaged_.insert(node);
   }
   while (!awaited.empty()) {
     auto [owner, page] = next(calls, awaited, effort_.deadline() + kPromptAnswer);
-    add_rest(owner, std::move(page), tally);
+    add_rest(id_, owner, std::move(page), *tally);
     engaged_.erase(owner);
   }
+  return unlocked(env_, [&] {
+    return std::exchange(tally, {})->finish(order, effort_, view_->notation().sites());
+  });
 }
 
-void QueryRun::add_rest(NodeId owner, query::Page page, query::Tally& tally) {
+query::Result QueryRun::first_rows(query::Order order, uint64_t count) {
+  std::optional<query::Result> best(std::in_place, std::vector<Bytes>(), 1, 0, source_.memory());
+  const uint64_t cells = view_->info().nonzeros;
+  const uint64_t most = effort_.policy().most_rows;
+  const bool has_source = query::index_of_source(query_).has_value();
+  for (query::PartSizes sources(has_source ? cells : 0, most); sources.next();) {
+    uint64_t rows_of_sources = 0;
+    for (query::PartSizes hashes(has_source ? 0 : cells, most); hashes.next();) {
+      query::Part part{*sources.next(), *hashes.next(), order, count};
+      best->page(count - 1, 1).for_each([&](auto keys, const query::Total& total) {
+        part.worst = {{keys.begin(), keys.end()}, size_by(order, total)};
+      });
+      try {
+        auto [rows, largest_tally] = add_part(part, best->page(0, count));
+        best.emplace(std::move(rows));
+        hashes.note_done(largest_tally);
+        rows_of_sources += largest_tally;
+      } catch (const Error& error) {
+        effort_.check();
+        if (error.code() != Code::kTooLarge || !hashes.shrink()) throw;
+      }
+    }
+    sources.note_done(rows_of_sources);
+  }
+  return *std::move(best);
+}
+
+// Returns the first rows of it and the earlier parts, and the most rows that any node summed.
+std::pair<query::Result, uint64_t> QueryRun::add_part(const query::Part& part,
+                                                      const query::Page& earlier) try {
+  const flows::Sites& sites = view_->notation().sites();
+  const query::Part all{.order = part.order, .kept_rows = part.kept_rows};
+  const std::array everywhere{Range()};
+  const query::PartFilter filter(all, query_, sites, everywhere);
+  auto tally = std::make_unique<query::Tally>(query_.group_by.size(), source_.memory(),
+                                              effort_.policy(), &filter);
+  const Bytes encoded = wire::encode(part);
+  net::Calls<RunQueryPart> calls(rpc_);
+  std::set<NodeId> awaited;
+  for (auto& [node, request] : requests(part_id_ = env_.random(), part.positions())) {
+    calls.add(node, {std::exchange(request, {}), id_, encoded, history_ != nullptr});
+    awaited.insert(node);
+  }
+  uint64_t largest = 0;
+  while (!awaited.empty()) {
+    auto [owner, reply] = next(calls, awaited, effort_.deadline() + kPromptAnswer);
+    largest = std::max(largest, reply.rows_summed);
+    add_rest(part_id_, owner, std::move(reply.page), *tally);
+  }
+  return unlocked(env_, [&] {
+    tally->add(earlier, effort_);
+    query::Result rows = tally->finish(part.order, effort_, sites);
+    largest = std::max(largest, std::exchange(tally, {})->rows_summed() - earlier.end);
+    return std::pair(std::move(rows), largest);
+  });
+} catch (const Error&) {
+  end(part_id_);
+  throw;
+}
+
+void QueryRun::add_rest(uint64_t id, NodeId owner, query::Page page, query::Tally& tally) {
   for (;;) {
     net::Calls<ReadRows> calls(rpc_);
-    if (page.end < page.total) calls.add(owner, {id_, page.end, effort_.policy().rows_in_flight});
+    if (page.end < page.total) calls.add(owner, {id, page.end, effort_.policy().rows_in_flight});
     env_.unlocked([&] { tally.add(page, effort_); });
     if (page.end == page.total) return;
     std::set<NodeId> awaited{owner};

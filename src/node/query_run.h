@@ -19,19 +19,22 @@ class QueryRun {
 
   QueryRun(Reads& reads, QuerySource& source, query::Effort& effort);
 
-  // Throws kUnavailable if another try may do better.
+  // Throws kUnavailable if another try may do better. With `first_rows` it finds only so many, of
+  // a result of any size. That needs protocol 8.
   Outcome run(std::shared_ptr<const serve::View> view, const serve::QueryService::Plan& plan,
-              query::Order order);
+              query::Order order, std::optional<uint64_t> first_rows);
 
  private:
   using Tiles = std::map<NodeId, std::vector<Range>>;
 
   void prepare(Version version, const serve::QueryService::Plan& plan);
   Version hold();
-  void end();
-  std::map<NodeId, RunQuery> requests(std::span<const NodeId> readers) const;
-  void add_up(query::Tally& tally);
-  void add_rest(NodeId owner, query::Page page, query::Tally& tally);
+  void end(uint64_t id);
+  query::Result whole_result(query::Order order);
+  query::Result first_rows(query::Order order, uint64_t count);
+  std::pair<query::Result, uint64_t> add_part(const query::Part& part, const query::Page& earlier);
+  std::map<NodeId, RunQuery> requests(uint64_t id, Range positions);
+  void add_rest(uint64_t id, NodeId owner, query::Page page, query::Tally& tally);
 
   template <class Request>
   std::pair<NodeId, typename Request::Reply> next(net::Calls<Request>& calls,
@@ -44,6 +47,7 @@ class QueryRun {
   Env& env_;
   const ledger::State& state_;
   const uint64_t id_;
+  uint64_t part_id_ = 0;
   const ledger::AttemptNumber attempt_;
 
   std::shared_ptr<const serve::View> view_;

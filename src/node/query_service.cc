@@ -48,14 +48,14 @@ void QueryService::insist_on_level() const {
 
 // Call it without the lock.
 QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
-                                       const Plan& plan, query::Order order,
-                                       query::Effort& effort) {
+                                       const Plan& plan, query::Order order, query::Effort& effort,
+                                       std::optional<uint64_t> first_rows) {
   return locked(env_, [&]() LOCKED {
     insist_on_level();
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
       effort.insist_on_client();
       try {
-        return QueryRun(reads_, source_, effort).run(least, plan, order);
+        return QueryRun(reads_, source_, effort).run(least, plan, order, first_rows);
       } catch (const Error& error) {
         if (error.code() != Code::kUnavailable || env_.now() > end) throw;
         effort.note_delay();
@@ -65,26 +65,38 @@ QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>&
 }
 
 serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const Plan& plan,
-                                query::Order order, uint64_t question, size_t limit,
+                                query::Order order, uint64_t question, std::optional<size_t> limit,
                                 const Abandoned& is_abandoned) {
   serve::Answer answer;
   const auto work = [&](size_t) {
     query::Effort effort = source_.effort();
     effort.watch_client(is_abandoned);
-    QueryRun::Outcome outcome = gather(least, plan, order, effort);
+    std::optional<uint64_t> first_rows;
+    QueryRun::Outcome outcome = [&] {
+      try {
+        return gather(least, plan, order, effort);
+      } catch (const Error& error) {
+        const auto protocol = locked(env_, [&]() LOCKED { return state_.roster.protocol(); });
+        if (error.code() != Code::kTooLarge || !limit || protocol < kLevel8) throw;
+      }
+      first_rows = std::max(*limit, std::min(kUsualRows, policy().most_rows / 4));
+      return gather(least, plan, order, effort, first_rows);
+    }();
     if (outcome.rows.size() > policy().small_result_rows &&
         source_.memory().used() > policy().memory_bytes / 2) {
       throw Error(Code::kBusy, "this node has no room to keep another large result yet");
     }
     const Version version = outcome.view->info().version;
+    const bool is_whole = outcome.rows.size() != first_rows;
     Kept kept{.view = outcome.view,
               .heading = {version, question, outcome.query.group_by, outcome.query.times,
                           outcome.view->info().complete_from},
               .rows = std::move(outcome.rows),
-              .made_at = env_.now()};
+              .made_at = env_.now(),
+              .is_whole = is_whole};
     env_.locked([&]() LOCKED {
       const uint64_t id = env_.random();
-      answer = page_of(kept, id, 0, limit);
+      answer = page_of(kept, id, 0, limit.value_or(kUsualRows));
       if (answer.next) kept_.put(id, std::move(kept));
     });
   };
@@ -116,6 +128,15 @@ serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> 
 serve::Answer QueryService::page_of(const Kept& kept, uint64_t id, uint64_t first,
                                     size_t limit) const {
   serve::Answer answer{kept.heading, kept.view->staleness().seconds, kept.rows.page(first, limit)};
+  if (!kept.is_whole) {
+    if (first >= kept.rows.size()) {
+      throw Error(Code::kTooLarge,
+                  "this finds too many rows to keep more than the first {}: narrow it, or start "
+                  "again with a larger limit",
+                  kept.rows.size());
+    }
+    answer.page.total = query::Page::kUncounted;
+  }
   const uint64_t now_ms = (env_.now() - kept.made_at) / 1ms;
   if (answer.page.end < answer.page.total) answer.next = {rpc_.self(), id, answer.page.end, now_ms};
   return answer;

@@ -24,7 +24,8 @@ class QueryService final : public serve::QueryService {
   QueryService(Reads& reads, MemoryWatch& memory, const Options& options);
 
   serve::Answer ask(std::shared_ptr<const serve::View> least, const Plan& plan, query::Order order,
-                    uint64_t question, size_t limit, const Abandoned& is_abandoned) override;
+                    uint64_t question, std::optional<size_t> limit,
+                    const Abandoned& is_abandoned) override;
   serve::Answer resume(const serve::Ticket& ticket, size_t limit) override;
   serve::Decomposition decompose(std::shared_ptr<const serve::View> least, const Plan& plan,
                                  const decompose::Request& request,
@@ -38,10 +39,12 @@ class QueryService final : public serve::QueryService {
     serve::Heading heading;
     query::Result rows;
     Time made_at;
+    bool is_whole = true;  // Otherwise these are only the first rows.
   };
 
   QueryRun::Outcome gather(const std::shared_ptr<const serve::View>& least, const Plan& plan,
-                           query::Order order, query::Effort& effort);
+                           query::Order order, query::Effort& effort,
+                           std::optional<uint64_t> first_rows = {});
   serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const LOCKED;
   void insist_on_level() const LOCKED;
   serve::Answer read(const ReadPage& request) LOCKED;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/ranges.h"
 #include "engine/attempt/tasks.h"
 #include "query/scan.h"
 
@@ -23,6 +24,8 @@ QuerySource::QuerySource(const engine::Site& site, CellSource& cells, MemoryWatc
       policy_(memory_limit_ == 0 ? options.queries : options.queries.within(memory_limit_)) {
   site.rpc.serve<RunQuery>([this](NodeId, const RunQuery& it) LOCKED { return run(it); },
                            kMostRunning);
+  site.rpc.serve<RunQueryPart>(
+      [this](NodeId, const RunQueryPart& it) LOCKED { return run_part(it); }, kMostRunning);
   site.rpc.serve<ReadRows>([this](NodeId, const ReadRows& it) { return read(it); });
   site.rpc.serve<EndQuery>([this](NodeId, const EndQuery& it) { return end(it.id); });
 }
@@ -37,41 +40,50 @@ query::Memory& QuerySource::memory() {
   return memory_;
 }
 
-// It waits to hear of the version, without which this node could not find the history either.
-CellSource::SharePointer QuerySource::share_for(const RunQuery& request) {
-  auto share = cells_.take(request.id, request.version, request.tiles);
-  if (request.tiles.empty()) return nullptr;
-  if (!share || !query::has_tiles(share->store, request.tiles)) {
+// Both wait to hear of the version, without which this node could not find the history either.
+query::Page QuerySource::run(const RunQuery& request) {
+  return sum(cells_.take(request.id, request.version, request.tiles), request, nullptr, {}).page;
+}
+
+RunQueryPart::Reply QuerySource::run_part(const RunQueryPart& request) {
+  const RunQuery& run = request.run;
+  const auto part = wire::decode<query::Part>(request.part);
+  return sum(cells_.borrow(request.hold, run.version, run.tiles, policy_.longest), run, &part,
+             request.has_history ? std::vector<Range>() : coalesced(run.tiles));
+}
+
+RunQueryPart::Reply QuerySource::sum(CellSource::SharePointer share, const RunQuery& request,
+                                     const query::Part* part, std::span<const Range> exclusive) {
+  if (request.tiles.empty()) {
+    share.reset();
+  } else if (!share || !query::has_tiles(share->store, request.tiles)) {
     throw Error(Code::kUnavailable, "node {} does not have its cells of version {}",
                 site_.rpc.self(), request.version);
   }
-  return share;
-}
-
-query::Page QuerySource::run(const RunQuery& request) {
-  auto share = share_for(request);
   const flows::Schema schema = site_.ledger.state().founding.settings->schema;
+  const flows::Sites sites = site_.ledger.state().sites.known;
   watch_.note_work();
   query::Effort effort = this->effort();
   running_[request.id] = &effort;
   const absl::Cleanup forget = [&] { running_.erase(request.id); };
   std::optional<query::Result> rows;
-  const auto work = [&](size_t) { rows.emplace(sum(std::move(share), schema, request, effort)); };
+  RunQueryPart::Reply reply;
+  const auto work = [&](size_t) {
+    const auto query = wire::decode<query::Query>(request.query);
+    std::optional<query::PartFilter> filter;
+    if (part != nullptr) filter.emplace(*part, query, sites, exclusive);
+    query::Tally tally(query.group_by.size(), memory(), policy_, filter ? &*filter : nullptr);
+    if (share)
+      query::scan(std::exchange(share, {})->store, schema, request.tiles, query, tally, effort);
+    if (!request.history.empty()) query::scan(site_.archive, request.history, query, tally, effort);
+    rows.emplace(tally.finish(std::nullopt, effort, sites));
+    reply.rows_summed = tally.rows_summed();
+  };
   engine::run_together(env_, 1, work, Priority::kBackground);
   effort.check();
-  query::Page page = rows->page(0, request.rows);
-  if (page.end < page.total) parts_.put(request.id, *std::move(rows));
-  return page;
-}
-
-query::Result QuerySource::sum(CellSource::SharePointer share, const flows::Schema& schema,
-                               const RunQuery& request, query::Effort& effort) {
-  const auto query = wire::decode<query::Query>(request.query);
-  query::Tally tally(query.group_by.size(), memory(), policy_);
-  if (share)
-    query::scan(std::exchange(share, {})->store, schema, request.tiles, query, tally, effort);
-  if (!request.history.empty()) query::scan(site_.archive, request.history, query, tally, effort);
-  return tally.finish(std::nullopt, effort);
+  reply.page = rows->page(0, request.rows);
+  if (reply.page.end < reply.page.total) parts_.put(request.id, *std::move(rows));
+  return reply;
 }
 
 query::Page QuerySource::read(const ReadRows& request) {

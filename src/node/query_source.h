@@ -25,6 +25,22 @@ struct RunQuery {
   uint64_t rows = 0;
 };
 
+// The same for one part of a large result. It needs protocol 8.
+struct RunQueryPart {
+  static constexpr net::MessageKind kKind = 119;
+  static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
+  struct Reply {
+    query::Page page;
+    uint64_t rows_summed = 0;
+  };
+
+  RunQuery run;              // Each part has an id of its own,
+  uint64_t hold = 0;         // and this goes on until an EndQuery names it.
+  Bytes part;                // Encoded once for all owners.
+  bool has_history = false;  // Any node may then have cells of any row.
+};
+
 struct ReadRows {
   static constexpr net::MessageKind kKind = 111;
   static constexpr Lane kLane = Lane::kBulk;
@@ -61,9 +77,9 @@ class QuerySource {
 
  private:
   query::Page run(const RunQuery& request) LOCKED;
-  CellSource::SharePointer share_for(const RunQuery& request);
-  query::Result sum(CellSource::SharePointer share, const flows::Schema& schema,
-                    const RunQuery& request, query::Effort& effort);
+  RunQueryPart::Reply run_part(const RunQueryPart& request) LOCKED;
+  RunQueryPart::Reply sum(CellSource::SharePointer share, const RunQuery& request,
+                          const query::Part* part, std::span<const Range> exclusive) LOCKED;
   query::Page read(const ReadRows& request);
   bool end(uint64_t id);
 

@@ -18,7 +18,7 @@ bool names_few_hosts(const Query& query) {
 }  // namespace
 
 std::vector<std::vector<HistoryPart>> deal(const ledger::HistoryView& history, const Query& query,
-                                           size_t nodes, const Policy& policy) {
+                                           Range positions, size_t nodes, const Policy& policy) {
   const flows::KeyRanges times = query.times_within(kModes);
   std::vector<tensor::Times> periods = history.periods();
   std::erase_if(periods, [&](auto it) { return times.meeting(it.first, it.last).empty(); });
@@ -30,7 +30,7 @@ std::vector<std::vector<HistoryPart>> deal(const ledger::HistoryView& history, c
     const size_t parts =
         std::min<size_t>(view.cells() / policy.history_part_cells + 1,
                          tensor::divide_up(2 * nodes * thread_count(), periods.size()));
-    for (const Range range : history::divide({}, parts))
+    for (const Range range : history::divide(positions, parts))
       by_node[turn++ % nodes].push_back({view, range});
   }
   return by_node;

@@ -13,7 +13,7 @@ struct HistoryPart {
 
 // Deals what a query needs of a history to so many nodes, of which any can read any part.
 std::vector<std::vector<HistoryPart>> deal(const ledger::HistoryView& history, const Query& query,
-                                           size_t nodes, const Policy& policy);
+                                           Range positions, size_t nodes, const Policy& policy);
 
 void scan(history::Archive& archive, std::span<const HistoryPart> parts, const Query& query,
           Tally& tally, Effort& effort);

@@ -9,6 +9,8 @@ namespace tidecp::query {
 
 // Some adjacent rows of a result, still encoded.
 struct Page {
+  static constexpr uint64_t kUncounted = UINT64_MAX;  // Only its first rows were kept.
+
   uint64_t total = 0;  // The rows of the whole result.
   uint64_t first = 0;
   uint64_t end = 0;

@@ -23,19 +23,40 @@ uint64_t descending(double number) {
   return number < 0 ? bits : ~bits & INT64_MAX;
 }
 
-Key lead_of(std::span<const Key> keys, const Total& total, Order order, const flows::Sites& sites) {
+Key lead_of(std::span<const Key> keys, double size, Order order, const flows::Sites& sites) {
   if (order == Order::kLabels) return keys.empty() ? Key() : sites.in_order(keys[0]);
-  if (order == Order::kUnsure) return {0, descending(total.unsure.value())};
-  return {0, descending(order == Order::kCount ? total.count.value() : total.cells)};
+  return {0, descending(size)};
+}
+
+auto in_order(size_t width, const flows::Sites& sites) {
+  return [width, &sites](const Entry& a, const Entry& b) {
+    return a.lead != b.lead ? a.lead < b.lead : precedes(a.keys, b.keys, width, sites);
+  };
+}
+
+// Of the rows that are whole here, it keeps only those that may be among the first.
+void keep_contenders(std::vector<Entry>& entries, size_t width, const PartFilter& filter,
+                     const flows::Sites& sites) {
+  const Part& part = filter.part();
+  const auto precedes = in_order(width, sites);
+  if (part.worst) {
+    const Entry worst{lead_of(part.worst->keys, part.worst->size, part.order, sites),
+                      part.worst->keys.data(), nullptr};
+    std::erase_if(entries, [&](const Entry& it) {
+      return precedes(worst, it) && filter.has_whole({it.keys, width});
+    });
+  }
+  const auto whole = std::ranges::partition(
+      entries, [&](const Entry& it) { return !filter.has_whole({it.keys, width}); });
+  if (whole.size() <= part.kept_rows) return;
+  const auto end = whole.begin() + part.kept_rows;
+  std::ranges::nth_element(whole, end, precedes);
+  entries.erase(end, entries.end());
 }
 
 // Sorts pieces side by side, and then merges them in pairs.
 void sort(std::vector<Entry>& entries, size_t width, const flows::Sites& sites, Effort& effort) {
-  const auto precedes = [&](const Entry& a, const Entry& b) {
-    if (a.lead != b.lead) return a.lead < b.lead;
-    const auto [of_a, of_b] = std::mismatch(a.keys, a.keys + width, b.keys);
-    return of_a != a.keys + width && sites.in_order(*of_a) < sites.in_order(*of_b);
-  };
+  const auto precedes = in_order(width, sites);
   const auto at = [&](size_t place) { return entries.begin() + std::min(place, entries.size()); };
   size_t piece = 8 * effort.policy().chunk_rows;
   effort.for_each(divide_up(entries.size(), piece), [&](size_t i, int /*slot*/) {
@@ -95,8 +116,8 @@ void Groups::clear() {
   std::ranges::fill(slots_, Slot());
 }
 
-Tally::Tally(size_t width, Memory& memory, const Policy& policy)
-    : width_(width), memory_(memory), policy_(policy) {
+Tally::Tally(size_t width, Memory& memory, const Policy& policy, const PartFilter* filter)
+    : width_(width), memory_(memory), policy_(policy), filter_(filter) {
   for (size_t slot = 0; slot < policy.slots(); ++slot) {
     by_slot_.emplace_back(width, memory);
     indexed_.push_back({Memory::Lease(memory)});
@@ -168,15 +189,16 @@ Result Tally::finish(std::optional<Order> order, Effort& effort, const flows::Si
   lease.resize(rows_ * sizeof(Entry) * 3 / 2);
   std::vector<Entry> entries;
   entries.reserve(rows_);
+  const Order ranking = filter_ != nullptr ? filter_->part().order : order.value_or(Order::kLabels);
   for (const Shard& shard : shards_) {
     const Rows& rows = shard.groups.rows();
     for (size_t row = 0; row < rows.size(); ++row) {
       if (rows.total(row).empty()) continue;
-      const Key lead =
-          lead_of(rows.keys(row), rows.total(row), order.value_or(Order::kLabels), sites);
+      const Key lead = lead_of(rows.keys(row), size_by(ranking, rows.total(row)), ranking, sites);
       entries.push_back({lead, rows.keys(row).data(), &rows.total(row)});
     }
   }
+  if (filter_ != nullptr) effort.step([&] { keep_contenders(entries, width_, *filter_, sites); });
   if (order) sort(entries, width_, sites, effort);
 
   std::vector<Bytes> chunks(divide_up(entries.size(), policy_.chunk_rows));

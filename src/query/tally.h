@@ -5,6 +5,7 @@
 
 #include "flows/sites.h"
 #include "query/cores.h"
+#include "query/part.h"
 #include "query/query.h"
 #include "query/result.h"
 #include "tensor/labels.h"
@@ -41,10 +42,12 @@ class alignas(64) Groups {
 // than the policy allows, and kBusy if the memory runs out. It borrows its arguments.
 class Tally {
  public:
-  Tally(size_t width, Memory& memory, const Policy& policy);
+  // With a filter, it has only the rows of that part, less those that cannot be among the first.
+  Tally(size_t width, Memory& memory, const Policy& policy, const PartFilter* filter = nullptr);
 
   // The total to add to for these keys. It lasts until that slot's next call.
   Total& at(int slot, std::span<const Key> keys) {
+    if (filter_ != nullptr && !filter_->admits(keys)) return indexed_[slot].discarded = {};
     Groups& own = by_slot_[slot];
     if (own.rows().size() >= policy_.thread_rows) hand_in(own);
     return own.at(keys, Groups::hash_of(keys));
@@ -59,6 +62,8 @@ class Tally {
   // The rows that are not empty, in that order or else in any. It ends the tally.
   Result finish(std::optional<Order> order, Effort& effort, const flows::Sites& sites = {});
 
+  size_t rows_summed() const { return rows_; }  // Once it has ended.
+
  private:
   struct Shard {
     Groups groups;
@@ -67,10 +72,11 @@ class Tally {
     Shard(size_t width, Memory& memory) : groups(width, memory) {}
   };
 
-  struct Indexed {
+  struct alignas(64) Indexed {
     Memory::Lease lease;
     tensor::Labels labels;
     std::vector<Subtotal> sums;
+    Total discarded;  // For the rows that the filter keeps out.
   };
 
   void move_indexed_to_groups(int slot);
@@ -79,6 +85,7 @@ class Tally {
   const size_t width_;
   Memory& memory_;
   const Policy& policy_;
+  const PartFilter* const filter_;
   std::vector<Groups> by_slot_;
   std::vector<Indexed> indexed_;  // By slot.
   std::deque<Shard> shards_;

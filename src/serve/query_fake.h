@@ -8,7 +8,8 @@ namespace tidecp::serve {
 class FakeQueries final : public QueryService {
  public:
   Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order /*order*/,
-             uint64_t question, size_t /*limit*/, const Abandoned& /*is_abandoned*/) override {
+             uint64_t question, std::optional<size_t> /*limit*/,
+             const Abandoned& /*is_abandoned*/) override {
     const query::Query query = plan(*least);
     return {{least->info().version, question, query.group_by, query.times}};
   }

@@ -11,8 +11,6 @@
 namespace tidecp::serve {
 namespace {
 
-constexpr size_t kUsualRows = 1000;
-
 std::vector<uint8_t> group_by_of(const Body& body, const flows::Schema& schema) {
   std::vector<uint8_t> modes;
   for (const std::string& name : body.list("group_by").value_or(schema.mode_names())) {
@@ -135,7 +133,7 @@ void post_query(const Services& services, Call& call) {
   const bool allows_rough = body.flag("rough");
   const std::vector<uint8_t> group_by = group_by_of(body, schema);
   const query::Order order = order_of(body);
-  const size_t limit = body.integer("limit", 1, kMaxCells).value_or(kUsualRows);
+  const std::optional<size_t> limit = body.integer("limit", 1, kMaxCells);
   const std::string after = body.text("after").value_or("");
   const std::optional<Ticket> ticket = after.empty() ? std::optional<Ticket>() : ticket_of(after);
   const uint64_t question = question_of(body);
@@ -159,10 +157,10 @@ void post_query(const Services& services, Call& call) {
     query::keep_to(std::move(own.boxes), schema.modes(), query);
     return query;
   };
-  const Answer answer = ticket ? services.queries.resume(*ticket, limit)
-                               : services.queries.ask(least, plan, order, question, limit, [&call] {
-                                   return call.exchange().is_abandoned();
-                                 });
+  const Answer answer =
+      ticket ? services.queries.resume(*ticket, limit.value_or(QueryService::kUsualRows))
+             : services.queries.ask(least, plan, order, question, limit,
+                                    [&call] { return call.exchange().is_abandoned(); });
   const Heading& heading = answer.heading;
   if (question != 0 && question != heading.question) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
@@ -173,6 +171,7 @@ void post_query(const Services& services, Call& call) {
   json::array& names = document["group_by"].emplace_array();
   for (const uint8_t mode : heading.group_by) names.emplace_back(schema.mode_name(mode));
   document["total"] = heading.group_by.empty() ? 1 : answer.page.total;
+  if (answer.page.total == query::Page::kUncounted) document["total"] = nullptr;
   document["next"] = nullptr;
   if (answer.next) document["next"] = absl::WebSafeBase64Escape(wire::encode(*answer.next));
   document["rows"] = rows_json(answer, {schema, services.queries.sites()});

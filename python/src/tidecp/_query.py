@@ -17,7 +17,7 @@ class Result:
     """The rows of a query, all of one version."""
 
     version: int
-    total: int  # How many rows there are, which is more than len(rows) only under a limit.
+    total: int | None  # Only under a limit is it more than len(rows), or None for too many to count.
     rows: list[dict[str, Any]] = field(repr=False)
 
     def __iter__(self) -> Iterator[dict[str, Any]]:

@@ -6,6 +6,8 @@
 namespace tidecp::simulation {
 namespace {
 
+constexpr size_t kRows = 150;  // In a page.
+
 // Asks any node for all that is stored, or for one source's part, and any other for each page.
 class Analyst {
  public:
@@ -18,6 +20,7 @@ class Analyst {
     std::optional<Key> source;
     Document version;
     CellCounts cells;
+    bool is_whole = true;
   };
 
   std::vector<Answer> answers_;
@@ -35,7 +38,6 @@ void Analyst::ask(Cluster& cluster) {
   };
   std::optional<serve::Ticket> next;
   const auto read_page = [&](node::Node& node) {
-    constexpr size_t kRows = 150;
     const serve::Answer page = next ? node.queries().resume(*next, kRows)
                                     : node.queries().ask(node.versions().view({}), plan,
                                                          query::Order::kLabels, 0, kRows, {});
@@ -44,7 +46,8 @@ void Analyst::ask(Cluster& cluster) {
       EXPECT_EQ(total.cells, 1);
       answer.cells[{keys.begin(), keys.end()}] += total.count.value();
     });
-    next = page.next;
+    answer.is_whole = page.page.total != query::Page::kUncounted;
+    next = answer.is_whole ? page.next : std::nullopt;
   };
   NodeId asked = 0;
   do {
@@ -68,6 +71,11 @@ void Analyst::check(const History& history, Marks& marks) const {
     CellCounts expected = expected_cells(history, stored);
     std::erase_if(expected,
                   [&](const auto& it) { return answer.source && it.first[0] != answer.source; });
+    if (!answer.is_whole) {
+      ASSERT_GE(expected.size(), kRows);
+      expected.erase(std::next(expected.begin(), kRows), expected.end());
+      ++marks["first rows"];
+    }
     ASSERT_TRUE(answer.cells == expected)
         << "version " << stored.version << " gave " << answer.cells.size() << " cells for "
         << expected.size();
@@ -95,6 +103,7 @@ TEST(Queries, AreExactUnderRandomFaults) {
                               .chunk_rows = 7,
                               .rows_in_flight = 40};
     }
+    if (seed % 3 == 0) plan.options.queries.most_rows = 3 * kRows;
     Analyst analyst;
     Trial trial{plan};
     trial.cluster.world().spawn([&] {
@@ -108,6 +117,7 @@ TEST(Queries, AreExactUnderRandomFaults) {
   }
   EXPECT_GT(marks["answers"], 400);
   EXPECT_GT(marks["cells of the history"], 1000);
+  EXPECT_GT(marks["first rows"], 20);
   RecordProperty("answers", std::to_string(marks["answers"]));
 }
 

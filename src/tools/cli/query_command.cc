@@ -83,8 +83,13 @@ void Printer::add(TableRow fields) {
 void Printer::end(const json::value& page) {
   if (options_.json) fmt::print("]}}\n");
   if (table_.size() > 1) print_table(table_, labels_);
-  const auto total = page.at("total").to_number<uint64_t>();
   if (std::fflush(stdout) != 0) throw Error(Code::kIo, "could not write the output");
+  if (page.at("total").is_null()) {
+    return fmt::print(stderr,
+                      "Version {} has too many such rows to count. These are the first {}.\n",
+                      plain(page.at("version")), rows_);
+  }
+  const auto total = page.at("total").to_number<uint64_t>();
   fmt::print(stderr, "Version {} has {} such row{}.{}\n", plain(page.at("version")),
              with_commas(total), total == 1 ? "" : "s",
              rows_ < total ? fmt::format(" These are the first {}: raise --limit.", rows_) : "");
@@ -116,7 +121,9 @@ void run(const QueryOptions& options) {
   const uint64_t limit =
       options.limit.value_or(options.csv || options.json ? UINT64_MAX : kTableRows);
   for (Printer printer(options);;) {
-    body["limit"] = std::min(limit - printer.rows(), serve::kMaxCells);
+    // With no limit in the first request, a result that cannot be listed is refused at once.
+    if (printer.rows() > 0 || limit <= serve::kMaxCells)
+      body["limit"] = std::min(limit - printer.rows(), serve::kMaxCells);
     const json::value page = post_read(cluster, "/v1/query", body);
     if (printer.rows() == 0) {
       const bool goes_on = !options.json && !page.at("next").is_null() && limit > serve::kMaxCells;
