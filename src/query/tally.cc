@@ -9,6 +9,7 @@ namespace {
 using tensor::divide_up;
 
 constexpr size_t kShards = 32;
+constexpr size_t kFetchedAhead = 12;
 
 // A row, with what decides most comparisons beside it.
 struct Entry {
@@ -159,7 +160,15 @@ void Tally::hand_in(Groups& own) {
     auto& [groups, mutex] = shards_[i % kShards];
     const std::lock_guard lock(mutex);
     const size_t before = groups.rows().size();
-    for (const auto [row, hash] : by_shard[i % kShards]) {
+    const auto& incoming = by_shard[i % kShards];
+    for (size_t next = 0; next < incoming.size(); ++next) {
+      if (next + kFetchedAhead < incoming.size()) {
+        const auto [later_row, later_hash] = incoming[next + kFetchedAhead];
+        groups.prefetch(later_hash);
+        __builtin_prefetch(rows.keys(later_row).data());
+        __builtin_prefetch(&rows.total(later_row));
+      }
+      const auto [row, hash] = incoming[next];
       groups.at(rows.keys(row), hash).add(rows.total(row));
     }
     rows_ += groups.rows().size() - before;

@@ -22,6 +22,10 @@ class alignas(64) Groups {
   // Adds the row if it is new. The reference lasts until the next call.
   Total& at(std::span<const Key> keys, uint64_t hash);
 
+  void prefetch(uint64_t hash) const {
+    if (!slots_.empty()) __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
+  }
+
   const Rows& rows() const { return rows_; }
   void clear();
 
