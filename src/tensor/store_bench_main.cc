@@ -1,4 +1,4 @@
-// Times a store on the standard stream, and reports its size.
+// Times a store on the standard stream, and reports its size. Times are the processor's.
 
 #include <CLI/CLI.hpp>
 #include <thread>
@@ -6,6 +6,7 @@
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
 #include "flows/batch.h"
+#include "sealed/test_files.h"
 #include "tensor/cell_store.h"
 #include "tools/generator/stream.h"
 
@@ -21,14 +22,15 @@ struct Options {
   int reports = 4;
   uint64_t scattered_times = 0;
   size_t cache_mb = 4000;
+  bool seals = true;
 };
 
 // Adds the time that `work` takes to `seconds`.
 template <class Work>
 auto timed(double& seconds, Work work) {
-  const Time start = std::chrono::steady_clock::now();
+  const std::clock_t start = std::clock();
   auto result = work();
-  seconds += to_seconds(std::chrono::steady_clock::now() - start);
+  seconds += 1.0 * (std::clock() - start) / CLOCKS_PER_SEC;
   return result;
 }
 
@@ -49,6 +51,8 @@ struct Totals {
   double compact = 0;
   double longest_compact = 0;
   double expire = 0;
+  double write = 0;
+  double swap = 0;
   double rewritten = 0;
   double most_bytes = 0;
 
@@ -58,11 +62,11 @@ struct Totals {
     fmt::print(
         "{:.0f}M nonzeros, {:.2f} bytes each ({:.2f} at most), {:.2f} pieces, {:.0f} runs a tile; "
         "ns an entry: apply {:.1f}, merge {:.1f} ({:.1f} rewrites, longest {:.0f} ms), expire "
-        "{:.1f}\n",
+        "{:.1f}, write files {:.1f}, swap them in {:.1f}\n",
         nonzeros / 1e6, store.bytes() / nonzeros, most_bytes / nonzeros, cells.pieces() / nonzeros,
-        1.0 * cells.runs().size() / store.tiles().size(), 1e9 * apply / entries,
+        1.0 * cells.unsealed_runs().size() / store.tiles().size(), 1e9 * apply / entries,
         1e9 * compact / entries, rewritten / entries, longest_compact * 1e3,
-        1e9 * expire / entries);
+        1e9 * expire / entries, 1e9 * write / entries, 1e9 * swap / entries);
     std::fflush(stdout);
   }
 };
@@ -97,18 +101,27 @@ void fill(CellStore& store, const generator::Stream& stream, const Options& opti
   const uint64_t at_once = std::max<uint64_t>(options.round_entries / spec.batch_entries, 1);
   Totals totals;
   uint64_t dropped = 0;
+  uint64_t sealed_bins = 0;
+  uint64_t rounds_in_next_bin = 0;
   for (uint64_t first = 0; first < stream.batches(); first += at_once) {
     const uint64_t end = std::min(first + at_once, stream.batches());
     std::vector<Entries> batches = make_batches(stream, first, end);
     if (options.scattered_times > 0) scatter_times(batches, options.scattered_times);
     const uint64_t entries = stream.entries_before(end) - stream.entries_before(first);
-    timed(totals.apply, [&] { return store.apply(batches); });
+    timed(totals.apply, [&] { return store.apply(batches, end); });
     totals.most_bytes = std::max<double>(totals.most_bytes, store.bytes());
     const double before = totals.compact;
     totals.rewritten += timed(totals.compact, [&] { return store.compact(10 * entries); });
     totals.longest_compact = std::max(totals.longest_compact, totals.compact - before);
 
     const uint64_t bins = generator::bin_sending(spec, stream.entries_before(end) - 1) + 1;
+    if (options.seals && bins > sealed_bins + 1 &&
+        ++rounds_in_next_bin > kStorePolicy.quiet_rounds) {
+      rounds_in_next_bin = 0;
+      const Key time{0, generator::kStartSeconds + sealed_bins++ * generator::bin_seconds(spec)};
+      const auto file = timed(totals.write, [&] { return sealed::written(store, {time, time}); });
+      timed(totals.swap, [&] { return store.seal(file, end), 0; });
+    }
     if (bins > options.retained_bins + dropped) {
       dropped = bins - options.retained_bins;
       const Key start{0, generator::kStartSeconds + dropped * generator::bin_seconds(spec)};
@@ -191,6 +204,7 @@ int main(int argc, char** argv) {
   app.add_option("--tiles", options.tiles)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--cache-mb", options.cache_mb, "For the counts of the open bin");
+  app.add_option("--seal", options.seals, "Whether closed bins go into files");
   app.add_option("--hours", options.stream.hours);
   app.add_option("--retain", options.retained_bins, "Time bins kept");
   app.add_option("--reports", options.reports, "Lines of figures");
