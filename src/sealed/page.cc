@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "tensor/block_kernels.h"
-#include "tensor/digest.h"
 #include "tensor/entries.h"
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
@@ -88,8 +87,7 @@ Bytes encode_page(const tensor::Table& table) {
   return page;
 }
 
-Totals totals_of(const Table& table, std::span<const Labels> labels, tensor::Values values) {
-  const tensor::Buffer<uint64_t> names = tensor::names_of(table, labels);
+Totals totals_of(const Table& table, std::span<const uint64_t> names, tensor::Values values) {
   Totals totals{table.size(),
                 tensor::digest_changes(names, table.before.data(), table.after.data())};
   const tensor::ValueTable& value = tensor::ValueTable::of(values);

@@ -16,8 +16,8 @@ using BlockCounts = std::array<double, tensor::kBlockCells>;
 // It takes the table's new counts, and checks that each column decodes to what it was given.
 Bytes encode_page(const tensor::Table& table);
 
-// The table's old counts are zeros.
-Totals totals_of(const tensor::Table& table, std::span<const tensor::Labels> labels,
+// The table's old counts are zeros. `names` are those of its cells, as in cell_digest().
+Totals totals_of(const tensor::Table& table, std::span<const uint64_t> names,
                  tensor::Values values);
 
 // The position of each row. The rows of a source are adjacent.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "sealed/numbering.h"
 #include "tensor/extent.h"
 
@@ -25,31 +23,46 @@ class Pager {
   // A band takes at most `band_bytes`, unless it is a single slice.
   Pager(const Numbering& numbering, const Summary& summary, size_t page_cells, size_t band_bytes);
 
-  std::vector<EncodedPage> pages_of(const tensor::Cells& tile);
+  static size_t bytes_to_unpack(size_t pieces) { return pieces * sizeof(Unpacked); }
+
+  std::vector<EncodedPage> pages_of(const tensor::Cells& tile, Range range);
 
  private:
-  struct Source {
-    tensor::Index number = 0;
-    Position slice = 0;
-    int64_t cells = 0;
-    size_t pieces = 0;
-    size_t end = 0;  // Of its pieces in `band_`.
+  // Some of the tile's sources, by their places in Numbering::sources less `first_source_`.
+  struct Sources {
+    uint32_t first;
+    uint32_t end;
+
+    bool empty() const { return first == end; }
   };
-  using Sources = std::span<Source*>;  // They ascend by slice.
 
   struct Unpacked {
     std::array<tensor::Index, kMaxModes - 1> numbers;  // In the modes after the first.
     double count;
   };
 
-  std::vector<Source*> list_sources(const tensor::Cells& tile);
+  Position slice_at(uint32_t source) const {
+    return numbering_.sources[first_source_ + source] & kSliceMask;
+  }
+  tensor::Index number_at(uint32_t source) const {
+    return numbering_.sources[first_source_ + source];
+  }
+  size_t first_piece(uint32_t source) const { return pieces_before_[source] - band_start_; }
+  size_t cells_in(Sources some) const { return cells_before_[some.end] - cells_before_[some.first]; }
+
+  // Replaces indexes by places within `some`. All others get the place after the last.
+  void find_places(Sources some, std::span<tensor::Index> indexes) const;
+
+  // Removes the first slice, and those after it that keep a sum within `most`.
+  Sources take_slices(Sources& sources, std::span<const uint32_t> sum_before, size_t most) const;
+
+  Sources count_sources(const tensor::Cells& tile, Range range);
   void unpack_band(const tensor::Cells& tile, Sources sources);
-  void unpack_run(const tensor::Run& run, Range slices);
   void add_whole_slices(Sources sources);
   void divide_slice(Sources sources);
   tensor::Buffer<uint32_t> low_positions(Sources sources);
 
-  // Fills `loose_` with these ascending pieces of `band_`. Mode 0 gets places in `sources`.
+  // Fills `loose_` with these ascending pieces of `band_`. Mode 0 gets places within `sources`.
   void take(Sources sources, std::span<const uint32_t> pieces);
 
   // Turns those into the cells of `sorted_`. Returns false if any piece led to no cell.
@@ -60,8 +73,11 @@ class Pager {
   const Summary& summary_;
   const size_t page_cells_;
   const size_t band_pieces_;
-  absl::flat_hash_map<tensor::Index, Source> sources_;  // By the store's index.
+  uint32_t first_source_ = 0;
+  tensor::Buffer<uint32_t> pieces_before_;  // Both go by source, and end with the tile's total.
+  tensor::Buffer<uint32_t> cells_before_;
   tensor::Buffer<Unpacked> band_;
+  size_t band_start_ = 0;  // The tile's pieces before it.
   tensor::Table loose_;
   tensor::Table sorted_;
   std::vector<EncodedPage> pages_;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "tensor/digest.h"
 #include "tensor/loops.h"
 
 namespace tidecp::sealed {
@@ -73,7 +74,7 @@ void verify_cells(const Table& cells, const PageEntry& entry, const Summary& sum
 
   // Another machine's logarithms may differ in their last digit.
   constexpr double kEnergyTolerance = 1e-9;
-  const Totals found = totals_of(cells, labels, summary.values);
+  const Totals found = totals_of(cells, tensor::names_of(cells, labels), summary.values);
   require(found.digest == entry.totals.digest &&
               std::abs(found.energy - entry.totals.energy) <= kEnergyTolerance * found.energy,
           "has cells that differ from their page's totals");

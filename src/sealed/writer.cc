@@ -1,5 +1,6 @@
 #include "sealed/writer.h"
 
+#include <atomic>
 #include <deque>
 
 #include "base/bytes.h"
@@ -55,11 +56,12 @@ class Writer {
   }
 
   Identity write() {
-    while (std::ssize(pagers_) < thread_count()) {
+    const size_t threads = count_threads();
+    while (pagers_.size() < threads) {
       pagers_.emplace_back(numbering_, directory_.summary, policy_.page_cells,
-                           policy_.unpacked_bytes / thread_count());
+                           policy_.unpacked_bytes / threads);
     }
-    const size_t at_once = 2 * thread_count();
+    const size_t at_once = 2 * threads;
     for (size_t first = 0; first < store_.tiles().size(); first += at_once) {
       add_tiles(tensor::slice(store_.tiles(), first, at_once));
     }
@@ -70,6 +72,7 @@ class Writer {
   }
 
  private:
+  size_t count_threads() const;
   void add_tiles(std::span<const tensor::Tile> tiles);
   void index_pages(int mode, IndexBuilder& index);
   void add_mode(int mode);
@@ -83,6 +86,18 @@ class Writer {
   std::deque<Pager> pagers_;  // One for each thread.
 };
 
+// Each band of a tile reads all of its runs, so fewer threads work if that leaves a tile one band.
+size_t Writer::count_threads() const {
+  constexpr size_t kLeastThreads = 4;
+  size_t most = 1;
+  for (const tensor::Tile& tile : store_.tiles()) {
+    size_t pieces = tensor::count_cells(tile.extents_meeting(directory_.summary.times));
+    for (const auto& slab : tile.slabs_meeting(directory_.summary.times)) pieces += slab->pieces();
+    most = std::max(most, Pager::bytes_to_unpack(pieces));
+  }
+  return std::min<size_t>(thread_count(), std::max(kLeastThreads, policy_.unpacked_bytes / most));
+}
+
 void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
   std::vector<std::vector<EncodedPage>> by_tile(tiles.size());
   // This takes the dictionaries' locks, which a thread of the lowest priority must not.
@@ -90,8 +105,11 @@ void Writer::add_tiles(std::span<const tensor::Tile> tiles) {
   for (size_t i = 0; i < tiles.size(); ++i) {
     of_tiles[i] = store_.cells_of(tiles.subspan(i, 1), directory_.summary.times);
   }
-  parallel_for(tiles.size(),
-               [&](size_t i, int slot) { by_tile[i] = pagers_[slot].pages_of(of_tiles[i]); });
+  std::atomic<size_t> next = 0;
+  parallel_for(pagers_.size(), [&](size_t pager, int /*slot*/) {
+    for (size_t i = next++; i < tiles.size(); i = next++)
+      by_tile[i] = pagers_[pager].pages_of(of_tiles[i], tiles[i].range);
+  });
   for (size_t i = 0; i < tiles.size(); ++i) {
     directory_.summary.tiles.push_back(tiles[i].range);
     for (const EncodedPage& page : by_tile[i]) {

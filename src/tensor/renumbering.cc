@@ -12,16 +12,13 @@
 namespace tidecp::tensor {
 namespace {
 
-// A word of marks costs about half of what it costs to sort and search for one piece.
-constexpr size_t kMostWordsPerPiece = 2;
+// A word of marks costs about a quarter of what it costs to sort and search for one piece.
+constexpr size_t kMostWordsPerPiece = 4;
 
 constexpr size_t kLeastPartPieces = 32768;
 
-// Multiplying by this puts the low bit of each of eight bytes in the top byte.
-constexpr uint64_t kGatherLowBits = 0x0102040810204080;
-
-// By mode, a byte for each label, which takes no branch and no lock to set. Some modes have none.
-using Seen = std::array<std::vector<uint8_t>, kMaxModes>;
+// By mode, a bit for each label. Some modes have none.
+using Seen = std::array<std::vector<uint64_t>, kMaxModes>;
 
 void see(Stretch stretch, Seen& seen) {
   std::array<Index, kBlockCells> column;
@@ -29,13 +26,11 @@ void see(Stretch stretch, Seen& seen) {
     run.read_ahead(block);
     for (int mode = 0; mode < kMaxModes; ++mode) {
       if (seen[mode].empty()) continue;
-      uint8_t* const bytes = seen[mode].data();
-      if (const auto [least, most] = run.span_of(block); mode == 0 && least == most) {
-        bytes[least] = 1;
-        continue;
-      }
       run.decode(block, mode, column);
-      for (const Index index : slice(column, 0, run.block_size(block))) bytes[index] = 1;
+      const std::span indexes = slice(column, 0, run.block_size(block));
+      uint64_t* const words = seen[mode].data();
+      for (const Index index : frame_of(indexes).width == 0 ? indexes.first(1) : indexes)
+        words[index / 64] |= uint64_t{1} << index % 64;
     }
   });
 }
@@ -71,7 +66,7 @@ std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
       all[mode].list(runs, static_cast<int>(mode));
     } else {
       all[mode].marks_.resize(words);
-      marked += 64 * words;
+      marked += 8 * words;
     }
   }
   const std::vector<Stretch> stretches = stretches_of(runs);
@@ -79,12 +74,14 @@ std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
       std::clamp<size_t>(all.size() * pieces / (marked + kLeastPartPieces), 1, thread_count()));
   parallel_for(parts.size(), [&](size_t part, int /*slot*/) {
     for (size_t mode = 0; mode < all.size(); ++mode)
-      parts[part][mode].resize(64 * all[mode].marks_.size());
+      parts[part][mode].resize(all[mode].marks_.size());
     for (size_t i = part; i < stretches.size(); i += parts.size()) see(stretches[i], parts[part]);
   });
   for (const Extents& of_file : by_binding(extents)) mark_file(of_file, files, all);
   parallel_if_large(pieces, all.size(), [&](size_t mode, int /*slot*/) {
-    for (const Seen& seen : parts) all[mode].mark(seen[mode]);
+    std::vector<uint64_t>& marks = all[mode].marks_;
+    for (const Seen& seen : parts)
+      std::ranges::transform(seen[mode], marks, marks.begin(), std::bit_or());
     all[mode].list_marks();
   });
   return all;
@@ -121,22 +118,23 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
   named_.erase(std::unique(named_.begin(), named_.end()), named_.end());
 }
 
-void Renumbering::mark(std::span<const uint8_t> seen) {
-  for (size_t i = 0; i < seen.size(); i += 8) {
-    uint64_t eight = 0;
-    std::memcpy(&eight, &seen[i], sizeof eight);
-    marks_[i / 64] |= (eight * kGatherLowBits >> 56) << i % 64;
-  }
-}
-
+// Most words have few marks or none, so the first four are listed without a branch.
 void Renumbering::list_marks() {
-  earlier_.reserve(marks_.size());
+  constexpr int kAtOnce = 4;
+  earlier_.resize(marks_.size());
+  size_t count = 0;
+  for (size_t word = 0; word < marks_.size(); ++word)
+    earlier_[word] = std::exchange(count, count + std::popcount(marks_[word]));
+  if (count == 0) return;
+  named_.resize(count + kAtOnce);
   for (size_t word = 0; word < marks_.size(); ++word) {
-    earlier_.push_back(named_.size());
-    for (uint64_t bits = marks_[word]; bits != 0; bits &= bits - 1) {
-      named_.push_back(word * 64 + std::countr_zero(bits));
-    }
+    Index* next = &named_[earlier_[word]];
+    uint64_t bits = marks_[word];
+    do {
+      for (int i = 0; i < kAtOnce; ++i, bits &= bits - 1) *next++ = word * 64 + std::countr_zero(bits);
+    } while (bits != 0);
   }
+  named_.resize(count);
 }
 
 void Renumbering::apply(std::span<Index> indexes) const {

@@ -46,7 +46,6 @@ class Renumbering {
   static void mark_file(const Extents& extents, Files files, std::span<Renumbering> modes);
 
   void list(std::span<const RunPointer> runs, int mode);
-  void mark(std::span<const uint8_t> seen);
   void list_marks();
 
   std::vector<Index> named_;

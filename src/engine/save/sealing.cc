@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "engine/attempt/cell_totals.h"
 #include "sealed/verify.h"
 
@@ -27,6 +28,21 @@ bool all_succeed(const Attempt& attempt, Team& team, absl::FunctionRef<void()> w
 bool has_cells(const tensor::CellStore& store, tensor::Times times) {
   const std::map<Key, int64_t> bins = store.nonzeros_by_time();
   return bins.lower_bound(times.first) != bins.upper_bound(times.last);
+}
+
+// Throws unless the file has the count and the digest of each tile's cells. No page spans two tiles.
+void expect_cells_of(const tensor::CellStore& store, tensor::Times times,
+                     const sealed::Reader& file) {
+  const std::vector<tensor::Labels> labels = store.labels();
+  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+    tensor::Tile tile = store.tiles()[i];
+    tile.keep_times(times, labels);
+    sealed::Totals filed;
+    for (const uint32_t page : file.pages_meeting(tile.range)) filed += file.page_totals(page);
+    if (filed.digest != tile.digest() || std::cmp_not_equal(filed.nonzeros, tile.nonzeros())) {
+      throw Error(Code::kConflict, "a sealed file differs from the cells that it was to replace");
+    }
+  });
 }
 
 // A file needs no bounds between its tiles, and the ledger holds this list for hours.
@@ -62,7 +78,7 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
     sealed::verify_checksums(coded);
     mine = {attempt.self(), draft->identity, extents[0], count_labels(coded)};
     hold.local = site.files.open(*mine);
-    tensor::CellStore(share.store).seal(hold.local, share.through);  // This compares the digests.
+    expect_cells_of(share.store, checkpoint.times, coded);
   };
   if (!all_succeed(attempt, team, write) || !all_succeed(attempt, team, code_and_check)) {
     return std::nullopt;
