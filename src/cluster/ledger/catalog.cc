@@ -11,8 +11,11 @@ namespace {
 // Takes what `newer` replaces out of the older checkpoints, and returns where it is current.
 std::vector<Region> supersede(std::span<Saved> older, const Checkpoint& newer) {
   if (newer.is_lasting_overlay()) {
+    const StripeNumber since = newer.overlay->empty() ? 0 : newer.overlay->front().since;
     for (Saved& saved : older) {
-      if (saved.checkpoint.overlay) saved.current = without(saved.current, {newer.times});
+      const Checkpoint& it = saved.checkpoint;
+      if (it.ends_save() || (it.overlay && it.through > since))
+        saved.current = without(saved.current, {newer.times});
     }
     return {{newer.times}};
   }

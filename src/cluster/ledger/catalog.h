@@ -25,8 +25,8 @@ struct SealedFile {
 //   stripes up to `through`. If it is *sealed*, they are in files, and it has no writers.
 // - An overlay: every cell that has changed since it was saved in that way. It replaces the overlay
 //   before it, and the stripes up to `through`. If no cell has changed it has no writers.
-// - A *lasting* overlay: the same for one sealed period. It replaces other overlays only in its
-//   times, and later ones need only what has changed since. Release 0.5.0 has none.
+// - A *lasting* overlay: one period's changes since some stripe. In its times it replaces the
+//   ordinary overlay, and the lasting ones from after that stripe. Before kLevel8 that is all.
 // - The model. Releases up to 0.3.0 saved it together with cells.
 struct Checkpoint {
   struct Tile {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/refusals.h"
 #include "engine/save/checkpoint_format.h"
 #include "engine/save/checkpoint_plan.h"
 #include "engine/save/checkpoint_schedule.h"
@@ -36,6 +37,7 @@ uint64_t room_for_files(const Attempt& attempt) {
 // Collective. Only the root gets the plan.
 SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveScope scope) {
   uint64_t retained_bins = 0;
+  bool may_chain = false;
   ledger::Catalog catalog;
   std::vector<Period> periods;
   if (team.is_root()) {
@@ -45,6 +47,9 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
       catalog.checkpoints = attempt.state().catalog.checkpoints;
       periods = periods_of(attempt.state());
       retained_bins = attempt.state().retention.bins;
+      // A whole period takes less disk than a chain, and one that cannot be sealed must be cut.
+      may_chain = attempt.state().roster.protocol() >= kLevel8 && scope.with_files &&
+                  attempt.state().refusal() != ledger::Refusal::kDisk;
     });
   }
   periods = team.agree(periods);
@@ -61,7 +66,7 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
   const Options& options = attempt.site.options;
   return plan_save({catalog, periods, wire::decode<Inventory>(inventory), *share.placement,
                     options.least_checkpoint_bytes * team.size(), scope.with_model,
-                    scope.with_files ? &options.files : nullptr, team.size(), retained_bins});
+                    scope.with_files ? &options.files : nullptr, team.size(), retained_bins, may_chain});
 }
 
 // Collective. Gives each member the root's checkpoint, but only the root keeps the tiles of others,

@@ -96,11 +96,47 @@ struct Reviewed {
   uint64_t changed = 0;
   uint64_t nonzeros = 0;
   bool is_taken = false;  // Sealing has counted its cells.
+  std::optional<size_t> lasting_kept;  // If it is to get a lasting overlay, how many it follows.
 };
 
-// Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
-// much as that would, if some of its cells have expired, or if a part of it can be sealed. Sealing
-// can wait for a later save.
+// How many of a period's lasting overlays a new one would follow. It replaces the others.
+size_t count_kept(const Period& period, double new_bytes) {
+  size_t kept = period.lasting.size();
+  double later = new_bytes;
+  for (size_t i = kept; i-- > 0; later += period.lasting[i].bytes) {
+    const Period::Lasting& it = period.lasting[i];
+    if (it.is_weak || later >= kCheckpointPolicy.chain_ratio * it.bytes) kept = i;
+  }
+  return kept;
+}
+
+// Each ordinary overlay repeats the one before. A lasting one is due once those have cost about as
+// much as it would, and the same holds for saving a small period whole.
+void review_overlays(const SaveRequest& request, Reviewed& reviewed) {
+  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
+  Period& period = reviewed.period;
+  const double new_bytes = reviewed.changed * policy.bytes_per_overlaid_cell;
+  double lasting_bytes = 0;
+  for (const Period::Lasting& it : period.lasting) lasting_bytes += it.bytes;
+  const double spared =
+      new_bytes * (period.overlays + 1) - policy.lasting_overlay_cost * request.least_bytes;
+  const bool is_weak = std::ranges::any_of(period.lasting, &Period::Lasting::is_weak);
+  if (period.is_sealed) {
+    if (is_weak || spared > lasting_bytes) reviewed.lasting_kept = 0;
+  } else if (request.may_chain && !request.inventory.nonzeros.contains(tensor::Times().last) &&
+ (is_weak || spared > 0)) {
+    reviewed.lasting_kept = count_kept(period, new_bytes);
+    const double chained = lasting_bytes + new_bytes;
+    period.rewrite |= chained >= policy.chain_ratio * period.bytes ||
+                      chained >= policy.most_chained_bytes_per_cell * reviewed.nonzeros ||
+                      reviewed.changed >= policy.most_chained_share * reviewed.nonzeros;
+  } else {
+    period.rewrite |= is_weak || reviewed.changed * (period.overlays + 2) > reviewed.nonzeros;
+  }
+}
+
+// A period is also saved whole if some of its cells have expired, or if a part of it can be sealed.
+// Sealing can wait for a later save.
 Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cells,
                     Sealing& sealing) {
   constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
@@ -108,24 +144,25 @@ Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cel
   Period period = request.periods[place];
   const uint64_t changed = inventory.changed.at(place);
   const uint64_t nonzeros = nonzeros_in(inventory, period.times);
-  const uint64_t overlaid = changed * (period.overlays + 2);
   bool wants_files = sealing.suits(period.times, period.is_sealed);
   if (period.is_sealed) {
     period.rewrite |=
-        period.may_vanish && (changed > 0 || nonzeros != period.cells || period.lasting);
+        period.may_vanish && (changed > 0 || nonzeros != period.cells || !period.lasting.empty());
     wants_files &=
         period.is_lost || nonzeros < period.cells ||
         inventory.scatter[place] > policy.most_scatter * nonzeros ||
         inventory.worst_scatter[place] * request.workers > policy.most_own_scatter * nonzeros;
   } else {
-    period.rewrite |= period.may_vanish || overlaid > nonzeros || nonzeros < period.cells;
+    period.rewrite |= period.may_vanish || nonzeros < period.cells;
     const std::vector<tensor::Times> pieces = cut(inventory, period.times, least_cells);
     const auto has_closed = [&](tensor::Times times) { return sealing.suits(times, false); };
     period.rewrite |= pieces.size() > 1 && std::ranges::any_of(pieces, has_closed);
   }
   const bool is_taken = wants_files && sealing.take(nonzeros);
   period.rewrite |= is_taken;
-  return {period, changed, nonzeros, is_taken};
+  Reviewed reviewed{period, changed, nonzeros, is_taken};
+  review_overlays(request, reviewed);
+  return reviewed;
 }
 
 // Small neighbours become one.
@@ -229,14 +266,14 @@ void plan_rewrite(const SaveRequest& request, const Reviewed& reviewed, uint64_t
   if (!unsealed.empty()) plan_whole(request, period, unsealed, plan);
 }
 
-// It is due once the overlays since the last have cost about as much as it would.
-bool needs_lasting_overlay(const SaveRequest& request, const Reviewed& reviewed) {
-  constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
-  const Period& period = reviewed.period;
-  const Period::Lasting last = period.lasting.value_or(Period::Lasting());
-  const double overlaid = reviewed.changed * (period.overlays + 1) * policy.bytes_per_overlaid_cell;
-  return last.is_weak || (period.is_sealed && overlaid > last.bytes + policy.lasting_overlay_cost *
-                                                                          request.least_bytes);
+Checkpoint plan_lasting_overlay(const SaveRequest& request, const Period& period, size_t kept) {
+  // One of all times would end the save. No cell has the very last, or none is planned.
+  tensor::Times times = period.times;
+  if (times == tensor::Times()) times.last = ledger::key_before(times.last);
+  return {.tiles = all_tiles(request.placement, true),
+          .has_model = false,
+          .times = times,
+          .overlay = std::vector{Checkpoint::Changes{times, period.saved_through(kept)}}};
 }
 
 void add_lasting_overlays(const ledger::State& state, std::span<Period> periods) {
@@ -245,7 +282,7 @@ void add_lasting_overlays(const ledger::State& state, std::span<Period> periods)
     for (Period& period : periods) {
       const auto meets = [&](const ledger::Region& it) { return it.times.meets(period.times); };
       if (std::ranges::none_of(saved.current, meets)) continue;
-      period.lasting = {saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)};
+      period.lasting.push_back({saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)});
       period.overlays = saved.overlays;
     }
   }
@@ -367,11 +404,8 @@ SavePlan plan_save(const SaveRequest& request) {
     const Period& period = reviewed.period;
     if (period.rewrite) {
       plan_rewrite(request, reviewed, least_cells, sealing, plan);
-    } else if (needs_lasting_overlay(request, reviewed)) {
-      plan.push_back({.tiles = all_tiles(request.placement, true),
-                      .has_model = false,
-                      .times = period.times,
-                      .overlay = std::vector{Checkpoint::Changes{period.times, period.through}}});
+    } else if (reviewed.lasting_kept) {
+      plan.push_back(plan_lasting_overlay(request, period, *reviewed.lasting_kept));
     } else if (reviewed.changed > 0) {
       overlay.push_back({period.times, period.saved_through()});
     }

@@ -4,7 +4,8 @@
 // ones. A period is saved whole only if it has changed much, or if its checkpoints are weak. What
 // has changed in all the others goes into one *overlay*. A large period that has gone quiet is
 // *sealed*: it is saved as files, which the workers then use in place of its cells in memory.
-// Many late rows of such a period get a *lasting* overlay, so that not every save repeats them.
+// A period with many changes gets a *lasting* overlay, so that not every save repeats them. Those of
+// the open bin form a chain, and so it is not written again until it is sealed.
 
 #include <map>
 
@@ -34,6 +35,13 @@ struct CheckpointPolicy {
   // share of SaveRequest::least_bytes.
   uint64_t bytes_per_overlaid_cell = 10;
   double lasting_overlay_cost = 0.5;
+
+  // A part of a chain is written again, with all later ones, once those are this many times its
+  // size. A period is saved whole if its chain has the second figure's bytes for each cell, as when
+  // the same cells keep changing, or if the third's share of its cells has changed.
+  double chain_ratio = 8;
+  double most_chained_bytes_per_cell = 16;
+  double most_chained_share = 2.0 / 3;
 
   // A period is sealed again once its scatter_of() is this share of its cells, or the second share
   // of one worker's.
@@ -121,10 +129,13 @@ struct Period {
     uint64_t bytes = 0;
     bool is_weak = false;
   };
-  std::optional<Lasting> lasting;  // Its overlay of that kind, from which `overlays` then count.
+  std::vector<Lasting> lasting;  // Oldest first. `overlays` count from the last.
 
-  // The next overlay needs the changes after this stripe.
-  ledger::StripeNumber saved_through() const { return lasting ? lasting->through : through; }
+  // An overlay that follows so many of those needs the changes after this stripe.
+  ledger::StripeNumber saved_through(size_t kept) const {
+    return kept == 0 ? through : lasting[kept - 1].through;
+  }
+  ledger::StripeNumber saved_through() const { return saved_through(lasting.size()); }
 };
 
 // They ascend, and cover all times.
@@ -164,6 +175,7 @@ struct SaveRequest {
   const FilePolicy* files = nullptr;  // Without it nothing is sealed.
   size_t workers = 1;
   uint64_t retained_bins = 0;
+  bool may_chain = false;  // Otherwise a period has at most one lasting overlay.
 };
 
 struct SavePlan {

@@ -94,7 +94,7 @@ class Disks {
     inventory.least_room_bytes = room_bytes;
     if (is_quiet) inventory.busy.clear();
     return plan_save({state.catalog, periods, inventory, *share.placement, least_bytes_, true,
-                      seals ? &policy : nullptr});
+                      seals ? &policy : nullptr, 1, 0, chains});
   }
   std::vector<Checkpoint> plan() const { return whole_plan().checkpoints; }
 
@@ -200,6 +200,7 @@ class Disks {
   std::mt19937_64 random;
   bool varies_sharing = false;
   bool seals = false;
+  bool chains = false;
   bool is_quiet = true;
   uint64_t room_bytes = 1 << 30;
   size_t most_list_bytes = SIZE_MAX;
@@ -268,6 +269,7 @@ TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
     for (int step = 0; step < 150; ++step) {
       disks.seals = seed % 4 != 3 && step % 8 != 0;
       disks.is_quiet = step % 3 != 0;
+      disks.chains = seed % 7 != 6 && step % 11 != 0;
       take_random_step(disks, now, seed % 5 == 0);
       if (step % 3 == 0) ASSERT_TRUE(disks.is_restorable()) << "seed " << seed << ", step " << step;
     }
@@ -310,6 +312,60 @@ TEST(CheckpointPlan, ASealedBinsLateRowsAreNotWrittenInEverySave) {
   }
   EXPECT_GT(bytes_of_save(0), first / 2);
   EXPECT_FALSE(disks.state.catalog.is_damaged());
+}
+
+size_t count_lasting(const Disks& disks) {
+  return std::ranges::count_if(disks.state.catalog.checkpoints, [](const ledger::Saved& saved) {
+    return saved.checkpoint.is_lasting_overlay();
+  });
+}
+
+TEST(CheckpointPlan, TheOpenBinIsSavedAsAShortChainOfItsChanges) {
+  const auto bytes_to_fill_a_bin = [](bool chains) {
+    Disks disks(2'000);
+    disks.chains = chains;
+    size_t longest = 0;
+    for (int save = 0; save < 40; ++save) {
+      disks.add(1, 3'000, 1, 2'000);
+      disks.save();
+      longest = std::max(longest, count_lasting(disks));
+      if (save % 5 == 4) EXPECT_TRUE(disks.is_restorable());
+    }
+    EXPECT_LE(longest, 16);
+    return disks.written_bytes;
+  };
+  EXPECT_LT(bytes_to_fill_a_bin(true), 0.7 * bytes_to_fill_a_bin(false));
+}
+
+TEST(CheckpointPlan, AChainIsWrittenAgainFromItsDamagedPartOn) {
+  Disks disks(2'000);
+  disks.chains = true;
+  for (const size_t entries : {20'000, 1'000, 1'000, 1'000}) {
+    disks.add(1, entries, 1, 100);
+    disks.save();
+  }
+  ASSERT_EQ(count_lasting(disks), 3);
+  for (ledger::Saved& saved : disks.state.catalog.checkpoints) {
+    saved.damaged = saved.checkpoint.is_lasting_overlay() && saved.checkpoint.through == 3;
+  }
+  disks.share.store = disks.restored();
+  disks.save();
+  EXPECT_FALSE(disks.state.catalog.is_damaged());
+  EXPECT_TRUE(disks.is_restorable());
+}
+
+TEST(CheckpointPlan, CellsThatKeepChangingAreNotKeptManyTimes) {
+  Disks disks(200);
+  disks.chains = true;
+  disks.add(1, 100'000, 1, 60);
+  disks.save();
+  const uint64_t whole = disks.state.catalog.checkpoint_bytes();
+  for (int save = 0; save < 30; ++save) {
+    disks.add(1, 3'000, 1, 60);
+    disks.save();
+    EXPECT_LT(disks.state.catalog.checkpoint_bytes(), 9 * whole);
+  }
+  EXPECT_TRUE(disks.is_restorable());
 }
 
 TEST(CheckpointPlan, AnOldBinIsWrittenOnceAndExpiresWithNoWrite) {
